@@ -1,0 +1,20 @@
+// Command pinchain runs a Pinchain validator and the tools around it.
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/internal/process"
+)
+
+func main() {
+	root := &cobra.Command{
+		Use:   "pinchain",
+		Short: "A validator network whose contracts read an external proof-of-work chain",
+	}
+	root.AddCommand(subcommands...)
+	process.RunCommand(root)
+}
+
+// subcommands is filled by the init function of each subcommand's file.
+var subcommands []*cobra.Command

@@ -1,0 +1,34 @@
+// Package consensus defines the boundary between the engine that orders payloads and the
+// application that gives them meaning. An engine treats a payload as opaque bytes.
+package consensus
+
+import (
+	"context"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+// Application builds, verifies and stores payloads. In every method, parent is the encoding of
+// the preceding payload, or nil at height 1; it need not be finalized or executed.
+type Application interface {
+	// BuildPayload returns a valid child of parent. It does not wait: the engine paces blocks.
+	BuildPayload(ctx context.Context, parent []byte) ([]byte, error)
+	// VerifyPayload returns nil if this validator may vote for payload. An error that wraps
+	// errkind.ErrInvalid or errkind.ErrUnavailable withholds the vote; any other stops the engine.
+	VerifyPayload(ctx context.Context, parent, payload []byte) error
+	// DeliverPayload receives every finalized payload in height order, including those that this
+	// validator never verified. The payload is durable when it returns. An error stops the engine.
+	DeliverPayload(ctx context.Context, payload []byte) error
+	// LastDelivered returns the height and encoding of the last durable payload, or 0 and nil.
+	LastDelivered() (protocol.Height, []byte)
+}
+
+// Engine orders the payloads of one Application.
+type Engine interface {
+	// Run takes part in consensus until ctx ends, when it returns nil, or until a local failure.
+	Run(ctx context.Context) error
+	// NextLeaders returns up to count distinct validators that are expected to propose next,
+	// soonest first. It is safe for concurrent use, also before Run, and never blocks.
+	NextLeaders(count int) []quorum.ValidatorIndex
+}

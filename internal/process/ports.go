@@ -1,0 +1,46 @@
+package process
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync"
+)
+
+// The range lies below the ephemeral ports of Linux (from 32768) and macOS (from 49152), so an
+// outgoing connection never takes a reserved port while its listener restarts.
+const (
+	firstReservablePort = 10000
+	reservablePortCount = 18000
+)
+
+var (
+	reservationMutex sync.Mutex
+	// reservations holds a UDP socket on each reserved port number, as a lock between processes.
+	reservations []net.PacketConn
+)
+
+// ReserveAddresses returns count loopback TCP addresses on which nothing listens. No other call,
+// in any process, returns them while this process lives.
+func ReserveAddresses(count int) ([]string, error) {
+	reservationMutex.Lock()
+	defer reservationMutex.Unlock()
+	addresses := make([]string, 0, count)
+	start := rand.IntN(reservablePortCount)
+	for offset := 0; offset < reservablePortCount && len(addresses) < count; offset++ {
+		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstReservablePort+(start+offset)%reservablePortCount))
+		reservation, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		reservations = append(reservations, reservation)
+		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
+			addresses = append(addresses, address)
+		}
+	}
+	if len(addresses) < count {
+		return nil, fmt.Errorf("found %d free loopback ports, expected %d", len(addresses), count)
+	}
+	return addresses, nil
+}

@@ -1,0 +1,131 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
+
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	genesisFormatVersion = 1
+	// EVMForkOsaka is the only EVM fork of rules version 1.
+	EVMForkOsaka = "osaka"
+)
+
+// Genesis is the content of a genesis file. The genesis hash covers every field.
+type Genesis struct {
+	FormatVersion uint32    `json:"format_version"`
+	ChainID       uint64    `json:"chain_id"`
+	Timestamp     Timestamp `json:"timestamp_ms"`
+	EVMFork       string    `json:"evm_fork"`
+
+	External   ExternalRules `json:"external"`
+	Limits     BlockLimits   `json:"limits"`
+	Validators []Validator   `json:"validators"`
+
+	Accounts []Account `json:"accounts"`
+	// AccountFile holds further accounts, for a state that is too large for JSON.
+	AccountFile *AccountFile `json:"account_file,omitempty" rlp:"nil"`
+}
+
+// ExternalRules fixes how the network reads the external chain.
+type ExternalRules struct {
+	Network external.Network `json:"network"`
+	// PinHash (in display order), PinHeight and PinWork give the pin of the genesis block.
+	PinHash   common.Hash     `json:"pin_hash"`
+	PinHeight external.Height `json:"pin_height"`
+	PinWork   *uint256.Int    `json:"pin_work"`
+	// PinLag is the least number of descendants that a pinned header has.
+	PinLag uint32 `json:"pin_lag"`
+	// ConfirmationDepth is the confirmations at the pin that make an anchor count.
+	ConfirmationDepth uint32 `json:"confirmation_depth"`
+	// SpentWindow is the number of blocks for which a spent or unspendable output stays visible.
+	SpentWindow uint32 `json:"spent_window"`
+}
+
+// SetPin makes block the pin of the genesis block.
+func (r *ExternalRules) SetPin(block external.BlockRef) {
+	r.PinHash, r.PinHeight, r.PinWork = external.ToDisplayOrder(block.Hash), block.Height, uint256.MustFromBig(block.Work)
+}
+
+// Pin returns the pin of the genesis block.
+func (r *ExternalRules) Pin() external.BlockRef {
+	return external.BlockRef{Hash: external.FromDisplayOrder(r.PinHash), Height: r.PinHeight, Work: r.PinWork.ToBig()}
+}
+
+// BlockLimits caps the transactions of one payload.
+type BlockLimits struct {
+	// Gas caps the sum of the transactions' gas limits, and is the block gas limit.
+	Gas              uint64 `json:"gas"`
+	TransactionCount uint64 `json:"transaction_count"`
+	TransactionBytes uint64 `json:"transaction_bytes"`
+}
+
+// Validator holds the public keys of one validator.
+type Validator struct {
+	quorum.Member
+	// IdentityKey is the Ed25519 key that authenticates the validator's connections.
+	IdentityKey hexutil.Bytes `json:"identity_key"`
+}
+
+// NewGenesis returns a genesis with the default rules and no accounts.
+func NewGenesis(chainID uint64, timestamp Timestamp, network external.Network, pin external.BlockRef, validators []Validator) *Genesis {
+	genesis := &Genesis{
+		FormatVersion: genesisFormatVersion,
+		ChainID:       chainID,
+		Timestamp:     timestamp,
+		EVMFork:       EVMForkOsaka,
+		External:      ExternalRules{Network: network, PinLag: 3, ConfirmationDepth: 6, SpentWindow: 1024},
+		Limits:        BlockLimits{Gas: 1_500_000_000, TransactionCount: 16384, TransactionBytes: 4 << 20},
+		Validators:    validators,
+	}
+	genesis.External.SetPin(pin)
+	return genesis
+}
+
+func (g *Genesis) validate() error {
+	if g.FormatVersion != genesisFormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d", g.FormatVersion, genesisFormatVersion)
+	}
+	if g.EVMFork != EVMForkOsaka {
+		return fmt.Errorf("evm_fork is %q, expected %q", g.EVMFork, EVMForkOsaka)
+	}
+	if g.External.PinWork == nil || g.External.PinWork.IsZero() {
+		return errors.New("external.pin_work is missing or zero")
+	}
+	for _, field := range []struct {
+		name             string
+		value, low, high uint64
+	}{
+		{"chain_id", g.ChainID, 1, 1<<52 - 1},
+		{"timestamp_ms", uint64(g.Timestamp), 1, 1<<52 - 1},
+		{"external.pin_lag", uint64(g.External.PinLag), 1, 1024},
+		{"external.confirmation_depth", uint64(g.External.ConfirmationDepth), 1, 1024},
+		{"external.spent_window", uint64(g.External.SpentWindow), uint64(g.External.ConfirmationDepth) + 1, 1 << 20},
+		{"limits.gas", g.Limits.Gas, 1 << 24, 1 << 40},
+		{"limits.transaction_count", g.Limits.TransactionCount, 1, 1 << 20},
+		{"limits.transaction_bytes", g.Limits.TransactionBytes, 128 << 10, 64 << 20},
+	} {
+		if field.value < field.low || field.value > field.high {
+			return fmt.Errorf("%s is %d, expected %d..%d", field.name, field.value, field.low, field.high)
+		}
+	}
+	indexByKey := make(map[string]int)
+	for index, validator := range g.Validators {
+		if len(validator.IdentityKey) != ed25519.PublicKeySize {
+			return fmt.Errorf("validator %d: identity_key has %d bytes, expected %d", index, len(validator.IdentityKey), ed25519.PublicKeySize)
+		}
+		if first, exists := indexByKey[string(validator.IdentityKey)]; exists {
+			return fmt.Errorf("validators %d and %d have the same identity_key", first, index)
+		}
+		indexByKey[string(validator.IdentityKey)] = index
+	}
+	return nil
+}

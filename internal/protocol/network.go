@@ -1,0 +1,88 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"path/filepath"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+// Network is a validated genesis with the values derived from it. It is immutable.
+type Network struct {
+	Genesis
+	// GenesisHash is the SHA-256 of the RLP of Genesis, so it ignores how the file is formatted.
+	GenesisHash    common.Hash
+	ValidatorSet   *quorum.Set
+	ExternalParams *chaincfg.Params
+
+	// directory is the base of AccountFile.Name.
+	directory string
+}
+
+// NewNetwork validates genesis. An account file is resolved against the working directory.
+func NewNetwork(genesis *Genesis) (*Network, error) {
+	if err := genesis.validate(); err != nil {
+		return nil, err
+	}
+	params, err := genesis.External.Network.Params()
+	if err != nil {
+		return nil, err
+	}
+	members := make([]quorum.Member, len(genesis.Validators))
+	for index, validator := range genesis.Validators {
+		members[index] = validator.Member
+	}
+	hash := sha256.Sum256(MustEncodeRLP(genesis))
+	set, err := quorum.NewSet(hash, 0, members)
+	if err != nil {
+		return nil, err
+	}
+	return &Network{Genesis: *genesis, GenesisHash: hash, ValidatorSet: set, ExternalParams: params}, nil
+}
+
+// LoadNetwork reads and validates the genesis file at path.
+func LoadNetwork(path string) (*Network, error) {
+	var genesis Genesis
+	if err := configfile.ReadJSON(path, &genesis); err != nil {
+		return nil, err
+	}
+	network, err := NewNetwork(&genesis)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	network.directory = filepath.Dir(path)
+	return network, nil
+}
+
+// GenesisPayload returns the parent of the payload at height 1.
+func (n *Network) GenesisPayload() *SealedPayload {
+	return &SealedPayload{Hash: n.GenesisHash, Payload: Payload{PayloadHeader: PayloadHeader{
+		RulesVersion:       RulesVersion,
+		Epoch:              n.ValidatorSet.Epoch(),
+		NextValidatorsHash: n.ValidatorSet.Hash(),
+		Timestamp:          n.Timestamp,
+		Pin:                Pin{BlockRef: n.External.Pin()},
+	}}}
+}
+
+// NewChild returns a payload that follows p at timestamp, with the same pin and no content.
+func (p *SealedPayload) NewChild(timestamp Timestamp) *Payload {
+	header := p.PayloadHeader
+	header.Height, header.ParentHash, header.Timestamp = p.Height+1, p.Hash, timestamp
+	return &Payload{PayloadHeader: header}
+}
+
+// MaxPayloadBytes bounds the encoding of a valid payload.
+func (n *Network) MaxPayloadBytes() int {
+	const (
+		itemPrefixBytes = 5    // the longest RLP prefix of a transaction or header
+		fixedFieldBytes = 4096 // header, certificate and anchor claim
+	)
+	return int(n.Limits.TransactionBytes+itemPrefixBytes*n.Limits.TransactionCount) +
+		MaxProofHeaders*(len(RawHeader{})+itemPrefixBytes) + fixedFieldBytes
+}

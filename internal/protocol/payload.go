@@ -1,0 +1,134 @@
+// Package protocol defines what all validators must agree on: the genesis, the payloads that
+// consensus orders, and the statements that validators sign.
+package protocol
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	// RulesVersion names the validity and execution rules that this code implements.
+	RulesVersion = 1
+	// payloadFormatVersion is the first byte of an encoded payload.
+	payloadFormatVersion = 1
+
+	// MaxProofHeaders bounds PinProof.Headers, and so the depth of one reorg.
+	MaxProofHeaders = 32768
+	// MaxAnchorScriptBytes bounds AnchorClaim.Script. It fits a bitmap of quorum.MaxValidators.
+	MaxAnchorScriptBytes = 256
+)
+
+// Height is the height of a local block. The genesis block has height 0.
+type Height uint64
+
+// Timestamp is local block time in milliseconds since the Unix epoch.
+type Timestamp uint64
+
+// Seconds returns the time that the EVM sees.
+func (t Timestamp) Seconds() uint64 { return uint64(t) / 1000 }
+
+// Pin is the external header from which a local block answers every query.
+type Pin struct {
+	external.BlockRef
+	// ReorgCount is the number of times that the pin has switched branch.
+	ReorgCount uint64
+}
+
+// Equal reports whether all fields of p and other are equal.
+func (p Pin) Equal(other Pin) bool {
+	return p.BlockRef.Equal(other.BlockRef) && p.ReorgCount == other.ReorgCount
+}
+
+// PayloadHeader is the part of a payload on which the validity of its child depends.
+type PayloadHeader struct {
+	RulesVersion       uint32
+	Epoch              quorum.Epoch
+	NextValidatorsHash common.Hash
+	Height             Height
+	// ParentHash is the hash of the parent payload; for height 1, the genesis hash.
+	ParentHash common.Hash
+	Timestamp  Timestamp
+	Pin        Pin
+}
+
+// RawHeader is an external header in wire format.
+type RawHeader [wire.MaxBlockHeaderPayload]byte
+
+// PinProof justifies a move of the pin.
+type PinProof struct {
+	// Slot is the slot that the attestations in Certificate cover.
+	Slot        Slot
+	Certificate quorum.Certificate
+	// Headers runs from the child of the fork point through the new pin to its pin_lag-th descendant.
+	Headers []RawHeader
+}
+
+// AnchorClaim is a leader's assertion that an external output holds an anchor.
+type AnchorClaim struct {
+	Outpoint wire.OutPoint
+	Script   []byte
+}
+
+// Payload is the unit that consensus orders. It is immutable once encoded.
+type Payload struct {
+	PayloadHeader
+	// PinProof is nil when the pin equals the parent's.
+	PinProof    *PinProof    `rlp:"nil"`
+	AnchorClaim *AnchorClaim `rlp:"nil"`
+	// Transactions are signed Ethereum transactions in the EIP-2718 encoding.
+	Transactions [][]byte
+}
+
+// ForkHeight returns the height of the last external block that the pin shares with the parent's
+// pin. It is meaningful only for a verified payload.
+func (p *Payload) ForkHeight(pinLag uint32) external.Height {
+	if p.PinProof == nil {
+		return p.Pin.Height
+	}
+	return p.Pin.Height + external.Height(pinLag) - external.Height(len(p.PinProof.Headers))
+}
+
+// SealedPayload is a payload with its canonical encoding and hash.
+type SealedPayload struct {
+	Payload
+	// Encoding is one format version byte, then the RLP of Payload. It is nil at height 0.
+	Encoding []byte
+	// Hash is the SHA-256 of Encoding; at height 0, the genesis hash.
+	Hash common.Hash
+}
+
+// Seal encodes and hashes p.
+func (p *Payload) Seal() *SealedPayload {
+	encoding := append([]byte{payloadFormatVersion}, MustEncodeRLP(p)...)
+	return &SealedPayload{Payload: *p, Encoding: encoding, Hash: sha256.Sum256(encoding)}
+}
+
+// DecodePayload parses encoding, which it retains. Every error wraps errkind.ErrInvalid.
+func DecodePayload(encoding []byte) (*SealedPayload, error) {
+	if len(encoding) == 0 || encoding[0] != payloadFormatVersion {
+		return nil, errkind.Invalidf("payload does not start with format version %d", payloadFormatVersion)
+	}
+	sealed := &SealedPayload{Encoding: encoding, Hash: sha256.Sum256(encoding)}
+	if err := rlp.DecodeBytes(encoding[1:], &sealed.Payload); err != nil {
+		return nil, errkind.Invalidf("decode payload: %w", err)
+	}
+	return sealed, nil
+}
+
+// MustEncodeRLP encodes a value whose type is known to have an RLP encoding.
+func MustEncodeRLP(value any) []byte {
+	encoding, err := rlp.EncodeToBytes(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return encoding
+}

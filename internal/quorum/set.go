@@ -1,0 +1,125 @@
+// Package quorum implements the validator set, BLS votes and certificates.
+//
+// Validators have equal weight. Every signature covers a domain tag, the genesis hash and the
+// epoch, so it is valid for one purpose on one network only.
+package quorum
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// MaxValidators bounds the set, and with it the signer bitmap of a certificate.
+const MaxValidators = 1024
+
+// ValidatorIndex is a validator's position in the set.
+type ValidatorIndex uint16
+
+// Epoch numbers validator sets. The genesis set is epoch 0.
+type Epoch uint32
+
+// Statement is what validators sign.
+type Statement struct {
+	// Domain is a constant that names the kind of statement. It contains no zero byte.
+	Domain string
+	Body   []byte
+}
+
+// Set is the immutable validator set of one epoch.
+type Set struct {
+	genesisHash [32]byte
+	epoch       Epoch
+	keys        []*blst.P2Affine
+	indexByKey  map[PublicKey]ValidatorIndex
+	hash        [32]byte
+}
+
+// NewSet verifies every member's proof of possession and returns the set.
+func NewSet(genesisHash [32]byte, epoch Epoch, members []Member) (*Set, error) {
+	if len(members) == 0 || len(members) > MaxValidators {
+		return nil, fmt.Errorf("validator count %d is outside 1..%d", len(members), MaxValidators)
+	}
+	set := &Set{genesisHash: genesisHash, epoch: epoch, indexByKey: make(map[PublicKey]ValidatorIndex)}
+	hasher := sha256.New()
+	for index, member := range members {
+		key, err := member.decodeVerifiedKey()
+		if err != nil {
+			return nil, fmt.Errorf("validator %d: %w", index, err)
+		}
+		if first, exists := set.indexByKey[member.PublicKey]; exists {
+			return nil, fmt.Errorf("validators %d and %d have the same bls_public_key", first, index)
+		}
+		set.indexByKey[member.PublicKey] = ValidatorIndex(index)
+		set.keys = append(set.keys, key)
+		hasher.Write(member.PublicKey[:])
+	}
+	hasher.Sum(set.hash[:0])
+	return set, nil
+}
+
+// Size returns n, the number of validators.
+func (s *Set) Size() int { return len(s.keys) }
+
+// Epoch returns the epoch of the set.
+func (s *Set) Epoch() Epoch { return s.epoch }
+
+// Hash returns the SHA-256 of the public keys in index order.
+func (s *Set) Hash() [32]byte { return s.hash }
+
+// MaxFaulty returns f, the number of faulty validators that the set tolerates.
+func (s *Set) MaxFaulty() int { return (s.Size() - 1) / 3 }
+
+// WeakQuorum returns f+1: any group of this size contains an honest validator.
+func (s *Set) WeakQuorum() int { return s.MaxFaulty() + 1 }
+
+// Quorum returns q: any two groups of this size share an honest validator.
+// It equals 2f+1 only when n = 3f+1.
+func (s *Set) Quorum() int { return (s.Size()+s.MaxFaulty())/2 + 1 }
+
+// encodeMessage returns the signed bytes:
+//
+//	| domain | 0x00 | genesis hash, 32 | epoch, 4 big-endian | body |
+func (s *Set) encodeMessage(statement Statement) []byte {
+	message := append([]byte(statement.Domain), 0)
+	message = append(message, s.genesisHash[:]...)
+	message = binary.BigEndian.AppendUint32(message, uint32(s.epoch))
+	return append(message, statement.Body...)
+}
+
+// verifyAggregate includes the subgroup check of signature.
+func (s *Set) verifyAggregate(message []byte, signature *blst.P1Affine, signers []ValidatorIndex) bool {
+	keys := make([]*blst.P2Affine, len(signers))
+	for position, signer := range signers {
+		keys[position] = s.keys[signer]
+	}
+	return signature.FastAggregateVerify(true, keys, message, signatureSuite)
+}
+
+// Signer signs statements as one member of a set.
+type Signer struct {
+	set   *Set
+	index ValidatorIndex
+	key   SecretKey
+}
+
+// NewSigner returns the signer for key, which must belong to a member of s.
+func (s *Set) NewSigner(key SecretKey) (*Signer, error) {
+	index, isMember := s.indexByKey[key.Member().PublicKey]
+	if !isMember {
+		return nil, errors.New("the validator key is not in the genesis validator set")
+	}
+	return &Signer{set: s, index: index, key: key}, nil
+}
+
+// Index returns the signer's position in the set.
+func (s *Signer) Index() ValidatorIndex { return s.index }
+
+// Sign returns the signer's vote for statement.
+func (s *Signer) Sign(statement Statement) Signature {
+	point := new(blst.P1Affine).Sign(s.key.scalar, s.set.encodeMessage(statement), signatureSuite)
+	return Signature(point.Serialize())
+}

@@ -1,0 +1,102 @@
+package quorum
+
+import (
+	"maps"
+	"slices"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// Aggregator creates tallies that share a record of which validators have sent a bad signature.
+//
+// Votes are verified only in aggregate. A failed aggregate is bisected to find the bad signers,
+// whose later votes are verified on arrival, so each validator can cause one bisection at most.
+// An Aggregator and its tallies are not safe for concurrent use.
+type Aggregator struct {
+	set       *Set
+	isSuspect []bool
+}
+
+// NewAggregator returns an aggregator that suspects no validator.
+func NewAggregator(set *Set) *Aggregator {
+	return &Aggregator{set: set, isSuspect: make([]bool, set.Size())}
+}
+
+// Tally collects the votes for one statement.
+type Tally struct {
+	aggregator *Aggregator
+	message    []byte
+	votes      map[ValidatorIndex]*blst.P1Affine
+
+	certificate    Certificate
+	certifiedCount int
+}
+
+// NewTally returns an empty tally for statement.
+func (a *Aggregator) NewTally(statement Statement) *Tally {
+	return &Tally{aggregator: a, message: a.set.encodeMessage(statement), votes: make(map[ValidatorIndex]*blst.P1Affine)}
+}
+
+// AddVote records the first vote of signer. The transport must have authenticated signer as the
+// sender, or else a forged vote could displace the real one.
+func (t *Tally) AddVote(signer ValidatorIndex, signature Signature) {
+	set := t.aggregator.set
+	if int(signer) >= set.Size() || t.votes[signer] != nil {
+		return
+	}
+	point := new(blst.P1Affine).Deserialize(signature[:])
+	if point == nil {
+		return
+	}
+	if t.aggregator.isSuspect[signer] && !set.verifyAggregate(t.message, point, []ValidatorIndex{signer}) {
+		return
+	}
+	t.votes[signer] = point
+}
+
+// VoteCount returns the number of recorded votes, which may include unverified ones.
+func (t *Tally) VoteCount() int { return len(t.votes) }
+
+// ListSigners returns the senders of the recorded votes in ascending order.
+func (t *Tally) ListSigners() []ValidatorIndex { return slices.Sorted(maps.Keys(t.votes)) }
+
+// Certify returns a verified certificate with at least threshold signers, if the votes make one.
+func (t *Tally) Certify(threshold int) (Certificate, bool) {
+	for t.certifiedCount < threshold {
+		if len(t.votes) < threshold {
+			return Certificate{}, false
+		}
+		signers := t.ListSigners()
+		aggregate := t.aggregateOrEvict(signers)
+		if aggregate == nil {
+			continue
+		}
+		bitmap := make([]byte, t.aggregator.set.BitmapBytes())
+		for _, signer := range signers {
+			bitmap[signer/8] |= 1 << (signer % 8)
+		}
+		t.certificate = Certificate{Signers: bitmap, Signature: CompressedSignature(aggregate.Compress())}
+		t.certifiedCount = len(signers)
+	}
+	return t.certificate, true
+}
+
+// aggregateOrEvict returns the verified aggregate of the votes of signers. If the aggregate is
+// invalid it evicts at least one bad vote and returns nil.
+func (t *Tally) aggregateOrEvict(signers []ValidatorIndex) *blst.P1Affine {
+	var sum blst.P1Aggregate
+	for _, signer := range signers {
+		sum.Add(t.votes[signer], false)
+	}
+	if aggregate := sum.ToAffine(); t.aggregator.set.verifyAggregate(t.message, aggregate, signers) {
+		return aggregate
+	}
+	if len(signers) == 1 {
+		delete(t.votes, signers[0])
+		t.aggregator.isSuspect[signers[0]] = true
+		return nil
+	}
+	t.aggregateOrEvict(signers[:len(signers)/2])
+	t.aggregateOrEvict(signers[len(signers)/2:])
+	return nil
+}
