@@ -37,21 +37,22 @@ func (a *Aggregator) NewTally(statement Statement) *Tally {
 	return &Tally{aggregator: a, message: a.set.encodeMessage(statement), votes: make(map[ValidatorIndex]*blst.P1Affine)}
 }
 
-// AddVote records the first vote of signer. The transport must have authenticated signer as the
-// sender, or else a forged vote could displace the real one.
-func (t *Tally) AddVote(signer ValidatorIndex, signature Signature) {
+// AddVote records the first vote of signer, and reports whether it did. The transport must have
+// authenticated signer as the sender, or else a forged vote could displace the real one.
+func (t *Tally) AddVote(signer ValidatorIndex, signature Signature) bool {
 	set := t.aggregator.set
 	if int(signer) >= set.Size() || t.votes[signer] != nil {
-		return
+		return false
 	}
 	point := new(blst.P1Affine).Deserialize(signature[:])
 	if point == nil {
-		return
+		return false
 	}
 	if t.aggregator.isSuspect[signer] && !set.verifyAggregate(t.message, point, []ValidatorIndex{signer}) {
-		return
+		return false
 	}
 	t.votes[signer] = point
+	return true
 }
 
 // VoteCount returns the number of recorded votes, which may include unverified ones.

@@ -1,0 +1,77 @@
+// Package layout names the files in a devnet directory, for the devnet and the commands that use one.
+package layout
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/pinchain/pinchain/internal/configfile"
+)
+
+const (
+	// DefaultDirectory is the default of every --dir flag.
+	DefaultDirectory = "devnet"
+	// OperatorAccount names the account that deploys and operates Dolmen Lend. The other accounts
+	// are named "0", "1" and so on.
+	OperatorAccount = "operator"
+
+	endpointsFormatVersion = 1
+)
+
+// Directory is the root of a devnet.
+type Directory string
+
+func (d Directory) join(elements ...string) string {
+	return filepath.Join(string(d), filepath.Join(elements...))
+}
+
+// GenesisPath returns the path of the genesis file.
+func (d Directory) GenesisPath() string { return d.join("genesis.json") }
+
+// LendPath returns the path of the Dolmen Lend deployment record.
+func (d Directory) LendPath() string { return d.join("lend.json") }
+
+// AccountKeyPath returns the path of the hex private key of the named account.
+func (d Directory) AccountKeyPath(name string) string { return d.join("accounts", name+".key") }
+
+// CustodianKeyPath returns the path of the hex private key that controls Dolmen Lend's deposits.
+func (d Directory) CustodianKeyPath() string { return d.join("custodian.key") }
+
+// HistoryDirectory returns the directory of the simulator's seeded history.
+func (d Directory) HistoryDirectory() string { return d.join("history") }
+
+// SimulatorDirectory returns the directory of the simulator's nodes.
+func (d Directory) SimulatorDirectory() string { return d.join("simulator") }
+
+// ValidatorDirectory returns the directory of the validator at index.
+func (d Directory) ValidatorDirectory(index int) string { return d.join(ValidatorName(index)) }
+
+// LockPath returns the path of the file that a running devnet locks.
+func (d Directory) LockPath() string { return d.join("LOCK") }
+
+func (d Directory) endpointsPath() string { return d.join("endpoints.json") }
+
+// ValidatorName returns the name by which the simulator knows the observer of a validator.
+func ValidatorName(index int) string { return fmt.Sprintf("validator-%d", index) }
+
+type endpointsFile struct {
+	FormatVersion uint32   `json:"format_version"`
+	RPCURLs       []string `json:"rpc_urls"`
+}
+
+// WriteRPCURLs records the validators' RPC endpoints, in index order.
+func (d Directory) WriteRPCURLs(urls []string) error {
+	return configfile.WriteJSON(d.endpointsPath(), endpointsFile{endpointsFormatVersion, urls}, 0o644)
+}
+
+// ReadRPCURLs returns the endpoints that the devnet recorded at its last start: at least one.
+func (d Directory) ReadRPCURLs() ([]string, error) {
+	var file endpointsFile
+	if err := configfile.ReadJSON(d.endpointsPath(), &file); err != nil {
+		return nil, fmt.Errorf("no devnet found in %q (start one with `pinchain devnet`, or set --dir): %w", d, err)
+	}
+	if file.FormatVersion != endpointsFormatVersion || len(file.RPCURLs) == 0 {
+		return nil, fmt.Errorf("%s: expected format_version %d and at least one entry in rpc_urls", d.endpointsPath(), endpointsFormatVersion)
+	}
+	return file.RPCURLs, nil
+}

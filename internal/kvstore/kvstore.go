@@ -1,0 +1,105 @@
+// Package kvstore opens Pebble databases that record their format and their network.
+package kvstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+)
+
+// identityKey holds | format version, 4 big-endian | network hash, 32 |. No other key may start
+// with a zero byte.
+var identityKey = []byte("\x00identity")
+
+// Identity says which data a database holds.
+type Identity struct {
+	FormatVersion uint32
+	// NetworkHash is the genesis hash of the chain to which the data belongs.
+	NetworkHash [32]byte
+}
+
+// Open opens or creates the database in directory, and refuses one with another identity.
+// It sets the Logger and EventListener of options.
+func Open(directory string, identity Identity, options *pebble.Options, logger *slog.Logger) (*pebble.DB, error) {
+	logger = logger.With("directory", directory)
+	options.Logger = pebbleLogger{logger}
+	// Pebble's default listener exits the process; the failed read returns the error anyway.
+	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+		logger.Error("database file is corrupt", "path", info.Path, "error", info.Details)
+	}}
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", directory, ClassifyError(err))
+	}
+	if err := checkIdentity(db, identity); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), db.Close())
+	}
+	return db, nil
+}
+
+func checkIdentity(db *pebble.DB, expected Identity) error {
+	value, found, err := Get(db, identityKey)
+	if err != nil {
+		return err
+	}
+	if !found {
+		value = append(binary.BigEndian.AppendUint32(nil, expected.FormatVersion), expected.NetworkHash[:]...)
+		return db.Set(identityKey, value, pebble.Sync)
+	}
+	var stored Identity
+	if _, err := binary.Decode(value, binary.BigEndian, &stored); err != nil {
+		return errkind.Corruptf("identity record: %w", err)
+	}
+	if stored.FormatVersion != expected.FormatVersion {
+		return fmt.Errorf("the data has format version %d, expected %d", stored.FormatVersion, expected.FormatVersion)
+	}
+	if stored.NetworkHash != expected.NetworkHash {
+		return fmt.Errorf("the data belongs to the network with genesis hash %#x, not %#x", stored.NetworkHash, expected.NetworkHash)
+	}
+	return nil
+}
+
+// Get returns a copy of the value at key.
+func Get(reader pebble.Reader, key []byte) (value []byte, found bool, err error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, ClassifyError(err)
+	}
+	value = slices.Clone(value)
+	return value, true, closer.Close()
+}
+
+// ClassifyError wraps errkind.ErrCorrupt around a corruption error of Pebble.
+func ClassifyError(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return errkind.Corruptf("%w", err)
+	}
+	return err
+}
+
+type pebbleLogger struct {
+	logger *slog.Logger
+}
+
+func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error(fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return: Pebble calls it after a failed log write, and would then report the
+// write as committed.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.logger.Error("stopping after a database failure", "error", fmt.Sprintf(format, args...))
+	os.Exit(1)
+}
