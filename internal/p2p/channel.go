@@ -1,0 +1,121 @@
+package p2p
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+// ChannelID names a channel or a service on the wire.
+type ChannelID uint8
+
+// The ids in use. They are part of the wire format.
+const (
+	ChannelPinAttestation ChannelID = 1
+	ChannelCheckpointVote ChannelID = 2
+	ChannelTransactions   ChannelID = 3
+	ChannelExternalBlock  ChannelID = 4
+	ChannelAnchor         ChannelID = 5
+)
+
+// maxReceiveQueueBytes bounds one peer's messages that wait for the handler of one bulk channel.
+const maxReceiveQueueBytes = 2 << 20
+
+var errSendQueueFull = errors.New("the send queue is full")
+
+// ChannelConfig describes one kind of one-way message. All validators use the same values.
+type ChannelConfig struct {
+	ID ChannelID
+	// MaxMessageBytes bounds a message. A peer that exceeds it is disconnected.
+	MaxMessageBytes int
+	// Bulk selects the bulk lane, for messages that are large or slow to handle.
+	Bulk bool
+	// Handle owns message. Calls are sequential for one peer and concurrent across peers.
+	// A slow bulk handler delays only this channel's messages from that peer. Any other handler
+	// delays all of that peer's priority messages, and so must not wait.
+	Handle func(from quorum.ValidatorIndex, message []byte)
+}
+
+// Channel sends one kind of message. It is safe for concurrent use.
+type Channel struct {
+	mesh   *Mesh
+	config ChannelConfig
+	lane   lane
+	// receiveQueues is indexed by validator. Only a bulk channel has them.
+	receiveQueues []*frameQueue
+}
+
+// OpenChannel registers a channel. It panics if config.ID is already a channel.
+func (m *Mesh) OpenChannel(config ChannelConfig) *Channel {
+	if m.channels[config.ID] != nil {
+		panic(fmt.Sprintf("channel %d is already open", config.ID))
+	}
+	channel := &Channel{mesh: m, config: config, lane: lanePriority}
+	m.channels[config.ID] = channel
+	if !config.Bulk {
+		return channel
+	}
+	channel.lane = laneBulk
+	for index := range m.peers {
+		channel.receiveQueues = append(channel.receiveQueues, &frameQueue{maxBytes: maxReceiveQueueBytes, consume: func(frames []frame) {
+			for _, f := range frames {
+				config.Handle(quorum.ValidatorIndex(index), f.body)
+			}
+		}})
+	}
+	return channel
+}
+
+// Send queues message without blocking or copying, so the caller must not modify it afterward.
+// It returns false if to is this validator or is not connected, or if its queue is full.
+// It panics if message exceeds MaxMessageBytes.
+func (c *Channel) Send(to quorum.ValidatorIndex, message []byte) bool {
+	if len(message) > c.config.MaxMessageBytes {
+		panic(fmt.Sprintf("message on channel %d has %d bytes, expected at most %d", c.config.ID, len(message), c.config.MaxMessageBytes))
+	}
+	link := c.mesh.getLink(to, c.lane)
+	if link == nil {
+		return false
+	}
+	isQueued := link.sendQueue.push(newFrame(frameMessage, c.config.ID, 0, message))
+	if !isQueued && c.lane == lanePriority {
+		link.close(errSendQueueFull) // The reconnect makes senders repair the loss.
+	}
+	return isQueued
+}
+
+// Broadcast sends message to every connected peer.
+func (c *Channel) Broadcast(message []byte) {
+	for index := range c.mesh.peers {
+		c.Send(quorum.ValidatorIndex(index), message)
+	}
+}
+
+func (c *Channel) closeQueues() {
+	for _, queue := range c.receiveQueues {
+		queue.close()
+	}
+}
+
+// receiveMessage skips the messages of unknown channels, so that a release can add one.
+func (l *link) receiveMessage(header frameHeader) error {
+	channel := l.mesh.channels[header.channel]
+	if channel == nil {
+		return header.skipBody(l.stream)
+	}
+	if channel.lane != l.lane {
+		return errkind.Invalidf("message of channel %d in the %s lane", header.channel, l.lane)
+	}
+	message, err := header.readBody(l.stream, channel.config.MaxMessageBytes)
+	if err != nil {
+		return err
+	}
+	if channel.config.Bulk {
+		channel.receiveQueues[l.peer.index].push(frame{header, message})
+	} else {
+		channel.config.Handle(l.peer.index, message)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package p2p
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+)
+
+const (
+	frameHeaderBytes = 10
+	// maxFrameBytes bounds every body, including one that is skipped. It exceeds the largest payload.
+	maxFrameBytes = 128 << 20
+)
+
+type frameKind uint8
+
+const (
+	frameKeepalive frameKind = iota
+	frameMessage
+	frameRequest
+	frameReply
+	// frameFailure answers a request with an error text.
+	frameFailure
+	// frameBusy answers a request that exceeded a limit. It has no body.
+	frameBusy
+	frameKindCount
+)
+
+// frameHeader precedes each body on a link:
+//
+//	| kind, 1 | channel id, 1 | request id, 4 big-endian | body length, 4 big-endian |
+type frameHeader struct {
+	kind      frameKind
+	channel   ChannelID
+	requestID uint32
+	bodyBytes uint32
+}
+
+type frame struct {
+	frameHeader
+	body []byte
+}
+
+func newFrame(kind frameKind, channel ChannelID, requestID uint32, body []byte) frame {
+	return frame{frameHeader{kind, channel, requestID, uint32(len(body))}, body}
+}
+
+func writeFrame(writer *bufio.Writer, f frame) error {
+	header := append(writer.AvailableBuffer(), byte(f.kind), byte(f.channel))
+	header = binary.BigEndian.AppendUint32(header, f.requestID)
+	if _, err := writer.Write(binary.BigEndian.AppendUint32(header, f.bodyBytes)); err != nil {
+		return err
+	}
+	_, err := writer.Write(f.body)
+	return err
+}
+
+func readFrameHeader(reader io.Reader) (frameHeader, error) {
+	var encoding [frameHeaderBytes]byte
+	if _, err := io.ReadFull(reader, encoding[:]); err != nil {
+		return frameHeader{}, err
+	}
+	header := frameHeader{
+		kind:      frameKind(encoding[0]),
+		channel:   ChannelID(encoding[1]),
+		requestID: binary.BigEndian.Uint32(encoding[2:]),
+		bodyBytes: binary.BigEndian.Uint32(encoding[6:]),
+	}
+	if header.kind >= frameKindCount {
+		return frameHeader{}, errkind.Invalidf("unknown frame kind %d", header.kind)
+	}
+	return header, header.checkLength(maxFrameBytes)
+}
+
+func (h frameHeader) checkLength(maxBytes int) error {
+	if int64(h.bodyBytes) > int64(maxBytes) {
+		return errkind.Invalidf("frame on channel %d has %d bytes, expected at most %d", h.channel, h.bodyBytes, maxBytes)
+	}
+	return nil
+}
+
+// readBody checks the length before it allocates.
+func (h frameHeader) readBody(reader io.Reader, maxBytes int) ([]byte, error) {
+	if err := h.checkLength(maxBytes); err != nil {
+		return nil, err
+	}
+	body := make([]byte, h.bodyBytes)
+	_, err := io.ReadFull(reader, body)
+	return body, err
+}
+
+func (h frameHeader) skipBody(reader io.Reader) error {
+	_, err := io.CopyN(io.Discard, reader, int64(h.bodyBytes))
+	return err
+}

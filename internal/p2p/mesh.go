@@ -1,0 +1,151 @@
+// Package p2p connects every pair of validators with mutually authenticated TLS 1.3 links.
+//
+// A pair has one link, a TCP connection, in each of two lanes, so bulk data never delays a vote,
+// not even in a socket buffer. The validator with the lower index dials.
+//
+// Invariants:
+//   - The sender that a handler sees holds that validator's genesis identity key and has the same
+//     genesis hash.
+//   - Sending never blocks, and no queue or goroutine is shared between peers.
+//   - The messages of one channel and sender arrive in order and at most once. A message in the
+//     priority lane is lost only with its link, so resending from OnConnect repairs every loss.
+//     A bulk message is also dropped when a queue is full.
+package p2p
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+// Config describes one validator's end of the mesh.
+type Config struct {
+	Network *protocol.Network
+	Self    quorum.ValidatorIndex
+	// Identity is the private half of the genesis identity key of Self.
+	Identity      ed25519.PrivateKey
+	ListenAddress string
+	// PeerAddresses holds a host:port for each validator index. The entry of Self is ignored.
+	PeerAddresses []string
+	Logger        *slog.Logger
+}
+
+// Validate checks that the key and the addresses fit the validator set.
+func (c Config) Validate() error {
+	validators := c.Network.Validators
+	if int(c.Self) >= len(validators) {
+		return fmt.Errorf("validator index %d is outside the set of %d validators", c.Self, len(validators))
+	}
+	if len(c.Identity) != ed25519.PrivateKeySize || !ed25519.PublicKey(validators[c.Self].IdentityKey).Equal(c.Identity.Public()) {
+		return fmt.Errorf("the identity key is not the genesis identity_key of validator %d", c.Self)
+	}
+	if len(c.PeerAddresses) != len(validators) {
+		return fmt.Errorf("got %d peer addresses, expected one for each of %d validators", len(c.PeerAddresses), len(validators))
+	}
+	if _, _, err := net.SplitHostPort(c.ListenAddress); err != nil {
+		return fmt.Errorf("listen address: %w", err)
+	}
+	for index, address := range c.PeerAddresses {
+		if _, _, err := net.SplitHostPort(address); err != nil && index != int(c.Self) {
+			return fmt.Errorf("peer address of validator %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// Mesh maintains the links of one validator. OpenChannel, OpenService and OnConnect must be called
+// before Run; all other methods are safe for concurrent use.
+type Mesh struct {
+	config        Config
+	authenticator *authenticator
+	linkTimeout   time.Duration
+	// peers is indexed by validator, and is nil at config.Self.
+	peers []*peer
+	// writeBuffers holds *bufio.Writer values, so that an idle link owns none.
+	writeBuffers sync.Pool
+	goroutines   sync.WaitGroup
+
+	channels        map[ChannelID]*Channel
+	services        map[ChannelID]*Service
+	connectHandlers []func(quorum.ValidatorIndex)
+}
+
+// New returns a mesh that opens no socket until Run.
+func New(config Config) (*Mesh, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	authenticator, err := newAuthenticator(config)
+	if err != nil {
+		return nil, err
+	}
+	mesh := &Mesh{
+		config:        config,
+		authenticator: authenticator,
+		linkTimeout:   defaultLinkTimeout,
+		peers:         make([]*peer, len(config.PeerAddresses)),
+		writeBuffers:  sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }},
+		channels:      make(map[ChannelID]*Channel),
+		services:      make(map[ChannelID]*Service),
+	}
+	for index := range mesh.peers {
+		if index != int(config.Self) {
+			mesh.peers[index] = newPeer(quorum.ValidatorIndex(index))
+		}
+	}
+	return mesh, nil
+}
+
+// OnConnect registers a handler that runs each time a peer becomes reachable in both lanes,
+// including after a reconnect. The handler may send, may run concurrently and must not block.
+func (m *Mesh) OnConnect(handle func(peer quorum.ValidatorIndex)) {
+	m.connectHandlers = append(m.connectHandlers, handle)
+}
+
+// ListConnectedPeers returns the peers that have a link in both lanes, in ascending order.
+func (m *Mesh) ListConnectedPeers() []quorum.ValidatorIndex {
+	var connected []quorum.ValidatorIndex
+	for _, peer := range m.peers {
+		if peer != nil && peer.isConnected() {
+			connected = append(connected, peer.index)
+		}
+	}
+	return connected
+}
+
+// Run listens and dials until ctx ends. It returns after the last handler has returned.
+func (m *Mesh) Run(ctx context.Context) error {
+	listener, err := net.Listen("tcp", m.config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for validators: %w", err)
+	}
+	m.goroutines.Go(func() { m.acceptLinks(ctx, listener) })
+	for _, peer := range m.peers[m.config.Self+1:] {
+		for lane := range laneCount {
+			m.goroutines.Go(func() { m.maintainLink(ctx, peer, lane) })
+		}
+	}
+	<-ctx.Done()
+	err = listener.Close()
+	m.goroutines.Wait()
+	for _, channel := range m.channels {
+		channel.closeQueues()
+	}
+	return err
+}
+
+// getLink returns the current link to validator index, or nil.
+func (m *Mesh) getLink(index quorum.ValidatorIndex, lane lane) *link {
+	if int(index) >= len(m.peers) || m.peers[index] == nil {
+		return nil
+	}
+	return m.peers[index].links[lane].Load()
+}

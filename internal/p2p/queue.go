@@ -1,0 +1,65 @@
+package p2p
+
+import "sync"
+
+// maxQueuedFrames bounds the frames in one queue, however small they are.
+const maxQueuedFrames = 8192
+
+// frameQueue is a bounded queue whose consumer goroutine exists only while it is not empty.
+// A frame counts toward the bounds until its batch has been consumed.
+type frameQueue struct {
+	// maxBytes is the size at which the queue refuses frames with a body. The last accepted frame
+	// may exceed it, so a frame of any size fits an empty queue.
+	maxBytes int
+	// consume receives all waiting frames in order, one call at a time.
+	consume func([]frame)
+
+	mutex      sync.Mutex
+	waiting    []frame
+	frameCount int
+	byteCount  int
+	isClosed   bool
+	consumer   sync.WaitGroup
+}
+
+// push reports whether the queue accepted f. It never blocks.
+func (q *frameQueue) push(f frame) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed || q.frameCount >= maxQueuedFrames || (len(f.body) > 0 && q.byteCount >= q.maxBytes) {
+		return false
+	}
+	q.waiting = append(q.waiting, f)
+	q.byteCount += len(f.body)
+	if q.frameCount++; q.frameCount == 1 {
+		q.consumer.Go(q.drain)
+	}
+	return true
+}
+
+func (q *frameQueue) drain() {
+	for batch := q.swapBatch(nil); len(batch) > 0; batch = q.swapBatch(batch) {
+		q.consume(batch)
+	}
+}
+
+// swapBatch releases the capacity of consumed and returns the waiting frames.
+func (q *frameQueue) swapBatch(consumed []frame) []frame {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.frameCount -= len(consumed)
+	for _, f := range consumed {
+		q.byteCount -= len(f.body)
+	}
+	batch := q.waiting
+	q.waiting = nil
+	return batch
+}
+
+// close drops the waiting frames, refuses further ones and waits for the consumer.
+func (q *frameQueue) close() {
+	q.mutex.Lock()
+	q.isClosed, q.waiting = true, nil
+	q.mutex.Unlock()
+	q.consumer.Wait()
+}
