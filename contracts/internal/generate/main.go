@@ -1,0 +1,71 @@
+// Command generate compiles the Solidity sources and writes their Go bindings. It runs in the
+// contracts directory, after "npm ci".
+package main
+
+import (
+	"fmt"
+	"log"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/accounts/abi/abigen"
+)
+
+// binding describes one generated file. Each source file contributes the contract of its own name.
+type binding struct {
+	outputPath  string
+	packageName string
+	sourcePaths []string
+}
+
+var bindings = []binding{
+	{"externalchain.gen.go", "contracts", []string{"src/IExternalChain.sol"}},
+}
+
+func main() {
+	log.SetFlags(0)
+	if err := generateBindings(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func generateBindings() error {
+	var sourcePaths []string
+	for _, binding := range bindings {
+		sourcePaths = append(sourcePaths, binding.sourcePaths...)
+	}
+	artifacts, err := compileSources(sourcePaths)
+	if err != nil {
+		return err
+	}
+	for _, binding := range bindings {
+		if err := binding.writeFile(artifacts); err != nil {
+			return fmt.Errorf("%s: %w", binding.outputPath, err)
+		}
+	}
+	return nil
+}
+
+func (b binding) writeFile(artifacts artifactsBySource) error {
+	var names, abis, bytecodes []string
+	for _, sourcePath := range b.sourcePaths {
+		name := getContractName(sourcePath)
+		contract, exists := artifacts[sourcePath][name]
+		if !exists {
+			return fmt.Errorf("%s does not define %s", sourcePath, name)
+		}
+		names = append(names, name)
+		abis = append(abis, string(contract.ABI))
+		bytecodes = append(bytecodes, contract.EVM.Bytecode.Object)
+	}
+	code, err := abigen.BindV2(names, abis, bytecodes, b.packageName, nil, nil)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(b.outputPath, []byte(code), 0o644)
+}
+
+func getContractName(sourcePath string) string {
+	return strings.TrimSuffix(path.Base(sourcePath), ".sol")
+}
