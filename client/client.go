@@ -1,0 +1,119 @@
+// Package client is the Go client of a Pinchain network.
+//
+// A Client is a go-ethereum ethclient with two additions: receipts that are verified against the
+// genesis file, and the pin_ methods. SendTransactionVerified and GetVerifiedReceipt trust only
+// that fewer than a third of the validators lie. Every other result, and every error, is the
+// unverified statement of the one node that answered.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+// Client is a connection to one node. It is safe for concurrent use.
+type Client struct {
+	*ethclient.Client
+	verifier  *Verifier
+	transport *http.Transport
+}
+
+// Dial connects to the node at url (http, https, ws or wss), and checks that it belongs to the
+// network of the genesis file at genesisPath. It succeeds also while the node is syncing.
+func Dial(ctx context.Context, url, genesisPath string) (*Client, error) {
+	verifier, err := LoadVerifier(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	return DialWithVerifier(ctx, url, verifier)
+}
+
+// DialWithVerifier is like Dial. Clients that share verifier check each block's certificate once
+// between them.
+func DialWithVerifier(ctx context.Context, url string, verifier *Verifier) (*Client, error) {
+	transport := newTransport()
+	connection, err := dialRPC(ctx, url, transport)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", url, err)
+	}
+	client := &Client{Client: ethclient.NewClient(connection), verifier: verifier, transport: transport}
+	status, err := client.GetStatus(ctx)
+	if err == nil && status.GenesisHash != verifier.GenesisHash() {
+		err = fmt.Errorf("%w: its genesis hash is %s, expected %s", ErrWrongNetwork, status.GenesisHash, verifier.GenesisHash())
+	}
+	if err != nil {
+		client.Close()
+		return nil, fmt.Errorf("connect to %s: %w", url, err)
+	}
+	return client, nil
+}
+
+// Close releases the connections of c.
+func (c *Client) Close() {
+	c.Client.Close()
+	c.transport.CloseIdleConnections()
+}
+
+// Verifier returns the verifier of c, which also gives the chain ID and the transaction signer.
+func (c *Client) Verifier() *Verifier { return c.verifier }
+
+// SendTransactionVerified submits transaction and returns its verified receipt, in one round trip.
+// A reverted transaction has a receipt too: check its Status. Verifier.VerifyReceipt describes the
+// receipt's fields.
+//
+// It makes one attempt. An error does not prove that the transaction will not execute. If
+// IsRetryable reports true, send the same signed transaction again, to this node or another: it
+// executes at most once, and a repeated send returns the same receipt.
+func (c *Client) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	raw, err := transaction.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	proof, err := callMethod[[]byte](ctx, c, "pin_sendRawTransactionWithProof", hexutil.Bytes(raw))
+	if err != nil && !errors.Is(err, ethereum.NotFound) { // a null result fails as an empty proof
+		return nil, err
+	}
+	return c.verifier.VerifyReceipt(transaction.Hash(), proof)
+}
+
+// GetVerifiedReceipt returns the verified receipt of a transaction, or ethereum.NotFound if the
+// node reports that no finalized block holds it. Absence is not proven.
+func (c *Client) GetVerifiedReceipt(ctx context.Context, transactionHash common.Hash) (*types.Receipt, error) {
+	proof, err := c.GetReceiptProof(ctx, transactionHash)
+	if err != nil {
+		return nil, err
+	}
+	return c.verifier.VerifyReceipt(transactionHash, proof)
+}
+
+// GetReceiptProof returns the unverified proof of a transaction's receipt, or ethereum.NotFound.
+// Anyone with the genesis file can check it offline with Verifier.VerifyReceipt.
+func (c *Client) GetReceiptProof(ctx context.Context, transactionHash common.Hash) ([]byte, error) {
+	return callMethod[[]byte](ctx, c, "pin_getReceiptProof", transactionHash)
+}
+
+// callMethod returns the result of a JSON-RPC method, or ethereum.NotFound if it is null.
+func callMethod[Result any](ctx context.Context, c *Client, method string, parameters ...any) (Result, error) {
+	var result *Result
+	err := c.Client.Client().CallContext(ctx, &result, method, parameters...)
+	if err == nil && result != nil {
+		return *result, nil
+	}
+	var zero Result
+	if err == nil {
+		return zero, ethereum.NotFound
+	}
+	if _, isNodeError := errors.AsType[rpc.Error](err); isNodeError {
+		return zero, err
+	}
+	return zero, fmt.Errorf("%s: %w: %w", method, errNoReply, err)
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/gorilla/websocket"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+)
+
+var (
+	// ErrWrongNetwork means that the node and the genesis file have different genesis hashes.
+	ErrWrongNetwork = errors.New("the node belongs to another network")
+	// ErrInvalidProof means that the node is faulty or lies. The outcome of the transaction is
+	// unknown: ask another node.
+	ErrInvalidProof = errors.New("receipt proof failed verification")
+
+	// errNoReply marks a call that ended without a well-formed reply.
+	errNoReply = errors.New("no valid reply")
+)
+
+// IsRetryable reports whether the same request may succeed later or at another node: the node is
+// syncing, overloaded, unreachable or faulty, or the request timed out. It reports false for nil,
+// a refused or reverted request, ethereum.NotFound, a canceled context and a closed client.
+func IsRetryable(err error) bool {
+	if errors.Is(err, context.Canceled) || errors.Is(err, rpc.ErrClientQuit) {
+		return false
+	}
+	if httpError, isHTTP := errors.AsType[rpc.HTTPError](err); isHTTP {
+		return httpError.StatusCode == http.StatusTooManyRequests || httpError.StatusCode >= http.StatusInternalServerError
+	}
+	return IsSyncing(err) || IsOverloaded(err) || hasCode(err, pinapi.CodeReceiptTimeout) || hasCode(err, pinapi.CodeInternal) ||
+		errors.Is(err, ErrInvalidProof) || isTransportFailure(err)
+}
+
+// IsSyncing reports whether a node refused a request because it is catching up, cut off or stopping.
+func IsSyncing(err error) bool {
+	return hasCode(err, pinapi.CodeSyncing) || hasCode(err, pinapi.CodeNotReady)
+}
+
+// IsOverloaded reports whether a node refused a request because one of its queues is full.
+func IsOverloaded(err error) bool { return hasCode(err, pinapi.CodeOverloaded) }
+
+func hasCode(err error, code int) bool {
+	nodeError, isNodeError := errors.AsType[rpc.Error](err)
+	return isNodeError && nodeError.ErrorCode() == code
+}
+
+func isTransportFailure(err error) bool {
+	_, isNetworkError := errors.AsType[net.Error](err)
+	_, isWebSocketClose := errors.AsType[*websocket.CloseError](err)
+	return isNetworkError || isWebSocketClose || errors.Is(err, errNoReply) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+)
+
+// GetStatus returns the node's identity and progress, also while it is syncing.
+func (c *Client) GetStatus(ctx context.Context) (pinapi.NodeStatus, error) {
+	return callMethod[pinapi.NodeStatus](ctx, c, "pin_getStatus")
+}
+
+// GetPin returns the pin of block, or ethereum.NotFound.
+func (c *Client) GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, error) {
+	return callMethod[pinapi.Pin](ctx, c, "pin_getPin", block)
+}
+
+// GetOutputs looks up at most pinapi.MaxQueries outpoints at the pin of a recent block.
+func (c *Client) GetOutputs(ctx context.Context, outpoints []pinapi.Outpoint, block pinapi.BlockID) (pinapi.OutputsAtPin, error) {
+	return callMethod[pinapi.OutputsAtPin](ctx, c, "pin_getOutputs", outpoints, block)
+}
+
+// GetConfirmations looks up at most pinapi.MaxQueries txids at the pin of a recent block.
+func (c *Client) GetConfirmations(ctx context.Context, txids []common.Hash, block pinapi.BlockID) (pinapi.ConfirmationsAtPin, error) {
+	return callMethod[pinapi.ConfirmationsAtPin](ctx, c, "pin_getConfirmations", txids, block)
+}
+
+// GetFinality returns the finality level of block, or ethereum.NotFound if it is not finalized.
+func (c *Client) GetFinality(ctx context.Context, block pinapi.BlockID) (pinapi.Finality, error) {
+	return callMethod[pinapi.Finality](ctx, c, "pin_getFinality", block)
+}
+
+// GetReorgs returns up to count reorgs from firstIndex on. count is at most pinapi.MaxPageLength.
+func (c *Client) GetReorgs(ctx context.Context, firstIndex, count uint64) ([]pinapi.Reorg, error) {
+	return callMethod[[]pinapi.Reorg](ctx, c, "pin_getReorgs", firstIndex, count)
+}
+
+// GetAnchors returns up to count accepted anchors from firstIndex on, including orphaned ones.
+// count is at most pinapi.MaxPageLength.
+func (c *Client) GetAnchors(ctx context.Context, firstIndex, count uint64) ([]pinapi.Anchor, error) {
+	return callMethod[[]pinapi.Anchor](ctx, c, "pin_getAnchors", firstIndex, count)
+}
+
+// GetAnchorConflicts is like GetAnchors, for certified anchors that contradict the chain's history.
+func (c *Client) GetAnchorConflicts(ctx context.Context, firstIndex, count uint64) ([]pinapi.Anchor, error) {
+	return callMethod[[]pinapi.Anchor](ctx, c, "pin_getAnchorConflicts", firstIndex, count)
+}
+
+// GetBlockSummaries returns the summaries of up to count blocks from firstHeight on; fewer if the
+// range passes the latest block. count is at most pinapi.MaxPageLength.
+func (c *Client) GetBlockSummaries(ctx context.Context, firstHeight, count uint64) ([]pinapi.BlockSummary, error) {
+	return callMethod[[]pinapi.BlockSummary](ctx, c, "pin_getBlockSummaries", firstHeight, count)
+}

@@ -1,0 +1,185 @@
+// Package pinapi defines the parameters, results, error codes and list limits of the pin_
+// JSON-RPC methods. The node and the Go client share it.
+//
+// Integers are JSON numbers, except cumulative work, which is a hex quantity. External block
+// hashes and txids are in the order that block explorers display.
+package pinapi
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+// JSON-RPC error codes, beside go-ethereum's default of -32000 for a refused request.
+const (
+	// CodeReverted carries the revert data of eth_call or eth_estimateGas.
+	CodeReverted = 3
+	// CodeReceiptTimeout means that a submitted transaction has no receipt yet (EIP-7966).
+	CodeReceiptTimeout = 4
+	// CodeNotReady replaces CodeSyncing in eth_sendRawTransactionSync (EIP-7966).
+	CodeNotReady = 5
+	// CodeSyncing means that the node is catching up, cut off or stopping.
+	CodeSyncing = -32002
+	// CodeOverloaded means that a queue of the node is full.
+	CodeOverloaded = -32005
+	// CodeInvalidParams marks a malformed parameter, or one past a limit.
+	CodeInvalidParams = -32602
+	// CodeInternal marks a local failure of the node.
+	CodeInternal = -32603
+)
+
+const (
+	// MaxQueries bounds the list parameter of pin_getOutputs and pin_getConfirmations.
+	MaxQueries = 10_000
+	// MaxPageLength bounds the count parameter of the methods that return a range of records.
+	MaxPageLength = 1000
+)
+
+// NodeStatus is the result of pin_getStatus, which a node answers also while it is syncing.
+type NodeStatus struct {
+	GenesisHash    common.Hash `json:"genesisHash"`
+	ChainID        uint64      `json:"chainId"`
+	ValidatorIndex int         `json:"validatorIndex"`
+	ValidatorCount int         `json:"validatorCount"`
+	// Syncing means that the node refuses reads, and that the values below may be old.
+	Syncing bool `json:"syncing"`
+	// CertifiedHeight is the height of the latest block: the highest with a checkpoint certificate.
+	// It is 0 between a start of the node and its first certificate.
+	CertifiedHeight uint64      `json:"certifiedHeight"`
+	CertifiedHash   common.Hash `json:"certifiedHash"`
+	// ExecutedHeight shows progress only. Blocks above CertifiedHeight cannot be read.
+	ExecutedHeight uint64 `json:"executedHeight"`
+	// SuperfinalHeight, AnchoredHeight and Pin are those of the block at CertifiedHeight. The two
+	// heights are 0 if the node is syncing and no longer holds that block's state.
+	SuperfinalHeight uint64 `json:"superfinalHeight"`
+	AnchoredHeight   uint64 `json:"anchoredHeight"`
+	Pin              Pin    `json:"pin"`
+	// ObserverTip is the tip of the external chain that this node has validated and indexed.
+	ObserverTip          ExternalBlock `json:"observerTip"`
+	ObserverHeaderHeight uint32        `json:"observerHeaderHeight"`
+	ValidatorPeerCount   int           `json:"validatorPeerCount"`
+	ExternalPeerCount    int           `json:"externalPeerCount"`
+}
+
+// ExternalBlock identifies a block of the external chain.
+type ExternalBlock struct {
+	Height uint32      `json:"height"`
+	Hash   common.Hash `json:"hash"`
+}
+
+// Pin is the external block from which a local block answers every query.
+type Pin struct {
+	ExternalBlock
+	// Work is the cumulative work from the external genesis block.
+	Work *hexutil.Big `json:"work"`
+	// ReorgCount is the number of times that the pin has switched branch.
+	ReorgCount uint64 `json:"reorgCount"`
+}
+
+// Outpoint names an external output.
+type Outpoint struct {
+	Txid common.Hash `json:"txid"`
+	Vout uint32      `json:"vout"`
+}
+
+// OutputStatus is the state of an external output at a pin.
+type OutputStatus string
+
+// The values of OutputStatus have the meanings of IExternalChain.Status.
+const (
+	StatusAbsent        OutputStatus = "ABSENT"
+	StatusUnspent       OutputStatus = "UNSPENT"
+	StatusRecentlySpent OutputStatus = "RECENTLY_SPENT"
+	StatusUnspendable   OutputStatus = "UNSPENDABLE"
+)
+
+// Output is the answer that a contract gets from IExternalChain.getOutput. Every other field of an
+// output with StatusAbsent is zero.
+type Output struct {
+	OutputID common.Hash  `json:"outputId"`
+	Status   OutputStatus `json:"status"`
+	// Value is in satoshis.
+	Value uint64 `json:"value"`
+	// ScriptHash is the SHA-256 of the output script.
+	ScriptHash    common.Hash `json:"scriptHash"`
+	Height        uint32      `json:"height"`
+	Confirmations uint32      `json:"confirmations"`
+	Coinbase      bool        `json:"coinbase"`
+	// SpentHeight is 0 unless Status is StatusRecentlySpent.
+	SpentHeight uint32 `json:"spentHeight"`
+}
+
+// OutputsAtPin is the result of pin_getOutputs.
+type OutputsAtPin struct {
+	// LocalHeight is the block whose pin answered.
+	LocalHeight uint64   `json:"localHeight"`
+	Pin         Pin      `json:"pin"`
+	Outputs     []Output `json:"outputs"`
+}
+
+// ConfirmationsAtPin is the result of pin_getConfirmations.
+type ConfirmationsAtPin struct {
+	// LocalHeight is the block whose pin answered.
+	LocalHeight uint64 `json:"localHeight"`
+	Pin         Pin    `json:"pin"`
+	// Confirmations holds 0 for a transaction whose outputs are all absent.
+	Confirmations []uint32 `json:"confirmations"`
+}
+
+// Reorg records that the pin switched to a branch that does not contain the previous pin.
+type Reorg struct {
+	Index       uint64        `json:"index"`
+	LocalHeight uint64        `json:"localHeight"`
+	OldPin      ExternalBlock `json:"oldPin"`
+	NewPin      ExternalBlock `json:"newPin"`
+	ForkPoint   ExternalBlock `json:"forkPoint"`
+	// Depth is OldPin.Height - ForkPoint.Height.
+	Depth uint32 `json:"depth"`
+	// Deep means that Depth reaches the confirmation depth, so credited deposits may be gone.
+	Deep bool `json:"deep"`
+}
+
+// Anchor records an external output that carries a certified checkpoint at the confirmation depth.
+type Anchor struct {
+	Index       uint64      `json:"index"`
+	LocalHeight uint64      `json:"localHeight"`
+	BlockHash   common.Hash `json:"blockHash"`
+	Outpoint
+	ExternalHeight uint32 `json:"externalHeight"`
+	// Orphaned means that a deep reorg removed the anchor. Its block stays superfinal.
+	Orphaned bool `json:"orphaned"`
+}
+
+// FinalityLevel states what protects a local block from reverting.
+type FinalityLevel string
+
+const (
+	// LevelFinalized means that validators have finalized the block and certified its result.
+	LevelFinalized FinalityLevel = "finalized"
+	// LevelSuperfinal means that an anchor that covers the block has reached the confirmation depth.
+	LevelSuperfinal FinalityLevel = "superfinal"
+)
+
+// Finality is the result of pin_getFinality.
+type Finality struct {
+	Height uint64        `json:"height"`
+	Hash   common.Hash   `json:"hash"`
+	Level  FinalityLevel `json:"level"`
+	// Anchored means that a deep anchor that covers the block is on the pinned chain now. A deep
+	// reorg can clear it until the next anchor, whereas Level never falls.
+	Anchored bool `json:"anchored"`
+}
+
+// BlockSummary is an element of the result of pin_getBlockSummaries.
+type BlockSummary struct {
+	Height uint64      `json:"height"`
+	Hash   common.Hash `json:"hash"`
+	// TimestampMs is the block time in milliseconds since the Unix epoch.
+	TimestampMs uint64 `json:"timestampMs"`
+	Pin         Pin    `json:"pin"`
+	// TransactionCount includes the system transaction, if the block has one.
+	TransactionCount int    `json:"transactionCount"`
+	GasUsed          uint64 `json:"gasUsed"`
+	// QueryCount is the number of external queries that the block's transactions made.
+	QueryCount uint64 `json:"queryCount"`
+}

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+const (
+	// maxIdleConnections bounds the pooled HTTP connections to one node. Each waiting send occupies
+	// a connection, and one block releases thousands at once; net/http's default keeps only 2.
+	maxIdleConnections = 16384
+	// idleConnectionTimeout is below the node's, so that no request races with the node's close.
+	idleConnectionTimeout = 90 * time.Second
+	// maxReplyBytes bounds the memory that a node can make one call consume.
+	maxReplyBytes = 256 << 20
+)
+
+func newTransport() *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     idleConnectionTimeout,
+	}
+}
+
+func dialRPC(ctx context.Context, url string, transport http.RoundTripper) (*rpc.Client, error) {
+	// go-ethereum would open any other string as the path of an IPC socket.
+	if scheme, _, _ := strings.Cut(url, "://"); !slices.Contains([]string{"http", "https", "ws", "wss"}, strings.ToLower(scheme)) {
+		return nil, errors.New("the URL must start with http://, https://, ws:// or wss://")
+	}
+	httpClient := &http.Client{
+		Transport: replyLimiter{transport},
+		// A node is not trusted to direct requests to another host.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	return rpc.DialOptions(ctx, url, rpc.WithHTTPClient(httpClient), rpc.WithWebsocketMessageSizeLimit(maxReplyBytes))
+}
+
+// replyLimiter fails the read of a response body at maxReplyBytes.
+type replyLimiter struct {
+	next http.RoundTripper
+}
+
+func (l replyLimiter) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := l.next.RoundTrip(request)
+	if err == nil {
+		response.Body = http.MaxBytesReader(nil, response.Body, maxReplyBytes)
+	}
+	return response, err
+}
