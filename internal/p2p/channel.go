@@ -13,11 +13,12 @@ type ChannelID uint8
 
 // The ids in use. They are part of the wire format.
 const (
-	ChannelPinAttestation ChannelID = 1
-	ChannelCheckpointVote ChannelID = 2
-	ChannelTransactions   ChannelID = 3
-	ChannelExternalBlock  ChannelID = 4
-	ChannelAnchor         ChannelID = 5
+	ChannelPinAttestation        ChannelID = 1
+	ChannelCheckpointVote        ChannelID = 2
+	ChannelTransactions          ChannelID = 3
+	ChannelExternalBlock         ChannelID = 4
+	ChannelAnchor                ChannelID = 5
+	ChannelCheckpointCertificate ChannelID = 6
 )
 
 // maxReceiveQueueBytes bounds one peer's messages that wait for the handler of one bulk channel.
