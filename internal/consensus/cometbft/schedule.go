@@ -1,0 +1,33 @@
+package cometbft
+
+import (
+	"sync/atomic"
+
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+// leaderSchedule predicts proposers without CometBFT's state lock. With equal voting power, round r
+// of height h belongs to order[(h-1+r) mod n]. So the leader after a failed round is the one that
+// was next in any case.
+type leaderSchedule struct {
+	// order lists the validators by CometBFT address.
+	order []quorum.ValidatorIndex
+	// proposedHeight is the last height whose payload is known to be built.
+	proposedHeight atomic.Int64
+}
+
+func newLeaderSchedule(genesis *types.GenesisDoc) *leaderSchedule {
+	order := sortValidators(len(genesis.Validators), func(index quorum.ValidatorIndex) []byte { return genesis.Validators[index].Address })
+	return &leaderSchedule{order: order}
+}
+
+func (s *leaderSchedule) listNextLeaders(count int) []quorum.ValidatorIndex {
+	first := int(s.proposedHeight.Load() % int64(len(s.order)))
+	var leaders []quorum.ValidatorIndex
+	for offset := range min(count, len(s.order)) {
+		leaders = append(leaders, s.order[(first+offset)%len(s.order)])
+	}
+	return leaders
+}
