@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 
@@ -70,6 +71,22 @@ type PinProof struct {
 	Certificate quorum.Certificate
 	// Headers runs from the child of the fork point through the new pin to its pin_lag-th descendant.
 	Headers []RawHeader
+}
+
+// AppendHeader adds header to the end of p.Headers.
+func (p *PinProof) AppendHeader(header wire.BlockHeader) {
+	var buffer bytes.Buffer
+	_ = header.Serialize(&buffer) // A bytes.Buffer does not fail.
+	p.Headers = append(p.Headers, RawHeader(buffer.Bytes()))
+}
+
+// DecodeHeaders returns the parsed p.Headers.
+func (p *PinProof) DecodeHeaders() []wire.BlockHeader {
+	headers := make([]wire.BlockHeader, len(p.Headers))
+	for index := range headers {
+		_ = headers[index].Deserialize(bytes.NewReader(p.Headers[index][:])) // Any 80 bytes parse.
+	}
+	return headers
 }
 
 // AnchorClaim is a leader's assertion that an external output holds an anchor.
