@@ -1,0 +1,125 @@
+package checkpoint
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	// maxLagBlocks is how far behind the network a node still votes and answers.
+	maxLagBlocks = 32
+	// votesPerValidator keeps the votes for every block within maxLagBlocks, with slack.
+	votesPerValidator = 4 * maxLagBlocks
+)
+
+// Vote is the message on p2p.ChannelCheckpointVote, in RLP. The link identifies the signer.
+type Vote struct {
+	Checkpoint protocol.Checkpoint
+	Signature  quorum.Signature
+}
+
+// certifier is the deterministic state machine that compares votes with this node's results.
+type certifier struct {
+	set          *quorum.Set
+	getBlockHash func(protocol.Height) (common.Hash, error)
+	votes        *quorum.Pool[protocol.Checkpoint]
+
+	executedHeight protocol.Height
+	// votedHeights holds the highest height for which each validator has voted.
+	votedHeights []protocol.Height
+	// ahead holds the latest checkpoints above executedHeight that have f+1 votes.
+	ahead []protocol.Checkpoint
+
+	// certified and quorumCertified are the highest matching checkpoints with f+1 and q votes.
+	certified, quorumCertified protocol.CertifiedCheckpoint
+}
+
+func newCertifier(set *quorum.Set, getBlockHash func(protocol.Height) (common.Hash, error)) *certifier {
+	return &certifier{
+		set:          set,
+		getBlockHash: getBlockHash,
+		votes:        quorum.NewPool[protocol.Checkpoint](set, votesPerValidator),
+		votedHeights: make([]protocol.Height, set.Size()),
+	}
+}
+
+// getNetworkHeight returns a height that at least one honest validator has executed.
+func (c *certifier) getNetworkHeight() protocol.Height {
+	heights := slices.Clone(c.votedHeights)
+	slices.Sort(heights)
+	return heights[len(heights)-c.set.WeakQuorum()]
+}
+
+func (c *certifier) addVote(signer quorum.ValidatorIndex, vote Vote) error {
+	checkpoint := vote.Checkpoint
+	c.votedHeights[signer] = max(c.votedHeights[signer], checkpoint.Height)
+	if checkpoint.Height <= c.quorumCertified.Height || !c.votes.AddVote(checkpoint, signer, vote.Signature) ||
+		c.votes.VoteCount(checkpoint) < c.set.WeakQuorum() {
+		return nil
+	}
+	if checkpoint.Height <= c.executedHeight {
+		return c.certify(checkpoint)
+	}
+	if !slices.Contains(c.ahead, checkpoint) {
+		c.ahead = append(c.ahead, checkpoint)
+		c.ahead = c.ahead[max(0, len(c.ahead)-votesPerValidator):]
+	}
+	return nil
+}
+
+func (c *certifier) setExecutedHeight(height protocol.Height) error {
+	c.executedHeight = height
+	isExecuted := func(checkpoint protocol.Checkpoint) bool { return checkpoint.Height <= height }
+	for _, checkpoint := range c.ahead {
+		if !isExecuted(checkpoint) {
+			continue
+		}
+		if err := c.certify(checkpoint); err != nil {
+			return err
+		}
+	}
+	c.ahead = slices.DeleteFunc(c.ahead, isExecuted)
+	return nil
+}
+
+// certify advances both certified checkpoints to an executed height, as far as the votes allow.
+func (c *certifier) certify(checkpoint protocol.Checkpoint) error {
+	if err := c.advance(&c.certified, checkpoint, c.set.WeakQuorum()); err != nil {
+		return err
+	}
+	return c.advance(&c.quorumCertified, checkpoint, c.set.Quorum())
+}
+
+func (c *certifier) advance(highest *protocol.CertifiedCheckpoint, checkpoint protocol.Checkpoint, threshold int) error {
+	if checkpoint.Height <= highest.Height {
+		return nil
+	}
+	certificate, isCertified := c.votes.Certify(checkpoint, threshold)
+	if !isCertified {
+		return nil
+	}
+	if err := checkOwnResult(checkpoint, c.getBlockHash); err != nil {
+		return err
+	}
+	*highest = protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate}
+	return nil
+}
+
+// checkOwnResult compares a certified checkpoint with this node's block. One of the signers is
+// honest, so a mismatch means that this node's index or state is wrong.
+func checkOwnResult(certified protocol.Checkpoint, getBlockHash func(protocol.Height) (common.Hash, error)) error {
+	ownHash, err := getBlockHash(certified.Height)
+	if err != nil {
+		return err
+	}
+	if ownHash != certified.BlockHash {
+		return errkind.Corruptf("this node computed hash %s for block %d, but the validators certified %s",
+			ownHash, certified.Height, certified.BlockHash)
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+// Package checkpoint certifies the results of execution.
+//
+// Each validator signs the height and hash of every block that it has finalized and executed.
+// f+1 matching votes prove finality and result; a node shows a block only once it holds them and
+// its own result matches. q matching votes make the certificate that an anchor carries.
+package checkpoint
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/kvstore"
+	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+const (
+	// maxMessageBytes bounds a vote, a certificate and a certificate request.
+	maxMessageBytes = 512
+	// voteQueueLength bounds the received votes that wait for Run. A full queue blocks the link.
+	voteQueueLength = 4096
+	// maxCertificateAge is the time without a new certificate after which a node is cut off.
+	maxCertificateAge = 5 * time.Second
+	// maxBlockAge catches a node that receives old votes late. It compares clocks of different
+	// machines, so it is far above the tolerated skew.
+	maxBlockAge = time.Minute
+)
+
+// Config holds the dependencies of a Tracker.
+type Config struct {
+	Network   *protocol.Network
+	Signer    *quorum.Signer
+	Mesh      *p2p.Mesh
+	Directory string
+	// Finalized is the last ordered payload.
+	Finalized *watch.Value[*protocol.SealedPayload]
+	// WatchExecuted returns the executed height, and a channel that is closed when it changes.
+	WatchExecuted func() (protocol.Height, <-chan struct{})
+	// GetHeader returns the header of an executed block.
+	GetHeader func(protocol.Height) (*types.Header, error)
+	Now       func() time.Time
+	Logger    *slog.Logger
+}
+
+type receivedVote struct {
+	signer quorum.ValidatorIndex
+	vote   Vote
+}
+
+// Tracker exchanges checkpoint votes and publishes the certified heights.
+type Tracker struct {
+	config             Config
+	store              store
+	voteChannel        *p2p.Channel
+	certificateService *p2p.Service
+	receivedVotes      chan receivedVote
+	stopped            chan struct{}
+
+	// certifier belongs to the goroutine of Run.
+	certifier *certifier
+
+	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
+	latestOwnVote              atomic.Pointer[[]byte]
+	// currentUntil is when the certified block stops counting as the latest; nil if it does not.
+	currentUntil atomic.Pointer[time.Time]
+}
+
+// Open opens the certificate store and registers with config.Mesh, which must not run yet.
+func Open(config Config) (*Tracker, error) {
+	identity := kvstore.Identity{FormatVersion: storeFormatVersion, NetworkHash: config.Network.GenesisHash}
+	db, err := kvstore.Open(config.Directory, identity, &pebble.Options{}, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	t := &Tracker{config: config, store: store{db}, receivedVotes: make(chan receivedVote, voteQueueLength), stopped: make(chan struct{})}
+	t.certifier = newCertifier(config.Network.ValidatorSet, t.getBlockHash)
+	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
+		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveVote,
+	})
+	t.certificateService = config.Mesh.OpenService(p2p.ServiceConfig{
+		ID: p2p.ChannelCheckpointCertificate, MaxRequestBytes: maxMessageBytes, MaxReplyBytes: maxMessageBytes, Serve: t.serveCertificate,
+	})
+	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
+		if message := t.latestOwnVote.Load(); message != nil {
+			t.voteChannel.Send(peer, *message)
+		}
+	})
+	return t, nil
+}
+
+// Close closes the store, after Run and all readers have finished.
+func (t *Tracker) Close() error { return t.store.db.Close() }
+
+// Certified returns the highest block with f+1 votes that match this node's result. Nothing above
+// it may be shown. It is the zero value until the first certificate after a start.
+func (t *Tracker) Certified() *watch.Value[protocol.CertifiedCheckpoint] { return &t.certified }
+
+// QuorumCertified is like Certified, with q votes.
+func (t *Tracker) QuorumCertified() *watch.Value[protocol.CertifiedCheckpoint] {
+	return &t.quorumCertified
+}
+
+// CheckCurrent returns an error that wraps errkind.ErrUnavailable while this node is catching up
+// or cut off, and so must not present its certified block as the latest.
+func (t *Tracker) CheckCurrent() error {
+	if deadline := t.currentUntil.Load(); deadline != nil && t.config.Now().Before(*deadline) {
+		return nil
+	}
+	return errkind.Unavailablef("this node is catching up or cut off: its certified height is %d and its finalized height is %d",
+		t.certified.Load().Height, t.config.Finalized.Load().Height)
+}
+
+// Run votes and counts votes until ctx ends. It returns an error that wraps errkind.ErrCorrupt
+// if f+1 validators certify a block hash that differs from this node's.
+func (t *Tracker) Run(ctx context.Context) error {
+	defer close(t.stopped)
+	defer t.currentUntil.Store(nil)
+	height, executed := t.config.WatchExecuted()
+	err := t.voteForBlocks(max(height, 1), height)
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case received := <-t.receivedVotes:
+			err = t.addVote(received.signer, received.vote)
+		case <-executed:
+			first := height + 1
+			height, executed = t.config.WatchExecuted()
+			err = t.voteForBlocks(first, height)
+		}
+	}
+	return err
+}
+
+func (t *Tracker) receiveVote(signer quorum.ValidatorIndex, message []byte) {
+	var vote Vote
+	if err := rlp.DecodeBytes(message, &vote); err != nil {
+		t.config.Logger.Debug("dropped a malformed checkpoint vote", "peer", signer, "error", err)
+		return
+	}
+	select {
+	case t.receivedVotes <- receivedVote{signer, vote}:
+	case <-t.stopped:
+	}
+}
+
+// voteForBlocks handles the newly executed blocks from first to last.
+func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
+	if err := t.certifier.setExecutedHeight(last); err != nil {
+		return err
+	}
+	for height := max(first, t.getLowestCurrentHeight()); height <= last; height++ {
+		blockHash, err := t.getBlockHash(height)
+		if err != nil {
+			return err
+		}
+		checkpoint := protocol.Checkpoint{Height: height, BlockHash: blockHash}
+		vote := Vote{Checkpoint: checkpoint, Signature: t.config.Signer.Sign(checkpoint.Statement())}
+		message := protocol.MustEncodeRLP(&vote)
+		t.latestOwnVote.Store(&message)
+		t.voteChannel.Broadcast(message)
+		if err := t.addVote(t.config.Signer.Index(), vote); err != nil {
+			return err
+		}
+	}
+	return t.publishCertificates()
+}
+
+func (t *Tracker) addVote(signer quorum.ValidatorIndex, vote Vote) error {
+	if err := t.certifier.addVote(signer, vote); err != nil {
+		return err
+	}
+	return t.publishCertificates()
+}
+
+func (t *Tracker) publishCertificates() error {
+	if certified := t.certifier.certified; certified.Height > t.certified.Load().Height {
+		header, err := t.config.GetHeader(certified.Height)
+		if err != nil {
+			return err
+		}
+		// A reader that sees the new height must find its certificate.
+		if err := t.store.put(certified); err != nil {
+			return err
+		}
+		t.certified.Store(certified)
+		if certified.Height >= t.getLowestCurrentHeight() && t.config.Now().Sub(time.Unix(int64(header.Time), 0)) < maxBlockAge {
+			t.currentUntil.Store(new(t.config.Now().Add(maxCertificateAge)))
+		}
+	}
+	if certified := t.certifier.quorumCertified; certified.Height > t.quorumCertified.Load().Height {
+		t.quorumCertified.Store(certified)
+	}
+	return nil
+}
+
+// getLowestCurrentHeight returns the lowest height within maxLagBlocks of the network.
+func (t *Tracker) getLowestCurrentHeight() protocol.Height {
+	return max(t.certifier.getNetworkHeight(), t.config.Finalized.Load().Height, maxLagBlocks) - maxLagBlocks
+}
+
+func (t *Tracker) getBlockHash(height protocol.Height) (common.Hash, error) {
+	header, err := t.config.GetHeader(height)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return header.Hash(), nil
+}

@@ -1,0 +1,168 @@
+package checkpoint
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"math/big"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/p2p/p2ptest"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+var blockTime = time.Unix(1_800_000_000, 0)
+
+// validator is a Tracker on a fake chain and clock.
+type validator struct {
+	*Tracker
+	executed watch.Value[protocol.Height]
+	elapsed  watch.Value[time.Duration]
+	// stateRoot is in every header, so a non-zero value makes this validator diverge.
+	stateRoot common.Hash
+	runResult chan error
+}
+
+func (v *validator) getHeader(height protocol.Height) (*types.Header, error) {
+	return &types.Header{Number: big.NewInt(int64(height)), Root: v.stateRoot, Time: uint64(blockTime.Unix())}, nil
+}
+
+func waitForHeight(t *testing.T, value *watch.Value[protocol.CertifiedCheckpoint], height protocol.Height) protocol.CertifiedCheckpoint {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	certified, err := value.WaitUntil(ctx, func(certified protocol.CertifiedCheckpoint) bool { return certified.Height == height })
+	require.NoError(t, err)
+	return certified
+}
+
+// startValidators runs four trackers on meshes that are not connected yet.
+func startValidators(t *testing.T) (*protocoltest.Fixture, *p2ptest.Cluster, []*validator) {
+	fixture := protocoltest.NewFixture(t, 4)
+	var validators []*validator
+	var running sync.WaitGroup
+	directories := []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()}
+	t.Cleanup(func() {
+		running.Wait()
+		for _, v := range validators {
+			require.NoError(t, v.Close())
+		}
+	})
+	cluster := p2ptest.NewCluster(t, fixture)
+	var finalized watch.Value[*protocol.SealedPayload]
+	finalized.Store(fixture.Network.GenesisPayload())
+	for index, signer := range fixture.Signers {
+		v := &validator{runResult: make(chan error, 1)}
+		var err error
+		v.Tracker, err = Open(Config{
+			Network: fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index],
+			Finalized: &finalized, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
+			Now: func() time.Time { return blockTime.Add(v.elapsed.Load()) },
+		})
+		require.NoError(t, err)
+		running.Go(func() { v.runResult <- v.Run(t.Context()) })
+		validators = append(validators, v)
+	}
+	return fixture, cluster, validators
+}
+
+func TestBlockIsShownOnlyWithVotesAndOwnResult(t *testing.T) {
+	fixture, cluster, validators := startValidators(t)
+	set := fixture.Network.ValidatorSet
+	validators[0].executed.Store(1)
+	validators[1].executed.Store(1)
+	cluster.Start()
+
+	certified := waitForHeight(t, validators[0].Certified(), 1)
+	require.NoError(t, set.VerifyCertificate(certified.Statement(), certified.Certificate, set.WeakQuorum()))
+	require.Zero(t, validators[0].QuorumCertified().Load().Height)
+	require.Zero(t, validators[2].Certified().Load().Height)
+	require.ErrorIs(t, validators[2].CheckCurrent(), errkind.ErrUnavailable)
+
+	validators[2].executed.Store(1)
+	certified = waitForHeight(t, validators[2].QuorumCertified(), 1)
+	require.NoError(t, set.VerifyCertificate(certified.Statement(), certified.Certificate, set.Quorum()))
+}
+
+func TestNodeWithoutFreshCertificatesIsNotCurrent(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	cluster.Start()
+	certifyBlock := func(height protocol.Height) {
+		for _, v := range validators {
+			v.executed.Store(height)
+		}
+		waitForHeight(t, validators[0].QuorumCertified(), height)
+	}
+	certifyBlock(1)
+	require.NoError(t, validators[0].CheckCurrent())
+	validators[0].elapsed.Store(maxCertificateAge)
+	require.ErrorIs(t, validators[0].CheckCurrent(), errkind.ErrUnavailable, "cut off")
+	certifyBlock(2)
+	require.NoError(t, validators[0].CheckCurrent())
+	validators[0].elapsed.Store(maxBlockAge)
+	certifyBlock(3)
+	require.ErrorIs(t, validators[0].CheckCurrent(), errkind.ErrUnavailable, "new certificate for an old block")
+}
+
+func TestDivergentNodeStops(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	cluster.Start()
+	validators[3].stateRoot = common.Hash{1}
+	for _, v := range validators {
+		v.executed.Store(1)
+	}
+	require.ErrorIs(t, <-validators[3].runResult, errkind.ErrCorrupt)
+	require.Zero(t, validators[3].Certified().Load().Height)
+	require.Error(t, validators[3].CheckCurrent())
+	certified := waitForHeight(t, validators[0].QuorumCertified(), 1)
+	require.Equal(t, []quorum.ValidatorIndex{0, 1, 2}, certified.Certificate.ListSigners())
+}
+
+func TestFindCertificateFetchesMissedCertificates(t *testing.T) {
+	const lastHeight = 2 * maxCertificateDistance
+	_, cluster, validators := startValidators(t)
+	for index := range 3 {
+		cluster.StartMesh(index)
+	}
+	for height := protocol.Height(1); height <= lastHeight; height++ {
+		for _, v := range validators[:3] {
+			v.executed.Store(height)
+		}
+		waitForHeight(t, validators[0].QuorumCertified(), height)
+	}
+	late := validators[3]
+	late.executed.Store(lastHeight)
+	cluster.Start()
+	waitForHeight(t, late.Certified(), lastHeight)
+
+	for height, expectedHeight := range map[protocol.Height]protocol.Height{2: 2, lastHeight - 1: lastHeight} {
+		certified, err := late.FindCertificate(height)
+		require.NoError(t, err)
+		require.Equal(t, expectedHeight, certified.Height)
+	}
+	_, err := late.FindCertificate(lastHeight + 1)
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
+}
+
+func TestLiarsNeitherRaiseTheNetworkHeightNorStopANode(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 7)
+	certifier := newCertifier(fixture.Network.ValidatorSet, func(protocol.Height) (common.Hash, error) { return common.Hash{}, nil })
+	require.NoError(t, certifier.setExecutedHeight(1))
+	for _, liar := range fixture.Signers[:2] {
+		for _, height := range []protocol.Height{1, math.MaxUint64} {
+			checkpoint := protocol.Checkpoint{Height: height, BlockHash: common.Hash{1}}
+			require.NoError(t, certifier.addVote(liar.Index(), Vote{checkpoint, liar.Sign(checkpoint.Statement())}))
+		}
+	}
+	require.Zero(t, certifier.getNetworkHeight())
+	require.Zero(t, certifier.certified.Height)
+}

@@ -1,0 +1,124 @@
+package protocol_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+)
+
+func newFullPayload(t testing.TB) *protocol.Payload {
+	fixture := protocoltest.NewFixture(t, 4)
+	payload := fixture.Network.GenesisPayload().NewChild(fixture.Network.Timestamp + 1)
+	payload.PinProof = &protocol.PinProof{Slot: 7, Certificate: fixture.SignCertificate(protocol.PinAttestation{}.Statement(), 3)}
+	payload.PinProof.AppendHeader(chaincfg.MainNetParams.GenesisBlock.Header)
+	payload.AnchorClaim = &protocol.AnchorClaim{Outpoint: wire.OutPoint{Index: 2}, Script: []byte{0x6a}}
+	payload.Transactions = [][]byte{{1, 2}, {3}}
+	return payload
+}
+
+func TestPayloadRoundTrip(t *testing.T) {
+	sealed := newFullPayload(t).Seal()
+	decoded, err := protocol.DecodePayload(sealed.Encoding)
+	require.NoError(t, err)
+	require.Equal(t, sealed, decoded)
+	require.Equal(t, *chaincfg.MainNetParams.GenesisHash, decoded.PinProof.DecodeHeaders()[0].BlockHash())
+}
+
+// The hash covers the genesis encoding, key derivation and signed statements. If it changes,
+// stored data needs a new format version and a migration.
+func TestPayloadEncodingIsStable(t *testing.T) {
+	require.Equal(t, "0x9a80598395b316496f7a7e5aaa2fe4dc2569946bdd58974fd240225bade8b668", newFullPayload(t).Seal().Hash.Hex())
+}
+
+func FuzzDecodePayload(f *testing.F) {
+	f.Add(newFullPayload(f).Seal().Encoding)
+	f.Add([]byte{1, 0xc0})
+	f.Fuzz(func(t *testing.T, encoding []byte) {
+		decoded, err := protocol.DecodePayload(encoding)
+		if err != nil {
+			require.ErrorIs(t, err, errkind.ErrInvalid)
+			return
+		}
+		require.Equal(t, encoding, decoded.Seal().Encoding, "a payload has one encoding")
+	})
+}
+
+// loadEditedGenesis writes the genesis of network, applies edit to the text and loads it.
+func loadEditedGenesis(t *testing.T, network *protocol.Network, edit func(string) string) (*protocol.Network, error) {
+	path := filepath.Join(t.TempDir(), "genesis.json")
+	require.NoError(t, configfile.WriteJSON(path, network.Genesis, 0o600))
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte(edit(string(text))), 0o600))
+	return protocol.LoadNetwork(path)
+}
+
+func TestGenesisHashIgnoresFormatting(t *testing.T) {
+	network := protocoltest.NewFixture(t, 4).Network
+	pinHex := network.External.PinHash.Hex()[2:]
+	loaded, err := loadEditedGenesis(t, network, func(text string) string {
+		return "\ufeff" + strings.NewReplacer("\n", " \r\n\r\n", pinHex, strings.ToUpper(pinHex)).Replace(text)
+	})
+	require.NoError(t, err)
+	require.Equal(t, network.GenesisHash, loaded.GenesisHash)
+}
+
+func TestLoadNetworkNamesTheBadField(t *testing.T) {
+	network := protocoltest.NewFixture(t, 2).Network
+	firstKey, secondKey := network.Validators[0].IdentityKey.String(), network.Validators[1].IdentityKey.String()
+	for _, test := range []struct{ original, replacement, expectedError string }{
+		{`"pin_lag": 3`, `"pin_lag": 0`, "external.pin_lag is 0"},
+		{`"pin_lag"`, `"pin_lagg"`, `unknown field "pin_lagg"`},
+		{`"format_version": 1`, `"format_version": 2`, "format_version is 2"},
+		{`"osaka"`, `"london"`, `evm_fork is "london"`},
+		{`"regtest"`, `"testnet"`, `unknown external network "testnet"`},
+		{secondKey, firstKey, "validators 0 and 1 have the same identity_key"},
+		{secondKey, "0x00", "validator 1: identity_key has 1 bytes"},
+	} {
+		_, err := loadEditedGenesis(t, network, strings.NewReplacer(test.original, test.replacement).Replace)
+		require.ErrorContains(t, err, test.expectedError)
+	}
+}
+
+func TestVisitAccounts(t *testing.T) {
+	accounts := []protocol.Account{
+		{Address: common.Address{1}, Balance: uint256.NewInt(1)},
+		{Address: common.Address{2}, Balance: uint256.NewInt(2), Nonce: 3, Code: []byte{4}, Storage: []protocol.StorageSlot{{Value: common.Hash{5}}}},
+	}
+	directory := t.TempDir()
+	accountPath, genesisPath := filepath.Join(directory, "accounts.rlp"), filepath.Join(directory, "genesis.json")
+	genesis := protocoltest.NewFixture(t, 1).Network.Genesis
+	reference, err := protocol.WriteAccountFile(accountPath, slices.Values(accounts[1:]))
+	require.NoError(t, err)
+	genesis.Accounts, genesis.AccountFile = accounts[:1], reference
+	require.NoError(t, configfile.WriteJSON(genesisPath, genesis, 0o600))
+	network, err := protocol.LoadNetwork(genesisPath)
+	require.NoError(t, err)
+
+	var visited []protocol.Account
+	visit := func(account protocol.Account) error {
+		visited = append(visited, account)
+		return nil
+	}
+	require.NoError(t, network.VisitAccounts(visit))
+	require.Equal(t, accounts, visited)
+
+	network.Accounts = accounts
+	require.ErrorContains(t, network.VisitAccounts(visit), "twice")
+
+	require.NoError(t, os.WriteFile(accountPath, []byte{1}, 0o600))
+	require.ErrorContains(t, network.VisitAccounts(visit), "the genesis file expects")
+}

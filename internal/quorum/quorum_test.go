@@ -1,0 +1,132 @@
+package quorum_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/propertytest"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+var (
+	statement      = quorum.Statement{Domain: "test", Body: []byte("body")}
+	otherStatement = quorum.Statement{Domain: "test", Body: []byte("other body")}
+)
+
+func listMembers(fixture *protocoltest.Fixture) []quorum.Member {
+	var members []quorum.Member
+	for _, validator := range fixture.Network.Validators {
+		members = append(members, validator.Member)
+	}
+	return members
+}
+
+func TestNewSetRejectsBadMembers(t *testing.T) {
+	members := listMembers(protocoltest.NewFixture(t, 2))
+	for expectedError, members := range map[string][]quorum.Member{
+		"validator count 0":         nil,
+		"the same bls_public_key":   {members[0], members[0]},
+		"bls_possession_proof does": {{PublicKey: members[0].PublicKey, PossessionProof: members[1].PossessionProof}},
+		"not a valid G2 point":      {{PublicKey: quorum.PublicKey{0xc0}, PossessionProof: quorum.CompressedSignature{0xc0}}},
+	} {
+		_, err := quorum.NewSet([32]byte{}, 0, members)
+		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestCertificateIsBoundToDomainNetworkAndEpoch(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 4)
+	set := fixture.Network.ValidatorSet
+	certificate := fixture.SignCertificate(statement, 3)
+	require.NoError(t, set.VerifyCertificate(statement, certificate, 3))
+
+	otherNetwork, err := quorum.NewSet([32]byte{1}, 0, listMembers(fixture))
+	require.NoError(t, err)
+	otherEpoch, err := quorum.NewSet(fixture.Network.GenesisHash, 1, listMembers(fixture))
+	require.NoError(t, err)
+	require.ErrorIs(t, otherNetwork.VerifyCertificate(statement, certificate, 3), errkind.ErrInvalid)
+	require.ErrorIs(t, otherEpoch.VerifyCertificate(statement, certificate, 3), errkind.ErrInvalid)
+	require.ErrorIs(t, set.VerifyCertificate(otherStatement, certificate, 3), errkind.ErrInvalid)
+	require.ErrorIs(t, set.VerifyCertificate(quorum.Statement{Domain: "other", Body: statement.Body}, certificate, 3), errkind.ErrInvalid)
+}
+
+func TestVerifyCertificateRejectsBadBitmaps(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 4)
+	certificate := fixture.SignCertificate(statement, 3)
+	for expectedError, bitmap := range map[string][]byte{
+		"has 2 bytes":      {0b0111, 0},
+		"has 2 signers":    {0b0011},
+		"signer index 4":   {0b1_0111},
+		"does not match t": {0b1111},
+	} {
+		certificate.Signers = bitmap
+		require.ErrorContains(t, fixture.Network.ValidatorSet.VerifyCertificate(statement, certificate, 3), expectedError)
+	}
+}
+
+func TestTallyCertifiesExactlyTheValidVotes(t *testing.T) {
+	const validatorCount = 10
+	fixture := protocoltest.NewFixture(t, validatorCount)
+	set := fixture.Network.ValidatorSet
+	var choices [validatorCount][]quorum.Signature // valid, forged, malformed
+	for index, signer := range fixture.Signers {
+		choices[index] = []quorum.Signature{signer.Sign(statement), signer.Sign(otherStatement), {1}}
+	}
+	propertytest.Check(t, func(t *rapid.T) {
+		tally := quorum.NewAggregator(set).NewTally(statement)
+		var validSigners []quorum.ValidatorIndex
+		for signer := range quorum.ValidatorIndex(validatorCount) {
+			choice := rapid.IntRange(0, 2).Draw(t, "choice")
+			tally.AddVote(signer, choices[signer][choice])
+			require.False(t, tally.AddVote(signer, choices[signer][choice]), "a signer counts once")
+			if choice == 0 {
+				validSigners = append(validSigners, signer)
+			}
+		}
+		threshold := rapid.IntRange(1, validatorCount).Draw(t, "threshold")
+		certificate, isCertified := tally.Certify(threshold)
+		require.Equal(t, len(validSigners) >= threshold, isCertified)
+		if isCertified {
+			require.True(t, slices.Equal(validSigners, certificate.ListSigners()))
+			require.NoError(t, set.VerifyCertificate(statement, certificate, threshold))
+		}
+	})
+}
+
+func TestForgedVotesCauseOneBisectionPerValidator(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 4)
+	aggregator := quorum.NewAggregator(fixture.Network.ValidatorSet)
+	forged := fixture.Signers[0].Sign(otherStatement)
+
+	first := aggregator.NewTally(statement)
+	require.True(t, first.AddVote(0, forged))
+	_, isCertified := first.Certify(1)
+	require.False(t, isCertified)
+
+	second := aggregator.NewTally(statement)
+	require.False(t, second.AddVote(0, forged))
+	require.True(t, second.AddVote(0, fixture.Signers[0].Sign(statement)))
+}
+
+func TestPoolEvictsOnlyTheFloodingValidatorsVotes(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 4)
+	pool := quorum.NewPool[protocol.Checkpoint](fixture.Network.ValidatorSet, 4)
+	addVote := func(signer quorum.ValidatorIndex, height protocol.Height) {
+		checkpoint := protocol.Checkpoint{Height: height}
+		require.True(t, pool.AddVote(checkpoint, signer, fixture.Signers[signer].Sign(checkpoint.Statement())))
+	}
+	addVote(0, 0)
+	for height := range protocol.Height(20) {
+		addVote(1, height)
+	}
+	_, isCertified := pool.Certify(protocol.Checkpoint{Height: 0}, 2)
+	require.True(t, isCertified)
+	require.Zero(t, pool.VoteCount(protocol.Checkpoint{Height: 15}))
+	require.Equal(t, 1, pool.VoteCount(protocol.Checkpoint{Height: 16}))
+}
