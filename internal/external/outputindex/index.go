@@ -1,0 +1,285 @@
+// Package outputindex answers output queries at any recent block of any branch of the external chain.
+//
+//	              floor                  branch 0       deltas
+//	genesis - - - - o=====o=====o=====o=====o=====o-----o-----o
+//	                       \                             \----o
+//	                        o=====o=====o-----o
+//	                          branch 1
+//
+// The newest blocks of every chain are immutable in-memory deltas. A background flush merges the
+// older ones into the base, a recordstore.Store. A record holds its creation and spend heights,
+// so reading the base at an earlier block is a filter by height. Blocks that fork from the middle
+// of the base are written under a new branch id: nothing is undone, and both branches stay readable.
+//
+// The floor trails the executed pin by the spent window plus a margin. Records that were already
+// spent at the floor, and branches that fork below it, are deleted lazily. A chain that forks below
+// the floor is connected again from genesis, as a second generation beside the first.
+//
+// Invariants:
+//   - An answer is a function of the pin and the spent window. It does not depend on the connection
+//     order or Mode, on flushes or restarts, or on whether obsolete records have been deleted.
+//   - A published state is immutable, and readers never wait for a writer.
+//   - The catalog is committed atomically with the records that it describes, and before the
+//     deletions that it permits. A crash therefore loses only deltas.
+package outputindex
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/external/outputindex/pebblestore"
+	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+)
+
+// MaxUnflushedBlocks is the most blocks of one chain that are held only in memory. It bounds the
+// deltas that a lookup probes, and the blocks that must be connected again after a restart.
+const MaxUnflushedBlocks = 80
+
+// limits are constants that tests reduce.
+type limits struct {
+	// retainedBlocks is the number of newest blocks that a flush leaves in memory, so that ordinary
+	// reorgs never create a branch in the base.
+	retainedBlocks int
+	// minFlushBlocks is the smallest flush. 32 full blocks are about 50 MB of sorted records.
+	minFlushBlocks     int
+	maxUnflushedBlocks int
+	// viewMargin is how far below the executed pin views remain available, for calls at recent
+	// local blocks.
+	viewMargin external.Height
+	// prunePartitionCount is the number of flushes over which one scan for obsolete records is spread.
+	prunePartitionCount int
+}
+
+func getDefaultLimits() limits {
+	return limits{
+		retainedBlocks:      16,
+		minFlushBlocks:      32,
+		maxUnflushedBlocks:  MaxUnflushedBlocks,
+		viewMargin:          256,
+		prunePartitionCount: 32,
+	}
+}
+
+// getMaxDeltaCount bounds the deltas of all chains. It leaves room for the chains of the executed
+// pin, of the block with the most work, and of the block being connected.
+func (l limits) getMaxDeltaCount() int { return 3 * l.maxUnflushedBlocks }
+
+// Mode selects the checks of ConnectBlock. A valid block has the same effect in both modes.
+type Mode uint8
+
+const (
+	// Validate checks that inputs exist, are unspent and mature, that no value is created, and
+	// BIP 30 and BIP 34. The caller has checked the block's structure.
+	Validate Mode = iota
+	// Certified accepts every block. An input that names no unspent output has no effect, a repeated
+	// txid replaces the earlier outputs, and a negative value counts as 0.
+	Certified
+)
+
+var errClosed = errors.New("the output index is closed")
+
+// Config configures an Index.
+type Config struct {
+	Directory string
+	// CacheBytes is the size of the block cache of the base.
+	CacheBytes  int64
+	SpentWindow uint32
+	Params      *chaincfg.Params
+	// Headers holds the header of every block that was connected before Open.
+	Headers *headertree.Tree
+	Logger  *slog.Logger
+}
+
+// Index is the output index. It is safe for concurrent use.
+type Index struct {
+	config Config
+	limits limits
+	store  recordstore.Store
+	// state is replaced under mutex and read without it. It is nil after Close.
+	state atomic.Pointer[state]
+
+	mutex       sync.Mutex
+	flushEnded  sync.Cond
+	flushing    bool
+	executedPin *headertree.Node
+	// failure is errClosed or the error of a flush. It fails every later write.
+	failure error
+}
+
+// Open opens or creates the index in config.Directory. An index that is corrupt, or that names a
+// header outside config.Headers, opens empty.
+func Open(config Config) (*Index, error) {
+	return openIndex(config, getDefaultLimits(), vfs.Default)
+}
+
+func openIndex(config Config, limits limits, fileSystem vfs.FS) (*Index, error) {
+	store, err := pebblestore.Open(pebblestore.Config{
+		FileSystem:  fileSystem,
+		Directory:   config.Directory,
+		CacheBytes:  config.CacheBytes,
+		NetworkHash: *config.Params.GenesisHash,
+		Logger:      config.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open output index: %w", err)
+	}
+	catalog, err := loadCatalog(store, config)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open output index in %s: %w", config.Directory, err), store.Close())
+	}
+	index := &Index{config: config, limits: limits, store: store, executedPin: config.Headers.Genesis()}
+	index.flushEnded.L = &index.mutex
+	index.state.Store(&state{catalog: catalog, base: newSharedSnapshot(store.NewSnapshot())})
+	return index, nil
+}
+
+// Close waits for a running flush and discards the deltas. Existing views stay valid, and the last
+// one to be released closes the base.
+func (x *Index) Close() error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.failure = errClosed
+	x.waitForFlush()
+	last := x.state.Swap(nil)
+	if last == nil {
+		return nil
+	}
+	last.base.Release()
+	return x.store.Close()
+}
+
+// HasBlock reports whether node is connected, which means that its children can be connected.
+// It is always true for the genesis block. It turns false when the floor passes node, when a stale
+// side chain is evicted from memory, and for unflushed blocks after a restart.
+func (x *Index) HasBlock(node *headertree.Node) bool {
+	current := x.state.Load()
+	return current != nil && current.hasBlock(node)
+}
+
+// FindConnectedAncestor returns the highest connected block on the chain that ends at target.
+// Connecting the blocks above it makes target available. The result is the genesis block if
+// target forks below the floor; the index is then rebuilt while existing blocks stay available.
+func (x *Index) FindConnectedAncestor(target *headertree.Node) *headertree.Node {
+	current := x.state.Load()
+	if current == nil {
+		return x.config.Headers.Genesis()
+	}
+	return current.findConnectedAncestor(target)
+}
+
+// GetView returns the view at pin. It returns errkind.ErrUnavailable if pin is not connected, or
+// is so far below the executed pin that records of its spent window may have been deleted.
+func (x *Index) GetView(pin *headertree.Node) (external.View, error) {
+	reader, err := x.openReader(pin)
+	if err != nil {
+		return nil, err
+	}
+	if !isWindowRetained(reader.floorHeight, pin.Height(), x.config.SpentWindow) {
+		reader.release()
+		return nil, errkind.Unavailablef("the spent window of external block %s has expired", pin.Ref())
+	}
+	return &view{reader: reader, pin: pin, spentWindow: x.config.SpentWindow, headers: x.config.Headers}, nil
+}
+
+// ConnectBlock indexes block, whose header is node and whose Merkle root the caller has checked.
+// It does nothing if node is connected. It returns errkind.ErrUnavailable if the parent is not
+// connected, and errkind.ErrInvalid if a check of mode fails. It waits while the flush is behind.
+func (x *Index) ConnectBlock(node *headertree.Node, block *btcutil.Block, mode Mode) error {
+	if *block.Hash() != node.Hash() {
+		panic(fmt.Sprintf("block %s does not match node %s", block.Hash(), node.Ref()))
+	}
+	if x.HasBlock(node) {
+		return nil
+	}
+	parent, err := x.openReader(node.Parent())
+	if err != nil {
+		return err
+	}
+	delta, err := buildDelta(parent, node, block, mode, x.config.Params)
+	parent.release()
+	if err != nil {
+		return fmt.Errorf("connect external block %s: %w", node.Ref(), err)
+	}
+	return x.insertDelta(delta)
+}
+
+func (x *Index) insertDelta(added *delta) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	parent := added.node.Parent()
+	for x.failure == nil && len(x.state.Load().listDeltas(parent)) >= x.limits.maxUnflushedBlocks {
+		x.startFlushIfDue(parent)
+		x.flushEnded.Wait()
+	}
+	if x.failure != nil {
+		return x.failure
+	}
+	// The state may have changed since the delta was built. The delta is still correct, because it
+	// depends only on its chain.
+	current := x.state.Load()
+	if current.hasBlock(added.node) {
+		return nil
+	}
+	if !current.hasBlock(parent) {
+		return newNotConnectedError(parent)
+	}
+	x.state.Store(current.addDelta(added, x.limits.getMaxDeltaCount(), x.executedPin))
+	x.startFlushIfDue(added.node)
+	return nil
+}
+
+// SetExecutedPin sets the block from which expiry counts: the oldest pin that execution may need.
+// pin need not be connected. Nothing expires between Open and the first call. If the spent window
+// of pin has already expired, because execution lost its state, the index is rebuilt.
+func (x *Index) SetExecutedPin(pin *headertree.Node) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	rewound := pin.Height() < x.executedPin.Height()
+	x.executedPin = pin
+	if rewound {
+		x.waitForFlush() // it may be raising the floor for the previous pin
+	}
+	if x.failure != nil {
+		return x.failure
+	}
+	current := x.state.Load()
+	retained := current.catalog.dropGenerations(func(candidate generation) bool {
+		return !isWindowRetained(candidate.floor.Height(), pin.Height(), x.config.SpentWindow)
+	})
+	if len(retained.generations) < len(current.catalog.generations) {
+		x.config.Logger.Warn("rebuilding the output index: the executed pin has expired", "pin", pin.Ref())
+		x.state.Store(current.replaceBase(retained, current.base))
+	}
+	return nil
+}
+
+// openReader returns a reader at node, which the caller must release.
+func (x *Index) openReader(node *headertree.Node) (*reader, error) {
+	for {
+		current := x.state.Load()
+		if current == nil {
+			return nil, errClosed
+		}
+		if !current.hasBlock(node) {
+			return nil, newNotConnectedError(node)
+		}
+		// A failure means that a newer state has been published.
+		if current.base.tryAcquire() {
+			return current.newReader(node), nil
+		}
+	}
+}
+
+func newNotConnectedError(node *headertree.Node) error {
+	return errkind.Unavailablef("external block %s is not in the output index", node.Ref())
+}

@@ -1,0 +1,81 @@
+package outputindex
+
+import (
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+)
+
+// lineage selects the records of one chain from the base.
+type lineage []segment
+
+// segment includes what the blocks of branch up to lastHeight wrote.
+type segment struct {
+	branch     recordstore.BranchID
+	lastHeight external.Height
+}
+
+// getLastHeight returns 0, which is below every record, for a branch outside l.
+func (l lineage) getLastHeight(branch recordstore.BranchID) external.Height {
+	for _, candidate := range l {
+		if candidate.branch == branch {
+			return candidate.lastHeight
+		}
+	}
+	return 0
+}
+
+func (l lineage) includesVersion(version *recordstore.Version) bool {
+	return version.Height <= l.getLastHeight(version.Branch)
+}
+
+// resolveVersions returns the state of an output at the end of l, and the index of the version that
+// holds it, or -1. That is the last included version: the latest creation, from the latest branch.
+func (l lineage) resolveVersions(versions []recordstore.Version) (recordstore.Record, int) {
+	for index := len(versions) - 1; index >= 0; index-- {
+		version := versions[index]
+		if !l.includesVersion(&version) {
+			continue
+		}
+		if version.SpentHeight > l.getLastHeight(version.Branch) {
+			version.SpentHeight = 0
+		}
+		return version.Record, index
+	}
+	return recordstore.Record{}, -1
+}
+
+// retentionRule decides which versions no read at a floor, or at a descendant of it, can need.
+// It has one element for each generation.
+type retentionRule []retainedRange
+
+type retainedRange struct {
+	// all includes every block of the generation, and floor the chain of its floor.
+	all, floor lineage
+}
+
+func newRetentionRule(source catalog) retentionRule {
+	rule := make(retentionRule, len(source.generations))
+	for index, entry := range source.generations {
+		rule[index].floor = entry.getLineage(entry.floor)
+		for _, member := range entry.branches {
+			rule[index].all = append(rule[index].all, segment{branch: member.id, lastHeight: member.tip.Height()})
+		}
+	}
+	return rule
+}
+
+// isObsolete is true for a version from a dropped block, and for one that is superseded, spent or
+// unspendable at the floor. A version is deleted no later than the one that supersedes it, so it
+// never reappears.
+func (r retentionRule) isObsolete(versions []recordstore.Version, index int) bool {
+	for _, retained := range r {
+		if retained.floor.includesVersion(&versions[index]) {
+			record, current := retained.floor.resolveVersions(versions)
+			return index != current || !isSpendable(&record)
+		}
+		if retained.all.includesVersion(&versions[index]) {
+			return false
+		}
+	}
+	return true
+}
