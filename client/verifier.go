@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -36,6 +37,10 @@ func (v *Verifier) ChainID() *big.Int { return new(big.Int).SetUint64(v.network.
 
 // Signer returns the signer for the network's transactions.
 func (v *Verifier) Signer() types.Signer { return types.LatestSignerForChainID(v.ChainID()) }
+
+// ExternalParams returns the parameters of the external chain, which determine its address
+// encoding. The caller must not modify them.
+func (v *Verifier) ExternalParams() *chaincfg.Params { return v.network.ExternalParams }
 
 // VerifyReceipt returns the receipt that proof establishes for transactionHash. Every error wraps
 // ErrInvalidProof.

@@ -8,6 +8,8 @@
 package receiptproof
 
 import (
+	"errors"
+
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -27,18 +29,16 @@ const (
 // Proof is the decoded form of:
 //
 //	| format version, 1 byte | RLP of Proof |
-//
-// Its lists stay encoded until their lengths are checked.
 type Proof struct {
 	// Certificate covers the height and hash of the last header.
 	Certificate quorum.Certificate
 	// Headers holds the RLP of each header from the transaction's block to the certified block.
-	Headers rlp.RawList[[]byte]
+	Headers [][]byte
 	// Index is the position of the transaction in its block.
 	Index uint32
 	// Nodes holds the trie nodes on the paths to the transaction, to its receipt, and to the
 	// preceding receipt, whose cumulative gas determines the gas that the transaction used.
-	Nodes rlp.RawList[[]byte]
+	Nodes [][]byte
 }
 
 // Encode returns the wire format of p.
@@ -51,15 +51,26 @@ func Decode(encoding []byte) (*Proof, error) {
 	if len(encoding) == 0 || encoding[0] != formatVersion {
 		return nil, errkind.Invalidf("proof does not start with format version %d", formatVersion)
 	}
-	proof := new(Proof)
-	if err := rlp.DecodeBytes(encoding[1:], proof); err != nil {
+	// The lists stay encoded until their lengths are checked: a one-byte item decodes to 24 bytes.
+	var fields struct {
+		Certificate quorum.Certificate
+		Headers     rlp.RawList[[]byte]
+		Index       uint32
+		Nodes       rlp.RawList[[]byte]
+	}
+	if err := rlp.DecodeBytes(encoding[1:], &fields); err != nil {
 		return nil, errkind.Invalidf("decode proof: %w", err)
 	}
-	if count := proof.Headers.Len(); count == 0 || count > MaxHeaders {
+	if count := fields.Headers.Len(); count == 0 || count > MaxHeaders {
 		return nil, errkind.Invalidf("proof has %d headers, expected 1..%d", count, MaxHeaders)
 	}
-	if count := proof.Nodes.Len(); count > maxNodes {
+	if count := fields.Nodes.Len(); count > maxNodes {
 		return nil, errkind.Invalidf("proof has %d trie nodes, expected at most %d", count, maxNodes)
 	}
-	return proof, nil
+	headers, headersErr := fields.Headers.Items()
+	nodes, nodesErr := fields.Nodes.Items()
+	if err := errors.Join(headersErr, nodesErr); err != nil {
+		return nil, errkind.Invalidf("decode proof: %w", err)
+	}
+	return &Proof{Certificate: fields.Certificate, Headers: headers, Index: fields.Index, Nodes: nodes}, nil
 }

@@ -19,7 +19,7 @@ import (
 // It is immutable and safe for concurrent use.
 type Prover struct {
 	certificate            quorum.Certificate
-	headers                rlp.RawList[[]byte]
+	headers                [][]byte
 	transactions, receipts listTrie
 }
 
@@ -34,27 +34,21 @@ func NewProver(transactions types.Transactions, receipts types.Receipts, headers
 	if prover.transactions.root != headers[0].TxHash || prover.receipts.root != headers[0].ReceiptHash {
 		return nil, errkind.Corruptf("the transactions or receipts of block %d do not match its header", headers[0].Number)
 	}
-	encodings := make([][]byte, len(headers))
-	for position, header := range headers {
-		encodings[position] = protocol.MustEncodeRLP(header)
+	for _, header := range headers {
+		prover.headers = append(prover.headers, protocol.MustEncodeRLP(header))
 	}
-	var err error
-	prover.headers, err = rlp.EncodeToRawList(encodings)
-	return prover, err
+	return prover, nil
 }
 
 // ProveReceipt returns the encoded proof for the block's transaction at index.
-func (p *Prover) ProveReceipt(index uint32) ([]byte, error) {
+func (p *Prover) ProveReceipt(index uint32) []byte {
 	receiptIndexes := []uint32{index}
 	if index > 0 {
 		receiptIndexes = append(receiptIndexes, index-1)
 	}
-	nodes, err := rlp.EncodeToRawList(append(p.transactions.collectNodes(index), p.receipts.collectNodes(receiptIndexes...)...))
-	if err != nil {
-		return nil, err
-	}
+	nodes := append(p.transactions.collectNodes(index), p.receipts.collectNodes(receiptIndexes...)...)
 	proof := Proof{Certificate: p.certificate, Headers: p.headers, Index: index, Nodes: nodes}
-	return proof.Encode(), nil
+	return proof.Encode()
 }
 
 // listTrie is the Merkle Patricia trie of a list, whose keys are the RLP of the indexes.

@@ -64,9 +64,9 @@ func (v *Verifier) VerifyReceipt(transactionHash common.Hash, encoding []byte) (
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := indexNodes(proof)
-	if err != nil {
-		return nil, err
+	nodes := make(nodeSet, len(proof.Nodes))
+	for _, node := range proof.Nodes {
+		nodes[crypto.Keccak256Hash(node)] = node
 	}
 	transaction := new(types.Transaction)
 	if err := nodes.decodeLeaf(header.TxHash, proof.Index, transaction.UnmarshalBinary); err != nil {
@@ -102,12 +102,8 @@ func (v *Verifier) VerifyReceipt(transactionHash common.Hash, encoding []byte) (
 
 // verifyHeaders returns the first header of proof and its hash, if the certificate covers it.
 func (v *Verifier) verifyHeaders(proof *Proof) (first *types.Header, firstHash common.Hash, err error) {
-	encodings, err := proof.Headers.Items()
-	if err != nil {
-		return nil, firstHash, errkind.Invalidf("decode headers: %w", err)
-	}
 	var last protocol.Checkpoint
-	for position, encoding := range encodings {
+	for position, encoding := range proof.Headers {
 		header := new(types.Header)
 		if err := rlp.DecodeBytes(encoding, header); err != nil {
 			return nil, firstHash, errkind.Invalidf("decode header %d: %w", position, err)
@@ -145,18 +141,6 @@ func (v *Verifier) verifyCheckpoint(checkpoint protocol.Checkpoint, certificate 
 
 // nodeSet maps the Keccak-256 hash of a trie node to its encoding. It is an ethdb.KeyValueReader.
 type nodeSet map[common.Hash][]byte
-
-func indexNodes(proof *Proof) (nodeSet, error) {
-	encodings, err := proof.Nodes.Items()
-	if err != nil {
-		return nil, errkind.Invalidf("decode trie nodes: %w", err)
-	}
-	nodes := make(nodeSet, len(encodings))
-	for _, encoding := range encodings {
-		nodes[crypto.Keccak256Hash(encoding)] = encoding
-	}
-	return nodes, nil
-}
 
 func (s nodeSet) Has(hash []byte) (bool, error)   { return s[common.Hash(hash)] != nil, nil }
 func (s nodeSet) Get(hash []byte) ([]byte, error) { return s[common.Hash(hash)], nil }
