@@ -1,0 +1,103 @@
+package observer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+)
+
+const (
+	// handshakeTimeout covers the dial and the exchange of version messages.
+	handshakeTimeout = 10 * time.Second
+	// messageTimeout bounds the wait for one read or write. A live peer answers a ping every
+	// pollInterval.
+	messageTimeout = 30 * time.Second
+	// maxQueuedMessages bounds the unsent messages of one connection. Further ones are refused.
+	maxQueuedMessages = 1024
+)
+
+// connection carries Bitcoin peer messages over TCP.
+type connection struct {
+	socket   net.Conn
+	reader   *bufio.Reader
+	network  wire.BitcoinNet
+	outgoing chan wire.Message
+}
+
+// dialPeer connects to address and completes the version handshake.
+func dialPeer(ctx context.Context, address, userAgent string, network wire.BitcoinNet) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{socket: socket, reader: bufio.NewReader(socket), network: network, outgoing: make(chan wire.Message, maxQueuedMessages)}
+	cancelClose := context.AfterFunc(ctx, c.close)
+	err = c.exchangeVersions(userAgent)
+	if !cancelClose() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		c.close()
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return c, nil
+}
+
+func (c *connection) exchangeVersions(userAgent string) error {
+	version := wire.NewMsgVersion(&wire.NetAddress{}, &wire.NetAddress{}, rand.Uint64(), 0)
+	version.UserAgent, version.DisableRelayTx = userAgent, true
+	if err := c.writeMessage(version); err != nil {
+		return err
+	}
+	for hasVersion, hasVerAck := false, false; !hasVersion || !hasVerAck; {
+		message, _, err := c.readMessage()
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case *wire.MsgVersion:
+			if message.ProtocolVersion < int32(wire.SendHeadersVersion) {
+				return fmt.Errorf("peer has protocol version %d, expected at least %d", message.ProtocolVersion, wire.SendHeadersVersion)
+			}
+			if err := c.writeMessage(wire.NewMsgVerAck()); err != nil {
+				return err
+			}
+			hasVersion = true
+		case *wire.MsgVerAck:
+			hasVerAck = true
+		}
+	}
+	return c.writeMessage(wire.NewMsgSendHeaders())
+}
+
+// readMessage returns the next message of a known type, and its payload.
+func (c *connection) readMessage() (wire.Message, []byte, error) {
+	if err := c.socket.SetReadDeadline(time.Now().Add(messageTimeout)); err != nil {
+		return nil, nil, err
+	}
+	for {
+		message, payload, err := wire.ReadMessage(c.reader, wire.ProtocolVersion, c.network)
+		if !errors.Is(err, wire.ErrUnknownMessage) {
+			return message, payload, err
+		}
+	}
+}
+
+func (c *connection) writeMessage(message wire.Message) error {
+	if err := c.socket.SetWriteDeadline(time.Now().Add(messageTimeout)); err != nil {
+		return err
+	}
+	_, err := wire.WriteMessageWithEncodingN(c.socket, message, wire.ProtocolVersion, c.network, wire.WitnessEncoding)
+	return err
+}
+
+// close interrupts reads and writes, which report the failure.
+func (c *connection) close() { _ = c.socket.Close() }

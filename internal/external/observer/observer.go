@@ -1,0 +1,213 @@
+// Package observer follows the external chain for one validator. It downloads headers and bodies
+// from the configured Bitcoin peers, validates and indexes them, and serves the view of any pin.
+//
+// The scheduler is a deterministic state machine that decides which bodies to request, which
+// blocks to index, and the tip. Goroutines around it do the I/O: one per peer connection, the body
+// workers, the validator fetchers and one indexer.
+//
+// Invariants:
+//   - Only a header that an external peer announced, or an ancestor of one, can be the tip.
+//   - A stored body is the one to which its header commits, whoever sent it.
+//   - The header and the body of a block are durable before the index connects it.
+//   - Only a fault in committed data marks a block invalid. A missing or mutated body and a future
+//     timestamp leave no mark.
+//   - The executed pin is durable before anything is pruned relative to it.
+package observer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/blockstore"
+	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/external/outputindex"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+// Config configures an Observer.
+type Config struct {
+	Params *chaincfg.Params
+	// Directory holds headers and bodies. Those of orphaned pins cannot be downloaded again from
+	// the external network.
+	Directory string
+	// Filesystem contains Directory. Nil selects that of the operating system.
+	Filesystem vfs.FS
+	// IndexDirectory holds the output index, which can be recomputed.
+	IndexDirectory  string
+	IndexCacheBytes int64
+	// Peers has the host:port of each external peer. The observer dials no other address.
+	Peers []string
+	// Name is the comment in the BIP 14 user agent.
+	Name        string
+	SpentWindow uint32
+	GenesisPin  external.BlockRef
+	// Archive disables the pruning of bodies.
+	Archive bool
+	Logger  *slog.Logger
+	// FetchFromValidators returns the result of GetRawBlock on some other validator. The observer
+	// calls it concurrently, verifies the result and retries, so it should vary the validator.
+	FetchFromValidators func(ctx context.Context, hash chainhash.Hash) ([]byte, error)
+}
+
+// Status is a snapshot of the observer's progress.
+type Status struct {
+	// HeaderHeight is the height of the highest known header.
+	HeaderHeight external.Height
+	Tip          external.BlockRef
+	// PeerCount is the number of connected external peers.
+	PeerCount int
+}
+
+// Observer is one validator's view of the external chain. It is safe for concurrent use.
+type Observer struct {
+	config  Config
+	store   *blockstore.Store
+	headers *headerChain
+	index   *outputindex.Index
+	peers   []*peer
+	// recentBlocks saves the indexer and GetBlock from parsing a block that has just arrived.
+	recentBlocks *lru.Cache[chainhash.Hash, *btcutil.Block]
+
+	// mutex guards scheduler. It is never held during I/O.
+	mutex     sync.Mutex
+	scheduler *scheduler
+
+	tip watch.Value[*headertree.Node]
+	// events changes after every input to the scheduler, and so after every connected block.
+	events            watch.Value[struct{}]
+	deliveries        chan delivery
+	validatorRequests chan chainhash.Hash
+	rejections        chan Rejection
+}
+
+// Open loads the observer's data from disk. It makes no connection.
+func Open(config Config) (*Observer, error) {
+	peers, err := newPeers(config)
+	if err != nil {
+		return nil, err
+	}
+	if config.Filesystem == nil {
+		config.Filesystem = vfs.Default
+	}
+	store, err := blockstore.Open(config.Filesystem, config.Directory, *config.Params.GenesisHash)
+	if err != nil {
+		return nil, err
+	}
+	o := &Observer{
+		config:            config,
+		store:             store,
+		peers:             peers,
+		recentBlocks:      lru.NewCache[chainhash.Hash, *btcutil.Block](maxRecentBlocks),
+		deliveries:        make(chan delivery),
+		validatorRequests: make(chan chainhash.Hash, maxQueuedValidatorRequests),
+		rejections:        make(chan Rejection, maxQueuedRejections),
+	}
+	if err := o.load(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return o, nil
+}
+
+func (o *Observer) load() error {
+	executedPin, err := o.store.LoadExecutedPin()
+	if err != nil {
+		return err
+	}
+	if o.headers, err = loadHeaderChain(o.store, o.config); err != nil {
+		return err
+	}
+	o.index, err = outputindex.Open(outputindex.Config{
+		Directory:   o.config.IndexDirectory,
+		CacheBytes:  o.config.IndexCacheBytes,
+		SpentWindow: o.config.SpentWindow,
+		Params:      o.config.Params,
+		Headers:     o.Headers(),
+		Logger:      o.config.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open output index: %w", err)
+	}
+	o.scheduler = newScheduler(o.Headers(), o.store, o.index, len(o.peers), o.config.GenesisPin)
+	if executedPin != nil {
+		o.scheduler.setExecutedPin(*executedPin)
+	}
+	o.tip.Store(o.scheduler.tip)
+	return nil
+}
+
+// Run follows the external chain until ctx ends. It returns an error only on a local failure.
+func (o *Observer) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return o.runScheduler(ctx) })
+	group.Go(func() error { return newIndexer(o).run(ctx) })
+	for _, peer := range o.peers {
+		group.Go(func() error { return o.runPeer(ctx, peer) })
+	}
+	for range bodyWorkerCount {
+		group.Go(func() error { return consumeQueue(ctx, o.deliveries, o.acceptBody) })
+	}
+	fetchBody := func(hash chainhash.Hash) error { return o.fetchFromValidators(ctx, hash) }
+	for range validatorFetcherCount {
+		group.Go(func() error { return consumeQueue(ctx, o.validatorRequests, fetchBody) })
+	}
+	return group.Wait()
+}
+
+// Close releases the stores. Call it after Run has returned and all views are released.
+func (o *Observer) Close() error {
+	return errors.Join(o.index.Close(), o.store.Close())
+}
+
+// Headers returns all known headers. The caller must not add to the tree; see AddCertifiedHeaders.
+func (o *Observer) Headers() *headertree.Tree { return o.headers.tree }
+
+// Tip holds the end of the most-work valid chain that the observer's own peers announced, with
+// all bodies validated, indexed and durable. Its work only rises. After Open it is the external
+// genesis block, until a peer announces a chain.
+func (o *Observer) Tip() *watch.Value[*headertree.Node] { return &o.tip }
+
+// GetStatus returns the observer's progress.
+func (o *Observer) GetStatus() Status {
+	status := Status{HeaderHeight: o.headers.getHeight(), Tip: o.tip.Load().Ref()}
+	for _, peer := range o.peers {
+		if peer.connection.Load() != nil {
+			status.PeerCount++
+		}
+	}
+	return status
+}
+
+// updateScheduler applies one input to the scheduler and wakes all that depend on it.
+func (o *Observer) updateScheduler(update func(*scheduler)) {
+	o.mutex.Lock()
+	update(o.scheduler)
+	o.mutex.Unlock()
+	o.signalEvent()
+}
+
+func (o *Observer) signalEvent() { o.events.Store(struct{}{}) }
+
+// consumeQueue handles the items of queue until ctx ends or handle fails.
+func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(T) error) error {
+	for {
+		select {
+		case item := <-queue:
+			if err := handle(item); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

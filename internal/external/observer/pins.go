@@ -1,0 +1,74 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/external"
+)
+
+// AddCertifiedHeaders durably adds the headers of a pin proof. They do not enter the fork choice.
+// It refuses headers as headertree.Tree.AddHeaders does.
+func (o *Observer) AddCertifiedHeaders(headers []wire.BlockHeader) error {
+	if err := o.headers.add(headers); err != nil {
+		return err
+	}
+	o.signalEvent()
+	return o.store.Sync()
+}
+
+// Prefetch starts to fetch and index the chain that ends at hash, which f+1 validators attested.
+// It does not block. The request expires after prefetchLifetime.
+func (o *Observer) Prefetch(hash chainhash.Hash) {
+	o.updateScheduler(func(s *scheduler) { s.addExpiringBranch(attested, hash, time.Now()) })
+}
+
+// WaitView returns the view at a certified pin, after fetching and indexing its chain if needed.
+// It returns errkind.ErrUnavailable only for a pin below the executed pin.
+func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {
+	if view, err := o.GetView(pinHash); !errors.Is(err, errkind.ErrUnavailable) {
+		return view, err
+	}
+	var target *branch
+	o.updateScheduler(func(s *scheduler) { target = s.addCertifiedBranch(pinHash) })
+	defer o.updateScheduler(func(s *scheduler) { s.removeBranch(target) })
+	for {
+		_, changed := o.events.Watch()
+		view, err := o.GetView(pinHash)
+		if !errors.Is(err, errkind.ErrUnavailable) || o.isBelowExecutedPin(pinHash) {
+			return view, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (o *Observer) isBelowExecutedPin(hash chainhash.Hash) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.scheduler.isBelowExecutedPin(hash)
+}
+
+// GetView returns the view at pinHash, or errkind.ErrUnavailable if that block is not indexed or
+// too old. It does not block.
+func (o *Observer) GetView(pinHash chainhash.Hash) (external.View, error) {
+	node := o.Headers().Get(pinHash)
+	if node == nil {
+		return nil, errkind.Unavailablef("header of pin %s is unknown", pinHash)
+	}
+	return o.index.GetView(node)
+}
+
+// SetExecutedPin names the oldest pin that execution may need after a restart. All pruning counts
+// from it. It does not block: the indexer saves and applies the pin once its header is known.
+func (o *Observer) SetExecutedPin(pinHash chainhash.Hash) {
+	o.updateScheduler(func(s *scheduler) { s.setExecutedPin(pinHash) })
+}

@@ -1,0 +1,194 @@
+package observer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+)
+
+const (
+	// maxRequestsPerPipeline bounds the unanswered requests of one branch to one source.
+	maxRequestsPerPipeline = 16
+	// stallTimeout is the time without a delivery after which other sources are asked as well.
+	stallTimeout = time.Second
+	// requestTimeout is the time without a delivery after which the requests have failed.
+	requestTimeout = 5 * time.Second
+	// A pipeline's backoff doubles with each consecutive failure, between these bounds.
+	minRequestBackoff = 100 * time.Millisecond
+	maxRequestBackoff = 2 * time.Second
+)
+
+// sourceID is the index of an external peer in Config.Peers, or validatorSource.
+type sourceID int
+
+// validatorSource stands for Config.FetchFromValidators.
+const validatorSource sourceID = -1
+
+type request struct {
+	source sourceID
+	hash   chainhash.Hash
+}
+
+// pipeline holds the requests of one branch to one source. Branches share no request slots and no
+// backoff, so a branch without bodies cannot delay another, even on the same peer.
+type pipeline struct {
+	source  sourceID
+	pending []chainhash.Hash
+	// exclusive means that the source is expected to deliver, so that no other is asked for the
+	// pending bodies until it stalls. Otherwise the pipeline probes with one request at a time.
+	exclusive bool
+	// progressTime is the time of the last delivery, or of the first request after being idle.
+	progressTime time.Time
+	// backoff is zero unless the last outcome was a failure.
+	backoff   time.Duration
+	retryTime time.Time
+}
+
+func (p *pipeline) hasExceeded(timeout time.Duration, now time.Time) bool {
+	return len(p.pending) > 0 && now.Sub(p.progressTime) >= timeout
+}
+
+func (p *pipeline) isHealthy(now time.Time) bool {
+	return p.exclusive && !p.hasExceeded(stallTimeout, now)
+}
+
+// iteratePipelines is an iter.Seq over the pipelines of all branches.
+func (s *scheduler) iteratePipelines(yield func(*pipeline) bool) {
+	for _, b := range s.branches {
+		for _, p := range b.pipelines {
+			if !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// acceptsBody reports whether a body for hash is worth storing. One that arrives after its
+// timeout still is.
+func (s *scheduler) acceptsBody(hash chainhash.Hash) bool {
+	for p := range s.iteratePipelines {
+		if slices.Contains(p.pending, hash) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.branches, func(b *branch) bool {
+		tip := s.headers.Get(b.tipHash)
+		return tip != nil && slices.Contains(s.listMissingBodies(b, tip), hash)
+	})
+}
+
+// recordBody completes all requests for the body of header, which source delivered and which is
+// now stored.
+func (s *scheduler) recordBody(source sourceID, header wire.BlockHeader, now time.Time) {
+	hash := header.BlockHash()
+	if s.headers.Get(hash) == nil {
+		s.detachedHeaders[hash] = header
+	}
+	for p := range s.iteratePipelines {
+		i := slices.Index(p.pending, hash)
+		if i < 0 {
+			continue
+		}
+		if p.source == source {
+			p.progressTime, p.backoff = now, 0
+		} else if p.hasExceeded(stallTimeout, now) {
+			// Without this, a silent source whose requests others complete would never fail.
+			p.backoff = max(p.backoff, minRequestBackoff)
+		}
+		p.pending = slices.Delete(p.pending, i, i+1)
+	}
+}
+
+// recordFailure backs off every pipeline that waits for failed, and frees all of its requests.
+func (s *scheduler) recordFailure(failed request, now time.Time) {
+	for p := range s.iteratePipelines {
+		if p.source == failed.source && slices.Contains(p.pending, failed.hash) {
+			backoff := min(max(2*p.backoff, minRequestBackoff), maxRequestBackoff)
+			*p = pipeline{source: p.source, backoff: backoff, retryTime: now.Add(backoff)}
+		}
+	}
+}
+
+func (s *scheduler) expireRequests(now time.Time) {
+	for p := range s.iteratePipelines {
+		if p.hasExceeded(requestTimeout, now) {
+			s.recordFailure(request{p.source, p.pending[0]}, now)
+		}
+	}
+}
+
+// requestRound collects the new requests of one scheduler step.
+type requestRound struct {
+	scheduler *scheduler
+	now       time.Time
+	// claimed holds the bodies that a healthy pipeline waits for.
+	claimed map[chainhash.Hash]bool
+	// sent holds the unanswered requests. Branches that overlap share one request to a source.
+	sent     map[request]bool
+	requests []request
+}
+
+func (s *scheduler) newRequestRound(now time.Time) *requestRound {
+	round := &requestRound{scheduler: s, now: now, claimed: make(map[chainhash.Hash]bool), sent: make(map[request]bool)}
+	for p := range s.iteratePipelines {
+		for _, hash := range p.pending {
+			round.markPending(p, hash)
+		}
+	}
+	return round
+}
+
+func (r *requestRound) markPending(p *pipeline, hash chainhash.Hash) {
+	r.sent[request{p.source, hash}] = true
+	if p.isHealthy(r.now) {
+		r.claimed[hash] = true
+	}
+}
+
+// assignBodies spreads missing over the pipelines of b. Validators are asked only while no
+// external peer is expected to deliver.
+func (r *requestRound) assignBodies(b *branch, missing []chainhash.Hash) {
+	if len(missing) == 0 {
+		return
+	}
+	first := r.scheduler.headers.Get(missing[0])
+	hasHealthyPeer := false
+	for _, p := range b.pipelines {
+		usable, holdsBodies := !hasHealthyPeer, true
+		if p.source != validatorSource {
+			peer := r.scheduler.peers[p.source]
+			usable, holdsBodies = peer.connected, first != nil && peer.lastHeader != nil && peer.lastHeader.Contains(first)
+		}
+		if !usable || r.now.Before(p.retryTime) {
+			continue
+		}
+		p.exclusive = p.backoff == 0 && (holdsBodies || b.kind == announced)
+		r.fillPipeline(p, missing)
+		hasHealthyPeer = hasHealthyPeer || p.isHealthy(r.now)
+	}
+}
+
+func (r *requestRound) fillPipeline(p *pipeline, missing []chainhash.Hash) {
+	limit := 1
+	if p.isHealthy(r.now) {
+		limit = maxRequestsPerPipeline
+	}
+	for _, hash := range missing {
+		if len(p.pending) >= limit {
+			return
+		}
+		if r.claimed[hash] || slices.Contains(p.pending, hash) {
+			continue
+		}
+		if len(p.pending) == 0 {
+			p.progressTime = r.now
+		}
+		p.pending = append(p.pending, hash)
+		if next := (request{p.source, hash}); !r.sent[next] {
+			r.requests = append(r.requests, next)
+		}
+		r.markPending(p, hash)
+	}
+}
