@@ -1,0 +1,70 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {OutputBatch, OutputSummary, UnspentBatch} from "../../src/ExternalBatches.sol";
+import {ExternalChain} from "../../src/ExternalChain.sol";
+import {ExternalTransaction} from "../../src/ExternalTransaction.sol";
+import {EXTERNAL_CHAIN, IExternalChain} from "../../src/IExternalChain.sol";
+
+/// @notice Exposes the internal functions of the libraries to the Go tests.
+contract LibraryHarness {
+    function getOutputs(ExternalChain.Outpoint[] memory keys) external view returns (IExternalChain.Output[] memory) {
+        return _unpackOutputs(ExternalChain.getOutputs(keys));
+    }
+
+    function getOutputsById(bytes32[] memory outputIds) external view returns (IExternalChain.Output[] memory) {
+        return _unpackOutputs(ExternalChain.getOutputsById(outputIds));
+    }
+
+    function isSpendable(bytes memory outpoints, uint256 index, uint32 minConfirmations) external view returns (bool) {
+        return ExternalChain.getPackedOutputs(outpoints).getSummary(index).isSpendable(minConfirmations);
+    }
+
+    function checkUnspent(bytes32[] memory outputIds, uint32 readCount) external view returns (bool[] memory answers) {
+        UnspentBatch memory batch = ExternalChain.checkUnspent(outputIds);
+        answers = new bool[](readCount);
+        for (uint256 index; index < readCount; ++index) {
+            answers[index] = batch.isUnspent(index);
+        }
+    }
+
+    function getConfirmations(bytes32[] memory txids) external view returns (uint256[] memory) {
+        return ExternalChain.getConfirmations(txids);
+    }
+
+    function observeOutput(bytes32 txid, uint32 vout) external view returns (ExternalChain.Observation memory) {
+        return ExternalChain.observeOutput(EXTERNAL_CHAIN.getOutput(txid, vout));
+    }
+
+    function getSpendState(ExternalChain.Observation memory seen) external view returns (ExternalChain.SpendState) {
+        return ExternalChain.getSpendState(seen);
+    }
+
+    function verifyTransaction(
+        bytes memory transaction,
+        ExternalChain.TransactionProof memory proof
+    ) external view returns (bytes32 txid, uint32 confirmations) {
+        return ExternalChain.verifyTransaction(transaction, proof);
+    }
+
+    function decodeTransaction(bytes memory data) external pure returns (ExternalTransaction.Transaction memory) {
+        return ExternalTransaction.decodeTransaction(data);
+    }
+
+    function _unpackOutputs(OutputBatch memory batch) private pure returns (IExternalChain.Output[] memory outputs) {
+        outputs = new IExternalChain.Output[](batch.getCount());
+        for (uint256 index; index < outputs.length; ++index) {
+            OutputSummary summary = batch.getSummary(index);
+            outputs[index] = IExternalChain.Output({
+                outputId: 0,
+                status: summary.getStatus(),
+                value: summary.getValue(),
+                scriptHash: batch.getScriptHash(index),
+                height: summary.getHeight(),
+                confirmations: summary.getConfirmations(),
+                coinbase: summary.isCoinbase(),
+                spentHeight: summary.getSpentHeight()
+            });
+        }
+    }
+}

@@ -1,0 +1,4675 @@
+// Code generated via abigen V2 - DO NOT EDIT.
+// This file is a generated binding and any manual changes will be lost.
+
+package contracts
+
+import (
+	"bytes"
+	"errors"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// Reference imports to suppress errors if they are not otherwise used.
+var (
+	_ = bytes.Equal
+	_ = errors.New
+	_ = big.NewInt
+	_ = common.Big1
+	_ = types.BloomLookup
+	_ = abi.ConvertType
+)
+
+// DepositView is an auto generated low-level Go binding around an user-defined struct.
+type DepositView struct {
+	OutputId   [32]byte
+	Txid       [32]byte
+	Vout       uint32
+	Account    common.Address
+	Value      uint64
+	KeyVersion uint8
+	State      uint8
+	Spendable  bool
+}
+
+// PayoutView is an auto generated low-level Go binding around an user-defined struct.
+type PayoutView struct {
+	Deposit       DepositView
+	Status        uint8
+	LocalHeight   uint64
+	PayeeScript   []byte
+	PayeeValue    uint64
+	SurplusScript []byte
+	SurplusValue  uint64
+}
+
+// PositionView is an auto generated low-level Go binding around an user-defined struct.
+type PositionView struct {
+	Collateral   uint64
+	Debt         *big.Int
+	DebtLimit    *big.Int
+	BadDebt      *big.Int
+	Liquidatable bool
+	Deposits     []DepositView
+}
+
+// RiskParameters is an auto generated low-level Go binding around an user-defined struct.
+type RiskParameters struct {
+	LoanToValueBps          uint16
+	LiquidationThresholdBps uint16
+	LiquidationBonusBps     uint16
+	InterestRateBps         uint16
+	MaxPinAge               uint32
+	MaxPriceAge             uint32
+	MinDepositValue         uint64
+}
+
+// DolmenLendMetaData contains all meta data concerning the DolmenLend contract.
+var DolmenLendMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"AccessControlBadConfirmation\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"neededRole\",\"type\":\"bytes32\"}],\"name\":\"AccessControlUnauthorizedAccount\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"}],\"name\":\"AddressEmptyCode\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"AlreadyCredited\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"debtLimit\",\"type\":\"uint256\"}],\"name\":\"DebtLimitExceeded\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositNotSpendable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"minValue\",\"type\":\"uint64\"}],\"name\":\"DepositTooSmall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"implementation\",\"type\":\"address\"}],\"name\":\"ERC1967InvalidImplementation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ERC1967NonPayable\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"EnforcedPause\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ExpectedPause\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"confirmations\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"required\",\"type\":\"uint256\"}],\"name\":\"InsufficientConfirmations\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"poolBalance\",\"type\":\"uint256\"}],\"name\":\"InsufficientLiquidity\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidCustodianKey\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidInitialization\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"name\",\"type\":\"string\"}],\"name\":\"InvalidParameter\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"InvalidPayeeScript\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"NoDebt\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"NotDepositOwner\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NotInitializing\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"name\":\"OutputNotFound\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"enumIExternalChain.Status\",\"name\":\"status\",\"type\":\"uint8\"}],\"name\":\"OutputNotObservable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"spentHeight\",\"type\":\"uint32\"}],\"name\":\"OutputSpent\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"PositionFull\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"liquidationThreshold\",\"type\":\"uint256\"}],\"name\":\"PositionHealthy\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"repayment\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxRepayment\",\"type\":\"uint256\"}],\"name\":\"RepaymentAboveMaximum\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"token\",\"type\":\"address\"}],\"name\":\"SafeERC20FailedOperation\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"ScriptMismatch\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"age\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxAge\",\"type\":\"uint256\"}],\"name\":\"StalePin\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"age\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxAge\",\"type\":\"uint256\"}],\"name\":\"StalePrice\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"UUPSUnauthorizedCallContext\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"slot\",\"type\":\"bytes32\"}],\"name\":\"UUPSUnsupportedProxiableUUID\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"}],\"name\":\"UnexpectedDepositState\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"UnknownDeposit\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"UnknownKeyVersion\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"UnknownPayout\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAccount\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAmount\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"BadDebtDetected\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"Borrowed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"CollateralChecked\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"publicKey\",\"type\":\"bytes\"}],\"name\":\"CustodianKeyAdded\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"}],\"name\":\"DepositCredited\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositEvicted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositImpaired\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositReinstated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"DepositReleased\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositRestored\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"liquidator\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"repayment\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"DepositSeized\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"}],\"name\":\"Initialized\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"indexed\":false,\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"ParametersUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"Paused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"index\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"payeeValue\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"surplusValue\",\"type\":\"uint64\"}],\"name\":\"PayoutCreated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"externalBlockHash\",\"type\":\"bytes32\"}],\"name\":\"PayoutRefreshed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"funder\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"PoolFunded\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"PoolWithdrawn\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint64[]\",\"name\":\"collaterals\",\"type\":\"uint64[]\"}],\"name\":\"PositionsAudited\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"PriceUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"payer\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"Repaid\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"previousAdminRole\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"newAdminRole\",\"type\":\"bytes32\"}],\"name\":\"RoleAdminChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"RoleGranted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"RoleRevoked\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"Unpaused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"implementation\",\"type\":\"address\"}],\"name\":\"Upgraded\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"DEFAULT_ADMIN_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"PAUSER_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"PRICE_FEED_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"TREASURER_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"UPGRADER_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"UPGRADE_INTERFACE_VERSION\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"publicKey\",\"type\":\"bytes\"}],\"name\":\"addCustodianKey\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"accounts\",\"type\":\"address[]\"}],\"name\":\"auditPositions\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"borrow\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"checkCollateral\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"name\":\"claimDeposit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"fundPool\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"getCustodianKey\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"getDeposit\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"getDepositScript\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getKeyVersion\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getParameters\",\"outputs\":[{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"getPayout\",\"outputs\":[{\"components\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView\",\"name\":\"deposit\",\"type\":\"tuple\"},{\"internalType\":\"enumPayoutStatus\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"payeeValue\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"surplusScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"surplusValue\",\"type\":\"uint64\"}],\"internalType\":\"structPayoutView\",\"name\":\"result\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPayoutCount\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"getPosition\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"debtLimit\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"badDebt\",\"type\":\"uint256\"},{\"internalType\":\"bool\",\"name\":\"liquidatable\",\"type\":\"bool\"},{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView[]\",\"name\":\"deposits\",\"type\":\"tuple[]\"}],\"internalType\":\"structPositionView\",\"name\":\"result\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPrice\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"},{\"internalType\":\"uint64\",\"name\":\"age\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"}],\"name\":\"getRoleAdmin\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getToken\",\"outputs\":[{\"internalType\":\"contractIERC20\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"grantRole\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"hasRole\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"operator\",\"type\":\"address\"},{\"internalType\":\"contractIERC20\",\"name\":\"token\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"custodianKey\",\"type\":\"bytes\"},{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"initialize\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"uint256\",\"name\":\"maxRepayment\",\"type\":\"uint256\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"liquidate\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"startIndex\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"listPayouts\",\"outputs\":[{\"components\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView\",\"name\":\"deposit\",\"type\":\"tuple\"},{\"internalType\":\"enumPayoutStatus\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"payeeValue\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"surplusScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"surplusValue\",\"type\":\"uint64\"}],\"internalType\":\"structPayoutView[]\",\"name\":\"payouts\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"paused\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"proxiableUUID\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"refreshPayout\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"reinstateDeposit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"callerConfirmation\",\"type\":\"address\"}],\"name\":\"renounceRole\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"maxAmount\",\"type\":\"uint256\"}],\"name\":\"repay\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"requestRelease\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"revokeRole\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"setParameters\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"setPrice\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes4\",\"name\":\"interfaceId\",\"type\":\"bytes4\"}],\"name\":\"supportsInterface\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"unpause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newImplementation\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"upgradeToAndCall\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"withdrawPool\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ID:  "DolmenLend",
+	Bin: "0x60a080604052346100c257306080525f5160206146555f395f51905f525460ff8160401c166100b3576002600160401b03196001600160401b03821601610060575b60405161458e90816100c782396080518181816117f901526119050152f35b6001600160401b0319166001600160401b039081175f5160206146555f395f51905f525581527fc7f505b2f371ae2175ee4913f4499e1f2633a7b5936321eed1cdaeb6115181d290602090a15f80610041565b63f92ee8a960e01b5f5260045ffd5b5f80fdfe6080806040526004361015610012575f80fd5b5f3560e01c90816301ffc9a7146126b157508063143b2deb1461267757806316c19739146124605780631d4835991461243357806321df0da71461240c57806322867d7814612340578063248a9ca3146123015780632f2ff15d146122b757806336568abe14612273578063383a185214611fcf5780633ca7a3fe14611f915780633f4ba83a14611f135780634083c32a14611ef657806347f3985e14611b7f5780634b82529b14611ae65780634f1ef2861461188e578063526f34361461184d57806352d1902d146117e75780635c975abb146117b9578063613f3b561461140a57806371085bee146113b15780637a86983f146113835780637c29721214610eb55780637c4304ff14610e515780638456cb5914610de05780638606c38314610cac57806391b7f5ed14610b8457806391d1485414610b2f57806398d5fdca14610afe578063a217fddf14610ae4578063a5ea11da146109f9578063ad3cb1cc146109b2578063c2ae8c18146108eb578063c5ebeaec14610823578063c77aad34146107fe578063ca2c0cad146104cb578063ce4e07d914610494578063d547741f14610445578063da3a5f72146103ce578063e63ab1e914610394578063f0a3a97c1461035a578063f72c0d8b146103205763fc386368146101f5575f80fd5b3461031c57604036600319011261031c5760043560243560075482810390811115029081808210911802189061022a82612974565b9161023860405193846128a4565b808352610247601f1991612974565b015f5b8181106103055750505f5b825181101561029e578061028261027661027160019486612f11565b612b3d565b90549060031b1c612e5a565b61028c82866129ea565b5261029781856129ea565b5001610255565b826040518091602082016020835281518091526040830190602060408260051b8601019301915f905b8282106102d657505050500390f35b919360019193955060206102f58192603f198a820301865288516128ea565b96019201920185949391926102c7565b602090610310612e1c565b8282870101520161024a565b5f80fd5b3461031c575f36600319011261031c5760206040517f189ab7a9244df0848122154315af71fe140f3db0fe014031783b0946b8c9d2e38152f35b3461031c575f36600319011261031c5760206040517f3496e2e73c4d42b75d702e60d9e48102720b8691234415963a5a857b86425d078152f35b3461031c575f36600319011261031c5760206040517f65d7a28e3265b37a6474929f336521b332c1681b933f6cb9f3376673440d862a8152f35b3461031c57602036600319011261031c576004356103ea613288565b801561043657610434906040518181527f32173d8e51cec3a6fe484b7a1c3febe760cdf96e03d4cca36a43563a4333e83860203392a25f54309033906001600160a01b0316613138565b005b631f2a200560e01b5f5260045ffd5b3461031c57604036600319011261031c5761043460043561046461271a565b9061048f61048a825f525f5160206145225f395f51905f52602052600160405f20015490565b6132f7565b6133db565b3461031c57602036600319011261031c576104c76104b3600435612e5a565b6040519182916020835260208301906128ea565b0390f35b3461031c5760e036600319011261031c576104e4613239565b60243561ffff81169081810361031c5760043561ffff81169182820361031c578383116107c7578315158061077e575b156107385760843563ffffffff811680820361031c5780156107065760a4359063ffffffff82169283830361031c5783156106d25760c435966001600160401b0388169586890361031c57861561069a5761056d6141e5565b6002546001600160901b0365ffffffffffff60d01b4260d01b16926001600160401b0360901b9060901b16911617176002556001549960443561ffff81169182820361031c576064359361ffff85169586860361031c576601000000000000600160c01b031981166001600160c01b0319909f169e909e17601082901b63ffff00001617602084901b65ffff000000001617603086901b67ffff0000000000001617604088901b63ffffffff60401b161760608a901b63ffffffff60601b161760809d909d1b67ffffffffffffffff60801b169c909c176001557f6ee310a0ed7faeada349ebd4874afa8a95eac0e6ca08611c16ba5e5fb4fb98659c60e09c906040519c508c525060208b01525060408901525060608701525060808501525060a083015260c0820152a1005b6040516305519d6f60e51b815260206004820152600f60248201526e6d696e4465706f73697456616c756560881b6044820152606490fd5b6040516305519d6f60e51b815260206004820152600b60248201526a6d6178507269636541676560a81b6044820152606490fd5b6040516305519d6f60e51b81526020600482015260096024820152686d617850696e41676560b81b6044820152606490fd5b6040516305519d6f60e51b815260206004820152601760248201527f6c69717569646174696f6e5468726573686f6c644270730000000000000000006044820152606490fd5b5060443561ffff81169081810361031c57506127100180612710116107b3576107ac6305f5e100918661302e565b1115610514565b634e487b7160e01b5f52601160045260245ffd5b6040516305519d6f60e51b815260206004820152600e60248201526d6c6f616e546f56616c756542707360901b6044820152606490fd5b3461031c575f36600319011261031c576020610818612e08565b60ff60405191168152f35b3461031c57602036600319011261031c57610434600435610842613477565b61084a61349e565b335f52600460205260405f207f936d0a8691c1e40bde3fc1ebca6e8daf841f80768bba037dc679b60ef96c010e6108e261088333613595565b926108bc61089082613041565b8681019081101590815f19910218025f191880926108b76001600160401b038816836138a9565b6130da565b604080518681526001600160401b03909516602086015284015233929081906060820190565b0390a233613f98565b3461031c57602036600319011261031c57600435610907613477565b61090f61349e565b610918816136f4565b50600681101561099e5780600361092f9214612ae0565b6109418161093c81613792565b612b03565b805f52600560205260405f2061096e81548366ffffffffffffff8260c01c169160018060a01b0316613a42565b546001600160a01b03167fc3e8e74c266ef36c2f0b83e1e05dfce30489bbf7508716b82c652ad9ead650605f80a3005b634e487b7160e01b5f52602160045260245ffd5b3461031c575f36600319011261031c576104c76040516109d36040826128a4565b60058152640352e302e360dc1b60208201526040519182916020835260208301906127b0565b3461031c575f36600319011261031c575f60c0604051610a1881612837565b8281528260208201528260408201528260608201528260808201528260a0820152015260e0604051610a4981612837565b6001600160401b0360015463ffffffff818161ffff82169586815261ffff60208201818560101c1681528160408401818760201c168152816060860193818960301c1685528b60c060808901988a8c60401c168a528a60a082019c60601c168c52019b60801c168b526040519c8d52511660208c0152511660408a01525116606088015251166080860152511660a0840152511660c0820152f35b3461031c575f36600319011261031c5760206040515f8152f35b3461031c575f36600319011261031c5760406001600160401b03610b20612dd8565b83519182529091166020820152f35b3461031c57604036600319011261031c57610b4861271a565b6004355f525f5160206145225f395f51905f5260205260405f209060018060a01b03165f52602052602060ff60405f2054166040519015158152f35b3461031c57602036600319011261031c57335f9081527f3ea854beb2150dc1b37dfd157cd9761ca9839801f8a9e6a9f5768b344526e12060205260409020546004359060ff1615610c755780151580610c64575b15610c3657600280546001600160901b0319166001600160601b038316174260601b65ffffffffffff60601b161790556040519081527f66cbca4f3c64fecf1dcb9ce094abcf7f68c3450a1d4e3a8e917dd621edb4ebe090602090a1005b6040516305519d6f60e51b8152602060048201526005602482015264707269636560d81b6044820152606490fd5b506001600160601b03811115610bd8565b63e2517d3f60e01b5f52336004527fda2b0f370bd2974923a71e73c465a6368d3708f6b738cc46b9a1ac650e1de01060245260445ffd5b3461031c57602036600319011261031c576004356001600160401b03811161031c573660238201121561031c5780600401356001600160401b03811161031c573660248260051b8401011161031c57610d0481612974565b91610d1260405193846128a4565b818352610d1e82612974565b6020840190601f19013682375f5b83811015610d7757600581901b830160240135906001600160a01b038216820361031c57610d5b600192613595565b6001600160401b03610d6d83896129ea565b9116905201610d2c565b508360405190602082019060208352518091526040820192905f5b818110610dc1577fc1ff4e0ce2c8d512d385009fa946100422d20cc93afd706c30e4a7357b190ea484860385a1005b82516001600160401b0316855260209485019490920191600101610d92565b3461031c575f36600319011261031c57610df86131ca565b610e00613477565b600160ff195f5160206145425f395f51905f525416175f5160206145425f395f51905f52557f62e78cea01bee320cd4e420270b5ea74000d11b0c9f74754ebdbfc544b05a2586020604051338152a1005b3461031c57604036600319011261031c57610434610e6d612704565b60243590610e79613288565b6040518281526001600160a01b038216907f6f07e6169c1653554eb707b6f6cd8f7ccf9cc29e54a0d8a71d9d5867d2057ac290602090a2613f98565b3461031c5761014036600319011261031c57610ecf612704565b6024356001600160a01b0381169081900361031c576044356001600160401b03811161031c57610f039036906004016127d4565b60e036606319011261031c575f5160206145625f395f51905f52549060ff8260401c1615916001600160401b0381168015908161137b575b6001149081611371575b159081611368575b506113595767ffffffffffffffff1981166001175f5160206145625f395f51905f52558261132d575b506001600160a01b038516156112fc57833b156112ce57610f9561434c565b610f9d61434c565b60405192610faa8461281c565b5f84527fda2b0f370bd2974923a71e73c465a6368d3708f6b738cc46b9a1ac650e1de01060208501527f3496e2e73c4d42b75d702e60d9e48102720b8691234415963a5a857b86425d0760408501527f65d7a28e3265b37a6474929f336521b332c1681b933f6cb9f3376673440d862a60608501527f189ab7a9244df0848122154315af71fe140f3db0fe014031783b0946b8c9d2e360808501525f5b600581101561106a57600190611063888260051b88015161333d565b5001611047565b505f80546001600160a01b031916861790556110869190613b27565b60843561ffff81169081810361031c5760643561ffff81169182820361031c578383116107c75783151580611299575b156107385760e43563ffffffff811680820361031c57801561070657610104359063ffffffff82169283830361031c5783156106d25761012435966001600160401b0388169586890361031c57861561069a576111116141e5565b6002546001600160901b0365ffffffffffff60d01b4260d01b16926001600160401b0360901b9060901b16911617176002556001549960a43561ffff81169182820361031c5760c4359361ffff85169586860361031c576601000000000000600160c01b031981166001600160c01b0319909f169e909e17601082901b63ffff00001617602084901b65ffff000000001617603086901b67ffff0000000000001617604088901b63ffffffff60401b161760608a901b63ffffffff60601b161760809d909d1b67ffffffffffffffff60801b169c909c176001557f6ee310a0ed7faeada349ebd4874afa8a95eac0e6ca08611c16ba5e5fb4fb98659c60e09c906040519c508c525060208b01525060408901525060608701525060808501525060a083015260c0820152a161124257005b68ff0000000000000000195f5160206145625f395f51905f5254165f5160206145625f395f51905f52557fc7f505b2f371ae2175ee4913f4499e1f2633a7b5936321eed1cdaeb6115181d2602060405160018152a1005b5060a43561ffff81169081810361031c57506127100180612710116107b3576112c76305f5e100918661302e565b11156110b6565b6040516305519d6f60e51b81526020600482015260056024820152643a37b5b2b760d91b6044820152606490fd5b6040516305519d6f60e51b815260206004820152600860248201526737b832b930ba37b960c11b6044820152606490fd5b68ffffffffffffffffff191668010000000000000001175f5160206145625f395f51905f525585610f76565b63f92ee8a960e01b5f5260045ffd5b90501587610f4d565b303b159150610f45565b849150610f3b565b3461031c57602036600319011261031c576101006113a2600435612d3e565b6113af6040518092612730565bf35b3461031c57602036600319011261031c576004357f236005010046b3b6a672e5af1e8a0f072b8c0650a26ebb51e9b2e879f3112aa1602060016113f384613dc1565b6113fc85613df7565b9182910155604051908152a2005b3461031c57606036600319011261031c576004356024356044356001600160401b03811161031c576114409036906004016127d4565b929061144a613477565b611452613c1c565b815f52600560205260405f20936040519461146c86612801565b54916114b060018060a01b03841680885263ffffffff60e01b8560401b166020890152604088019466ffffffffffffff8160c01c16865260f81c6060890152613595565b916114ba856136f4565b9390600681101561099e578060016114d29214612ae0565b87516001600160a01b03165f908152600460205260409020936114f485613041565b9461151161ffff60015460101c166001600160401b03851661424e565b808711156117a357506115469261153366ffffffffffffff9361153d936137f6565b8288511690612b1d565b95511684613c96565b93909680881161178d57508561155d888093612ad3565b60018060a01b038a51165f52600460205261157b8160405f206130da565b8951604080519485526001600160401b038916602086015284019190915233926001600160a01b03909116907f50578bcd0c2b88b6a3d9e760dc96f42379104e6dae84a2f3f0ad560405871e9490606090a4601681101580611782575b156117705784917f4e9dabaad8870e263e40fc5b17527edd67442d64cf66a69de35e61696936b76a91835f5260066020526116938183600260405f2061161c612e08565b815460488c901b70ffffffffffffffff0000000000000000001671ffffffffffffffffff0000000000000000ff1990911660889290921b60ff60881b16919091171760051768ffffffffffffffff0019164360081b68ffffffffffffffff001617815561168889613df7565b6001820155016138ee565b835f5260056020526116b58566ffffffffffffff60405f205460c01c16612b1d565b6001600160401b0360075496816116df6040519687968b88526080602089015260808801916139fa565b931660408501521660608301520390a2600160401b81101561175c57610434946117489361173461171e8460016001600160401b039601600755612b3d565b819391549060031b91821b915f19901b19161790565b9055519116906001600160a01b0316613d61565b5f54309033906001600160a01b0316613138565b634e487b7160e01b5f52604160045260245ffd5b633e95cb7560e01b5f5260045260245ffd5b5060228111156115d8565b87631f317fa160e21b5f5260045260245260445ffd5b866301f7d11160e21b5f5260045260245260445ffd5b3461031c575f36600319011261031c57602060ff5f5160206145425f395f51905f5254166040519015158152f35b3461031c575f36600319011261031c577f00000000000000000000000000000000000000000000000000000000000000006001600160a01b0316300361183e5760206040515f5160206145025f395f51905f528152f35b63703e46dd60e11b5f5260045ffd5b3461031c57602036600319011261031c576004356001600160401b03811161031c576118806104349136906004016127d4565b90611889613239565b613b27565b604036600319011261031c576118a2612704565b602435906001600160401b03821161031c573660238301121561031c5781600401356118cd816128c5565b926118db60405194856128a4565b818452366024838301011161031c57815f9260246020930183870137840101526001600160a01b037f000000000000000000000000000000000000000000000000000000000000000016308114908115611ac4575b5061183e57335f9081527fab71e3f32666744d246edff3f96e4bdafee2e9867098cdd118a979a7464786a8602052604090205460ff1615611a8d576040516352d1902d60e01b81526001600160a01b0382169290602081600481875afa5f9181611a59575b506119ad5783634c9c8ce360e01b5f5260045260245ffd5b805f5160206145025f395f51905f52859203611a475750823b15611a35575f5160206145025f395f51905f5280546001600160a01b031916821790557fbc7cd75a20ee27fd9adebab32041f755214dbc6bffa90cc0225b39da2e5c2d3b5f80a2805115611a1d5761043491614475565b505034611a2657005b63b398979f60e01b5f5260045ffd5b634c9c8ce360e01b5f5260045260245ffd5b632a87526960e21b5f5260045260245ffd5b9091506020813d602011611a85575b81611a75602093836128a4565b8101031261031c57519085611995565b3d9150611a68565b63e2517d3f60e01b5f52336004527f189ab7a9244df0848122154315af71fe140f3db0fe014031783b0946b8c9d2e360245260445ffd5b5f5160206145025f395f51905f52546001600160a01b03161415905083611930565b3461031c57602036600319011261031c576020611b01612704565b611b0a81613595565b9060018060a01b0316805f52600483527f07a83e864616c7519d975eef539d942e8fc54565c83ed9957e5139fad56aaad6611b6b611b4a60405f20613041565b604080516001600160401b0387168152602081019290925290918291820190565b0390a26001600160401b0360405191168152f35b3461031c57608036600319011261031c57611b98612704565b611ba06127a0565b60443560643563ffffffff811680910361031c57611bbc613477565b6001600160a01b038416928315611ee757611bd561349e565b60405190630409572560e31b825283600483015282602483015261010082604481610b7c5afa918215611e7f575f92611eb6575b50602082018051611c19816128e0565b611c22816128e0565b15611e9f5782515f52600560205260018060a01b0360405f205416835181611e8a575050606083015160205f81611c59868c6129fe565b604051918183925191829101835e8101838152039060025afa15611e7f575f5103611e655751611c88816128e0565b611c91816128e0565b600163ffffffff60e0850151169103611e5357506001600160401b0360015460801c169560408301966001600160401b03885116818110611e3e57505060c083015115611e375760645b63ffffffff60a085015116818110611e22575050611d069083516001600160401b0389511691613a42565b85516001600160401b03811666ffffffffffffff8111611e0b57507fcaf2883a9db2991eb3e44c80db13bcefa37d6aa79d37c6a6a70edb5bb8dc37519492606094926001600160401b039260405191611d5e83612801565b89835260e087901b6001600160e01b031916602080850191825266ffffffffffffff93909316604080860191825260ff939093168a860190815286515f90815260058652849020955192519151905191841c63ffffffff60a01b166001600160a01b03939093169290921760c09290921b66ffffffffffffff60c01b169190911760f89190911b6001600160f81b03191617909255915198518151958652918501939093521690820152a3005b6306dfcc6560e41b5f52603860045260245260445ffd5b6322c53f1f60e01b5f5260045260245260445ffd5b6006611cdb565b6364799a9d60e11b5f5260045260245260445ffd5b63b6b4226360e01b5f5260045260245ffd5b60ff8287633c2d404560e21b5f526004521660245260445ffd5b6040513d5f823e3d90fd5b633850f4f760e11b5f5260045260245260445ffd5b838563d8e9295160e01b5f5260045260245260445ffd5b611ed99192506101003d8111611ee0575b611ed181836128a4565b810190612cab565b9086611c09565b503d611ec7565b63bfcf3c0b60e01b5f5260045ffd5b3461031c575f36600319011261031c576020600754604051908152f35b3461031c575f36600319011261031c57611f2b6131ca565b5f5160206145425f395f51905f525460ff811615611f825760ff19165f5160206145425f395f51905f52557f5db9ee0a495bf2e6ff9c91a7834c1ba4fdd244a5e8aa4e537bd38aeae4b073aa6020604051338152a1005b638dfc202b60e01b5f5260045ffd5b3461031c57602036600319011261031c5760043560ff8116810361031c57611fbb6104c791612c45565b6040519182916020835260208301906127b0565b3461031c57604036600319011261031c576004356024356001600160401b03811161031c576120029036906004016127d4565b9061200b613477565b61201361349e565b61201c33613595565b612025846136f4565b5f8681526005602052604090208054929391926001600160a01b03163381036122615750335f52600460205260405f2092600685101561099e5787946001810361221557506120b37fbe2ad30f6e024facb295fd3e4fa0b97f9ec47a3a460321cd31d7f2927e24e8419366ffffffffffffff6120f0946120a86120b995896137f6565b5460c01c1690612b1d565b93613041565b6120cc6001600160401b038516826138a9565b604051918291339583602090939291936001600160401b0360408201951681520152565b0390a360168210158061220a575b156121f7577f4e9dabaad8870e263e40fc5b17527edd67442d64cf66a69de35e61696936b76a8391825f5260066020526121788482600260405f206004612143612e08565b82546001600160901b03191660889190911b60ff60881b16174360081b68ffffffffffffffff00161717815561168888613df7565b825f52600560205261219a5f66ffffffffffffff604082205460c01c16612b1d565b93600754946001600160401b036121c46040519485948986526080602087015260808601916139fa565b911660408301525f60608301520390a2600160401b81101561175c5761171e8160016121f39301600755612b3d565b9055005b50633e95cb7560e01b5f5260045260245ffd5b5060228211156120fe565b6120f092506120b991509361224f7fbe2ad30f6e024facb295fd3e4fa0b97f9ec47a3a460321cd31d7f2927e24e841949560038114612ae0565b61225c8661093c81613792565b613041565b6376f35bdf60e11b5f5260045260245ffd5b3461031c57604036600319011261031c5761228c61271a565b336001600160a01b038216036122a857610434906004356133db565b63334bd91960e11b5f5260045ffd5b3461031c57604036600319011261031c576104346004356122d661271a565b906122fc61048a825f525f5160206145225f395f51905f52602052600160405f20015490565b61333d565b3461031c57602036600319011261031c5760206123386004355f525f5160206145225f395f51905f52602052600160405f20015490565b604051908152f35b3461031c57604036600319011261031c57612359612704565b602435908115610436576001600160a01b03165f81815260046020526040902090919061238581613041565b9182156123f957606061043494926123d26123cb8487807fe62a777dbd48d3912f68a1b9445813ee02bc3ac18b97dc129ca462cc77bb641b971091180287188097612ad3565b80926130da565b604051903382528560208301526040820152a25f54309033906001600160a01b0316613138565b8363079a95db60e11b5f5260045260245ffd5b3461031c575f36600319011261031c575f546040516001600160a01b039091168152602090f35b3461031c57604036600319011261031c576104c7611fbb612452612704565b61245a6127a0565b906129fe565b3461031c57602036600319011261031c57612479612704565b60405160c081018181106001600160401b0382111761175c5782906040525f825260208201905f825260408301915f835260608401935f8552608081015f815260a08201936060855260018060a01b03165f52600460205260405f20956001600160401b036124e788612f1e565b501683526124f487613041565b84526001600160401b038351166125136001549161ffff83169061424e565b875261252b85516001600160401b038651169061309d565b825261254c85519161ffff6001600160401b038751169160101c169061424e565b10825260ff875460e01c1661256081612974565b9061256e60405192836128a4565b80825261257d601f1991612974565b015f5b81811061265a575050855260015f9701965b8551518110156125d657806125cf816125bc6125b06001958d6129c7565b90549060031b1c612d3e565b8951906125c983836129ea565b526129ea565b5001612592565b5060408051602080825294516001600160401b0316858201529451908501528551606085015251608084015251151560a0830152825160c080840152805160e08401819052839261010084019201905f5b818110612635575050500390f35b9193509160206101008261264c6001948851612730565b019401910191849392612627565b6020906126689a999a61298b565b82828601015201989798612580565b3461031c575f36600319011261031c5760206040517fda2b0f370bd2974923a71e73c465a6368d3708f6b738cc46b9a1ac650e1de0108152f35b3461031c57602036600319011261031c576004359063ffffffff60e01b821680920361031c57602091637965db0b60e01b81149081156126f3575b5015158152f35b6301ffc9a760e01b149050836126ec565b600435906001600160a01b038216820361031c57565b602435906001600160a01b038216820361031c57565b805182526020810151602083015263ffffffff604082015116604083015260018060a01b0360608201511660608301526001600160401b03608082015116608083015260ff60a08201511660a083015260c0810151600681101561099e5760c083015260e0908101511515910152565b6024359060ff8216820361031c57565b805180835260209291819084018484015e5f828201840152601f01601f1916010190565b9181601f8401121561031c578235916001600160401b03831161031c576020838186019501011161031c57565b608081019081106001600160401b0382111761175c57604052565b60a081019081106001600160401b0382111761175c57604052565b60e081019081106001600160401b0382111761175c57604052565b61010081019081106001600160401b0382111761175c57604052565b604081019081106001600160401b0382111761175c57604052565b602081019081106001600160401b0382111761175c57604052565b90601f801991011681019081106001600160401b0382111761175c57604052565b6001600160401b03811161175c57601f01601f191660200190565b6004111561099e57565b906128f6818351612730565b6020820151612904816128e0565b6101008201526001600160401b036040830151166101208201526101a06001600160401b0360c061296a61294a60608701516101c06101408801526101c08701906127b0565b8360808801511661016087015260a08701518682036101808801526127b0565b9401511691015290565b6001600160401b03811161175c5760051b60200190565b6040519061299882612852565b5f60e0838281528260208201528260408201528260608201528260808201528260a08201528260c08201520152565b60208210156129d65701905f90565b634e487b7160e01b5f52603260045260245ffd5b80518210156129d65760209160051b010190565b60209182612a9160016043612a4b5f9660405186810191468352306040830152858060a01b0316606082015260ff8816608082015260808152612a4260a0826128a4565b51902095612c45565b60405194859181830197600160fd1b8952602184015261752160f01b60418401528051918291018484015e8101602b60fa1b838201520301601e198101845201826128a4565b604051918291518091835e8101838152039060025afa15611e7f575f5160405190600160f51b6020830152602282015260228152612ad06042826128a4565b90565b919082039182116107b357565b15612ae85750565b6329d78b3b60e21b5f52600681101561099e5760045260245ffd5b15612b0b5750565b630128276f60e31b5f5260045260245ffd5b906001600160401b03809116911603906001600160401b0382116107b357565b6007548110156129d65760075f5260205f2001905f90565b6003548110156129d65760035f5260205f2001905f90565b90600182811c92168015612b9b575b6020831014612b8757565b634e487b7160e01b5f52602260045260245ffd5b91607f1691612b7c565b9060405191825f825492612bb884612b6d565b8084529360018116908115612c235750600114612bdf575b50612bdd925003836128a4565b565b90505f9291925260205f20905f915b818310612c07575050906020612bdd928201015f612bd0565b6020919350806001915483858901015201910190918492612bee565b905060209250612bdd94915060ff191682840152151560051b8201015f612bd0565b60035460ff821690811015612c675750612c61612ad091612b55565b50612ba5565b630682b14f60e41b5f5260045260245ffd5b51906001600160401b038216820361031c57565b519063ffffffff8216820361031c57565b5190811515820361031c57565b908161010091031261031c5760405190612cc482612852565b805182526020810151600481101561031c57612d369160e0916020850152612cee60408201612c79565b604085015260608101516060850152612d0960808201612c8d565b6080850152612d1a60a08201612c8d565b60a0850152612d2b60c08201612c9e565b60c085015201612c8d565b60e082015290565b612d4661298b565b50612d50816136f4565b50815f52600560205260405f205490612d6883613792565b9163ffffffff60405194612d7b86612852565b8086528180808560a01c1616168219821617602087015216604085015260018060a01b038116606085015266ffffffffffffff8160c01c16608085015260f81c60a0840152600681101561099e5760c0830152151560e082015290565b600254906001600160601b036001600160401b03612e0165ffffffffffff8560601c1642612ad3565b1692169190565b6003545f1981019081116107b35760ff1690565b60405190612e2982612837565b5f60c083612e3561298b565b8152826020820152826040820152606080820152826080820152606060a08201520152565b90612e63612e1c565b91612e82612e7082613dc1565b82612e7b8294612d3e565b8652614091565b612e8b816128e0565b6020840152612eb060028254926001600160401b038460081c16604087015201612ba5565b60608401526001600160401b03808260481c1681612edc60c08701928084528260808951015116612b1d565b1660808601525116612eeb5750565b825160600151612f0a9160881c60ff16906001600160a01b03166129fe565b60a0830152565b919082018092116107b357565b905f9160ff815460e01c1690811561302457612f3982612974565b90612f4760405192836128a4565b828252601f19612f5684612974565b013660208401376001015f5b838110612fff575050612f7490614167565b5f9182915b818410612f915750506001600160401b039150169190565b9091612fa88251612fa28680612f11565b906129ea565b51612fd28163ffffffff8160601c1690600160646006841093108260a81c1691600b1a1817171590565b15612fef576001600160401b031601926001905b01929190612f79565b50929460019081871b1795612fe6565b8061300c600192846129c7565b90549060031b1c61301d82866129ea565b5201612f62565b505090505f905f90565b818102929181159184041417156107b357565b546001600160801b03811680156130975761307f6001600160401b03613078612ad0948261306d6141e5565b9160801c1690612b1d565b168261302e565b600164496cebb8005f19830104019015150290612f11565b50505f90565b906130b4906001600160601b03600254169061302e565b612710908181029181830414901517156107b35764e8d4a5100090048103908111150290565b906001600160801b038111613121576001600160801b03906130fa6141e5565b83546001600160c01b03191660809190911b67ffffffffffffffff60801b16179116179055565b6306dfcc6560e41b5f52608060045260245260445ffd5b6040516323b872dd60e01b5f9081526001600160a01b039384166004529290931660245260449390935260209060648180865af19060015f51148216156131a9575b6040525f606052156131895750565b635274afe760e01b5f9081526001600160a01b0391909116600452602490fd5b9060018115166131c157823b15153d1516169061317a565b503d5f823e3d90fd5b335f9081527f75442b0a96088b5456bc4ed01394c96a4feec0f883c9494257d76b96ab1c9b6b602052604090205460ff161561320257565b63e2517d3f60e01b5f52336004527f65d7a28e3265b37a6474929f336521b332c1681b933f6cb9f3376673440d862a60245260445ffd5b335f9081527fb7db2dd08fcb62d0c9e08c51941cae53c267786a0b75803fb7960902fc8ef97d602052604090205460ff161561327157565b63e2517d3f60e01b5f52336004525f60245260445ffd5b335f9081527f1e8c4920ddc559c39a77379e501bd8d5349fc1b24d14b05de3e54d9cec19adb7602052604090205460ff16156132c057565b63e2517d3f60e01b5f52336004527f3496e2e73c4d42b75d702e60d9e48102720b8691234415963a5a857b86425d0760245260445ffd5b5f8181525f5160206145225f395f51905f526020908152604080832033845290915290205460ff16156133275750565b63e2517d3f60e01b5f523360045260245260445ffd5b5f8181525f5160206145225f395f51905f52602090815260408083206001600160a01b038616845290915290205460ff16613097575f8181525f5160206145225f395f51905f52602090815260408083206001600160a01b0395909516808452949091528120805460ff19166001179055339291907f2f8788117e7eff1d82e926ec794901d17c78024a50270940304540a733656f0d9080a4600190565b5f8181525f5160206145225f395f51905f52602090815260408083206001600160a01b038616845290915290205460ff1615613097575f8181525f5160206145225f395f51905f52602090815260408083206001600160a01b0395909516808452949091528120805460ff19169055339291907ff6391f5c32d9c69d2a47ea670b442974b53935d1edc7fd64eb21e047a839171b9080a4600190565b60ff5f5160206145425f395f51905f52541661348f57565b63d93c066560e01b5f5260045ffd5b60405163c8c4b43d60e01b815260a081600481610b7c5afa908115611e7f575f91613509575b506001600160401b0360606134dc9201511642612ad3565b63ffffffff60015460401c16908181116134f4575050565b63a489d7f160e01b5f5260045260245260445ffd5b905060a0813d60a01161358d575b8161352460a093836128a4565b8101031261031c576001600160401b0360606134dc9261358060806040519261354c8461281c565b61355581612c8d565b84526020810151602085015260408101516040850152613576858201612c79565b8585015201612c79565b60808201529250506134c4565b3d9150613517565b6001600160a01b0381165f8181526004602052604090209163ffffffff91906135bd84612f1e565b9390945460c01c1683036135d2575b50505090565b5f828152600460205260409020805463ffffffff60c01b19811660c086811b63ffffffff60c01b169190911783559496939591941c63ffffffff16861892915f5b84811c80156136c657600116156136c157855460c01c63ffffffff16811c600116156136835761364681600188016129c7565b90549060031b1c877f8e9e9ec9a9955ad2d73436bf98dae0a111631b78c00029b9f4973d4c9073cdd45f80a35b5f1981146107b357600101613613565b61369081600188016129c7565b90549060031b1c877faa83d2ae73881a41861f0a604955dcd924aa035814217fa96b67ea157d20883a5f80a3613673565b613673565b50509350935093166136da575b80806135cc565b6136ee906001600160401b03831690613d61565b5f6136d3565b5f818152600560205260409020546001600160a01b0316801561377f575f52600460205260405f20906137278183614277565b9283916137575750505f52600660205260ff60405f20541691600683101561099e57821561375157565b60039250565b549093925060c01c63ffffffff16831c60011615159050156137795760029190565b60019190565b50631909581760e21b5f5260045260245ffd5b6040516137a06040826128a4565b60018152602080820192903684378151156129d6576137ca6137d0925f9285612ad0965052614167565b516129ea565b5163ffffffff8160601c1690600160646006841093108260a81c1691600b1a1817171590565b60ff815460e01c169182156107b357815460ff60e01b19165f1990930160e081901b60ff60e01b169390931782556138999260019060ff90845463ffffffff60c01b19811684861b1960c092831c90811663ffffffff90811691169490931693841c861b9290921784841b1916901b63ffffffff60c01b1617845592019061389261171e61388485856129c7565b90549060031b1c92846129c7565b90556129c7565b8154905f199060031b1b19169055565b9081156138ea576138c9906138bc613c1c565b61ffff600154169061424e565b908181116138d5575050565b630cf6a8cf60e11b5f5260045260245260445ffd5b5050565b9092916001600160401b03811161175c576139098254612b6d565b601f81116139a9575b505f601f821160011461394a57819293945f9261393f575b50508160011b915f199060031b1c1916179055565b013590505f8061392a565b601f19821694835f5260205f20915f5b878110613991575083600195969710613978575b505050811b019055565b01355f19600384901b60f8161c191690555f808061396e565b9092602060018192868601358155019401910161395a565b8181111561391257825f5260205f20601f830160051c90602084106139f2575b81601f9101920160051c03905f5b8281106139e5575050613912565b5f828201556001016139d7565b5f91506139c9565b908060209392818452848401375f828201840152601f01601f1916010190565b15613a225750565b631524eaa160e21b5f9081526001600160a01b0391909116600452602490fd5b91909160018060a01b03811691825f52600460205260405f2092602060ff855460e01c1614613ab1575b50505060ff815460e01c169060ff82146107b357805460ff60e01b1916600180840160e01b60ff60e01b16919091178255613aad9261171e929091016129c7565b9055565b613ae083613ac4613b1f95843314613a1a565b613acd81613595565b50613ad7866142c4565b94909410613a1a565b613aed82600186016129c7565b90549060031b1c907f7e98e62ba0b7edfd0ef8ff958b69bb043fe3aa7aa5936703bc8beba1618fc5715f80a3826137f6565b5f8080613a6c565b906021811480613be6575b15613bd75760035460ff8111613bc057604051602081527fc4ec0383c068381e3a7149b02f10df4dd7a94a9aec7754a3835c25c3593ea51660ff83169180613b7e6020820187896139fa565b0390a2600160401b81101561175c57806001613b9d9201600355612b55565b929092613bad57612bdd926138ee565b634e487b7160e01b5f525f60045260245ffd5b6306dfcc6560e41b5f52600860045260245260445ffd5b63fa62e17960e01b5f5260045ffd5b5080156129d6576001600160f81b0319823516600160f91b8114908115613c0e575b50613b32565b600360f81b1490505f613c08565b6001600160401b03613c2c612dd8565b901515911681613c62575b63ffffffff60015460601c169115613c4d575050565b6304e61d6960e31b5f5260045260245260445ffd5b60015460601c63ffffffff168111159150613c37565b8115613c82570490565b634e487b7160e01b5f52601260045260245ffd5b90915f916001600160601b03600254169361271085029480860461271014901517156107b35761ffff60015460201c16612710019485612710116107b357856305f5e10002956305f5e1008704036107b357613cfb816001600160401b03841661302e565b8615613d4f576001613d10885f198401613c78565b019015150295868410613d235750505050565b839650612ad094955090613d43613d48926001600160401b03949561302e565b613c78565b1690612b1d565b634e487b715f5260126020526024601cfd5b6001600160a01b03165f8181526004602052604090209091613d8b91613d8690613041565b61309d565b80613d94575050565b60207f5b10f3e7864ee186745f5a6d22683eae47b2b416f3dbe9859ccfd7249fac749f91604051908152a2565b90815f52600660205260405f209160ff835416600681101561099e5715613de55750565b6329912f4360e21b5f5260045260245ffd5b60405190631e1df87360e31b8252600482015261010081602481610b7c5afa908115611e7f575f91613f79575b505f6020604051613e348161286e565b82815201526020810160018151613e4a816128e0565b613e53816128e0565b14908115613f5a575b5190613e67826128e0565b15613f3f575063ffffffff6080820151169060405191631900987360e01b835260048301525f82602481610b7c5afa918215611e7f575f92613ebe575b50602082915160405190613eb78261286e565b8152015290565b91503d805f843e613ecf81846128a4565b82019160408184031261031c578051906020810151906001600160401b03821161031c57019280601f8501121561031c57835193613f0c856128c5565b91613f1a60405193846128a4565b8583526020868301011161031c57845f92602096878094018483015e01015291613ea4565b635e75247960e01b5f52613f52816128e0565b60045260245ffd5b905060028151613f69816128e0565b613f72816128e0565b1490613e5c565b613f9291506101003d8111611ee057611ed181836128a4565b5f613e24565b8115610436575f546040516370a0823160e01b81523060048201526001600160a01b039091169290602081602481875afa908115611e7f575f9161405f575b5080821161404957506040519163a9059cbb60e01b5f5260018060a01b031660045260245260205f60448180865af19060015f5114821615614031575b6040521561401f5750565b635274afe760e01b5f5260045260245ffd5b9060018115166131c157823b15153d15161690614014565b9063a17e11d560e01b5f5260045260245260445ffd5b90506020813d602011614089575b8161407a602093836128a4565b8101031261031c57515f613fd7565b3d915061406d565b6140b3906001830154604051916140a78361286e565b82526020820152614377565b600381101561099e57600181146141605760021461415a576001600160401b03905460081c1660405163785994c560e01b8152602081600481610b7c5afa8015611e7f575f9061411a575b6001600160401b0391501610155f1461411657600190565b5f90565b506020813d602011614152575b81614134602093836128a4565b8101031261031c5761414d6001600160401b0391612c79565b6140fe565b3d9150614127565b50600390565b5050600290565b606060405161417581612889565b525f80825160051b60405193634178e3bb60e01b8552602060048601526020820190602486015e8160448286010152601f801991011660440183610b7c5afa156141dd573d601f1981016020833e8101601f19016040819052906141d882612889565b815290565b3d5f823e3d90fd5b61421d6002546001600160401b0361421361ffff60015460301c1661420d8460d01c42612ad3565b9061302e565b9160901c16612f11565b6001600160401b038111614237576001600160401b031690565b6306dfcc6560e41b5f52604060045260245260445ffd5b64e8d4a510009161426e614273926001600160601b03600254169061302e565b61302e565b0490565b915f925f92600160ff835460e01c1692015b82851061429557505050565b909193826142a382846129c7565b90549060031b1c146142ba57600101939190614289565b6001955093505050565b5f915f19915f9060ff815460e01c169060018101925b8281106142e75750505050565b815460c01c63ffffffff16811c6001166143425761430581856129c7565b90549060031b1c5f52600560205266ffffffffffffff60405f205460c01c16868110614335575b506001016142da565b909650945085600161432c565b95505f9450505050565b60ff5f5160206145625f395f51905f525460401c161561436857565b631afcd79f60e31b5f5260045ffd5b805160405190631e1df87360e31b8252600482015261010081602481610b7c5afa8015611e7f576020915f91614456575b5001516143b4816128e0565b6143bd816128e0565b60018114613097576002906143d1816128e0565b146144505760200151604051906352f0eb9760e01b82526004820152602081602481610b7c5afa908115611e7f575f91614416575b501561441157600190565b600290565b90506020813d602011614448575b81614431602093836128a4565b8101031261031c5761444290612c9e565b5f614406565b3d9150614424565b50600190565b61446f91506101003d8111611ee057611ed181836128a4565b5f6143a8565b905f8091602081519101845af480806144ee575b156144a95750506040513d81523d5f602083013e60203d82010160405290565b156144ce57639996b31560e01b5f9081526001600160a01b0391909116600452602490fd5b3d156144df576040513d5f823e3d90fd5b63d6bda27560e01b5f5260045ffd5b503d1515806144895750813b151561448956fe360894a13ba1a3210667c828492db98dca3e2076cc3735a920a3ca505d382bbc02dd7bc7dec4dceedda775e58dd541e08a116c6c53815c0bd028192f7b626800cd5ed15c6e187e77e9aee88184c21f4f2182ab5827cb3b7e07fbedcd63f03300f0c57e16840df040f15088dc2f81fe391c3923bec73e23a9662efc9c229c6a00a164736f6c6343000825000af0c57e16840df040f15088dc2f81fe391c3923bec73e23a9662efc9c229c6a00",
+}
+
+// DolmenLend is an auto generated Go binding around an Ethereum contract.
+type DolmenLend struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *DolmenLend) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewDolmenLend creates a new instance of DolmenLend.
+func NewDolmenLend() *DolmenLend {
+	parsed, err := DolmenLendMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &DolmenLend{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *DolmenLend) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackDEFAULTADMINROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa217fddf.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function DEFAULT_ADMIN_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) PackDEFAULTADMINROLE() []byte {
+	enc, err := dolmenLend.abi.Pack("DEFAULT_ADMIN_ROLE")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDEFAULTADMINROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa217fddf.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function DEFAULT_ADMIN_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) TryPackDEFAULTADMINROLE() ([]byte, error) {
+	return dolmenLend.abi.Pack("DEFAULT_ADMIN_ROLE")
+}
+
+// UnpackDEFAULTADMINROLE is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xa217fddf.
+//
+// Solidity: function DEFAULT_ADMIN_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) UnpackDEFAULTADMINROLE(data []byte) ([32]byte, error) {
+	out, err := dolmenLend.abi.Unpack("DEFAULT_ADMIN_ROLE", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackPAUSERROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe63ab1e9.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function PAUSER_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) PackPAUSERROLE() []byte {
+	enc, err := dolmenLend.abi.Pack("PAUSER_ROLE")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPAUSERROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe63ab1e9.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function PAUSER_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) TryPackPAUSERROLE() ([]byte, error) {
+	return dolmenLend.abi.Pack("PAUSER_ROLE")
+}
+
+// UnpackPAUSERROLE is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xe63ab1e9.
+//
+// Solidity: function PAUSER_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) UnpackPAUSERROLE(data []byte) ([32]byte, error) {
+	out, err := dolmenLend.abi.Unpack("PAUSER_ROLE", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackPRICEFEEDROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x143b2deb.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function PRICE_FEED_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) PackPRICEFEEDROLE() []byte {
+	enc, err := dolmenLend.abi.Pack("PRICE_FEED_ROLE")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPRICEFEEDROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x143b2deb.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function PRICE_FEED_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) TryPackPRICEFEEDROLE() ([]byte, error) {
+	return dolmenLend.abi.Pack("PRICE_FEED_ROLE")
+}
+
+// UnpackPRICEFEEDROLE is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x143b2deb.
+//
+// Solidity: function PRICE_FEED_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) UnpackPRICEFEEDROLE(data []byte) ([32]byte, error) {
+	out, err := dolmenLend.abi.Unpack("PRICE_FEED_ROLE", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackTREASURERROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf0a3a97c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function TREASURER_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) PackTREASURERROLE() []byte {
+	enc, err := dolmenLend.abi.Pack("TREASURER_ROLE")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTREASURERROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf0a3a97c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function TREASURER_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) TryPackTREASURERROLE() ([]byte, error) {
+	return dolmenLend.abi.Pack("TREASURER_ROLE")
+}
+
+// UnpackTREASURERROLE is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf0a3a97c.
+//
+// Solidity: function TREASURER_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) UnpackTREASURERROLE(data []byte) ([32]byte, error) {
+	out, err := dolmenLend.abi.Unpack("TREASURER_ROLE", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackUPGRADERROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf72c0d8b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function UPGRADER_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) PackUPGRADERROLE() []byte {
+	enc, err := dolmenLend.abi.Pack("UPGRADER_ROLE")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackUPGRADERROLE is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf72c0d8b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function UPGRADER_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) TryPackUPGRADERROLE() ([]byte, error) {
+	return dolmenLend.abi.Pack("UPGRADER_ROLE")
+}
+
+// UnpackUPGRADERROLE is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf72c0d8b.
+//
+// Solidity: function UPGRADER_ROLE() view returns(bytes32)
+func (dolmenLend *DolmenLend) UnpackUPGRADERROLE(data []byte) ([32]byte, error) {
+	out, err := dolmenLend.abi.Unpack("UPGRADER_ROLE", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackUPGRADEINTERFACEVERSION is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xad3cb1cc.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function UPGRADE_INTERFACE_VERSION() view returns(string)
+func (dolmenLend *DolmenLend) PackUPGRADEINTERFACEVERSION() []byte {
+	enc, err := dolmenLend.abi.Pack("UPGRADE_INTERFACE_VERSION")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackUPGRADEINTERFACEVERSION is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xad3cb1cc.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function UPGRADE_INTERFACE_VERSION() view returns(string)
+func (dolmenLend *DolmenLend) TryPackUPGRADEINTERFACEVERSION() ([]byte, error) {
+	return dolmenLend.abi.Pack("UPGRADE_INTERFACE_VERSION")
+}
+
+// UnpackUPGRADEINTERFACEVERSION is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xad3cb1cc.
+//
+// Solidity: function UPGRADE_INTERFACE_VERSION() view returns(string)
+func (dolmenLend *DolmenLend) UnpackUPGRADEINTERFACEVERSION(data []byte) (string, error) {
+	out, err := dolmenLend.abi.Unpack("UPGRADE_INTERFACE_VERSION", data)
+	if err != nil {
+		return *new(string), err
+	}
+	out0 := *abi.ConvertType(out[0], new(string)).(*string)
+	return out0, nil
+}
+
+// PackAddCustodianKey is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x526f3436.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function addCustodianKey(bytes publicKey) returns()
+func (dolmenLend *DolmenLend) PackAddCustodianKey(publicKey []byte) []byte {
+	enc, err := dolmenLend.abi.Pack("addCustodianKey", publicKey)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAddCustodianKey is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x526f3436.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function addCustodianKey(bytes publicKey) returns()
+func (dolmenLend *DolmenLend) TryPackAddCustodianKey(publicKey []byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("addCustodianKey", publicKey)
+}
+
+// PackAuditPositions is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8606c383.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function auditPositions(address[] accounts) returns()
+func (dolmenLend *DolmenLend) PackAuditPositions(accounts []common.Address) []byte {
+	enc, err := dolmenLend.abi.Pack("auditPositions", accounts)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAuditPositions is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8606c383.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function auditPositions(address[] accounts) returns()
+func (dolmenLend *DolmenLend) TryPackAuditPositions(accounts []common.Address) ([]byte, error) {
+	return dolmenLend.abi.Pack("auditPositions", accounts)
+}
+
+// PackBorrow is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc5ebeaec.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function borrow(uint256 amount) returns()
+func (dolmenLend *DolmenLend) PackBorrow(amount *big.Int) []byte {
+	enc, err := dolmenLend.abi.Pack("borrow", amount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBorrow is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc5ebeaec.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function borrow(uint256 amount) returns()
+func (dolmenLend *DolmenLend) TryPackBorrow(amount *big.Int) ([]byte, error) {
+	return dolmenLend.abi.Pack("borrow", amount)
+}
+
+// PackCheckCollateral is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4b82529b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function checkCollateral(address account) returns(uint64 collateral)
+func (dolmenLend *DolmenLend) PackCheckCollateral(account common.Address) []byte {
+	enc, err := dolmenLend.abi.Pack("checkCollateral", account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCheckCollateral is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4b82529b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function checkCollateral(address account) returns(uint64 collateral)
+func (dolmenLend *DolmenLend) TryPackCheckCollateral(account common.Address) ([]byte, error) {
+	return dolmenLend.abi.Pack("checkCollateral", account)
+}
+
+// UnpackCheckCollateral is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x4b82529b.
+//
+// Solidity: function checkCollateral(address account) returns(uint64 collateral)
+func (dolmenLend *DolmenLend) UnpackCheckCollateral(data []byte) (uint64, error) {
+	out, err := dolmenLend.abi.Unpack("checkCollateral", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackClaimDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x47f3985e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function claimDeposit(address account, uint8 keyVersion, bytes32 txid, uint32 vout) returns()
+func (dolmenLend *DolmenLend) PackClaimDeposit(account common.Address, keyVersion uint8, txid [32]byte, vout uint32) []byte {
+	enc, err := dolmenLend.abi.Pack("claimDeposit", account, keyVersion, txid, vout)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackClaimDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x47f3985e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function claimDeposit(address account, uint8 keyVersion, bytes32 txid, uint32 vout) returns()
+func (dolmenLend *DolmenLend) TryPackClaimDeposit(account common.Address, keyVersion uint8, txid [32]byte, vout uint32) ([]byte, error) {
+	return dolmenLend.abi.Pack("claimDeposit", account, keyVersion, txid, vout)
+}
+
+// PackFundPool is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xda3a5f72.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function fundPool(uint256 amount) returns()
+func (dolmenLend *DolmenLend) PackFundPool(amount *big.Int) []byte {
+	enc, err := dolmenLend.abi.Pack("fundPool", amount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackFundPool is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xda3a5f72.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function fundPool(uint256 amount) returns()
+func (dolmenLend *DolmenLend) TryPackFundPool(amount *big.Int) ([]byte, error) {
+	return dolmenLend.abi.Pack("fundPool", amount)
+}
+
+// PackGetCustodianKey is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3ca7a3fe.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getCustodianKey(uint8 keyVersion) view returns(bytes)
+func (dolmenLend *DolmenLend) PackGetCustodianKey(keyVersion uint8) []byte {
+	enc, err := dolmenLend.abi.Pack("getCustodianKey", keyVersion)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetCustodianKey is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3ca7a3fe.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getCustodianKey(uint8 keyVersion) view returns(bytes)
+func (dolmenLend *DolmenLend) TryPackGetCustodianKey(keyVersion uint8) ([]byte, error) {
+	return dolmenLend.abi.Pack("getCustodianKey", keyVersion)
+}
+
+// UnpackGetCustodianKey is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x3ca7a3fe.
+//
+// Solidity: function getCustodianKey(uint8 keyVersion) view returns(bytes)
+func (dolmenLend *DolmenLend) UnpackGetCustodianKey(data []byte) ([]byte, error) {
+	out, err := dolmenLend.abi.Unpack("getCustodianKey", data)
+	if err != nil {
+		return *new([]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]byte)).(*[]byte)
+	return out0, nil
+}
+
+// PackGetDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7a86983f.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getDeposit(bytes32 outputId) view returns((bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool))
+func (dolmenLend *DolmenLend) PackGetDeposit(outputId [32]byte) []byte {
+	enc, err := dolmenLend.abi.Pack("getDeposit", outputId)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7a86983f.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getDeposit(bytes32 outputId) view returns((bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool))
+func (dolmenLend *DolmenLend) TryPackGetDeposit(outputId [32]byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("getDeposit", outputId)
+}
+
+// UnpackGetDeposit is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x7a86983f.
+//
+// Solidity: function getDeposit(bytes32 outputId) view returns((bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool))
+func (dolmenLend *DolmenLend) UnpackGetDeposit(data []byte) (DepositView, error) {
+	out, err := dolmenLend.abi.Unpack("getDeposit", data)
+	if err != nil {
+		return *new(DepositView), err
+	}
+	out0 := *abi.ConvertType(out[0], new(DepositView)).(*DepositView)
+	return out0, nil
+}
+
+// PackGetDepositScript is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1d483599.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getDepositScript(address account, uint8 keyVersion) view returns(bytes)
+func (dolmenLend *DolmenLend) PackGetDepositScript(account common.Address, keyVersion uint8) []byte {
+	enc, err := dolmenLend.abi.Pack("getDepositScript", account, keyVersion)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetDepositScript is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1d483599.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getDepositScript(address account, uint8 keyVersion) view returns(bytes)
+func (dolmenLend *DolmenLend) TryPackGetDepositScript(account common.Address, keyVersion uint8) ([]byte, error) {
+	return dolmenLend.abi.Pack("getDepositScript", account, keyVersion)
+}
+
+// UnpackGetDepositScript is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x1d483599.
+//
+// Solidity: function getDepositScript(address account, uint8 keyVersion) view returns(bytes)
+func (dolmenLend *DolmenLend) UnpackGetDepositScript(data []byte) ([]byte, error) {
+	out, err := dolmenLend.abi.Unpack("getDepositScript", data)
+	if err != nil {
+		return *new([]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]byte)).(*[]byte)
+	return out0, nil
+}
+
+// PackGetKeyVersion is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc77aad34.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getKeyVersion() view returns(uint8)
+func (dolmenLend *DolmenLend) PackGetKeyVersion() []byte {
+	enc, err := dolmenLend.abi.Pack("getKeyVersion")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetKeyVersion is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc77aad34.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getKeyVersion() view returns(uint8)
+func (dolmenLend *DolmenLend) TryPackGetKeyVersion() ([]byte, error) {
+	return dolmenLend.abi.Pack("getKeyVersion")
+}
+
+// UnpackGetKeyVersion is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xc77aad34.
+//
+// Solidity: function getKeyVersion() view returns(uint8)
+func (dolmenLend *DolmenLend) UnpackGetKeyVersion(data []byte) (uint8, error) {
+	out, err := dolmenLend.abi.Unpack("getKeyVersion", data)
+	if err != nil {
+		return *new(uint8), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint8)).(*uint8)
+	return out0, nil
+}
+
+// PackGetParameters is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa5ea11da.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getParameters() view returns((uint16,uint16,uint16,uint16,uint32,uint32,uint64))
+func (dolmenLend *DolmenLend) PackGetParameters() []byte {
+	enc, err := dolmenLend.abi.Pack("getParameters")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetParameters is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa5ea11da.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getParameters() view returns((uint16,uint16,uint16,uint16,uint32,uint32,uint64))
+func (dolmenLend *DolmenLend) TryPackGetParameters() ([]byte, error) {
+	return dolmenLend.abi.Pack("getParameters")
+}
+
+// UnpackGetParameters is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xa5ea11da.
+//
+// Solidity: function getParameters() view returns((uint16,uint16,uint16,uint16,uint32,uint32,uint64))
+func (dolmenLend *DolmenLend) UnpackGetParameters(data []byte) (RiskParameters, error) {
+	out, err := dolmenLend.abi.Unpack("getParameters", data)
+	if err != nil {
+		return *new(RiskParameters), err
+	}
+	out0 := *abi.ConvertType(out[0], new(RiskParameters)).(*RiskParameters)
+	return out0, nil
+}
+
+// PackGetPayout is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce4e07d9.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getPayout(bytes32 outputId) view returns(((bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool),uint8,uint64,bytes,uint64,bytes,uint64) result)
+func (dolmenLend *DolmenLend) PackGetPayout(outputId [32]byte) []byte {
+	enc, err := dolmenLend.abi.Pack("getPayout", outputId)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetPayout is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce4e07d9.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getPayout(bytes32 outputId) view returns(((bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool),uint8,uint64,bytes,uint64,bytes,uint64) result)
+func (dolmenLend *DolmenLend) TryPackGetPayout(outputId [32]byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("getPayout", outputId)
+}
+
+// UnpackGetPayout is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xce4e07d9.
+//
+// Solidity: function getPayout(bytes32 outputId) view returns(((bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool),uint8,uint64,bytes,uint64,bytes,uint64) result)
+func (dolmenLend *DolmenLend) UnpackGetPayout(data []byte) (PayoutView, error) {
+	out, err := dolmenLend.abi.Unpack("getPayout", data)
+	if err != nil {
+		return *new(PayoutView), err
+	}
+	out0 := *abi.ConvertType(out[0], new(PayoutView)).(*PayoutView)
+	return out0, nil
+}
+
+// PackGetPayoutCount is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4083c32a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getPayoutCount() view returns(uint256)
+func (dolmenLend *DolmenLend) PackGetPayoutCount() []byte {
+	enc, err := dolmenLend.abi.Pack("getPayoutCount")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetPayoutCount is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4083c32a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getPayoutCount() view returns(uint256)
+func (dolmenLend *DolmenLend) TryPackGetPayoutCount() ([]byte, error) {
+	return dolmenLend.abi.Pack("getPayoutCount")
+}
+
+// UnpackGetPayoutCount is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x4083c32a.
+//
+// Solidity: function getPayoutCount() view returns(uint256)
+func (dolmenLend *DolmenLend) UnpackGetPayoutCount(data []byte) (*big.Int, error) {
+	out, err := dolmenLend.abi.Unpack("getPayoutCount", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackGetPosition is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x16c19739.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getPosition(address account) view returns((uint64,uint256,uint256,uint256,bool,(bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool)[]) result)
+func (dolmenLend *DolmenLend) PackGetPosition(account common.Address) []byte {
+	enc, err := dolmenLend.abi.Pack("getPosition", account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetPosition is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x16c19739.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getPosition(address account) view returns((uint64,uint256,uint256,uint256,bool,(bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool)[]) result)
+func (dolmenLend *DolmenLend) TryPackGetPosition(account common.Address) ([]byte, error) {
+	return dolmenLend.abi.Pack("getPosition", account)
+}
+
+// UnpackGetPosition is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x16c19739.
+//
+// Solidity: function getPosition(address account) view returns((uint64,uint256,uint256,uint256,bool,(bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool)[]) result)
+func (dolmenLend *DolmenLend) UnpackGetPosition(data []byte) (PositionView, error) {
+	out, err := dolmenLend.abi.Unpack("getPosition", data)
+	if err != nil {
+		return *new(PositionView), err
+	}
+	out0 := *abi.ConvertType(out[0], new(PositionView)).(*PositionView)
+	return out0, nil
+}
+
+// PackGetPrice is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x98d5fdca.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getPrice() view returns(uint256 price, uint64 age)
+func (dolmenLend *DolmenLend) PackGetPrice() []byte {
+	enc, err := dolmenLend.abi.Pack("getPrice")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetPrice is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x98d5fdca.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getPrice() view returns(uint256 price, uint64 age)
+func (dolmenLend *DolmenLend) TryPackGetPrice() ([]byte, error) {
+	return dolmenLend.abi.Pack("getPrice")
+}
+
+// GetPriceOutput serves as a container for the return parameters of contract
+// method GetPrice.
+type GetPriceOutput struct {
+	Price *big.Int
+	Age   uint64
+}
+
+// UnpackGetPrice is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x98d5fdca.
+//
+// Solidity: function getPrice() view returns(uint256 price, uint64 age)
+func (dolmenLend *DolmenLend) UnpackGetPrice(data []byte) (GetPriceOutput, error) {
+	out, err := dolmenLend.abi.Unpack("getPrice", data)
+	outstruct := new(GetPriceOutput)
+	if err != nil {
+		return *outstruct, err
+	}
+	outstruct.Price = abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	outstruct.Age = *abi.ConvertType(out[1], new(uint64)).(*uint64)
+	return *outstruct, nil
+}
+
+// PackGetRoleAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x248a9ca3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getRoleAdmin(bytes32 role) view returns(bytes32)
+func (dolmenLend *DolmenLend) PackGetRoleAdmin(role [32]byte) []byte {
+	enc, err := dolmenLend.abi.Pack("getRoleAdmin", role)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetRoleAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x248a9ca3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getRoleAdmin(bytes32 role) view returns(bytes32)
+func (dolmenLend *DolmenLend) TryPackGetRoleAdmin(role [32]byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("getRoleAdmin", role)
+}
+
+// UnpackGetRoleAdmin is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x248a9ca3.
+//
+// Solidity: function getRoleAdmin(bytes32 role) view returns(bytes32)
+func (dolmenLend *DolmenLend) UnpackGetRoleAdmin(data []byte) ([32]byte, error) {
+	out, err := dolmenLend.abi.Unpack("getRoleAdmin", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackGetToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x21df0da7.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getToken() view returns(address)
+func (dolmenLend *DolmenLend) PackGetToken() []byte {
+	enc, err := dolmenLend.abi.Pack("getToken")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x21df0da7.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getToken() view returns(address)
+func (dolmenLend *DolmenLend) TryPackGetToken() ([]byte, error) {
+	return dolmenLend.abi.Pack("getToken")
+}
+
+// UnpackGetToken is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x21df0da7.
+//
+// Solidity: function getToken() view returns(address)
+func (dolmenLend *DolmenLend) UnpackGetToken(data []byte) (common.Address, error) {
+	out, err := dolmenLend.abi.Unpack("getToken", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackGrantRole is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x2f2ff15d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function grantRole(bytes32 role, address account) returns()
+func (dolmenLend *DolmenLend) PackGrantRole(role [32]byte, account common.Address) []byte {
+	enc, err := dolmenLend.abi.Pack("grantRole", role, account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGrantRole is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x2f2ff15d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function grantRole(bytes32 role, address account) returns()
+func (dolmenLend *DolmenLend) TryPackGrantRole(role [32]byte, account common.Address) ([]byte, error) {
+	return dolmenLend.abi.Pack("grantRole", role, account)
+}
+
+// PackHasRole is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x91d14854.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function hasRole(bytes32 role, address account) view returns(bool)
+func (dolmenLend *DolmenLend) PackHasRole(role [32]byte, account common.Address) []byte {
+	enc, err := dolmenLend.abi.Pack("hasRole", role, account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackHasRole is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x91d14854.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function hasRole(bytes32 role, address account) view returns(bool)
+func (dolmenLend *DolmenLend) TryPackHasRole(role [32]byte, account common.Address) ([]byte, error) {
+	return dolmenLend.abi.Pack("hasRole", role, account)
+}
+
+// UnpackHasRole is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x91d14854.
+//
+// Solidity: function hasRole(bytes32 role, address account) view returns(bool)
+func (dolmenLend *DolmenLend) UnpackHasRole(data []byte) (bool, error) {
+	out, err := dolmenLend.abi.Unpack("hasRole", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackInitialize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7c297212.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function initialize(address operator, address token, bytes custodianKey, (uint16,uint16,uint16,uint16,uint32,uint32,uint64) parameters) returns()
+func (dolmenLend *DolmenLend) PackInitialize(operator common.Address, token common.Address, custodianKey []byte, parameters RiskParameters) []byte {
+	enc, err := dolmenLend.abi.Pack("initialize", operator, token, custodianKey, parameters)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackInitialize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7c297212.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function initialize(address operator, address token, bytes custodianKey, (uint16,uint16,uint16,uint16,uint32,uint32,uint64) parameters) returns()
+func (dolmenLend *DolmenLend) TryPackInitialize(operator common.Address, token common.Address, custodianKey []byte, parameters RiskParameters) ([]byte, error) {
+	return dolmenLend.abi.Pack("initialize", operator, token, custodianKey, parameters)
+}
+
+// PackLiquidate is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x613f3b56.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function liquidate(bytes32 outputId, uint256 maxRepayment, bytes payeeScript) returns()
+func (dolmenLend *DolmenLend) PackLiquidate(outputId [32]byte, maxRepayment *big.Int, payeeScript []byte) []byte {
+	enc, err := dolmenLend.abi.Pack("liquidate", outputId, maxRepayment, payeeScript)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackLiquidate is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x613f3b56.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function liquidate(bytes32 outputId, uint256 maxRepayment, bytes payeeScript) returns()
+func (dolmenLend *DolmenLend) TryPackLiquidate(outputId [32]byte, maxRepayment *big.Int, payeeScript []byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("liquidate", outputId, maxRepayment, payeeScript)
+}
+
+// PackListPayouts is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfc386368.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function listPayouts(uint256 startIndex, uint256 maxCount) view returns(((bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool),uint8,uint64,bytes,uint64,bytes,uint64)[] payouts)
+func (dolmenLend *DolmenLend) PackListPayouts(startIndex *big.Int, maxCount *big.Int) []byte {
+	enc, err := dolmenLend.abi.Pack("listPayouts", startIndex, maxCount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackListPayouts is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfc386368.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function listPayouts(uint256 startIndex, uint256 maxCount) view returns(((bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool),uint8,uint64,bytes,uint64,bytes,uint64)[] payouts)
+func (dolmenLend *DolmenLend) TryPackListPayouts(startIndex *big.Int, maxCount *big.Int) ([]byte, error) {
+	return dolmenLend.abi.Pack("listPayouts", startIndex, maxCount)
+}
+
+// UnpackListPayouts is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xfc386368.
+//
+// Solidity: function listPayouts(uint256 startIndex, uint256 maxCount) view returns(((bytes32,bytes32,uint32,address,uint64,uint8,uint8,bool),uint8,uint64,bytes,uint64,bytes,uint64)[] payouts)
+func (dolmenLend *DolmenLend) UnpackListPayouts(data []byte) ([]PayoutView, error) {
+	out, err := dolmenLend.abi.Unpack("listPayouts", data)
+	if err != nil {
+		return *new([]PayoutView), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]PayoutView)).(*[]PayoutView)
+	return out0, nil
+}
+
+// PackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8456cb59.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function pause() returns()
+func (dolmenLend *DolmenLend) PackPause() []byte {
+	enc, err := dolmenLend.abi.Pack("pause")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8456cb59.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function pause() returns()
+func (dolmenLend *DolmenLend) TryPackPause() ([]byte, error) {
+	return dolmenLend.abi.Pack("pause")
+}
+
+// PackPaused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5c975abb.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function paused() view returns(bool)
+func (dolmenLend *DolmenLend) PackPaused() []byte {
+	enc, err := dolmenLend.abi.Pack("paused")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPaused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5c975abb.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function paused() view returns(bool)
+func (dolmenLend *DolmenLend) TryPackPaused() ([]byte, error) {
+	return dolmenLend.abi.Pack("paused")
+}
+
+// UnpackPaused is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x5c975abb.
+//
+// Solidity: function paused() view returns(bool)
+func (dolmenLend *DolmenLend) UnpackPaused(data []byte) (bool, error) {
+	out, err := dolmenLend.abi.Unpack("paused", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackProxiableUUID is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x52d1902d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function proxiableUUID() view returns(bytes32)
+func (dolmenLend *DolmenLend) PackProxiableUUID() []byte {
+	enc, err := dolmenLend.abi.Pack("proxiableUUID")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackProxiableUUID is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x52d1902d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function proxiableUUID() view returns(bytes32)
+func (dolmenLend *DolmenLend) TryPackProxiableUUID() ([]byte, error) {
+	return dolmenLend.abi.Pack("proxiableUUID")
+}
+
+// UnpackProxiableUUID is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x52d1902d.
+//
+// Solidity: function proxiableUUID() view returns(bytes32)
+func (dolmenLend *DolmenLend) UnpackProxiableUUID(data []byte) ([32]byte, error) {
+	out, err := dolmenLend.abi.Unpack("proxiableUUID", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackRefreshPayout is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x71085bee.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function refreshPayout(bytes32 outputId) returns()
+func (dolmenLend *DolmenLend) PackRefreshPayout(outputId [32]byte) []byte {
+	enc, err := dolmenLend.abi.Pack("refreshPayout", outputId)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRefreshPayout is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x71085bee.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function refreshPayout(bytes32 outputId) returns()
+func (dolmenLend *DolmenLend) TryPackRefreshPayout(outputId [32]byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("refreshPayout", outputId)
+}
+
+// PackReinstateDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc2ae8c18.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function reinstateDeposit(bytes32 outputId) returns()
+func (dolmenLend *DolmenLend) PackReinstateDeposit(outputId [32]byte) []byte {
+	enc, err := dolmenLend.abi.Pack("reinstateDeposit", outputId)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackReinstateDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc2ae8c18.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function reinstateDeposit(bytes32 outputId) returns()
+func (dolmenLend *DolmenLend) TryPackReinstateDeposit(outputId [32]byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("reinstateDeposit", outputId)
+}
+
+// PackRenounceRole is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x36568abe.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function renounceRole(bytes32 role, address callerConfirmation) returns()
+func (dolmenLend *DolmenLend) PackRenounceRole(role [32]byte, callerConfirmation common.Address) []byte {
+	enc, err := dolmenLend.abi.Pack("renounceRole", role, callerConfirmation)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRenounceRole is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x36568abe.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function renounceRole(bytes32 role, address callerConfirmation) returns()
+func (dolmenLend *DolmenLend) TryPackRenounceRole(role [32]byte, callerConfirmation common.Address) ([]byte, error) {
+	return dolmenLend.abi.Pack("renounceRole", role, callerConfirmation)
+}
+
+// PackRepay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x22867d78.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function repay(address account, uint256 maxAmount) returns()
+func (dolmenLend *DolmenLend) PackRepay(account common.Address, maxAmount *big.Int) []byte {
+	enc, err := dolmenLend.abi.Pack("repay", account, maxAmount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRepay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x22867d78.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function repay(address account, uint256 maxAmount) returns()
+func (dolmenLend *DolmenLend) TryPackRepay(account common.Address, maxAmount *big.Int) ([]byte, error) {
+	return dolmenLend.abi.Pack("repay", account, maxAmount)
+}
+
+// PackRequestRelease is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x383a1852.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function requestRelease(bytes32 outputId, bytes payeeScript) returns()
+func (dolmenLend *DolmenLend) PackRequestRelease(outputId [32]byte, payeeScript []byte) []byte {
+	enc, err := dolmenLend.abi.Pack("requestRelease", outputId, payeeScript)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRequestRelease is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x383a1852.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function requestRelease(bytes32 outputId, bytes payeeScript) returns()
+func (dolmenLend *DolmenLend) TryPackRequestRelease(outputId [32]byte, payeeScript []byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("requestRelease", outputId, payeeScript)
+}
+
+// PackRevokeRole is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd547741f.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function revokeRole(bytes32 role, address account) returns()
+func (dolmenLend *DolmenLend) PackRevokeRole(role [32]byte, account common.Address) []byte {
+	enc, err := dolmenLend.abi.Pack("revokeRole", role, account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRevokeRole is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd547741f.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function revokeRole(bytes32 role, address account) returns()
+func (dolmenLend *DolmenLend) TryPackRevokeRole(role [32]byte, account common.Address) ([]byte, error) {
+	return dolmenLend.abi.Pack("revokeRole", role, account)
+}
+
+// PackSetParameters is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xca2c0cad.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setParameters((uint16,uint16,uint16,uint16,uint32,uint32,uint64) parameters) returns()
+func (dolmenLend *DolmenLend) PackSetParameters(parameters RiskParameters) []byte {
+	enc, err := dolmenLend.abi.Pack("setParameters", parameters)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetParameters is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xca2c0cad.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setParameters((uint16,uint16,uint16,uint16,uint32,uint32,uint64) parameters) returns()
+func (dolmenLend *DolmenLend) TryPackSetParameters(parameters RiskParameters) ([]byte, error) {
+	return dolmenLend.abi.Pack("setParameters", parameters)
+}
+
+// PackSetPrice is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x91b7f5ed.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setPrice(uint256 price) returns()
+func (dolmenLend *DolmenLend) PackSetPrice(price *big.Int) []byte {
+	enc, err := dolmenLend.abi.Pack("setPrice", price)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetPrice is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x91b7f5ed.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setPrice(uint256 price) returns()
+func (dolmenLend *DolmenLend) TryPackSetPrice(price *big.Int) ([]byte, error) {
+	return dolmenLend.abi.Pack("setPrice", price)
+}
+
+// PackSupportsInterface is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x01ffc9a7.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function supportsInterface(bytes4 interfaceId) view returns(bool)
+func (dolmenLend *DolmenLend) PackSupportsInterface(interfaceId [4]byte) []byte {
+	enc, err := dolmenLend.abi.Pack("supportsInterface", interfaceId)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSupportsInterface is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x01ffc9a7.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function supportsInterface(bytes4 interfaceId) view returns(bool)
+func (dolmenLend *DolmenLend) TryPackSupportsInterface(interfaceId [4]byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("supportsInterface", interfaceId)
+}
+
+// UnpackSupportsInterface is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x01ffc9a7.
+//
+// Solidity: function supportsInterface(bytes4 interfaceId) view returns(bool)
+func (dolmenLend *DolmenLend) UnpackSupportsInterface(data []byte) (bool, error) {
+	out, err := dolmenLend.abi.Unpack("supportsInterface", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackUnpause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3f4ba83a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function unpause() returns()
+func (dolmenLend *DolmenLend) PackUnpause() []byte {
+	enc, err := dolmenLend.abi.Pack("unpause")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackUnpause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3f4ba83a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function unpause() returns()
+func (dolmenLend *DolmenLend) TryPackUnpause() ([]byte, error) {
+	return dolmenLend.abi.Pack("unpause")
+}
+
+// PackUpgradeToAndCall is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4f1ef286.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function upgradeToAndCall(address newImplementation, bytes data) payable returns()
+func (dolmenLend *DolmenLend) PackUpgradeToAndCall(newImplementation common.Address, data []byte) []byte {
+	enc, err := dolmenLend.abi.Pack("upgradeToAndCall", newImplementation, data)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackUpgradeToAndCall is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4f1ef286.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function upgradeToAndCall(address newImplementation, bytes data) payable returns()
+func (dolmenLend *DolmenLend) TryPackUpgradeToAndCall(newImplementation common.Address, data []byte) ([]byte, error) {
+	return dolmenLend.abi.Pack("upgradeToAndCall", newImplementation, data)
+}
+
+// PackWithdrawPool is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7c4304ff.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function withdrawPool(address recipient, uint256 amount) returns()
+func (dolmenLend *DolmenLend) PackWithdrawPool(recipient common.Address, amount *big.Int) []byte {
+	enc, err := dolmenLend.abi.Pack("withdrawPool", recipient, amount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackWithdrawPool is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7c4304ff.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function withdrawPool(address recipient, uint256 amount) returns()
+func (dolmenLend *DolmenLend) TryPackWithdrawPool(recipient common.Address, amount *big.Int) ([]byte, error) {
+	return dolmenLend.abi.Pack("withdrawPool", recipient, amount)
+}
+
+// DolmenLendBadDebtDetected represents a BadDebtDetected event raised by the DolmenLend contract.
+type DolmenLendBadDebtDetected struct {
+	Account common.Address
+	Amount  *big.Int
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendBadDebtDetectedEventName = "BadDebtDetected"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendBadDebtDetected) ContractEventName() string {
+	return DolmenLendBadDebtDetectedEventName
+}
+
+// UnpackBadDebtDetectedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event BadDebtDetected(address indexed account, uint256 amount)
+func (dolmenLend *DolmenLend) UnpackBadDebtDetectedEvent(log *types.Log) (*DolmenLendBadDebtDetected, error) {
+	event := "BadDebtDetected"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendBadDebtDetected)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendBorrowed represents a Borrowed event raised by the DolmenLend contract.
+type DolmenLendBorrowed struct {
+	Account    common.Address
+	Amount     *big.Int
+	Collateral uint64
+	Debt       *big.Int
+	Raw        *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendBorrowedEventName = "Borrowed"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendBorrowed) ContractEventName() string {
+	return DolmenLendBorrowedEventName
+}
+
+// UnpackBorrowedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Borrowed(address indexed account, uint256 amount, uint64 collateral, uint256 debt)
+func (dolmenLend *DolmenLend) UnpackBorrowedEvent(log *types.Log) (*DolmenLendBorrowed, error) {
+	event := "Borrowed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendBorrowed)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendCollateralChecked represents a CollateralChecked event raised by the DolmenLend contract.
+type DolmenLendCollateralChecked struct {
+	Account    common.Address
+	Collateral uint64
+	Debt       *big.Int
+	Raw        *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendCollateralCheckedEventName = "CollateralChecked"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendCollateralChecked) ContractEventName() string {
+	return DolmenLendCollateralCheckedEventName
+}
+
+// UnpackCollateralCheckedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event CollateralChecked(address indexed account, uint64 collateral, uint256 debt)
+func (dolmenLend *DolmenLend) UnpackCollateralCheckedEvent(log *types.Log) (*DolmenLendCollateralChecked, error) {
+	event := "CollateralChecked"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendCollateralChecked)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendCustodianKeyAdded represents a CustodianKeyAdded event raised by the DolmenLend contract.
+type DolmenLendCustodianKeyAdded struct {
+	KeyVersion uint8
+	PublicKey  []byte
+	Raw        *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendCustodianKeyAddedEventName = "CustodianKeyAdded"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendCustodianKeyAdded) ContractEventName() string {
+	return DolmenLendCustodianKeyAddedEventName
+}
+
+// UnpackCustodianKeyAddedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event CustodianKeyAdded(uint8 indexed keyVersion, bytes publicKey)
+func (dolmenLend *DolmenLend) UnpackCustodianKeyAddedEvent(log *types.Log) (*DolmenLendCustodianKeyAdded, error) {
+	event := "CustodianKeyAdded"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendCustodianKeyAdded)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendDepositCredited represents a DepositCredited event raised by the DolmenLend contract.
+type DolmenLendDepositCredited struct {
+	Account  common.Address
+	OutputId [32]byte
+	Txid     [32]byte
+	Vout     uint32
+	Value    uint64
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendDepositCreditedEventName = "DepositCredited"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendDepositCredited) ContractEventName() string {
+	return DolmenLendDepositCreditedEventName
+}
+
+// UnpackDepositCreditedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DepositCredited(address indexed account, bytes32 indexed outputId, bytes32 txid, uint32 vout, uint64 value)
+func (dolmenLend *DolmenLend) UnpackDepositCreditedEvent(log *types.Log) (*DolmenLendDepositCredited, error) {
+	event := "DepositCredited"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendDepositCredited)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendDepositEvicted represents a DepositEvicted event raised by the DolmenLend contract.
+type DolmenLendDepositEvicted struct {
+	Account  common.Address
+	OutputId [32]byte
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendDepositEvictedEventName = "DepositEvicted"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendDepositEvicted) ContractEventName() string {
+	return DolmenLendDepositEvictedEventName
+}
+
+// UnpackDepositEvictedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DepositEvicted(address indexed account, bytes32 indexed outputId)
+func (dolmenLend *DolmenLend) UnpackDepositEvictedEvent(log *types.Log) (*DolmenLendDepositEvicted, error) {
+	event := "DepositEvicted"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendDepositEvicted)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendDepositImpaired represents a DepositImpaired event raised by the DolmenLend contract.
+type DolmenLendDepositImpaired struct {
+	Account  common.Address
+	OutputId [32]byte
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendDepositImpairedEventName = "DepositImpaired"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendDepositImpaired) ContractEventName() string {
+	return DolmenLendDepositImpairedEventName
+}
+
+// UnpackDepositImpairedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DepositImpaired(address indexed account, bytes32 indexed outputId)
+func (dolmenLend *DolmenLend) UnpackDepositImpairedEvent(log *types.Log) (*DolmenLendDepositImpaired, error) {
+	event := "DepositImpaired"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendDepositImpaired)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendDepositReinstated represents a DepositReinstated event raised by the DolmenLend contract.
+type DolmenLendDepositReinstated struct {
+	Account  common.Address
+	OutputId [32]byte
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendDepositReinstatedEventName = "DepositReinstated"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendDepositReinstated) ContractEventName() string {
+	return DolmenLendDepositReinstatedEventName
+}
+
+// UnpackDepositReinstatedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DepositReinstated(address indexed account, bytes32 indexed outputId)
+func (dolmenLend *DolmenLend) UnpackDepositReinstatedEvent(log *types.Log) (*DolmenLendDepositReinstated, error) {
+	event := "DepositReinstated"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendDepositReinstated)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendDepositReleased represents a DepositReleased event raised by the DolmenLend contract.
+type DolmenLendDepositReleased struct {
+	Account    common.Address
+	OutputId   [32]byte
+	Collateral uint64
+	Debt       *big.Int
+	Raw        *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendDepositReleasedEventName = "DepositReleased"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendDepositReleased) ContractEventName() string {
+	return DolmenLendDepositReleasedEventName
+}
+
+// UnpackDepositReleasedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DepositReleased(address indexed account, bytes32 indexed outputId, uint64 collateral, uint256 debt)
+func (dolmenLend *DolmenLend) UnpackDepositReleasedEvent(log *types.Log) (*DolmenLendDepositReleased, error) {
+	event := "DepositReleased"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendDepositReleased)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendDepositRestored represents a DepositRestored event raised by the DolmenLend contract.
+type DolmenLendDepositRestored struct {
+	Account  common.Address
+	OutputId [32]byte
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendDepositRestoredEventName = "DepositRestored"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendDepositRestored) ContractEventName() string {
+	return DolmenLendDepositRestoredEventName
+}
+
+// UnpackDepositRestoredEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DepositRestored(address indexed account, bytes32 indexed outputId)
+func (dolmenLend *DolmenLend) UnpackDepositRestoredEvent(log *types.Log) (*DolmenLendDepositRestored, error) {
+	event := "DepositRestored"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendDepositRestored)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendDepositSeized represents a DepositSeized event raised by the DolmenLend contract.
+type DolmenLendDepositSeized struct {
+	Account    common.Address
+	OutputId   [32]byte
+	Liquidator common.Address
+	Repayment  *big.Int
+	Collateral uint64
+	Debt       *big.Int
+	Raw        *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendDepositSeizedEventName = "DepositSeized"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendDepositSeized) ContractEventName() string {
+	return DolmenLendDepositSeizedEventName
+}
+
+// UnpackDepositSeizedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DepositSeized(address indexed account, bytes32 indexed outputId, address indexed liquidator, uint256 repayment, uint64 collateral, uint256 debt)
+func (dolmenLend *DolmenLend) UnpackDepositSeizedEvent(log *types.Log) (*DolmenLendDepositSeized, error) {
+	event := "DepositSeized"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendDepositSeized)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendInitialized represents a Initialized event raised by the DolmenLend contract.
+type DolmenLendInitialized struct {
+	Version uint64
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendInitializedEventName = "Initialized"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendInitialized) ContractEventName() string {
+	return DolmenLendInitializedEventName
+}
+
+// UnpackInitializedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Initialized(uint64 version)
+func (dolmenLend *DolmenLend) UnpackInitializedEvent(log *types.Log) (*DolmenLendInitialized, error) {
+	event := "Initialized"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendInitialized)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendParametersUpdated represents a ParametersUpdated event raised by the DolmenLend contract.
+type DolmenLendParametersUpdated struct {
+	Parameters RiskParameters
+	Raw        *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendParametersUpdatedEventName = "ParametersUpdated"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendParametersUpdated) ContractEventName() string {
+	return DolmenLendParametersUpdatedEventName
+}
+
+// UnpackParametersUpdatedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event ParametersUpdated((uint16,uint16,uint16,uint16,uint32,uint32,uint64) parameters)
+func (dolmenLend *DolmenLend) UnpackParametersUpdatedEvent(log *types.Log) (*DolmenLendParametersUpdated, error) {
+	event := "ParametersUpdated"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendParametersUpdated)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendPaused represents a Paused event raised by the DolmenLend contract.
+type DolmenLendPaused struct {
+	Account common.Address
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendPausedEventName = "Paused"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendPaused) ContractEventName() string {
+	return DolmenLendPausedEventName
+}
+
+// UnpackPausedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Paused(address account)
+func (dolmenLend *DolmenLend) UnpackPausedEvent(log *types.Log) (*DolmenLendPaused, error) {
+	event := "Paused"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendPaused)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendPayoutCreated represents a PayoutCreated event raised by the DolmenLend contract.
+type DolmenLendPayoutCreated struct {
+	OutputId     [32]byte
+	Index        *big.Int
+	PayeeScript  []byte
+	PayeeValue   uint64
+	SurplusValue uint64
+	Raw          *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendPayoutCreatedEventName = "PayoutCreated"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendPayoutCreated) ContractEventName() string {
+	return DolmenLendPayoutCreatedEventName
+}
+
+// UnpackPayoutCreatedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event PayoutCreated(bytes32 indexed outputId, uint256 index, bytes payeeScript, uint64 payeeValue, uint64 surplusValue)
+func (dolmenLend *DolmenLend) UnpackPayoutCreatedEvent(log *types.Log) (*DolmenLendPayoutCreated, error) {
+	event := "PayoutCreated"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendPayoutCreated)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendPayoutRefreshed represents a PayoutRefreshed event raised by the DolmenLend contract.
+type DolmenLendPayoutRefreshed struct {
+	OutputId          [32]byte
+	ExternalBlockHash [32]byte
+	Raw               *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendPayoutRefreshedEventName = "PayoutRefreshed"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendPayoutRefreshed) ContractEventName() string {
+	return DolmenLendPayoutRefreshedEventName
+}
+
+// UnpackPayoutRefreshedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event PayoutRefreshed(bytes32 indexed outputId, bytes32 externalBlockHash)
+func (dolmenLend *DolmenLend) UnpackPayoutRefreshedEvent(log *types.Log) (*DolmenLendPayoutRefreshed, error) {
+	event := "PayoutRefreshed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendPayoutRefreshed)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendPoolFunded represents a PoolFunded event raised by the DolmenLend contract.
+type DolmenLendPoolFunded struct {
+	Funder common.Address
+	Amount *big.Int
+	Raw    *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendPoolFundedEventName = "PoolFunded"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendPoolFunded) ContractEventName() string {
+	return DolmenLendPoolFundedEventName
+}
+
+// UnpackPoolFundedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event PoolFunded(address indexed funder, uint256 amount)
+func (dolmenLend *DolmenLend) UnpackPoolFundedEvent(log *types.Log) (*DolmenLendPoolFunded, error) {
+	event := "PoolFunded"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendPoolFunded)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendPoolWithdrawn represents a PoolWithdrawn event raised by the DolmenLend contract.
+type DolmenLendPoolWithdrawn struct {
+	Recipient common.Address
+	Amount    *big.Int
+	Raw       *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendPoolWithdrawnEventName = "PoolWithdrawn"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendPoolWithdrawn) ContractEventName() string {
+	return DolmenLendPoolWithdrawnEventName
+}
+
+// UnpackPoolWithdrawnEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event PoolWithdrawn(address indexed recipient, uint256 amount)
+func (dolmenLend *DolmenLend) UnpackPoolWithdrawnEvent(log *types.Log) (*DolmenLendPoolWithdrawn, error) {
+	event := "PoolWithdrawn"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendPoolWithdrawn)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendPositionsAudited represents a PositionsAudited event raised by the DolmenLend contract.
+type DolmenLendPositionsAudited struct {
+	Collaterals []uint64
+	Raw         *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendPositionsAuditedEventName = "PositionsAudited"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendPositionsAudited) ContractEventName() string {
+	return DolmenLendPositionsAuditedEventName
+}
+
+// UnpackPositionsAuditedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event PositionsAudited(uint64[] collaterals)
+func (dolmenLend *DolmenLend) UnpackPositionsAuditedEvent(log *types.Log) (*DolmenLendPositionsAudited, error) {
+	event := "PositionsAudited"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendPositionsAudited)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendPriceUpdated represents a PriceUpdated event raised by the DolmenLend contract.
+type DolmenLendPriceUpdated struct {
+	Price *big.Int
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendPriceUpdatedEventName = "PriceUpdated"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendPriceUpdated) ContractEventName() string {
+	return DolmenLendPriceUpdatedEventName
+}
+
+// UnpackPriceUpdatedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event PriceUpdated(uint256 price)
+func (dolmenLend *DolmenLend) UnpackPriceUpdatedEvent(log *types.Log) (*DolmenLendPriceUpdated, error) {
+	event := "PriceUpdated"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendPriceUpdated)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendRepaid represents a Repaid event raised by the DolmenLend contract.
+type DolmenLendRepaid struct {
+	Account common.Address
+	Payer   common.Address
+	Amount  *big.Int
+	Debt    *big.Int
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendRepaidEventName = "Repaid"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendRepaid) ContractEventName() string {
+	return DolmenLendRepaidEventName
+}
+
+// UnpackRepaidEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Repaid(address indexed account, address payer, uint256 amount, uint256 debt)
+func (dolmenLend *DolmenLend) UnpackRepaidEvent(log *types.Log) (*DolmenLendRepaid, error) {
+	event := "Repaid"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendRepaid)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendRoleAdminChanged represents a RoleAdminChanged event raised by the DolmenLend contract.
+type DolmenLendRoleAdminChanged struct {
+	Role              [32]byte
+	PreviousAdminRole [32]byte
+	NewAdminRole      [32]byte
+	Raw               *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendRoleAdminChangedEventName = "RoleAdminChanged"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendRoleAdminChanged) ContractEventName() string {
+	return DolmenLendRoleAdminChangedEventName
+}
+
+// UnpackRoleAdminChangedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event RoleAdminChanged(bytes32 indexed role, bytes32 indexed previousAdminRole, bytes32 indexed newAdminRole)
+func (dolmenLend *DolmenLend) UnpackRoleAdminChangedEvent(log *types.Log) (*DolmenLendRoleAdminChanged, error) {
+	event := "RoleAdminChanged"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendRoleAdminChanged)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendRoleGranted represents a RoleGranted event raised by the DolmenLend contract.
+type DolmenLendRoleGranted struct {
+	Role    [32]byte
+	Account common.Address
+	Sender  common.Address
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendRoleGrantedEventName = "RoleGranted"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendRoleGranted) ContractEventName() string {
+	return DolmenLendRoleGrantedEventName
+}
+
+// UnpackRoleGrantedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event RoleGranted(bytes32 indexed role, address indexed account, address indexed sender)
+func (dolmenLend *DolmenLend) UnpackRoleGrantedEvent(log *types.Log) (*DolmenLendRoleGranted, error) {
+	event := "RoleGranted"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendRoleGranted)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendRoleRevoked represents a RoleRevoked event raised by the DolmenLend contract.
+type DolmenLendRoleRevoked struct {
+	Role    [32]byte
+	Account common.Address
+	Sender  common.Address
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendRoleRevokedEventName = "RoleRevoked"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendRoleRevoked) ContractEventName() string {
+	return DolmenLendRoleRevokedEventName
+}
+
+// UnpackRoleRevokedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event RoleRevoked(bytes32 indexed role, address indexed account, address indexed sender)
+func (dolmenLend *DolmenLend) UnpackRoleRevokedEvent(log *types.Log) (*DolmenLendRoleRevoked, error) {
+	event := "RoleRevoked"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendRoleRevoked)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendUnpaused represents a Unpaused event raised by the DolmenLend contract.
+type DolmenLendUnpaused struct {
+	Account common.Address
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendUnpausedEventName = "Unpaused"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendUnpaused) ContractEventName() string {
+	return DolmenLendUnpausedEventName
+}
+
+// UnpackUnpausedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Unpaused(address account)
+func (dolmenLend *DolmenLend) UnpackUnpausedEvent(log *types.Log) (*DolmenLendUnpaused, error) {
+	event := "Unpaused"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendUnpaused)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendUpgraded represents a Upgraded event raised by the DolmenLend contract.
+type DolmenLendUpgraded struct {
+	Implementation common.Address
+	Raw            *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendUpgradedEventName = "Upgraded"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendUpgraded) ContractEventName() string {
+	return DolmenLendUpgradedEventName
+}
+
+// UnpackUpgradedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Upgraded(address indexed implementation)
+func (dolmenLend *DolmenLend) UnpackUpgradedEvent(log *types.Log) (*DolmenLendUpgraded, error) {
+	event := "Upgraded"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendUpgraded)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (dolmenLend *DolmenLend) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["AccessControlBadConfirmation"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackAccessControlBadConfirmationError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["AccessControlUnauthorizedAccount"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackAccessControlUnauthorizedAccountError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["AddressEmptyCode"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackAddressEmptyCodeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["AlreadyCredited"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackAlreadyCreditedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["DebtLimitExceeded"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackDebtLimitExceededError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["DepositNotSpendable"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackDepositNotSpendableError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["DepositTooSmall"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackDepositTooSmallError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["ERC1967InvalidImplementation"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackERC1967InvalidImplementationError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["ERC1967NonPayable"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackERC1967NonPayableError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["EnforcedPause"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackEnforcedPauseError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["ExpectedPause"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackExpectedPauseError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["FailedCall"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackFailedCallError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["InsufficientConfirmations"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackInsufficientConfirmationsError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["InsufficientLiquidity"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackInsufficientLiquidityError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["InvalidCustodianKey"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackInvalidCustodianKeyError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["InvalidInitialization"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackInvalidInitializationError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["InvalidParameter"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackInvalidParameterError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["InvalidPayeeScript"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackInvalidPayeeScriptError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["NoDebt"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackNoDebtError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["NotDepositOwner"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackNotDepositOwnerError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["NotInitializing"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackNotInitializingError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["OutputNotFound"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackOutputNotFoundError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["OutputNotObservable"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackOutputNotObservableError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["OutputSpent"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackOutputSpentError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["PositionFull"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackPositionFullError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["PositionHealthy"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackPositionHealthyError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["RepaymentAboveMaximum"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackRepaymentAboveMaximumError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["SafeCastOverflowedUintDowncast"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackSafeCastOverflowedUintDowncastError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["SafeERC20FailedOperation"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackSafeERC20FailedOperationError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["ScriptMismatch"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackScriptMismatchError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["StalePin"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackStalePinError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["StalePrice"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackStalePriceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["UUPSUnauthorizedCallContext"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackUUPSUnauthorizedCallContextError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["UUPSUnsupportedProxiableUUID"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackUUPSUnsupportedProxiableUUIDError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["UnexpectedDepositState"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackUnexpectedDepositStateError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["UnknownDeposit"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackUnknownDepositError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["UnknownKeyVersion"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackUnknownKeyVersionError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["UnknownPayout"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackUnknownPayoutError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["ZeroAccount"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackZeroAccountError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["ZeroAmount"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackZeroAmountError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// DolmenLendAccessControlBadConfirmation represents a AccessControlBadConfirmation error raised by the DolmenLend contract.
+type DolmenLendAccessControlBadConfirmation struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AccessControlBadConfirmation()
+func DolmenLendAccessControlBadConfirmationErrorID() common.Hash {
+	return common.HexToHash("0x6697b23232a647058342c0724fe7c415cab25915b54e5dbc03f233173d37b41c")
+}
+
+// UnpackAccessControlBadConfirmationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AccessControlBadConfirmation()
+func (dolmenLend *DolmenLend) UnpackAccessControlBadConfirmationError(raw []byte) (*DolmenLendAccessControlBadConfirmation, error) {
+	out := new(DolmenLendAccessControlBadConfirmation)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "AccessControlBadConfirmation", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendAccessControlUnauthorizedAccount represents a AccessControlUnauthorizedAccount error raised by the DolmenLend contract.
+type DolmenLendAccessControlUnauthorizedAccount struct {
+	Account    common.Address
+	NeededRole [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AccessControlUnauthorizedAccount(address account, bytes32 neededRole)
+func DolmenLendAccessControlUnauthorizedAccountErrorID() common.Hash {
+	return common.HexToHash("0xe2517d3fbfae6f8515ef5ff1ccedc3933ab0cbbda0b492c06eb54ad10ef03b3e")
+}
+
+// UnpackAccessControlUnauthorizedAccountError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AccessControlUnauthorizedAccount(address account, bytes32 neededRole)
+func (dolmenLend *DolmenLend) UnpackAccessControlUnauthorizedAccountError(raw []byte) (*DolmenLendAccessControlUnauthorizedAccount, error) {
+	out := new(DolmenLendAccessControlUnauthorizedAccount)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "AccessControlUnauthorizedAccount", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendAddressEmptyCode represents a AddressEmptyCode error raised by the DolmenLend contract.
+type DolmenLendAddressEmptyCode struct {
+	Target common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AddressEmptyCode(address target)
+func DolmenLendAddressEmptyCodeErrorID() common.Hash {
+	return common.HexToHash("0x9996b315c842ff135b8fc4a08ad5df1c344efbc03d2687aecc0678050d2aac89")
+}
+
+// UnpackAddressEmptyCodeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AddressEmptyCode(address target)
+func (dolmenLend *DolmenLend) UnpackAddressEmptyCodeError(raw []byte) (*DolmenLendAddressEmptyCode, error) {
+	out := new(DolmenLendAddressEmptyCode)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "AddressEmptyCode", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendAlreadyCredited represents a AlreadyCredited error raised by the DolmenLend contract.
+type DolmenLendAlreadyCredited struct {
+	OutputId [32]byte
+	Account  common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AlreadyCredited(bytes32 outputId, address account)
+func DolmenLendAlreadyCreditedErrorID() common.Hash {
+	return common.HexToHash("0x70a1e9eee842322ae7f3d6e8d1994fee8b56eb707cd851abad1405c7a548529a")
+}
+
+// UnpackAlreadyCreditedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AlreadyCredited(bytes32 outputId, address account)
+func (dolmenLend *DolmenLend) UnpackAlreadyCreditedError(raw []byte) (*DolmenLendAlreadyCredited, error) {
+	out := new(DolmenLendAlreadyCredited)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "AlreadyCredited", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendDebtLimitExceeded represents a DebtLimitExceeded error raised by the DolmenLend contract.
+type DolmenLendDebtLimitExceeded struct {
+	Debt      *big.Int
+	DebtLimit *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error DebtLimitExceeded(uint256 debt, uint256 debtLimit)
+func DolmenLendDebtLimitExceededErrorID() common.Hash {
+	return common.HexToHash("0x19ed519ea834c6d5cb312b1246b7b1ff412a0a216b4ff20ace88fd1cf37cbae4")
+}
+
+// UnpackDebtLimitExceededError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error DebtLimitExceeded(uint256 debt, uint256 debtLimit)
+func (dolmenLend *DolmenLend) UnpackDebtLimitExceededError(raw []byte) (*DolmenLendDebtLimitExceeded, error) {
+	out := new(DolmenLendDebtLimitExceeded)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "DebtLimitExceeded", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendDepositNotSpendable represents a DepositNotSpendable error raised by the DolmenLend contract.
+type DolmenLendDepositNotSpendable struct {
+	OutputId [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error DepositNotSpendable(bytes32 outputId)
+func DolmenLendDepositNotSpendableErrorID() common.Hash {
+	return common.HexToHash("0x09413b78e63081cdeae8a20e2a63dceb0a54dc95ada4eb4a830412272c1fea7d")
+}
+
+// UnpackDepositNotSpendableError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error DepositNotSpendable(bytes32 outputId)
+func (dolmenLend *DolmenLend) UnpackDepositNotSpendableError(raw []byte) (*DolmenLendDepositNotSpendable, error) {
+	out := new(DolmenLendDepositNotSpendable)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "DepositNotSpendable", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendDepositTooSmall represents a DepositTooSmall error raised by the DolmenLend contract.
+type DolmenLendDepositTooSmall struct {
+	Value    uint64
+	MinValue uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error DepositTooSmall(uint64 value, uint64 minValue)
+func DolmenLendDepositTooSmallErrorID() common.Hash {
+	return common.HexToHash("0xc8f3353aef797af255d4d0f8c10e26f388c04e56287e257e6c8f9f9948afb859")
+}
+
+// UnpackDepositTooSmallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error DepositTooSmall(uint64 value, uint64 minValue)
+func (dolmenLend *DolmenLend) UnpackDepositTooSmallError(raw []byte) (*DolmenLendDepositTooSmall, error) {
+	out := new(DolmenLendDepositTooSmall)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "DepositTooSmall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendERC1967InvalidImplementation represents a ERC1967InvalidImplementation error raised by the DolmenLend contract.
+type DolmenLendERC1967InvalidImplementation struct {
+	Implementation common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC1967InvalidImplementation(address implementation)
+func DolmenLendERC1967InvalidImplementationErrorID() common.Hash {
+	return common.HexToHash("0x4c9c8ce3ceb3130f17f7cdba48d89b5b0129f266a8bac114e6e315a41879b617")
+}
+
+// UnpackERC1967InvalidImplementationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC1967InvalidImplementation(address implementation)
+func (dolmenLend *DolmenLend) UnpackERC1967InvalidImplementationError(raw []byte) (*DolmenLendERC1967InvalidImplementation, error) {
+	out := new(DolmenLendERC1967InvalidImplementation)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "ERC1967InvalidImplementation", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendERC1967NonPayable represents a ERC1967NonPayable error raised by the DolmenLend contract.
+type DolmenLendERC1967NonPayable struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC1967NonPayable()
+func DolmenLendERC1967NonPayableErrorID() common.Hash {
+	return common.HexToHash("0xb398979fa84f543c8e222f17890372c487baf85e062276c127fef521eea7224b")
+}
+
+// UnpackERC1967NonPayableError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC1967NonPayable()
+func (dolmenLend *DolmenLend) UnpackERC1967NonPayableError(raw []byte) (*DolmenLendERC1967NonPayable, error) {
+	out := new(DolmenLendERC1967NonPayable)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "ERC1967NonPayable", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendEnforcedPause represents a EnforcedPause error raised by the DolmenLend contract.
+type DolmenLendEnforcedPause struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error EnforcedPause()
+func DolmenLendEnforcedPauseErrorID() common.Hash {
+	return common.HexToHash("0xd93c0665d6c96d04a8f174024fc4ddd66c250604aff22bbec808de86dd3637e3")
+}
+
+// UnpackEnforcedPauseError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error EnforcedPause()
+func (dolmenLend *DolmenLend) UnpackEnforcedPauseError(raw []byte) (*DolmenLendEnforcedPause, error) {
+	out := new(DolmenLendEnforcedPause)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "EnforcedPause", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendExpectedPause represents a ExpectedPause error raised by the DolmenLend contract.
+type DolmenLendExpectedPause struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ExpectedPause()
+func DolmenLendExpectedPauseErrorID() common.Hash {
+	return common.HexToHash("0x8dfc202bcfe9a735b559bee70674422512bc5c30f687046ae8778315fb81da44")
+}
+
+// UnpackExpectedPauseError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ExpectedPause()
+func (dolmenLend *DolmenLend) UnpackExpectedPauseError(raw []byte) (*DolmenLendExpectedPause, error) {
+	out := new(DolmenLendExpectedPause)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "ExpectedPause", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendFailedCall represents a FailedCall error raised by the DolmenLend contract.
+type DolmenLendFailedCall struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error FailedCall()
+func DolmenLendFailedCallErrorID() common.Hash {
+	return common.HexToHash("0xd6bda27508c0fb6d8a39b4b122878dab26f731a7d4e4abe711dd3731899052a4")
+}
+
+// UnpackFailedCallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error FailedCall()
+func (dolmenLend *DolmenLend) UnpackFailedCallError(raw []byte) (*DolmenLendFailedCall, error) {
+	out := new(DolmenLendFailedCall)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "FailedCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendInsufficientConfirmations represents a InsufficientConfirmations error raised by the DolmenLend contract.
+type DolmenLendInsufficientConfirmations struct {
+	Confirmations *big.Int
+	Required      *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InsufficientConfirmations(uint256 confirmations, uint256 required)
+func DolmenLendInsufficientConfirmationsErrorID() common.Hash {
+	return common.HexToHash("0x22c53f1f9da074136409181cd7a7bfae7388312a843098ca3ab118f5de3d1890")
+}
+
+// UnpackInsufficientConfirmationsError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InsufficientConfirmations(uint256 confirmations, uint256 required)
+func (dolmenLend *DolmenLend) UnpackInsufficientConfirmationsError(raw []byte) (*DolmenLendInsufficientConfirmations, error) {
+	out := new(DolmenLendInsufficientConfirmations)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "InsufficientConfirmations", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendInsufficientLiquidity represents a InsufficientLiquidity error raised by the DolmenLend contract.
+type DolmenLendInsufficientLiquidity struct {
+	Amount      *big.Int
+	PoolBalance *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InsufficientLiquidity(uint256 amount, uint256 poolBalance)
+func DolmenLendInsufficientLiquidityErrorID() common.Hash {
+	return common.HexToHash("0xa17e11d5aed9d2c4240142d28db52e7da7283f43ac33766dd68e8f3dc6613c0d")
+}
+
+// UnpackInsufficientLiquidityError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InsufficientLiquidity(uint256 amount, uint256 poolBalance)
+func (dolmenLend *DolmenLend) UnpackInsufficientLiquidityError(raw []byte) (*DolmenLendInsufficientLiquidity, error) {
+	out := new(DolmenLendInsufficientLiquidity)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "InsufficientLiquidity", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendInvalidCustodianKey represents a InvalidCustodianKey error raised by the DolmenLend contract.
+type DolmenLendInvalidCustodianKey struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidCustodianKey()
+func DolmenLendInvalidCustodianKeyErrorID() common.Hash {
+	return common.HexToHash("0xfa62e1792f869dbbcfd1207c76c990096b76c5fa924c09afb7d7d80b1d544802")
+}
+
+// UnpackInvalidCustodianKeyError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidCustodianKey()
+func (dolmenLend *DolmenLend) UnpackInvalidCustodianKeyError(raw []byte) (*DolmenLendInvalidCustodianKey, error) {
+	out := new(DolmenLendInvalidCustodianKey)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "InvalidCustodianKey", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendInvalidInitialization represents a InvalidInitialization error raised by the DolmenLend contract.
+type DolmenLendInvalidInitialization struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidInitialization()
+func DolmenLendInvalidInitializationErrorID() common.Hash {
+	return common.HexToHash("0xf92ee8a957075833165f68c320933b1a1294aafc84ee6e0dd3fb178008f9aaf5")
+}
+
+// UnpackInvalidInitializationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidInitialization()
+func (dolmenLend *DolmenLend) UnpackInvalidInitializationError(raw []byte) (*DolmenLendInvalidInitialization, error) {
+	out := new(DolmenLendInvalidInitialization)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "InvalidInitialization", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendInvalidParameter represents a InvalidParameter error raised by the DolmenLend contract.
+type DolmenLendInvalidParameter struct {
+	Name string
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidParameter(string name)
+func DolmenLendInvalidParameterErrorID() common.Hash {
+	return common.HexToHash("0xaa33ade0aeb9f98ab34de64dc8528f518998966a7f9fcee11b746b769d506aa5")
+}
+
+// UnpackInvalidParameterError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidParameter(string name)
+func (dolmenLend *DolmenLend) UnpackInvalidParameterError(raw []byte) (*DolmenLendInvalidParameter, error) {
+	out := new(DolmenLendInvalidParameter)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "InvalidParameter", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendInvalidPayeeScript represents a InvalidPayeeScript error raised by the DolmenLend contract.
+type DolmenLendInvalidPayeeScript struct {
+	Length *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidPayeeScript(uint256 length)
+func DolmenLendInvalidPayeeScriptErrorID() common.Hash {
+	return common.HexToHash("0x3e95cb7514a12950e5801e4e014e9f4ca29be989f70b98fd3f31c3dddff070e9")
+}
+
+// UnpackInvalidPayeeScriptError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidPayeeScript(uint256 length)
+func (dolmenLend *DolmenLend) UnpackInvalidPayeeScriptError(raw []byte) (*DolmenLendInvalidPayeeScript, error) {
+	out := new(DolmenLendInvalidPayeeScript)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "InvalidPayeeScript", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendNoDebt represents a NoDebt error raised by the DolmenLend contract.
+type DolmenLendNoDebt struct {
+	Account common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NoDebt(address account)
+func DolmenLendNoDebtErrorID() common.Hash {
+	return common.HexToHash("0x0f352bb6ffb50173796ae6acf7ce5ef59f5f6aeb5f095de38d4cae8098a5a422")
+}
+
+// UnpackNoDebtError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NoDebt(address account)
+func (dolmenLend *DolmenLend) UnpackNoDebtError(raw []byte) (*DolmenLendNoDebt, error) {
+	out := new(DolmenLendNoDebt)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "NoDebt", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendNotDepositOwner represents a NotDepositOwner error raised by the DolmenLend contract.
+type DolmenLendNotDepositOwner struct {
+	Owner common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotDepositOwner(address owner)
+func DolmenLendNotDepositOwnerErrorID() common.Hash {
+	return common.HexToHash("0xede6b7be84a3e4698a41b061b305aa729853f82c50a26cb30dafcc3a5bcfce65")
+}
+
+// UnpackNotDepositOwnerError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotDepositOwner(address owner)
+func (dolmenLend *DolmenLend) UnpackNotDepositOwnerError(raw []byte) (*DolmenLendNotDepositOwner, error) {
+	out := new(DolmenLendNotDepositOwner)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "NotDepositOwner", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendNotInitializing represents a NotInitializing error raised by the DolmenLend contract.
+type DolmenLendNotInitializing struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotInitializing()
+func DolmenLendNotInitializingErrorID() common.Hash {
+	return common.HexToHash("0xd7e6bcf8597daa127dc9f0048d2f08d5ef140a2cb659feabd700beff1f7a8302")
+}
+
+// UnpackNotInitializingError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotInitializing()
+func (dolmenLend *DolmenLend) UnpackNotInitializingError(raw []byte) (*DolmenLendNotInitializing, error) {
+	out := new(DolmenLendNotInitializing)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "NotInitializing", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendOutputNotFound represents a OutputNotFound error raised by the DolmenLend contract.
+type DolmenLendOutputNotFound struct {
+	Txid [32]byte
+	Vout uint32
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OutputNotFound(bytes32 txid, uint32 vout)
+func DolmenLendOutputNotFoundErrorID() common.Hash {
+	return common.HexToHash("0xd8e929513ab3f0afb2c896961f0614ea91dee0adad97493a6b9149a54f25f9a2")
+}
+
+// UnpackOutputNotFoundError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OutputNotFound(bytes32 txid, uint32 vout)
+func (dolmenLend *DolmenLend) UnpackOutputNotFoundError(raw []byte) (*DolmenLendOutputNotFound, error) {
+	out := new(DolmenLendOutputNotFound)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "OutputNotFound", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendOutputNotObservable represents a OutputNotObservable error raised by the DolmenLend contract.
+type DolmenLendOutputNotObservable struct {
+	Status uint8
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OutputNotObservable(uint8 status)
+func DolmenLendOutputNotObservableErrorID() common.Hash {
+	return common.HexToHash("0x5e752479a9512557ebe5edae48583deaac21f415a1e586b115ea41d5c270a612")
+}
+
+// UnpackOutputNotObservableError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OutputNotObservable(uint8 status)
+func (dolmenLend *DolmenLend) UnpackOutputNotObservableError(raw []byte) (*DolmenLendOutputNotObservable, error) {
+	out := new(DolmenLendOutputNotObservable)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "OutputNotObservable", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendOutputSpent represents a OutputSpent error raised by the DolmenLend contract.
+type DolmenLendOutputSpent struct {
+	SpentHeight uint32
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OutputSpent(uint32 spentHeight)
+func DolmenLendOutputSpentErrorID() common.Hash {
+	return common.HexToHash("0xb6b4226356f910aafbdaac2ec07eb5b6475a65aab89d2fa32bc7d5c03a3178ea")
+}
+
+// UnpackOutputSpentError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OutputSpent(uint32 spentHeight)
+func (dolmenLend *DolmenLend) UnpackOutputSpentError(raw []byte) (*DolmenLendOutputSpent, error) {
+	out := new(DolmenLendOutputSpent)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "OutputSpent", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendPositionFull represents a PositionFull error raised by the DolmenLend contract.
+type DolmenLendPositionFull struct {
+	Account common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error PositionFull(address account)
+func DolmenLendPositionFullErrorID() common.Hash {
+	return common.HexToHash("0x5493aa8447c72c02857d3baa7a3109ddd0a7bfdbb4c0bd56adae2b4ff9636401")
+}
+
+// UnpackPositionFullError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error PositionFull(address account)
+func (dolmenLend *DolmenLend) UnpackPositionFullError(raw []byte) (*DolmenLendPositionFull, error) {
+	out := new(DolmenLendPositionFull)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "PositionFull", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendPositionHealthy represents a PositionHealthy error raised by the DolmenLend contract.
+type DolmenLendPositionHealthy struct {
+	Debt                 *big.Int
+	LiquidationThreshold *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error PositionHealthy(uint256 debt, uint256 liquidationThreshold)
+func DolmenLendPositionHealthyErrorID() common.Hash {
+	return common.HexToHash("0x07df4444e0fe4225a2c0e1e3c334ebd0776a6a66ffd666240cf9a28a0814e99a")
+}
+
+// UnpackPositionHealthyError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error PositionHealthy(uint256 debt, uint256 liquidationThreshold)
+func (dolmenLend *DolmenLend) UnpackPositionHealthyError(raw []byte) (*DolmenLendPositionHealthy, error) {
+	out := new(DolmenLendPositionHealthy)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "PositionHealthy", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendRepaymentAboveMaximum represents a RepaymentAboveMaximum error raised by the DolmenLend contract.
+type DolmenLendRepaymentAboveMaximum struct {
+	Repayment    *big.Int
+	MaxRepayment *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error RepaymentAboveMaximum(uint256 repayment, uint256 maxRepayment)
+func DolmenLendRepaymentAboveMaximumErrorID() common.Hash {
+	return common.HexToHash("0x7cc5fe8447f0b0b9e988a659ced48d63f6af11b02c1abac50041ea458e67bc1c")
+}
+
+// UnpackRepaymentAboveMaximumError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error RepaymentAboveMaximum(uint256 repayment, uint256 maxRepayment)
+func (dolmenLend *DolmenLend) UnpackRepaymentAboveMaximumError(raw []byte) (*DolmenLendRepaymentAboveMaximum, error) {
+	out := new(DolmenLendRepaymentAboveMaximum)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "RepaymentAboveMaximum", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendSafeCastOverflowedUintDowncast represents a SafeCastOverflowedUintDowncast error raised by the DolmenLend contract.
+type DolmenLendSafeCastOverflowedUintDowncast struct {
+	Bits  uint8
+	Value *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func DolmenLendSafeCastOverflowedUintDowncastErrorID() common.Hash {
+	return common.HexToHash("0x6dfcc6503a32754ce7a89698e18201fc5294fd4aad43edefee786f88423b1a12")
+}
+
+// UnpackSafeCastOverflowedUintDowncastError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func (dolmenLend *DolmenLend) UnpackSafeCastOverflowedUintDowncastError(raw []byte) (*DolmenLendSafeCastOverflowedUintDowncast, error) {
+	out := new(DolmenLendSafeCastOverflowedUintDowncast)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "SafeCastOverflowedUintDowncast", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendSafeERC20FailedOperation represents a SafeERC20FailedOperation error raised by the DolmenLend contract.
+type DolmenLendSafeERC20FailedOperation struct {
+	Token common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SafeERC20FailedOperation(address token)
+func DolmenLendSafeERC20FailedOperationErrorID() common.Hash {
+	return common.HexToHash("0x5274afe73c98b4749fc91ffae6b7b574e7842cb2144a159e9377a5f20b32edf9")
+}
+
+// UnpackSafeERC20FailedOperationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SafeERC20FailedOperation(address token)
+func (dolmenLend *DolmenLend) UnpackSafeERC20FailedOperationError(raw []byte) (*DolmenLendSafeERC20FailedOperation, error) {
+	out := new(DolmenLendSafeERC20FailedOperation)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "SafeERC20FailedOperation", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendScriptMismatch represents a ScriptMismatch error raised by the DolmenLend contract.
+type DolmenLendScriptMismatch struct {
+	Account    common.Address
+	KeyVersion uint8
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ScriptMismatch(address account, uint8 keyVersion)
+func DolmenLendScriptMismatchErrorID() common.Hash {
+	return common.HexToHash("0xf0b50114fe1d6078bbff9ea52d26e4a460817213ac6cf6f56c0720d0f7a61352")
+}
+
+// UnpackScriptMismatchError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ScriptMismatch(address account, uint8 keyVersion)
+func (dolmenLend *DolmenLend) UnpackScriptMismatchError(raw []byte) (*DolmenLendScriptMismatch, error) {
+	out := new(DolmenLendScriptMismatch)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "ScriptMismatch", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendStalePin represents a StalePin error raised by the DolmenLend contract.
+type DolmenLendStalePin struct {
+	Age    *big.Int
+	MaxAge *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error StalePin(uint256 age, uint256 maxAge)
+func DolmenLendStalePinErrorID() common.Hash {
+	return common.HexToHash("0xa489d7f1990533d9b3e1593700de19fba605528d47b4d15b61d1f8d8e45217d4")
+}
+
+// UnpackStalePinError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error StalePin(uint256 age, uint256 maxAge)
+func (dolmenLend *DolmenLend) UnpackStalePinError(raw []byte) (*DolmenLendStalePin, error) {
+	out := new(DolmenLendStalePin)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "StalePin", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendStalePrice represents a StalePrice error raised by the DolmenLend contract.
+type DolmenLendStalePrice struct {
+	Age    *big.Int
+	MaxAge *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error StalePrice(uint256 age, uint256 maxAge)
+func DolmenLendStalePriceErrorID() common.Hash {
+	return common.HexToHash("0x2730eb48b74ddb54b6d7350f70a148844609908c35a2ee52be7881b788079269")
+}
+
+// UnpackStalePriceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error StalePrice(uint256 age, uint256 maxAge)
+func (dolmenLend *DolmenLend) UnpackStalePriceError(raw []byte) (*DolmenLendStalePrice, error) {
+	out := new(DolmenLendStalePrice)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "StalePrice", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendUUPSUnauthorizedCallContext represents a UUPSUnauthorizedCallContext error raised by the DolmenLend contract.
+type DolmenLendUUPSUnauthorizedCallContext struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UUPSUnauthorizedCallContext()
+func DolmenLendUUPSUnauthorizedCallContextErrorID() common.Hash {
+	return common.HexToHash("0xe07c8dba242a06571ac65fe4bbe20522c9fb111cb33599b799ff8039c1ed18f4")
+}
+
+// UnpackUUPSUnauthorizedCallContextError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UUPSUnauthorizedCallContext()
+func (dolmenLend *DolmenLend) UnpackUUPSUnauthorizedCallContextError(raw []byte) (*DolmenLendUUPSUnauthorizedCallContext, error) {
+	out := new(DolmenLendUUPSUnauthorizedCallContext)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "UUPSUnauthorizedCallContext", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendUUPSUnsupportedProxiableUUID represents a UUPSUnsupportedProxiableUUID error raised by the DolmenLend contract.
+type DolmenLendUUPSUnsupportedProxiableUUID struct {
+	Slot [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UUPSUnsupportedProxiableUUID(bytes32 slot)
+func DolmenLendUUPSUnsupportedProxiableUUIDErrorID() common.Hash {
+	return common.HexToHash("0xaa1d49a4c084bfa9aeeee2a0be65267a7f19ba7e1476b114dac513d2c14cb563")
+}
+
+// UnpackUUPSUnsupportedProxiableUUIDError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UUPSUnsupportedProxiableUUID(bytes32 slot)
+func (dolmenLend *DolmenLend) UnpackUUPSUnsupportedProxiableUUIDError(raw []byte) (*DolmenLendUUPSUnsupportedProxiableUUID, error) {
+	out := new(DolmenLendUUPSUnsupportedProxiableUUID)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "UUPSUnsupportedProxiableUUID", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendUnexpectedDepositState represents a UnexpectedDepositState error raised by the DolmenLend contract.
+type DolmenLendUnexpectedDepositState struct {
+	State uint8
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnexpectedDepositState(uint8 state)
+func DolmenLendUnexpectedDepositStateErrorID() common.Hash {
+	return common.HexToHash("0xa75e2ceca1d165b7ffdda4c54c8a1b709596adaf67cd8e6d576a0ca6b3c0c99b")
+}
+
+// UnpackUnexpectedDepositStateError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnexpectedDepositState(uint8 state)
+func (dolmenLend *DolmenLend) UnpackUnexpectedDepositStateError(raw []byte) (*DolmenLendUnexpectedDepositState, error) {
+	out := new(DolmenLendUnexpectedDepositState)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "UnexpectedDepositState", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendUnknownDeposit represents a UnknownDeposit error raised by the DolmenLend contract.
+type DolmenLendUnknownDeposit struct {
+	OutputId [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnknownDeposit(bytes32 outputId)
+func DolmenLendUnknownDepositErrorID() common.Hash {
+	return common.HexToHash("0x6425605c24c74cef4d6d62754dfbf45272d048935bc22c0e51b069588aec3a3f")
+}
+
+// UnpackUnknownDepositError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnknownDeposit(bytes32 outputId)
+func (dolmenLend *DolmenLend) UnpackUnknownDepositError(raw []byte) (*DolmenLendUnknownDeposit, error) {
+	out := new(DolmenLendUnknownDeposit)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "UnknownDeposit", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendUnknownKeyVersion represents a UnknownKeyVersion error raised by the DolmenLend contract.
+type DolmenLendUnknownKeyVersion struct {
+	KeyVersion uint8
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnknownKeyVersion(uint8 keyVersion)
+func DolmenLendUnknownKeyVersionErrorID() common.Hash {
+	return common.HexToHash("0x682b14f090df77bbd8dae3ef61418c38df386ed96c516fe7a1d70e41490b95ed")
+}
+
+// UnpackUnknownKeyVersionError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnknownKeyVersion(uint8 keyVersion)
+func (dolmenLend *DolmenLend) UnpackUnknownKeyVersionError(raw []byte) (*DolmenLendUnknownKeyVersion, error) {
+	out := new(DolmenLendUnknownKeyVersion)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "UnknownKeyVersion", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendUnknownPayout represents a UnknownPayout error raised by the DolmenLend contract.
+type DolmenLendUnknownPayout struct {
+	OutputId [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnknownPayout(bytes32 outputId)
+func DolmenLendUnknownPayoutErrorID() common.Hash {
+	return common.HexToHash("0xa644bd0c5b51c1776dd06e7ea33da0996a05d831fe5137b9293d60d5060849dc")
+}
+
+// UnpackUnknownPayoutError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnknownPayout(bytes32 outputId)
+func (dolmenLend *DolmenLend) UnpackUnknownPayoutError(raw []byte) (*DolmenLendUnknownPayout, error) {
+	out := new(DolmenLendUnknownPayout)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "UnknownPayout", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendZeroAccount represents a ZeroAccount error raised by the DolmenLend contract.
+type DolmenLendZeroAccount struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroAccount()
+func DolmenLendZeroAccountErrorID() common.Hash {
+	return common.HexToHash("0xbfcf3c0bb32fe792f677ae14b5f44b9695700b5b4a64cfda8a7f506371f2d39f")
+}
+
+// UnpackZeroAccountError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroAccount()
+func (dolmenLend *DolmenLend) UnpackZeroAccountError(raw []byte) (*DolmenLendZeroAccount, error) {
+	out := new(DolmenLendZeroAccount)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "ZeroAccount", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendZeroAmount represents a ZeroAmount error raised by the DolmenLend contract.
+type DolmenLendZeroAmount struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroAmount()
+func DolmenLendZeroAmountErrorID() common.Hash {
+	return common.HexToHash("0x1f2a2005cb66a8e145327e8814e243a0996aec9bfe1e15a495778b1236dbd485")
+}
+
+// UnpackZeroAmountError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroAmount()
+func (dolmenLend *DolmenLend) UnpackZeroAmountError(raw []byte) (*DolmenLendZeroAmount, error) {
+	out := new(DolmenLendZeroAmount)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "ZeroAmount", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendProxyMetaData contains all meta data concerning the LendProxy contract.
+var LendProxyMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"implementation\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"initializerCall\",\"type\":\"bytes\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"}],\"name\":\"AddressEmptyCode\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"implementation\",\"type\":\"address\"}],\"name\":\"ERC1967InvalidImplementation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ERC1967NonPayable\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ERC1967ProxyUninitialized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"implementation\",\"type\":\"address\"}],\"name\":\"Upgraded\",\"type\":\"event\"},{\"stateMutability\":\"payable\",\"type\":\"fallback\"}]",
+	ID:  "LendProxy",
+	Bin: "0x60806040523461014b5761026e8038038061001981610163565b928339810160408282031261014b578151916001600160a01b0383169081840361014b576020810151906001600160401b03821161014b570182601f8201121561014b578051906001600160401b03821161014f57610081601f8301601f1916602001610163565b938285526020838301011161014b57815f9260208093018387015e8401015281511561013c57823b1561012a577f360894a13ba1a3210667c828492db98dca3e2076cc3735a920a3ca505d382bbc80546001600160a01b031916821790557fbc7cd75a20ee27fd9adebab32041f755214dbc6bffa90cc0225b39da2e5c2d3b5f80a28051156101235761011391610188565b505b604051605990816102158239f35b5050610115565b634c9c8ce360e01b5f5260045260245ffd5b6330a289cf60e21b5f5260045ffd5b5f80fd5b634e487b7160e01b5f52604160045260245ffd5b6040519190601f01601f191682016001600160401b0381118382101761014f57604052565b905f8091602081519101845af48080610201575b156101bc5750506040513d81523d5f602083013e60203d82010160405290565b156101e157639996b31560e01b5f9081526001600160a01b0391909116600452602490fd5b3d156101f2576040513d5f823e3d90fd5b63d6bda27560e01b5f5260045ffd5b503d15158061019c5750813b151561019c56fe60806040527f360894a13ba1a3210667c828492db98dca3e2076cc3735a920a3ca505d382bbc545f9081906001600160a01b0316368280378136915af43d5f803e156048573d5ff35b3d5ffdfea164736f6c6343000825000a",
+}
+
+// LendProxy is an auto generated Go binding around an Ethereum contract.
+type LendProxy struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *LendProxy) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewLendProxy creates a new instance of LendProxy.
+func NewLendProxy() *LendProxy {
+	parsed, err := LendProxyMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &LendProxy{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *LendProxy) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address implementation, bytes initializerCall) returns()
+func (lendProxy *LendProxy) PackConstructor(implementation common.Address, initializerCall []byte) []byte {
+	enc, err := lendProxy.abi.Pack("", implementation, initializerCall)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// LendProxyUpgraded represents a Upgraded event raised by the LendProxy contract.
+type LendProxyUpgraded struct {
+	Implementation common.Address
+	Raw            *types.Log // Blockchain specific contextual infos
+}
+
+const LendProxyUpgradedEventName = "Upgraded"
+
+// ContractEventName returns the user-defined event name.
+func (LendProxyUpgraded) ContractEventName() string {
+	return LendProxyUpgradedEventName
+}
+
+// UnpackUpgradedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Upgraded(address indexed implementation)
+func (lendProxy *LendProxy) UnpackUpgradedEvent(log *types.Log) (*LendProxyUpgraded, error) {
+	event := "Upgraded"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != lendProxy.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(LendProxyUpgraded)
+	if len(log.Data) > 0 {
+		if err := lendProxy.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range lendProxy.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (lendProxy *LendProxy) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], lendProxy.abi.Errors["AddressEmptyCode"].ID.Bytes()[:4]) {
+		return lendProxy.UnpackAddressEmptyCodeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendProxy.abi.Errors["ERC1967InvalidImplementation"].ID.Bytes()[:4]) {
+		return lendProxy.UnpackERC1967InvalidImplementationError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendProxy.abi.Errors["ERC1967NonPayable"].ID.Bytes()[:4]) {
+		return lendProxy.UnpackERC1967NonPayableError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendProxy.abi.Errors["ERC1967ProxyUninitialized"].ID.Bytes()[:4]) {
+		return lendProxy.UnpackERC1967ProxyUninitializedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendProxy.abi.Errors["FailedCall"].ID.Bytes()[:4]) {
+		return lendProxy.UnpackFailedCallError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// LendProxyAddressEmptyCode represents a AddressEmptyCode error raised by the LendProxy contract.
+type LendProxyAddressEmptyCode struct {
+	Target common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AddressEmptyCode(address target)
+func LendProxyAddressEmptyCodeErrorID() common.Hash {
+	return common.HexToHash("0x9996b315c842ff135b8fc4a08ad5df1c344efbc03d2687aecc0678050d2aac89")
+}
+
+// UnpackAddressEmptyCodeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AddressEmptyCode(address target)
+func (lendProxy *LendProxy) UnpackAddressEmptyCodeError(raw []byte) (*LendProxyAddressEmptyCode, error) {
+	out := new(LendProxyAddressEmptyCode)
+	if err := lendProxy.abi.UnpackIntoInterface(out, "AddressEmptyCode", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendProxyERC1967InvalidImplementation represents a ERC1967InvalidImplementation error raised by the LendProxy contract.
+type LendProxyERC1967InvalidImplementation struct {
+	Implementation common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC1967InvalidImplementation(address implementation)
+func LendProxyERC1967InvalidImplementationErrorID() common.Hash {
+	return common.HexToHash("0x4c9c8ce3ceb3130f17f7cdba48d89b5b0129f266a8bac114e6e315a41879b617")
+}
+
+// UnpackERC1967InvalidImplementationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC1967InvalidImplementation(address implementation)
+func (lendProxy *LendProxy) UnpackERC1967InvalidImplementationError(raw []byte) (*LendProxyERC1967InvalidImplementation, error) {
+	out := new(LendProxyERC1967InvalidImplementation)
+	if err := lendProxy.abi.UnpackIntoInterface(out, "ERC1967InvalidImplementation", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendProxyERC1967NonPayable represents a ERC1967NonPayable error raised by the LendProxy contract.
+type LendProxyERC1967NonPayable struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC1967NonPayable()
+func LendProxyERC1967NonPayableErrorID() common.Hash {
+	return common.HexToHash("0xb398979fa84f543c8e222f17890372c487baf85e062276c127fef521eea7224b")
+}
+
+// UnpackERC1967NonPayableError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC1967NonPayable()
+func (lendProxy *LendProxy) UnpackERC1967NonPayableError(raw []byte) (*LendProxyERC1967NonPayable, error) {
+	out := new(LendProxyERC1967NonPayable)
+	if err := lendProxy.abi.UnpackIntoInterface(out, "ERC1967NonPayable", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendProxyERC1967ProxyUninitialized represents a ERC1967ProxyUninitialized error raised by the LendProxy contract.
+type LendProxyERC1967ProxyUninitialized struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC1967ProxyUninitialized()
+func LendProxyERC1967ProxyUninitializedErrorID() common.Hash {
+	return common.HexToHash("0xc28a273c3fe16468cad2234091c09b146f46a93b2ad4069739c7beddfa5b3529")
+}
+
+// UnpackERC1967ProxyUninitializedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC1967ProxyUninitialized()
+func (lendProxy *LendProxy) UnpackERC1967ProxyUninitializedError(raw []byte) (*LendProxyERC1967ProxyUninitialized, error) {
+	out := new(LendProxyERC1967ProxyUninitialized)
+	if err := lendProxy.abi.UnpackIntoInterface(out, "ERC1967ProxyUninitialized", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendProxyFailedCall represents a FailedCall error raised by the LendProxy contract.
+type LendProxyFailedCall struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error FailedCall()
+func LendProxyFailedCallErrorID() common.Hash {
+	return common.HexToHash("0xd6bda27508c0fb6d8a39b4b122878dab26f731a7d4e4abe711dd3731899052a4")
+}
+
+// UnpackFailedCallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error FailedCall()
+func (lendProxy *LendProxy) UnpackFailedCallError(raw []byte) (*LendProxyFailedCall, error) {
+	out := new(LendProxyFailedCall)
+	if err := lendProxy.abi.UnpackIntoInterface(out, "FailedCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LoanTokenMetaData contains all meta data concerning the LoanToken contract.
+var LoanTokenMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"issuer\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"allowance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"ERC20InsufficientAllowance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"ERC20InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"approver\",\"type\":\"address\"}],\"name\":\"ERC20InvalidApprover\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"}],\"name\":\"ERC20InvalidReceiver\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"ERC20InvalidSender\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"}],\"name\":\"ERC20InvalidSpender\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"OwnableInvalidOwner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"OwnableUnauthorizedAccount\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"Approval\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferred\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"Transfer\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"}],\"name\":\"allowance\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"approve\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"balanceOf\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"decimals\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"mint\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"name\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"owner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"renounceOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"symbol\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"totalSupply\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"transfer\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"transferFrom\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"transferOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ID:  "LoanToken",
+	Bin: "0x60806040523461039f57610b9c6020813803918261001c816103a3565b93849283398101031261039f57516001600160a01b0381169081900361039f5761004660406103a3565b90600d82526c2237b636b2b7102237b63630b960991b602083015261006b60406103a3565b6004815263111554d160e21b602082015282519091906001600160401b0381116102a557600354600181811c91168015610395575b602082101461028757601f8111610327575b506020601f82116001146102c457819293945f926102b9575b50508160011b915f199060031b1c1916176003555b81516001600160401b0381116102a557600454600181811c9116801561029b575b602082101461028757601f8111610219575b50602092601f82116001146101b857928192935f926101ad575b50508160011b915f199060031b1c1916176004555b801561019a57600580546001600160a01b03198116831790915560405191906001600160a01b03167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e05f80a36107d390816103c98239f35b631e4fbdf760e01b5f525f60045260245ffd5b015190505f8061012d565b601f1982169360045f52805f20915f5b86811061020157508360019596106101e9575b505050811b01600455610142565b01515f1960f88460031b161c191690555f80806101db565b919260206001819286850151815501940192016101c8565b818111156101135760045f52601f820160051c7f8a35acfbc15ff81a39ae7d344fd709f28e8600b4aa8c65c6b64bfe7fe36bd19b6020841061027f575b81601f9101920160051c03905f5b828110610272575050610113565b5f82820155600101610264565b5f9150610256565b634e487b7160e01b5f52602260045260245ffd5b90607f1690610101565b634e487b7160e01b5f52604160045260245ffd5b015190505f806100cb565b601f1982169060035f52805f20915f5b81811061030f575095836001959697106102f7575b505050811b016003556100e0565b01515f1960f88460031b161c191690555f80806102e9565b9192602060018192868b0151815501940192016102d4565b818111156100b25760035f52601f820160051c7fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b6020841061038d575b81601f9101920160051c03905f5b8281106103805750506100b2565b5f82820155600101610372565b5f9150610364565b90607f16906100a0565b5f80fd5b6040519190601f01601f191682016001600160401b038111838210176102a55760405256fe6080806040526004361015610012575f80fd5b5f3560e01c90816306fdde03146105d057508063095ea7b31461054e57806318160ddd1461053157806323b872dd14610452578063313ce5671461043757806340c10f191461038b57806370a0823114610354578063715018a6146102f95780638da5cb5b146102d157806395d89b41146101b6578063a9059cbb14610185578063dd62ed3e146101355763f2fde38b146100ab575f80fd5b34610131576020366003190112610131576100c46106c9565b6100cc61079f565b6001600160a01b0316801561011e57600580546001600160a01b0319811683179091556001600160a01b03167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e05f80a3005b631e4fbdf760e01b5f525f60045260245ffd5b5f80fd5b346101315760403660031901126101315761014e6106c9565b6101566106df565b6001600160a01b039182165f908152600160209081526040808320949093168252928352819020549051908152f35b34610131576040366003190112610131576101ab6101a16106c9565b60243590336106f5565b602060405160018152f35b34610131575f366003190112610131576040515f6004548060011c906001811680156102c7575b6020831081146102b3578285529081156102975750600114610242575b50819003601f01601f191681019067ffffffffffffffff82118183101761022e5761022a8291826040528261069f565b0390f35b634e487b7160e01b5f52604160045260245ffd5b905060045f527f8a35acfbc15ff81a39ae7d344fd709f28e8600b4aa8c65c6b64bfe7fe36bd19b5f905b828210610281575060209150820101826101fa565b600181602092548385880101520191019061026c565b90506020925060ff191682840152151560051b820101826101fa565b634e487b7160e01b5f52602260045260245ffd5b91607f16916101dd565b34610131575f366003190112610131576005546040516001600160a01b039091168152602090f35b34610131575f3660031901126101315761031161079f565b600580546001600160a01b031981169091555f906001600160a01b03167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e08280a3005b34610131576020366003190112610131576001600160a01b036103756106c9565b165f525f602052602060405f2054604051908152f35b34610131576040366003190112610131576103a46106c9565b602435906103b061079f565b6001600160a01b031690811561042457600254908082018092116104105760207fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef915f9360025584845283825260408420818154019055604051908152a3005b634e487b7160e01b5f52601160045260245ffd5b63ec442f0560e01b5f525f60045260245ffd5b34610131575f36600319011261013157602060405160068152f35b346101315760603660031901126101315761046b6106c9565b6104736106df565b6001600160a01b0382165f818152600160209081526040808320338452909152902054909260443592915f1981106104b1575b506101ab93506106f5565b8381106105165784156105035733156104f0576101ab945f52600160205260405f2060018060a01b0333165f526020528360405f2091039055846104a6565b634a1406b160e11b5f525f60045260245ffd5b63e602df0560e01b5f525f60045260245ffd5b8390637dc7a0d960e11b5f523360045260245260445260645ffd5b34610131575f366003190112610131576020600254604051908152f35b34610131576040366003190112610131576105676106c9565b602435903315610503576001600160a01b03169081156104f057335f52600160205260405f20825f526020528060405f20556040519081527f8c5be1e5ebec7d5bd14f71427d1e84f3dd0314c0f7b2291e5b200ac8c7c3b92560203392a3602060405160018152f35b34610131575f366003190112610131575f6003548060011c90600181168015610695575b6020831081146102b35782855290811561029757506001146106405750819003601f01601f191681019067ffffffffffffffff82118183101761022e5761022a8291826040528261069f565b905060035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b5f905b82821061067f575060209150820101826101fa565b600181602092548385880101520191019061066a565b91607f16916105f4565b602060409281835280519182918282860152018484015e5f828201840152601f01601f1916010190565b600435906001600160a01b038216820361013157565b602435906001600160a01b038216820361013157565b6001600160a01b031690811561078c576001600160a01b031691821561042457815f525f60205260405f205481811061077357817fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef92602092855f525f84520360405f2055845f525f825260405f20818154019055604051908152a3565b8263391434e360e21b5f5260045260245260445260645ffd5b634b637e8f60e11b5f525f60045260245ffd5b6005546001600160a01b031633036107b357565b63118cdaa760e01b5f523360045260245ffdfea164736f6c6343000825000a",
+}
+
+// LoanToken is an auto generated Go binding around an Ethereum contract.
+type LoanToken struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *LoanToken) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewLoanToken creates a new instance of LoanToken.
+func NewLoanToken() *LoanToken {
+	parsed, err := LoanTokenMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &LoanToken{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *LoanToken) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address issuer) returns()
+func (loanToken *LoanToken) PackConstructor(issuer common.Address) []byte {
+	enc, err := loanToken.abi.Pack("", issuer)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdd62ed3e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function allowance(address owner, address spender) view returns(uint256)
+func (loanToken *LoanToken) PackAllowance(owner common.Address, spender common.Address) []byte {
+	enc, err := loanToken.abi.Pack("allowance", owner, spender)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdd62ed3e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function allowance(address owner, address spender) view returns(uint256)
+func (loanToken *LoanToken) TryPackAllowance(owner common.Address, spender common.Address) ([]byte, error) {
+	return loanToken.abi.Pack("allowance", owner, spender)
+}
+
+// UnpackAllowance is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xdd62ed3e.
+//
+// Solidity: function allowance(address owner, address spender) view returns(uint256)
+func (loanToken *LoanToken) UnpackAllowance(data []byte) (*big.Int, error) {
+	out, err := loanToken.abi.Unpack("allowance", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackApprove is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x095ea7b3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function approve(address spender, uint256 value) returns(bool)
+func (loanToken *LoanToken) PackApprove(spender common.Address, value *big.Int) []byte {
+	enc, err := loanToken.abi.Pack("approve", spender, value)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackApprove is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x095ea7b3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function approve(address spender, uint256 value) returns(bool)
+func (loanToken *LoanToken) TryPackApprove(spender common.Address, value *big.Int) ([]byte, error) {
+	return loanToken.abi.Pack("approve", spender, value)
+}
+
+// UnpackApprove is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x095ea7b3.
+//
+// Solidity: function approve(address spender, uint256 value) returns(bool)
+func (loanToken *LoanToken) UnpackApprove(data []byte) (bool, error) {
+	out, err := loanToken.abi.Unpack("approve", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackBalanceOf is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x70a08231.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function balanceOf(address account) view returns(uint256)
+func (loanToken *LoanToken) PackBalanceOf(account common.Address) []byte {
+	enc, err := loanToken.abi.Pack("balanceOf", account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBalanceOf is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x70a08231.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function balanceOf(address account) view returns(uint256)
+func (loanToken *LoanToken) TryPackBalanceOf(account common.Address) ([]byte, error) {
+	return loanToken.abi.Pack("balanceOf", account)
+}
+
+// UnpackBalanceOf is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x70a08231.
+//
+// Solidity: function balanceOf(address account) view returns(uint256)
+func (loanToken *LoanToken) UnpackBalanceOf(data []byte) (*big.Int, error) {
+	out, err := loanToken.abi.Unpack("balanceOf", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackDecimals is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x313ce567.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function decimals() pure returns(uint8)
+func (loanToken *LoanToken) PackDecimals() []byte {
+	enc, err := loanToken.abi.Pack("decimals")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDecimals is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x313ce567.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function decimals() pure returns(uint8)
+func (loanToken *LoanToken) TryPackDecimals() ([]byte, error) {
+	return loanToken.abi.Pack("decimals")
+}
+
+// UnpackDecimals is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x313ce567.
+//
+// Solidity: function decimals() pure returns(uint8)
+func (loanToken *LoanToken) UnpackDecimals(data []byte) (uint8, error) {
+	out, err := loanToken.abi.Unpack("decimals", data)
+	if err != nil {
+		return *new(uint8), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint8)).(*uint8)
+	return out0, nil
+}
+
+// PackMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x40c10f19.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function mint(address recipient, uint256 amount) returns()
+func (loanToken *LoanToken) PackMint(recipient common.Address, amount *big.Int) []byte {
+	enc, err := loanToken.abi.Pack("mint", recipient, amount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x40c10f19.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function mint(address recipient, uint256 amount) returns()
+func (loanToken *LoanToken) TryPackMint(recipient common.Address, amount *big.Int) ([]byte, error) {
+	return loanToken.abi.Pack("mint", recipient, amount)
+}
+
+// PackName is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x06fdde03.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function name() view returns(string)
+func (loanToken *LoanToken) PackName() []byte {
+	enc, err := loanToken.abi.Pack("name")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackName is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x06fdde03.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function name() view returns(string)
+func (loanToken *LoanToken) TryPackName() ([]byte, error) {
+	return loanToken.abi.Pack("name")
+}
+
+// UnpackName is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x06fdde03.
+//
+// Solidity: function name() view returns(string)
+func (loanToken *LoanToken) UnpackName(data []byte) (string, error) {
+	out, err := loanToken.abi.Unpack("name", data)
+	if err != nil {
+		return *new(string), err
+	}
+	out0 := *abi.ConvertType(out[0], new(string)).(*string)
+	return out0, nil
+}
+
+// PackOwner is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8da5cb5b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function owner() view returns(address)
+func (loanToken *LoanToken) PackOwner() []byte {
+	enc, err := loanToken.abi.Pack("owner")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackOwner is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8da5cb5b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function owner() view returns(address)
+func (loanToken *LoanToken) TryPackOwner() ([]byte, error) {
+	return loanToken.abi.Pack("owner")
+}
+
+// UnpackOwner is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x8da5cb5b.
+//
+// Solidity: function owner() view returns(address)
+func (loanToken *LoanToken) UnpackOwner(data []byte) (common.Address, error) {
+	out, err := loanToken.abi.Unpack("owner", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRenounceOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x715018a6.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function renounceOwnership() returns()
+func (loanToken *LoanToken) PackRenounceOwnership() []byte {
+	enc, err := loanToken.abi.Pack("renounceOwnership")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRenounceOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x715018a6.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function renounceOwnership() returns()
+func (loanToken *LoanToken) TryPackRenounceOwnership() ([]byte, error) {
+	return loanToken.abi.Pack("renounceOwnership")
+}
+
+// PackSymbol is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x95d89b41.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function symbol() view returns(string)
+func (loanToken *LoanToken) PackSymbol() []byte {
+	enc, err := loanToken.abi.Pack("symbol")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSymbol is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x95d89b41.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function symbol() view returns(string)
+func (loanToken *LoanToken) TryPackSymbol() ([]byte, error) {
+	return loanToken.abi.Pack("symbol")
+}
+
+// UnpackSymbol is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x95d89b41.
+//
+// Solidity: function symbol() view returns(string)
+func (loanToken *LoanToken) UnpackSymbol(data []byte) (string, error) {
+	out, err := loanToken.abi.Unpack("symbol", data)
+	if err != nil {
+		return *new(string), err
+	}
+	out0 := *abi.ConvertType(out[0], new(string)).(*string)
+	return out0, nil
+}
+
+// PackTotalSupply is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x18160ddd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function totalSupply() view returns(uint256)
+func (loanToken *LoanToken) PackTotalSupply() []byte {
+	enc, err := loanToken.abi.Pack("totalSupply")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTotalSupply is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x18160ddd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function totalSupply() view returns(uint256)
+func (loanToken *LoanToken) TryPackTotalSupply() ([]byte, error) {
+	return loanToken.abi.Pack("totalSupply")
+}
+
+// UnpackTotalSupply is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x18160ddd.
+//
+// Solidity: function totalSupply() view returns(uint256)
+func (loanToken *LoanToken) UnpackTotalSupply(data []byte) (*big.Int, error) {
+	out, err := loanToken.abi.Unpack("totalSupply", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackTransfer is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa9059cbb.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function transfer(address to, uint256 value) returns(bool)
+func (loanToken *LoanToken) PackTransfer(to common.Address, value *big.Int) []byte {
+	enc, err := loanToken.abi.Pack("transfer", to, value)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTransfer is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa9059cbb.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function transfer(address to, uint256 value) returns(bool)
+func (loanToken *LoanToken) TryPackTransfer(to common.Address, value *big.Int) ([]byte, error) {
+	return loanToken.abi.Pack("transfer", to, value)
+}
+
+// UnpackTransfer is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xa9059cbb.
+//
+// Solidity: function transfer(address to, uint256 value) returns(bool)
+func (loanToken *LoanToken) UnpackTransfer(data []byte) (bool, error) {
+	out, err := loanToken.abi.Unpack("transfer", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackTransferFrom is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x23b872dd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function transferFrom(address from, address to, uint256 value) returns(bool)
+func (loanToken *LoanToken) PackTransferFrom(from common.Address, to common.Address, value *big.Int) []byte {
+	enc, err := loanToken.abi.Pack("transferFrom", from, to, value)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTransferFrom is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x23b872dd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function transferFrom(address from, address to, uint256 value) returns(bool)
+func (loanToken *LoanToken) TryPackTransferFrom(from common.Address, to common.Address, value *big.Int) ([]byte, error) {
+	return loanToken.abi.Pack("transferFrom", from, to, value)
+}
+
+// UnpackTransferFrom is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x23b872dd.
+//
+// Solidity: function transferFrom(address from, address to, uint256 value) returns(bool)
+func (loanToken *LoanToken) UnpackTransferFrom(data []byte) (bool, error) {
+	out, err := loanToken.abi.Unpack("transferFrom", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackTransferOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2fde38b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function transferOwnership(address newOwner) returns()
+func (loanToken *LoanToken) PackTransferOwnership(newOwner common.Address) []byte {
+	enc, err := loanToken.abi.Pack("transferOwnership", newOwner)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTransferOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2fde38b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function transferOwnership(address newOwner) returns()
+func (loanToken *LoanToken) TryPackTransferOwnership(newOwner common.Address) ([]byte, error) {
+	return loanToken.abi.Pack("transferOwnership", newOwner)
+}
+
+// LoanTokenApproval represents a Approval event raised by the LoanToken contract.
+type LoanTokenApproval struct {
+	Owner   common.Address
+	Spender common.Address
+	Value   *big.Int
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const LoanTokenApprovalEventName = "Approval"
+
+// ContractEventName returns the user-defined event name.
+func (LoanTokenApproval) ContractEventName() string {
+	return LoanTokenApprovalEventName
+}
+
+// UnpackApprovalEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Approval(address indexed owner, address indexed spender, uint256 value)
+func (loanToken *LoanToken) UnpackApprovalEvent(log *types.Log) (*LoanTokenApproval, error) {
+	event := "Approval"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != loanToken.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(LoanTokenApproval)
+	if len(log.Data) > 0 {
+		if err := loanToken.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range loanToken.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// LoanTokenOwnershipTransferred represents a OwnershipTransferred event raised by the LoanToken contract.
+type LoanTokenOwnershipTransferred struct {
+	PreviousOwner common.Address
+	NewOwner      common.Address
+	Raw           *types.Log // Blockchain specific contextual infos
+}
+
+const LoanTokenOwnershipTransferredEventName = "OwnershipTransferred"
+
+// ContractEventName returns the user-defined event name.
+func (LoanTokenOwnershipTransferred) ContractEventName() string {
+	return LoanTokenOwnershipTransferredEventName
+}
+
+// UnpackOwnershipTransferredEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event OwnershipTransferred(address indexed previousOwner, address indexed newOwner)
+func (loanToken *LoanToken) UnpackOwnershipTransferredEvent(log *types.Log) (*LoanTokenOwnershipTransferred, error) {
+	event := "OwnershipTransferred"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != loanToken.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(LoanTokenOwnershipTransferred)
+	if len(log.Data) > 0 {
+		if err := loanToken.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range loanToken.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// LoanTokenTransfer represents a Transfer event raised by the LoanToken contract.
+type LoanTokenTransfer struct {
+	From  common.Address
+	To    common.Address
+	Value *big.Int
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const LoanTokenTransferEventName = "Transfer"
+
+// ContractEventName returns the user-defined event name.
+func (LoanTokenTransfer) ContractEventName() string {
+	return LoanTokenTransferEventName
+}
+
+// UnpackTransferEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Transfer(address indexed from, address indexed to, uint256 value)
+func (loanToken *LoanToken) UnpackTransferEvent(log *types.Log) (*LoanTokenTransfer, error) {
+	event := "Transfer"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != loanToken.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(LoanTokenTransfer)
+	if len(log.Data) > 0 {
+		if err := loanToken.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range loanToken.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (loanToken *LoanToken) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], loanToken.abi.Errors["ERC20InsufficientAllowance"].ID.Bytes()[:4]) {
+		return loanToken.UnpackERC20InsufficientAllowanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], loanToken.abi.Errors["ERC20InsufficientBalance"].ID.Bytes()[:4]) {
+		return loanToken.UnpackERC20InsufficientBalanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], loanToken.abi.Errors["ERC20InvalidApprover"].ID.Bytes()[:4]) {
+		return loanToken.UnpackERC20InvalidApproverError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], loanToken.abi.Errors["ERC20InvalidReceiver"].ID.Bytes()[:4]) {
+		return loanToken.UnpackERC20InvalidReceiverError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], loanToken.abi.Errors["ERC20InvalidSender"].ID.Bytes()[:4]) {
+		return loanToken.UnpackERC20InvalidSenderError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], loanToken.abi.Errors["ERC20InvalidSpender"].ID.Bytes()[:4]) {
+		return loanToken.UnpackERC20InvalidSpenderError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], loanToken.abi.Errors["OwnableInvalidOwner"].ID.Bytes()[:4]) {
+		return loanToken.UnpackOwnableInvalidOwnerError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], loanToken.abi.Errors["OwnableUnauthorizedAccount"].ID.Bytes()[:4]) {
+		return loanToken.UnpackOwnableUnauthorizedAccountError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// LoanTokenERC20InsufficientAllowance represents a ERC20InsufficientAllowance error raised by the LoanToken contract.
+type LoanTokenERC20InsufficientAllowance struct {
+	Spender   common.Address
+	Allowance *big.Int
+	Needed    *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed)
+func LoanTokenERC20InsufficientAllowanceErrorID() common.Hash {
+	return common.HexToHash("0xfb8f41b23e99d2101d86da76cdfa87dd51c82ed07d3cb62cbc473e469dbc75c3")
+}
+
+// UnpackERC20InsufficientAllowanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed)
+func (loanToken *LoanToken) UnpackERC20InsufficientAllowanceError(raw []byte) (*LoanTokenERC20InsufficientAllowance, error) {
+	out := new(LoanTokenERC20InsufficientAllowance)
+	if err := loanToken.abi.UnpackIntoInterface(out, "ERC20InsufficientAllowance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LoanTokenERC20InsufficientBalance represents a ERC20InsufficientBalance error raised by the LoanToken contract.
+type LoanTokenERC20InsufficientBalance struct {
+	Sender  common.Address
+	Balance *big.Int
+	Needed  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed)
+func LoanTokenERC20InsufficientBalanceErrorID() common.Hash {
+	return common.HexToHash("0xe450d38cd8d9f7d95077d567d60ed49c7254716e6ad08fc9872816c97e0ffec6")
+}
+
+// UnpackERC20InsufficientBalanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed)
+func (loanToken *LoanToken) UnpackERC20InsufficientBalanceError(raw []byte) (*LoanTokenERC20InsufficientBalance, error) {
+	out := new(LoanTokenERC20InsufficientBalance)
+	if err := loanToken.abi.UnpackIntoInterface(out, "ERC20InsufficientBalance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LoanTokenERC20InvalidApprover represents a ERC20InvalidApprover error raised by the LoanToken contract.
+type LoanTokenERC20InvalidApprover struct {
+	Approver common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidApprover(address approver)
+func LoanTokenERC20InvalidApproverErrorID() common.Hash {
+	return common.HexToHash("0xe602df05cc75712490294c6c104ab7c17f4030363910a7a2626411c6d3118847")
+}
+
+// UnpackERC20InvalidApproverError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidApprover(address approver)
+func (loanToken *LoanToken) UnpackERC20InvalidApproverError(raw []byte) (*LoanTokenERC20InvalidApprover, error) {
+	out := new(LoanTokenERC20InvalidApprover)
+	if err := loanToken.abi.UnpackIntoInterface(out, "ERC20InvalidApprover", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LoanTokenERC20InvalidReceiver represents a ERC20InvalidReceiver error raised by the LoanToken contract.
+type LoanTokenERC20InvalidReceiver struct {
+	Receiver common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidReceiver(address receiver)
+func LoanTokenERC20InvalidReceiverErrorID() common.Hash {
+	return common.HexToHash("0xec442f055133b72f3b2f9f0bb351c406b178527de2040a7d1feb4e058771f613")
+}
+
+// UnpackERC20InvalidReceiverError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidReceiver(address receiver)
+func (loanToken *LoanToken) UnpackERC20InvalidReceiverError(raw []byte) (*LoanTokenERC20InvalidReceiver, error) {
+	out := new(LoanTokenERC20InvalidReceiver)
+	if err := loanToken.abi.UnpackIntoInterface(out, "ERC20InvalidReceiver", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LoanTokenERC20InvalidSender represents a ERC20InvalidSender error raised by the LoanToken contract.
+type LoanTokenERC20InvalidSender struct {
+	Sender common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidSender(address sender)
+func LoanTokenERC20InvalidSenderErrorID() common.Hash {
+	return common.HexToHash("0x96c6fd1edd0cd6ef7ff0ecc0facdf53148dc0048b57fe58af65755250a7a96bd")
+}
+
+// UnpackERC20InvalidSenderError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidSender(address sender)
+func (loanToken *LoanToken) UnpackERC20InvalidSenderError(raw []byte) (*LoanTokenERC20InvalidSender, error) {
+	out := new(LoanTokenERC20InvalidSender)
+	if err := loanToken.abi.UnpackIntoInterface(out, "ERC20InvalidSender", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LoanTokenERC20InvalidSpender represents a ERC20InvalidSpender error raised by the LoanToken contract.
+type LoanTokenERC20InvalidSpender struct {
+	Spender common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidSpender(address spender)
+func LoanTokenERC20InvalidSpenderErrorID() common.Hash {
+	return common.HexToHash("0x94280d62c347d8d9f4d59a76ea321452406db88df38e0c9da304f58b57b373a2")
+}
+
+// UnpackERC20InvalidSpenderError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidSpender(address spender)
+func (loanToken *LoanToken) UnpackERC20InvalidSpenderError(raw []byte) (*LoanTokenERC20InvalidSpender, error) {
+	out := new(LoanTokenERC20InvalidSpender)
+	if err := loanToken.abi.UnpackIntoInterface(out, "ERC20InvalidSpender", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LoanTokenOwnableInvalidOwner represents a OwnableInvalidOwner error raised by the LoanToken contract.
+type LoanTokenOwnableInvalidOwner struct {
+	Owner common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OwnableInvalidOwner(address owner)
+func LoanTokenOwnableInvalidOwnerErrorID() common.Hash {
+	return common.HexToHash("0x1e4fbdf7f3ef8bcaa855599e3abf48b232380f183f08f6f813d9ffa5bd585188")
+}
+
+// UnpackOwnableInvalidOwnerError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OwnableInvalidOwner(address owner)
+func (loanToken *LoanToken) UnpackOwnableInvalidOwnerError(raw []byte) (*LoanTokenOwnableInvalidOwner, error) {
+	out := new(LoanTokenOwnableInvalidOwner)
+	if err := loanToken.abi.UnpackIntoInterface(out, "OwnableInvalidOwner", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LoanTokenOwnableUnauthorizedAccount represents a OwnableUnauthorizedAccount error raised by the LoanToken contract.
+type LoanTokenOwnableUnauthorizedAccount struct {
+	Account common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OwnableUnauthorizedAccount(address account)
+func LoanTokenOwnableUnauthorizedAccountErrorID() common.Hash {
+	return common.HexToHash("0x118cdaa7a341953d1887a2245fd6665d741c67c8c50581daa59e1d03373fa188")
+}
+
+// UnpackOwnableUnauthorizedAccountError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OwnableUnauthorizedAccount(address account)
+func (loanToken *LoanToken) UnpackOwnableUnauthorizedAccountError(raw []byte) (*LoanTokenOwnableUnauthorizedAccount, error) {
+	out := new(LoanTokenOwnableUnauthorizedAccount)
+	if err := loanToken.abi.UnpackIntoInterface(out, "OwnableUnauthorizedAccount", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}

@@ -1,0 +1,156 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {UUPSUpgradeable} from "@openzeppelin/contracts/proxy/utils/UUPSUpgradeable.sol";
+import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+
+import {LendPayouts} from "./LendPayouts.sol";
+import {DepositState, DepositView, PositionView, RiskParameters} from "./LendTypes.sol";
+
+/// @notice Lends an ERC-20 token from the operator's pool against deposits on the external chain.
+/// @dev The token must transfer exact amounts. A transfer is the last step of each operation, so a
+/// reentrant call sees consistent state.
+contract DolmenLend is LendPayouts, UUPSUpgradeable {
+    using SafeERC20 for IERC20;
+
+    // In these events `collateral` and `debt` describe the position after the operation.
+    event Borrowed(address indexed account, uint256 amount, uint64 collateral, uint256 debt);
+    event Repaid(address indexed account, address payer, uint256 amount, uint256 debt);
+    event DepositReleased(address indexed account, bytes32 indexed outputId, uint64 collateral, uint256 debt);
+    event DepositSeized(
+        address indexed account,
+        bytes32 indexed outputId,
+        address indexed liquidator,
+        uint256 repayment,
+        uint64 collateral,
+        uint256 debt
+    );
+
+    error NoDebt(address account);
+    error NotDepositOwner(address owner);
+    error PositionHealthy(uint256 debt, uint256 liquidationThreshold);
+    error RepaymentAboveMaximum(uint256 repayment, uint256 maxRepayment);
+
+    /// @custom:oz-upgrades-unsafe-allow constructor
+    constructor() {
+        _disableInitializers();
+    }
+
+    /// @param operator Receives every role, and can then grant each to another account.
+    function initialize(
+        address operator,
+        IERC20 token,
+        bytes calldata custodianKey,
+        RiskParameters calldata parameters
+    ) external initializer {
+        require(operator != address(0), InvalidParameter("operator"));
+        require(address(token).code.length != 0, InvalidParameter("token"));
+        __AccessControl_init();
+        __Pausable_init();
+        bytes32[5] memory roles = [DEFAULT_ADMIN_ROLE, PRICE_FEED_ROLE, TREASURER_ROLE, PAUSER_ROLE, UPGRADER_ROLE];
+        for (uint256 index; index < roles.length; ++index) {
+            _grantRole(roles[index], operator);
+        }
+        _token = token;
+        _addCustodianKey(custodianKey);
+        _setParameters(parameters);
+    }
+
+    /// @notice Lends `amount` to the caller, if the debt stays within the loan-to-value limit.
+    function borrow(uint256 amount) external whenNotPaused {
+        _requireFreshPin();
+        Position storage position = _positions[msg.sender];
+        uint64 collateral = _recheckCollateral(msg.sender);
+        uint256 debt = Math.saturatingAdd(_getDebt(position), amount);
+        _requireWithinDebtLimit(debt, collateral);
+        _setDebt(position, debt);
+        emit Borrowed(msg.sender, amount, collateral, debt);
+        _payFromPool(msg.sender, amount);
+    }
+
+    /// @notice Repays the debt of `account`, up to `maxAmount`, with the caller's tokens.
+    function repay(address account, uint256 maxAmount) external {
+        require(maxAmount != 0, ZeroAmount());
+        Position storage position = _positions[account];
+        uint256 debt = _getDebt(position);
+        require(debt != 0, NoDebt(account));
+        uint256 amount = Math.min(maxAmount, debt);
+        debt -= amount;
+        _setDebt(position, debt);
+        emit Repaid(account, msg.sender, amount, debt);
+        _token.safeTransferFrom(msg.sender, address(this), amount);
+    }
+
+    /// @notice Irrevocably orders the payout of one of the caller's deposits to `payeeScript`, if the
+    /// remaining collateral keeps the debt within the loan-to-value limit.
+    function requestRelease(bytes32 outputId, bytes calldata payeeScript) external whenNotPaused {
+        _requireFreshPin();
+        uint64 collateral = _recheckCollateral(msg.sender);
+        (DepositState state, uint256 index) = _locateDeposit(outputId);
+        Deposit storage deposit = _deposits[outputId];
+        require(deposit.account == msg.sender, NotDepositOwner(deposit.account));
+        Position storage position = _positions[msg.sender];
+        if (state == DepositState.CREDITED) {
+            _removeDeposit(position, index);
+            collateral -= deposit.value;
+        } else {
+            require(state == DepositState.EVICTED, UnexpectedDepositState(state));
+            require(_isSpendable(outputId), DepositNotSpendable(outputId));
+        }
+        uint256 debt = _getDebt(position);
+        _requireWithinDebtLimit(debt, collateral);
+        emit DepositReleased(msg.sender, outputId, collateral, debt);
+        _createPayout(outputId, DepositState.RELEASED, payeeScript, 0);
+    }
+
+    /// @notice Seizes one whole deposit of a position whose debt exceeds the liquidation threshold. The
+    /// caller repays as much debt as the deposit covers, and `payeeScript` is owed the equivalent plus
+    /// the bonus. Any surplus is owed to the borrower's deposit address.
+    /// @param maxRepayment The call reverts if it would cost the caller more.
+    function liquidate(bytes32 outputId, uint256 maxRepayment, bytes calldata payeeScript) external whenNotPaused {
+        _requireFreshPrice();
+        Deposit memory deposit = _deposits[outputId];
+        (uint64 collateral, uint256 debt) = _removeSeizedDeposit(outputId, deposit);
+        (uint256 repayment, uint64 surplusValue) = _quoteSeizure(debt, deposit.value);
+        require(repayment <= maxRepayment, RepaymentAboveMaximum(repayment, maxRepayment));
+        debt -= repayment;
+        _setDebt(_positions[deposit.account], debt);
+        emit DepositSeized(deposit.account, outputId, msg.sender, repayment, collateral, debt);
+        _createPayout(outputId, DepositState.SEIZED, payeeScript, surplusValue);
+        _reportBadDebt(deposit.account, collateral);
+        _token.safeTransferFrom(msg.sender, address(this), repayment);
+    }
+
+    function getPosition(address account) external view returns (PositionView memory result) {
+        Position storage position = _positions[account];
+        (result.collateral, ) = _queryCollateral(position);
+        result.debt = _getDebt(position);
+        result.debtLimit = _getDebtLimit(result.collateral);
+        result.badDebt = _getBadDebt(result.debt, result.collateral);
+        result.liquidatable = result.debt > _getLiquidationThreshold(result.collateral);
+        result.deposits = new DepositView[](position.depositCount);
+        for (uint256 index; index < result.deposits.length; ++index) {
+            result.deposits[index] = getDeposit(position.outputIds[index]);
+        }
+    }
+
+    function _authorizeUpgrade(address) internal view override {
+        _checkRole(UPGRADER_ROLE);
+    }
+
+    /// @dev Reverts unless the deposit counts as collateral of a position that can be liquidated.
+    /// @return collateral The collateral that remains.
+    /// @return debt The debt before the liquidator's repayment.
+    function _removeSeizedDeposit(bytes32 outputId, Deposit memory deposit) private returns (uint64 collateral, uint256 debt) {
+        collateral = _recheckCollateral(deposit.account);
+        (DepositState state, uint256 index) = _locateDeposit(outputId);
+        require(state == DepositState.CREDITED, UnexpectedDepositState(state));
+        Position storage position = _positions[deposit.account];
+        debt = _getDebt(position);
+        uint256 threshold = _getLiquidationThreshold(collateral);
+        require(debt > threshold, PositionHealthy(debt, threshold));
+        _removeDeposit(position, index);
+        collateral -= deposit.value;
+    }
+}

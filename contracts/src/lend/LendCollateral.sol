@@ -1,0 +1,102 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {OutputBatch, OutputSummary} from "../ExternalBatches.sol";
+import {ExternalChain} from "../ExternalChain.sol";
+import {LendDebt} from "./LendDebt.sol";
+import {MIN_CONFIRMATIONS} from "./LendTypes.sol";
+
+/// @notice Rechecks the deposits of a position at the pin.
+/// @dev No collateral value is stored. Every use queries all deposits of the position, so a reorg
+/// takes effect in its own block. `impairedMask` only decides which events are due.
+abstract contract LendCollateral is LendDebt {
+    event DepositImpaired(address indexed account, bytes32 indexed outputId);
+    event DepositRestored(address indexed account, bytes32 indexed outputId);
+    event CollateralChecked(address indexed account, uint64 collateral, uint256 debt);
+    /// @param collaterals The collateral of each audited account, in the order of the call's argument.
+    event PositionsAudited(uint64[] collaterals);
+
+    /// @notice Rechecks the position of `account` and records each impairment and restoration.
+    function checkCollateral(address account) external returns (uint64 collateral) {
+        collateral = _recheckCollateral(account);
+        emit CollateralChecked(account, collateral, _getDebt(_positions[account]));
+    }
+
+    /// @notice `checkCollateral` for each of `accounts`, with one summary event.
+    function auditPositions(address[] calldata accounts) external {
+        uint64[] memory collaterals = new uint64[](accounts.length);
+        for (uint256 index; index < accounts.length; ++index) {
+            collaterals[index] = _recheckCollateral(accounts[index]);
+        }
+        emit PositionsAudited(collaterals);
+    }
+
+    function _recheckCollateral(address account) internal returns (uint64) {
+        Position storage position = _positions[account];
+        (uint64 collateral, uint256 impairedMask) = _queryCollateral(position);
+        if (impairedMask != position.impairedMask) _recordChanges(account, impairedMask, collateral);
+        return collateral;
+    }
+
+    /// @dev Moves the last deposit, with its bit of `impairedMask`, to `index`.
+    function _removeDeposit(Position storage position, uint256 index) internal {
+        uint256 lastIndex = --position.depositCount;
+        uint256 mask = position.impairedMask;
+        mask = (mask & ~(1 << index)) | ((mask >> lastIndex) << index);
+        position.impairedMask = uint32(mask & ~(1 << lastIndex));
+        position.outputIds[index] = position.outputIds[lastIndex];
+        delete position.outputIds[lastIndex];
+    }
+
+    /// @dev The hot path: one SLOAD for each deposit and one precompile call.
+    function _queryCollateral(Position storage position) internal view returns (uint64, uint256 impairedMask) {
+        uint256 depositCount = position.depositCount;
+        if (depositCount == 0) return (0, 0);
+        bytes32[] memory outputIds = new bytes32[](depositCount);
+        for (uint256 index; index < depositCount; ++index) {
+            outputIds[index] = position.outputIds[index];
+        }
+        OutputBatch memory outputs = ExternalChain.getOutputsById(outputIds);
+        uint256 collateral;
+        for (uint256 index; index < depositCount; ++index) {
+            OutputSummary output = outputs.getSummary(index);
+            if (output.isSpendable(MIN_CONFIRMATIONS)) {
+                // 32 credited values of 56 bits fit in 64 bits.
+                unchecked {
+                    collateral += output.getValue();
+                }
+            } else {
+                impairedMask |= 1 << index;
+            }
+        }
+        return (uint64(collateral), impairedMask);
+    }
+
+    function _isSpendable(bytes32 outputId) internal view returns (bool) {
+        bytes32[] memory outputIds = new bytes32[](1);
+        outputIds[0] = outputId;
+        return ExternalChain.getOutputsById(outputIds).getSummary(0).isSpendable(MIN_CONFIRMATIONS);
+    }
+
+    function _isImpaired(Position storage position, uint256 index) internal view returns (bool) {
+        return (position.impairedMask >> index) & 1 != 0;
+    }
+
+    function _findDeposit(Position storage position, bytes32 outputId) internal view returns (bool found, uint256 index) {
+        for (uint256 depositCount = position.depositCount; index < depositCount; ++index) {
+            if (position.outputIds[index] == outputId) return (true, index);
+        }
+    }
+
+    function _recordChanges(address account, uint256 impairedMask, uint256 collateral) private {
+        Position storage position = _positions[account];
+        uint256 changedMask = impairedMask ^ position.impairedMask;
+        position.impairedMask = uint32(impairedMask);
+        for (uint256 index; changedMask >> index != 0; ++index) {
+            if ((changedMask >> index) & 1 == 0) continue;
+            if (_isImpaired(position, index)) emit DepositImpaired(account, position.outputIds[index]);
+            else emit DepositRestored(account, position.outputIds[index]);
+        }
+        if (changedMask & impairedMask != 0) _reportBadDebt(account, collateral);
+    }
+}

@@ -1,0 +1,94 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+
+import {ExternalChain} from "../ExternalChain.sol";
+import {EXTERNAL_CHAIN} from "../IExternalChain.sol";
+import {LendDeposits} from "./LendDeposits.sol";
+import {DepositState, PayoutStatus, PayoutView} from "./LendTypes.sol";
+
+/// @notice The append-only list of payments that the custodian owes on the external chain.
+/// @dev An output has at most one payout, whose payees and values never change. Its status is
+/// derived from the pin at each read.
+abstract contract LendPayouts is LendDeposits {
+    // The range of the scripts of all address types: P2WPKH is the shortest, P2WSH and P2TR the longest.
+    uint256 private constant MIN_PAYEE_SCRIPT_BYTES = 22;
+    uint256 private constant MAX_PAYEE_SCRIPT_BYTES = 34;
+
+    event PayoutCreated(bytes32 indexed outputId, uint256 index, bytes payeeScript, uint64 payeeValue, uint64 surplusValue);
+    event PayoutRefreshed(bytes32 indexed outputId, bytes32 externalBlockHash);
+
+    error InvalidPayeeScript(uint256 length);
+    error UnknownPayout(bytes32 outputId);
+
+    /// @notice Records the block that now contains the payout's output. Anyone may call it after a
+    /// reorg has moved the output, so that PAID outlasts the spent window.
+    function refreshPayout(bytes32 outputId) external {
+        Payout storage payout = _getExistingPayout(outputId);
+        payout.externalBlockHash = _getExternalBlockHash(outputId);
+        emit PayoutRefreshed(outputId, payout.externalBlockHash);
+    }
+
+    function getPayoutCount() external view returns (uint256) {
+        return _payoutOutputIds.length;
+    }
+
+    /// @notice Up to `maxCount` payouts from `startIndex` on, in the order of their creation.
+    function listPayouts(uint256 startIndex, uint256 maxCount) external view returns (PayoutView[] memory payouts) {
+        payouts = new PayoutView[](Math.min(maxCount, Math.saturatingSub(_payoutOutputIds.length, startIndex)));
+        for (uint256 index; index < payouts.length; ++index) {
+            payouts[index] = getPayout(_payoutOutputIds[startIndex + index]);
+        }
+    }
+
+    function getPayout(bytes32 outputId) public view returns (PayoutView memory result) {
+        Payout storage payout = _getExistingPayout(outputId);
+        result.deposit = getDeposit(outputId);
+        result.status = _getPayoutStatus(outputId, payout);
+        result.localHeight = payout.localHeight;
+        result.payeeScript = payout.payeeScript;
+        result.surplusValue = payout.surplusValue;
+        result.payeeValue = result.deposit.value - result.surplusValue;
+        if (result.surplusValue != 0) {
+            result.surplusScript = getDepositScript(result.deposit.account, payout.surplusKeyVersion);
+        }
+    }
+
+    /// @dev The caller has checked that the deposit is spendable and has no payout, and has removed it
+    /// from its position.
+    function _createPayout(bytes32 outputId, DepositState state, bytes calldata payeeScript, uint64 surplusValue) internal {
+        require(
+            payeeScript.length >= MIN_PAYEE_SCRIPT_BYTES && payeeScript.length <= MAX_PAYEE_SCRIPT_BYTES,
+            InvalidPayeeScript(payeeScript.length)
+        );
+        Payout storage payout = _payouts[outputId];
+        payout.surplusKeyVersion = getKeyVersion();
+        payout.surplusValue = surplusValue;
+        payout.depositState = state;
+        payout.localHeight = uint64(block.number);
+        payout.externalBlockHash = _getExternalBlockHash(outputId);
+        payout.payeeScript = payeeScript;
+        uint64 payeeValue = _deposits[outputId].value - surplusValue;
+        emit PayoutCreated(outputId, _payoutOutputIds.length, payeeScript, payeeValue, surplusValue);
+        _payoutOutputIds.push(outputId);
+    }
+
+    function _getExistingPayout(bytes32 outputId) private view returns (Payout storage payout) {
+        payout = _payouts[outputId];
+        require(payout.depositState != DepositState.NONE, UnknownPayout(outputId));
+    }
+
+    function _getExternalBlockHash(bytes32 outputId) private view returns (bytes32) {
+        return ExternalChain.observeOutput(EXTERNAL_CHAIN.getOutputById(outputId)).blockHash;
+    }
+
+    function _getPayoutStatus(bytes32 outputId, Payout storage payout) private view returns (PayoutStatus) {
+        ExternalChain.SpendState state = ExternalChain.getSpendState(
+            ExternalChain.Observation(outputId, payout.externalBlockHash)
+        );
+        if (state == ExternalChain.SpendState.SPENT) return PayoutStatus.PAID;
+        if (state == ExternalChain.SpendState.ORPHANED) return PayoutStatus.UNPAYABLE;
+        return payout.localHeight <= EXTERNAL_CHAIN.getSuperfinalHeight() ? PayoutStatus.PAYABLE : PayoutStatus.PENDING;
+    }
+}

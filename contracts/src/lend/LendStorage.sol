@@ -1,0 +1,60 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+
+import {DepositState, MAX_POSITION_DEPOSITS, RiskParameters} from "./LendTypes.sol";
+
+/// @notice All storage of Dolmen Lend, except the namespaced storage of its OpenZeppelin bases.
+/// @dev An upgrade may only append variables. The initializer version is the layout's version.
+abstract contract LendStorage {
+    /// @dev A recheck reads the first slot, and one slot for each deposit. Values come from the precompile.
+    struct Position {
+        /// The debt when it was last changed, and `_getCumulativeRate()` at that time.
+        uint128 principal;
+        uint64 cumulativeRate;
+        /// Bit `index` is set while `outputIds[index]` is recorded as IMPAIRED.
+        uint32 impairedMask;
+        uint8 depositCount;
+        bytes32[MAX_POSITION_DEPOSITS] outputIds;
+    }
+
+    /// @dev One slot that is written once and never deleted, so an output is credited once.
+    struct Deposit {
+        address account;
+        /// The bytes of the txid that the output id omits.
+        bytes4 txidSuffix;
+        uint56 value;
+        uint8 keyVersion;
+    }
+
+    /// @dev Only `externalBlockHash` ever changes.
+    struct Payout {
+        /// RELEASED or SEIZED; NONE if the output has no payout.
+        DepositState depositState;
+        uint64 localHeight;
+        uint64 surplusValue;
+        uint8 surplusKeyVersion;
+        /// The block in which the contract last saw the output.
+        bytes32 externalBlockHash;
+        bytes payeeScript;
+    }
+
+    IERC20 internal _token;
+    RiskParameters internal _parameters;
+
+    // These four share a slot, which only price and parameter updates write.
+    uint96 internal _price;
+    uint48 internal _priceUpdatedAt;
+    /// @dev The interest rate integrated up to `_rateUpdatedAt`, in basis points times seconds.
+    uint64 internal _cumulativeRate;
+    uint48 internal _rateUpdatedAt;
+
+    /// @dev Compressed secp256k1 public keys, by key version.
+    bytes[] internal _custodianKeys;
+    mapping(address account => Position) internal _positions;
+    mapping(bytes32 outputId => Deposit) internal _deposits;
+    mapping(bytes32 outputId => Payout) internal _payouts;
+    /// @dev The keys of `_payouts`, in the order of their creation.
+    bytes32[] internal _payoutOutputIds;
+}

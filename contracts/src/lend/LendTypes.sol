@@ -1,0 +1,82 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+// Units: a `value` or `collateral` is in satoshis, an `amount` or `debt` is in base units of the
+// loan token, and a `price` is in base units of the loan token per coin.
+
+/// @dev Bounds the cost of rechecking a position. It equals the width of `Position.impairedMask`.
+uint256 constant MAX_POSITION_DEPOSITS = 32;
+uint256 constant MIN_CONFIRMATIONS = 6;
+uint256 constant SATOSHIS_PER_COIN = 1e8;
+/// @dev 100% in basis points.
+uint256 constant BPS_SCALE = 10_000;
+
+struct RiskParameters {
+    /// Borrowing and releasing keep the debt within this share of the collateral's market value.
+    uint16 loanToValueBps;
+    /// A position can be liquidated while its debt exceeds this share.
+    uint16 liquidationThresholdBps;
+    uint16 liquidationBonusBps;
+    /// Interest for 365 days.
+    uint16 interestRateBps;
+    uint32 maxPinAge; // seconds
+    uint32 maxPriceAge; // seconds
+    uint64 minDepositValue;
+}
+
+enum DepositState {
+    NONE,
+    CREDITED,
+    /// The last recorded recheck found the output spent, orphaned or not deep enough.
+    IMPAIRED,
+    /// The owner replaced it in a full position. It counts as zero until it is reinstated.
+    EVICTED,
+    RELEASED,
+    SEIZED
+}
+
+struct DepositView {
+    bytes32 outputId;
+    bytes32 txid;
+    uint32 vout;
+    address account;
+    uint64 value;
+    uint8 keyVersion;
+    DepositState state;
+    /// Whether the output is unspent and deep enough at the current pin, whatever `state` records.
+    bool spendable;
+}
+
+/// @dev Evaluated at the current pin and the last price, even if that is stale.
+struct PositionView {
+    uint64 collateral;
+    uint256 debt;
+    uint256 debtLimit;
+    /// The part of the debt that exceeds the collateral's market value.
+    uint256 badDebt;
+    bool liquidatable;
+    DepositView[] deposits;
+}
+
+enum PayoutStatus {
+    /// The block that recorded the payout is not superfinal yet.
+    PENDING,
+    PAYABLE,
+    /// The output is spent at the pin.
+    PAID,
+    /// A reorg removed the output. The payout becomes payable again if the output returns.
+    UNPAYABLE
+}
+
+/// @dev An instruction to spend exactly the output of `deposit`. The external fee is deducted from
+/// `payeeValue`, and `payeeValue + surplusValue == deposit.value`.
+struct PayoutView {
+    DepositView deposit;
+    PayoutStatus status;
+    uint64 localHeight;
+    bytes payeeScript;
+    uint64 payeeValue;
+    /// The borrower's deposit script. It is empty if `surplusValue` is 0.
+    bytes surplusScript;
+    uint64 surplusValue;
+}

@@ -1,0 +1,179 @@
+package lend
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/external"
+)
+
+// MaxAuditAccounts is the most accounts whose audit always fits the gas limit of one transaction:
+// even if every position is full and every deposit changes state.
+const MaxAuditAccounts = 64
+
+// Client sends the operations of one account. It is safe for concurrent use.
+//
+// Each operation returns the verified receipt of a successful transaction. If the contract refuses
+// it, the error wraps a *RevertError, and normally no transaction was sent. An operation retries a
+// submission until ctx ends, so ctx should have a deadline.
+type Client struct {
+	*Reader
+	sender *sender
+}
+
+// NewClient returns a Client that signs with key.
+func NewClient(node Node, deployment Deployment, key *ecdsa.PrivateKey) *Client {
+	return &Client{Reader: NewReader(node, deployment), sender: newSender(node, key)}
+}
+
+// Address returns the account that c signs for.
+func (c *Client) Address() common.Address {
+	return c.sender.address
+}
+
+// ClaimDeposit credits outpoint, which pays the deposit address of account for keyVersion.
+func (c *Client) ClaimDeposit(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackClaimDeposit(account, keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index))
+}
+
+// ReinstateDeposit returns an evicted deposit to its position.
+func (c *Client) ReinstateDeposit(ctx context.Context, id external.OutputID) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackReinstateDeposit(id))
+}
+
+// Borrow takes a loan of amount.
+func (c *Client) Borrow(ctx context.Context, amount *big.Int) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackBorrow(amount))
+}
+
+// Repay repays the debt of account, up to maxAmount.
+func (c *Client) Repay(ctx context.Context, account common.Address, maxAmount *big.Int) (*types.Receipt, error) {
+	return c.sendWithAllowance(ctx, maxAmount, lendBinding.PackRepay(account, maxAmount))
+}
+
+// AddInterestMargin returns debt plus 0.01%, a limit for repaying all of it. The margin covers
+// 8 minutes of interest at the highest rate that the contract can store.
+func AddInterestMargin(debt *big.Int) *big.Int {
+	limit := new(big.Int).Div(debt, big.NewInt(10_000))
+	return limit.Add(limit, debt).Add(limit, common.Big1)
+}
+
+// CheckCollateral rechecks the position of account, and records impairments and restorations.
+func (c *Client) CheckCollateral(ctx context.Context, account common.Address) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackCheckCollateral(account))
+}
+
+// AuditPositions is CheckCollateral for several accounts in one transaction. See MaxAuditAccounts.
+func (c *Client) AuditPositions(ctx context.Context, accounts []common.Address) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackAuditPositions(accounts))
+}
+
+// RequestRelease irrevocably orders the payout of a deposit to payeeScript.
+func (c *Client) RequestRelease(ctx context.Context, id external.OutputID, payeeScript []byte) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackRequestRelease(id, payeeScript))
+}
+
+// Liquidate seizes a deposit for payeeScript, and repays at most maxRepayment of its owner's debt.
+func (c *Client) Liquidate(ctx context.Context, id external.OutputID, maxRepayment *big.Int, payeeScript []byte) (*types.Receipt, error) {
+	return c.sendWithAllowance(ctx, maxRepayment, lendBinding.PackLiquidate(id, maxRepayment, payeeScript))
+}
+
+// RefreshPayout records the external block that contains a payout's output after a reorg.
+func (c *Client) RefreshPayout(ctx context.Context, id external.OutputID) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackRefreshPayout(id))
+}
+
+// TransferTokens sends loan tokens to recipient.
+func (c *Client) TransferTokens(ctx context.Context, recipient common.Address, amount *big.Int) (*types.Receipt, error) {
+	return c.sendToToken(ctx, tokenBinding.PackTransfer(recipient, amount))
+}
+
+// MintTokens issues loan tokens to recipient. Only the token's owner may.
+func (c *Client) MintTokens(ctx context.Context, recipient common.Address, amount *big.Int) (*types.Receipt, error) {
+	return c.sendToToken(ctx, tokenBinding.PackMint(recipient, amount))
+}
+
+// SetPrice needs RolePriceFeed.
+func (c *Client) SetPrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackSetPrice(price))
+}
+
+// FundPool needs RoleTreasurer.
+func (c *Client) FundPool(ctx context.Context, amount *big.Int) (*types.Receipt, error) {
+	return c.sendWithAllowance(ctx, amount, lendBinding.PackFundPool(amount))
+}
+
+// WithdrawPool needs RoleTreasurer.
+func (c *Client) WithdrawPool(ctx context.Context, recipient common.Address, amount *big.Int) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackWithdrawPool(recipient, amount))
+}
+
+// Pause needs RolePauser.
+func (c *Client) Pause(ctx context.Context) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackPause())
+}
+
+// Unpause needs RolePauser.
+func (c *Client) Unpause(ctx context.Context) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackUnpause())
+}
+
+// SetParameters needs RoleAdmin.
+func (c *Client) SetParameters(ctx context.Context, parameters contracts.RiskParameters) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackSetParameters(parameters))
+}
+
+// AddCustodianKey needs RoleAdmin. The caller appends key to the CustodianKeys of its Deployment.
+func (c *Client) AddCustodianKey(ctx context.Context, key *btcec.PublicKey) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackAddCustodianKey(key.SerializeCompressed()))
+}
+
+// GrantRole needs RoleAdmin.
+func (c *Client) GrantRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackGrantRole(role, account))
+}
+
+// RevokeRole needs RoleAdmin.
+func (c *Client) RevokeRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
+	return c.sendToLend(ctx, lendBinding.PackRevokeRole(role, account))
+}
+
+// UpgradeContract deploys the implementation that is compiled into this program, and points the
+// proxy at it. It needs RoleUpgrader.
+func (c *Client) UpgradeContract(ctx context.Context) (*types.Receipt, error) {
+	receipt, err := c.sender.sendCall(ctx, Call{Data: common.FromHex(contracts.DolmenLendMetaData.Bin)})
+	if err != nil {
+		return nil, fmt.Errorf("deploy the implementation: %w", err)
+	}
+	return c.sendToLend(ctx, lendBinding.PackUpgradeToAndCall(receipt.ContractAddress, nil))
+}
+
+func (c *Client) sendToLend(ctx context.Context, input []byte) (*types.Receipt, error) {
+	return c.sender.sendCall(ctx, Call{To: &c.Deployment.Lend, Data: input})
+}
+
+func (c *Client) sendToToken(ctx context.Context, input []byte) (*types.Receipt, error) {
+	return c.sender.sendCall(ctx, Call{To: &c.Deployment.Token, Data: input})
+}
+
+// sendWithAllowance approves maxAmount only if the allowance is what stops the operation, so an
+// operation that the contract refuses leaves no approval.
+func (c *Client) sendWithAllowance(ctx context.Context, maxAmount *big.Int, input []byte) (*types.Receipt, error) {
+	receipt, err := c.sendToLend(ctx, input)
+	if revert, ok := errors.AsType[*RevertError](err); !ok || revert.Name != "ERC20InsufficientAllowance" {
+		return receipt, err
+	}
+	if _, err := c.sendToToken(ctx, tokenBinding.PackApprove(c.Deployment.Lend, maxAmount)); err != nil {
+		return nil, fmt.Errorf("approve %s: %w", FormatAmount(maxAmount), err)
+	}
+	return c.sendToLend(ctx, input)
+}

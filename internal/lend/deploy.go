@@ -1,0 +1,163 @@
+package lend
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"fmt"
+	"math"
+	"math/big"
+	"reflect"
+
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/configfile"
+)
+
+const deploymentFormatVersion = 1
+
+// Parameters configures a new deployment.
+type Parameters struct {
+	Risk contracts.RiskParameters
+	// CustodianKey becomes key version 0.
+	CustodianKey *btcec.PublicKey
+	// PoolAmount is minted into the pool.
+	PoolAmount *big.Int
+	Price      *big.Int
+}
+
+// DefaultParameters returns the parameters of a deployment whose deposits custodianKey controls.
+func DefaultParameters(custodianKey *btcec.PublicKey) Parameters {
+	return Parameters{
+		Risk: contracts.RiskParameters{
+			LoanToValueBps:          7000,
+			LiquidationThresholdBps: 8000,
+			LiquidationBonusBps:     500,
+			InterestRateBps:         500,
+			MaxPinAge:               30,
+			MaxPriceAge:             3600,
+			MinDepositValue:         10_000,
+		},
+		CustodianKey: custodianKey,
+		PoolAmount:   NewAmount(1_000_000_000),
+		Price:        NewAmount(50_000),
+	}
+}
+
+// Deployment identifies one instance of Dolmen Lend.
+type Deployment struct {
+	FormatVersion uint32 `json:"format_version"`
+	// Lend is the address of the proxy.
+	Lend  common.Address `json:"lend"`
+	Token common.Address `json:"token"`
+	// CustodianKeys holds the compressed public keys, by key version.
+	CustodianKeys []hexutil.Bytes `json:"custodian_keys"`
+}
+
+// LoadDeployment reads the file that Save wrote.
+func LoadDeployment(path string) (Deployment, error) {
+	var deployment Deployment
+	if err := configfile.ReadJSON(path, &deployment); err != nil {
+		return Deployment{}, err
+	}
+	if deployment.FormatVersion != deploymentFormatVersion {
+		return Deployment{}, fmt.Errorf("%s: format_version is %d, expected %d", path, deployment.FormatVersion, deploymentFormatVersion)
+	}
+	return deployment, nil
+}
+
+// Save writes d to path as JSON.
+func (d Deployment) Save(path string) error {
+	return configfile.WriteJSON(path, d, 0o644)
+}
+
+// GetDepositScheme returns the scheme of the newest custodian key in d.
+func (d Deployment) GetDepositScheme(chainID uint64) (DepositScheme, error) {
+	keyVersion := len(d.CustodianKeys) - 1
+	if keyVersion < 0 || keyVersion > math.MaxUint8 {
+		return DepositScheme{}, fmt.Errorf("custodian_keys has %d entries, expected 1..%d", len(d.CustodianKeys), math.MaxUint8+1)
+	}
+	key, err := btcec.ParsePubKey(d.CustodianKeys[keyVersion])
+	if err != nil {
+		return DepositScheme{}, fmt.Errorf("custodian_keys[%d]: %w", keyVersion, err)
+	}
+	return DepositScheme{ChainID: chainID, Contract: d.Lend, KeyVersion: uint8(keyVersion), CustodianKey: key}, nil
+}
+
+// Call is the recipient and the input of a transaction. A nil To creates a contract.
+type Call struct {
+	To   *common.Address
+	Data []byte
+}
+
+// PlanDeployment returns the calls that deployer sends, with consecutive nonces from firstNonce, and
+// the deployment that results. deployer owns the token and holds every role.
+func PlanDeployment(deployer common.Address, firstNonce uint64, parameters Parameters) ([]Call, Deployment) {
+	token := crypto.CreateAddress(deployer, firstNonce)
+	implementation := crypto.CreateAddress(deployer, firstNonce+1)
+	proxy := crypto.CreateAddress(deployer, firstNonce+2)
+	custodianKey := parameters.CustodianKey.SerializeCompressed()
+	initializerCall := lendBinding.PackInitialize(deployer, token, custodianKey, parameters.Risk)
+	proxyArguments := contracts.NewLendProxy().PackConstructor(implementation, initializerCall)
+	calls := []Call{
+		{Data: append(common.FromHex(contracts.LoanTokenMetaData.Bin), tokenBinding.PackConstructor(deployer)...)},
+		{Data: common.FromHex(contracts.DolmenLendMetaData.Bin)},
+		{Data: append(common.FromHex(contracts.LendProxyMetaData.Bin), proxyArguments...)},
+		{To: &token, Data: tokenBinding.PackMint(proxy, parameters.PoolAmount)},
+		{To: &proxy, Data: lendBinding.PackSetPrice(parameters.Price)},
+	}
+	return calls, Deployment{deploymentFormatVersion, proxy, token, []hexutil.Bytes{custodianKey}}
+}
+
+// Deploy sends the calls of PlanDeployment from the account of operatorKey.
+func Deploy(ctx context.Context, node Node, operatorKey *ecdsa.PrivateKey, parameters Parameters) (Deployment, error) {
+	operator := newSender(node, operatorKey)
+	firstNonce, err := node.PendingNonceAt(ctx, operator.address)
+	if err != nil {
+		return Deployment{}, err
+	}
+	calls, deployment := PlanDeployment(operator.address, firstNonce, parameters)
+	for index, call := range calls {
+		if _, err := operator.sendCallAtNonce(ctx, call, firstNonce+uint64(index)); err != nil {
+			return Deployment{}, fmt.Errorf("deployment transaction %d of %d: %w", index+1, len(calls), err)
+		}
+	}
+	return deployment, nil
+}
+
+// FetchDeployment asks node to describe the deployment at contract. The answer is not verified.
+func FetchDeployment(ctx context.Context, node Node, contract common.Address) (Deployment, error) {
+	token, err := readContract(ctx, node, contract, lendBinding.PackGetToken(), lendBinding.UnpackGetToken)
+	if err != nil {
+		return Deployment{}, fmt.Errorf("read the Dolmen Lend contract %s: %w", contract, err)
+	}
+	keyVersion, err := readContract(ctx, node, contract, lendBinding.PackGetKeyVersion(), lendBinding.UnpackGetKeyVersion)
+	if err != nil {
+		return Deployment{}, err
+	}
+	keys := make([]hexutil.Bytes, int(keyVersion)+1)
+	for version := range keys {
+		input := lendBinding.PackGetCustodianKey(uint8(version))
+		if keys[version], err = readContract(ctx, node, contract, input, lendBinding.UnpackGetCustodianKey); err != nil {
+			return Deployment{}, err
+		}
+	}
+	return Deployment{deploymentFormatVersion, contract, token, keys}, nil
+}
+
+// CheckCurrent returns an error unless node reports the token and the custodian keys of d. Without
+// it, a record from another chain or from before a key rotation yields wrong deposit addresses.
+func (d Deployment) CheckCurrent(ctx context.Context, node Node) error {
+	reported, err := FetchDeployment(ctx, node, d.Lend)
+	if err != nil {
+		return err
+	}
+	if !reflect.DeepEqual(d, reported) {
+		return fmt.Errorf("the deployment record has token %s and custodian_keys %v, but the node reports %s and %v",
+			d.Token, d.CustodianKeys, reported.Token, reported.CustodianKeys)
+	}
+	return nil
+}

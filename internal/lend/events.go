@@ -1,0 +1,74 @@
+package lend
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// DescribeEvents returns a line of text for each event that Dolmen Lend emitted in receipt. It omits
+// events that this program's version of the contract does not define.
+func (d Deployment) DescribeEvents(receipt *types.Receipt) []string {
+	contractABI := lendBinding.GetABI()
+	var lines []string
+	for _, log := range receipt.Logs {
+		if log.Address != d.Lend || len(log.Topics) == 0 {
+			continue
+		}
+		event, err := contractABI.EventByID(log.Topics[0])
+		if err != nil {
+			continue
+		}
+		indexed := slices.DeleteFunc(slices.Clone(event.Inputs), func(input abi.Argument) bool { return !input.Indexed })
+		arguments := argumentsByName{}
+		if event.Inputs.UnpackIntoMap(arguments, log.Data) == nil && abi.ParseTopicsIntoMap(arguments, indexed, log.Topics[1:]) == nil {
+			lines = append(lines, event.Name+arguments.formatAll(event.Inputs))
+		}
+	}
+	return lines
+}
+
+// argumentsByName holds the decoded arguments of an event or error.
+type argumentsByName map[string]any
+
+// formatAll returns " name=value" for each of inputs.
+func (a argumentsByName) formatAll(inputs abi.Arguments) string {
+	var text strings.Builder
+	for _, input := range inputs {
+		fmt.Fprintf(&text, " %s=%s", input.Name, a.formatArgument(input.Name))
+	}
+	return text.String()
+}
+
+// formatArgument relies on the contracts' convention that an argument's name determines its unit.
+func (a argumentsByName) formatArgument(name string) string {
+	switch value := a[name].(type) {
+	case *big.Int:
+		switch name {
+		case "allowance", "amount", "balance", "debt", "debtLimit", "liquidationThreshold",
+			"maxRepayment", "needed", "poolBalance", "price", "repayment":
+			return FormatAmount(value)
+		}
+		return value.String()
+	case uint64:
+		if name == "collateral" || name == "value" || strings.HasSuffix(name, "Value") {
+			return FormatValue(value)
+		}
+	case uint8:
+		if name == "state" {
+			return DepositState(value).String()
+		}
+	case [32]byte:
+		if name == "role" || strings.HasSuffix(name, "Role") {
+			return Role(value).String()
+		}
+		return fmt.Sprintf("%x", value)
+	case []byte:
+		return fmt.Sprintf("%x", value)
+	}
+	return fmt.Sprintf("%+v", a[name])
+}

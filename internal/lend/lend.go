@@ -1,0 +1,106 @@
+// Package lend deploys and operates Dolmen Lend.
+//
+// Every write returns a receipt that was verified against the genesis file. Reads and revert
+// reasons are the statement of one node. Deposit addresses are derived locally from the Deployment,
+// so a lying node cannot redirect a deposit.
+//
+// A value is in satoshis, an amount in base units of the loan token, and a price in base units of
+// the loan token per coin.
+package lend
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/pinchain/pinchain/contracts"
+)
+
+const (
+	// MaxPositionDeposits is the contract's limit on the deposits in one position.
+	MaxPositionDeposits = 32
+	// MinConfirmations is the confirmations at the pin that a deposit needs.
+	MinConfirmations = 6
+)
+
+// The bindings are immutable.
+var (
+	lendBinding  = contracts.NewDolmenLend()
+	tokenBinding = contracts.NewLoanToken()
+)
+
+// DepositState mirrors the contract's enum of that name.
+type DepositState uint8
+
+// The states of a deposit.
+const (
+	DepositCredited DepositState = iota + 1
+	DepositImpaired
+	DepositEvicted
+	DepositReleased
+	DepositSeized
+)
+
+func (s DepositState) String() string {
+	return formatEnum(uint8(s), "none", "credited", "impaired", "evicted", "released", "seized")
+}
+
+// PayoutStatus mirrors the contract's enum of that name.
+type PayoutStatus uint8
+
+// The statuses of a payout.
+const (
+	PayoutPending PayoutStatus = iota
+	PayoutPayable
+	PayoutPaid
+	PayoutUnpayable
+)
+
+func (s PayoutStatus) String() string {
+	return formatEnum(uint8(s), "pending", "payable", "paid", "unpayable")
+}
+
+func formatEnum(value uint8, names ...string) string {
+	if int(value) >= len(names) {
+		return fmt.Sprintf("unknown (%d)", value)
+	}
+	return names[value]
+}
+
+// Role is the identifier of one of the contract's roles.
+type Role common.Hash
+
+// The roles of the contract.
+var (
+	RoleAdmin     = Role{}
+	RolePriceFeed = Role(crypto.Keccak256Hash([]byte("PRICE_FEED_ROLE")))
+	RoleTreasurer = Role(crypto.Keccak256Hash([]byte("TREASURER_ROLE")))
+	RolePauser    = Role(crypto.Keccak256Hash([]byte("PAUSER_ROLE")))
+	RoleUpgrader  = Role(crypto.Keccak256Hash([]byte("UPGRADER_ROLE")))
+)
+
+// RoleNames lists the names that ParseRole accepts.
+const RoleNames = "admin, price-feed, treasurer, pauser or upgrader"
+
+var nameByRole = map[Role]string{
+	RoleAdmin: "admin", RolePriceFeed: "price-feed", RoleTreasurer: "treasurer", RolePauser: "pauser", RoleUpgrader: "upgrader",
+}
+
+// ParseRole is the inverse of Role.String.
+func ParseRole(text string) (Role, error) {
+	for role, name := range nameByRole {
+		if strings.EqualFold(name, strings.TrimSpace(text)) {
+			return role, nil
+		}
+	}
+	return Role{}, fmt.Errorf("unknown role %q: expected %s", text, RoleNames)
+}
+
+func (r Role) String() string {
+	if name, exists := nameByRole[r]; exists {
+		return name
+	}
+	return common.Hash(r).Hex()
+}

@@ -1,0 +1,99 @@
+package lend
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/ethclient"
+)
+
+// RevertError is a refusal by Dolmen Lend or its token.
+type RevertError struct {
+	// Name is the Solidity error, such as "InsufficientConfirmations". It is empty for other revert data.
+	Name string
+	// Reason states the cause, with the error's arguments.
+	Reason string
+}
+
+func (e *RevertError) Error() string {
+	if e.Name == "" {
+		return "execution reverted: " + e.Reason
+	}
+	return e.Name + ": " + e.Reason
+}
+
+// reasonTemplates maps a Solidity error to its explanation. $name is the argument of that name.
+var reasonTemplates = map[string]string{
+	"AccessControlUnauthorizedAccount": "account $account does not have the $neededRole role",
+	"AlreadyCredited":                  "the output was already credited to $account",
+	"DebtLimitExceeded":                "a debt of $debt would exceed the loan-to-value limit of $debtLimit",
+	"DepositNotSpendable":              "the deposit is spent, orphaned or not deep enough at the pin",
+	"DepositTooSmall":                  "the output's value of $value is below the minimum of $minValue",
+	"ERC20InsufficientAllowance":       "the allowance is $allowance, but $needed is required",
+	"ERC20InsufficientBalance":         "account $sender holds $balance, but $needed is required",
+	"ERC20InvalidReceiver":             "tokens cannot be sent to $receiver",
+	"EnforcedPause":                    "the contract is paused",
+	"ExpectedPause":                    "the contract is not paused",
+	"InsufficientConfirmations":        "the output has $confirmations of $required required confirmations at the pin",
+	"InsufficientLiquidity":            "$amount exceeds the pool's balance of $poolBalance",
+	"InvalidCustodianKey":              "the custodian key is not a compressed public key",
+	"InvalidParameter":                 "$name is zero, out of range or inconsistent with the other parameters",
+	"InvalidPayeeScript":               "a payee script of $length bytes matches no address type",
+	"NoDebt":                           "account $account has no debt",
+	"NotDepositOwner":                  "the deposit belongs to $owner",
+	"OutputNotFound":                   "output $txid:$vout is not on the pinned chain: the pin has not reached it, it does not exist, or it was spent long ago",
+	"OutputNotObservable":              "the output is absent at the pin",
+	"OutputSpent":                      "the output was spent at external height $spentHeight",
+	"OwnableUnauthorizedAccount":       "account $account does not own the token",
+	"PositionFull":                     "the position of $account is full: only its owner can add a deposit, which must count more than the smallest one",
+	"PositionHealthy":                  "the debt of $debt does not exceed the liquidation threshold of $liquidationThreshold",
+	"RepaymentAboveMaximum":            "the liquidation costs $repayment, above the maximum of $maxRepayment",
+	"ScriptMismatch":                   "the output does not pay the deposit address of $account for key version $keyVersion",
+	"StalePin":                         "the pin last moved $age s ago, and the limit is $maxAge s",
+	"StalePrice":                       "the price was set $age s ago, and the limit is $maxAge s: the price feed must set it again",
+	"UnexpectedDepositState":           "the deposit is $state",
+	"UnknownDeposit":                   "the output was never credited",
+	"UnknownKeyVersion":                "custodian key version $keyVersion does not exist",
+	"UnknownPayout":                    "the output was neither released nor seized",
+	"ZeroAccount":                      "the account is the zero address",
+	"ZeroAmount":                       "the amount is zero",
+}
+
+// DecodeRevert interprets the revert data of a call to Dolmen Lend or its token.
+func DecodeRevert(data []byte) *RevertError {
+	for _, contractABI := range []abi.ABI{lendBinding.GetABI(), tokenBinding.GetABI()} {
+		if revert, ok := decodeCustomError(contractABI, data); ok {
+			return revert
+		}
+	}
+	if reason, err := abi.UnpackRevert(data); err == nil {
+		return &RevertError{Reason: reason}
+	}
+	return &RevertError{Reason: fmt.Sprintf("unknown revert data 0x%x", data)}
+}
+
+func decodeCustomError(contractABI abi.ABI, data []byte) (*RevertError, bool) {
+	var selector [4]byte
+	if copy(selector[:], data) < len(selector) {
+		return nil, false
+	}
+	definition, err := contractABI.ErrorByID(selector)
+	arguments := argumentsByName{}
+	if err != nil || definition.Inputs.UnpackIntoMap(arguments, data[len(selector):]) != nil {
+		return nil, false
+	}
+	template, exists := reasonTemplates[definition.Name]
+	if !exists {
+		return &RevertError{Name: definition.Name, Reason: "refused" + arguments.formatAll(definition.Inputs)}, true
+	}
+	return &RevertError{Name: definition.Name, Reason: os.Expand(template, arguments.formatArgument)}, true
+}
+
+// convertRevert returns a *RevertError if the JSON-RPC error err carries revert data, or else err.
+func convertRevert(err error) error {
+	if data, ok := ethclient.RevertErrorData(err); ok {
+		return DecodeRevert(data)
+	}
+	return err
+}

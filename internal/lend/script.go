@@ -1,0 +1,83 @@
+package lend
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/btcsuite/btcd/address/v2"
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+// DepositScheme derives the deposit addresses of one custodian key of one deployment, as the
+// contract's getDepositScript does.
+type DepositScheme struct {
+	ChainID      uint64
+	Contract     common.Address
+	KeyVersion   uint8
+	CustodianKey *btcec.PublicKey
+}
+
+// BuildWitnessScript returns the script that the custodian reveals to spend a deposit of account:
+//
+//	<keccak256(abi.encode(chain ID, contract, account, key version))> OP_DROP <key> OP_CHECKSIG
+func (s DepositScheme) BuildWitnessScript(account common.Address) []byte {
+	commitment := crypto.Keccak256(
+		common.BigToHash(new(big.Int).SetUint64(s.ChainID)).Bytes(),
+		common.LeftPadBytes(s.Contract[:], common.HashLength),
+		common.LeftPadBytes(account[:], common.HashLength),
+		common.LeftPadBytes([]byte{s.KeyVersion}, common.HashLength),
+	)
+	return slices.Concat(
+		[]byte{txscript.OP_DATA_32}, commitment, []byte{txscript.OP_DROP},
+		[]byte{txscript.OP_DATA_33}, s.CustodianKey.SerializeCompressed(), []byte{txscript.OP_CHECKSIG},
+	)
+}
+
+// BuildOutputScript returns the P2WSH script that a deposit for account pays.
+func (s DepositScheme) BuildOutputScript(account common.Address) []byte {
+	program := sha256.Sum256(s.BuildWitnessScript(account))
+	return append([]byte{txscript.OP_0, txscript.OP_DATA_32}, program[:]...)
+}
+
+// FormatScript returns the external address of script, or its hex encoding if it has no address.
+func FormatScript(script []byte, params *chaincfg.Params) string {
+	if parsed, err := txscript.ParsePkScript(script); err == nil {
+		if decoded, err := parsed.Address(params); err == nil {
+			return decoded.EncodeAddress()
+		}
+	}
+	return fmt.Sprintf("script %x", script)
+}
+
+// ParseExternalAddress returns the output script of an address on the external network of params.
+func ParseExternalAddress(text string, params *chaincfg.Params) ([]byte, error) {
+	decoded, err := address.DecodeAddress(strings.TrimSpace(text), params)
+	if err != nil {
+		return nil, fmt.Errorf("invalid %s address %q: %w", params.Name, text, err)
+	}
+	if !decoded.IsForNet(params) {
+		return nil, fmt.Errorf("address %q does not belong to the external network %s", text, params.Name)
+	}
+	return txscript.PayToAddrScript(decoded)
+}
+
+// ParseOutpoint parses TXID:VOUT, with the txid in display order and an optional 0x prefix.
+func ParseOutpoint(text string) (wire.OutPoint, error) {
+	txidText, voutText, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(text), "0x"), ":")
+	txid, txidErr := chainhash.NewHashFromStr(txidText)
+	vout, voutErr := strconv.ParseUint(voutText, 10, 32)
+	if len(txidText) != chainhash.MaxHashStringSize || txidErr != nil || voutErr != nil {
+		return wire.OutPoint{}, fmt.Errorf("invalid output %q: expected TXID:VOUT, with a txid of 64 hex digits and a decimal index", text)
+	}
+	return wire.OutPoint{Hash: *txid, Index: uint32(vout)}, nil
+}
