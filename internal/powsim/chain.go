@@ -1,0 +1,237 @@
+package powsim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/powsim/blockfile"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
+	"github.com/pinchain/pinchain/internal/powsim/mining"
+	"github.com/pinchain/pinchain/internal/powsim/traffic"
+)
+
+// outputCacheBlocks is the number of blocks whose parsed background outputs a node keeps.
+const outputCacheBlocks = 32
+
+// archive holds the history and every later block that a node has seen, on all branches.
+// A header is in tree only once its block is durable. Reads are safe beside one writer.
+type archive struct {
+	params        *chaincfg.Params
+	tree          *headertree.Tree
+	history, live *blockfile.File
+}
+
+func (a *archive) selectFile(hash chainhash.Hash) *blockfile.File {
+	if _, found := a.history.GetIndex(hash); found {
+		return a.history
+	}
+	return a.live
+}
+
+func (a *archive) readBlock(hash chainhash.Hash) (blockfile.Record, error) {
+	return a.selectFile(hash).ReadBlock(hash)
+}
+
+func (a *archive) readPrefix(node *headertree.Node) (mining.Prefix, error) {
+	if node.Height() == 0 {
+		return mining.Prefix{}, nil
+	}
+	raw, err := a.selectFile(node.Hash()).ReadPrefix(node.Hash())
+	if err != nil {
+		return mining.Prefix{}, err
+	}
+	return mining.ParsePrefix(raw)
+}
+
+func (a *archive) storeBlock(header wire.BlockHeader, record blockfile.Record) (*headertree.Node, error) {
+	parent, headers := a.tree.Get(header.PrevBlock), []wire.BlockHeader{header}
+	if parent == nil {
+		return nil, errkind.Unavailablef("parent block %s is unknown", header.PrevBlock)
+	}
+	if _, err := a.tree.VerifyHeaders(parent, headers); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(a.live.Append(record), a.live.Sync()); err != nil {
+		return nil, err
+	}
+	nodes, err := a.tree.AddHeaders(headers)
+	if err != nil {
+		return nil, err
+	}
+	return nodes[0], nil
+}
+
+func (a *archive) Close() error { return errors.Join(a.history.Close(), a.live.Close()) }
+
+// chain is a node's active branch and its ledger. It is not safe for concurrent use.
+type chain struct {
+	*archive
+	tip         *headertree.Node
+	ledger      *ledger.Ledger
+	random      *rand.Rand
+	outputCache lru.BasicLRU[*headertree.Node, *traffic.Outputs]
+}
+
+// openChain resumes at the first stored block with the most work.
+func openChain(historyDirectory, directory string, seed uint64) (*chain, error) {
+	history, err := openHistory(historyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	live, best, err := loadBlockFile(blockfile.Open, filepath.Join(directory, blockFileName), history.tree, history.tip)
+	if err != nil {
+		return nil, errors.Join(err, history.blocks.Close())
+	}
+	opened := &chain{
+		archive:     &archive{history.params, history.tree, history.blocks, live},
+		tip:         history.tree.Genesis(),
+		ledger:      ledger.New(history.params),
+		random:      rand.New(rand.NewPCG(seed, uint64(live.CountBlocks()))),
+		outputCache: lru.NewBasicLRU[*headertree.Node, *traffic.Outputs](outputCacheBlocks),
+	}
+	if err := opened.switchTip(best, false); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return opened, nil
+}
+
+// switchTip makes target the tip, whatever its work. Orphaned submitted transactions return to the
+// mempool, unless dropOrphaned is set here or in the first block of the new branch.
+func (c *chain) switchTip(target *headertree.Node, dropOrphaned bool) error {
+	fork := headertree.FindFork(c.tip, target)
+	oldBranch := headertree.ListPath(fork, c.tip)
+	orphaned := make([][]*btcutil.Tx, len(oldBranch))
+	for index, node := range slices.Backward(oldBranch) {
+		prefix, err := c.readPrefix(node)
+		if err != nil {
+			return err
+		}
+		c.ledger.DisconnectBlock(prefix.Transactions)
+		orphaned[index] = prefix.Transactions[1:]
+	}
+	for index, node := range headertree.ListPath(fork, target) {
+		prefix, err := c.readPrefix(node)
+		if err != nil {
+			return err
+		}
+		if err := c.ledger.ConnectBlock(node.Height(), prefix.Transactions); err != nil {
+			return err
+		}
+		dropOrphaned = dropOrphaned || index == 0 && prefix.DropOrphaned
+	}
+	if dropOrphaned {
+		orphaned = nil
+	}
+	c.tip = target
+	c.ledger.SetTip(target.Height(), mining.NewSchedule(c.params, target).GetMedianTime(), slices.Concat(orphaned...))
+	return nil
+}
+
+// acceptBlock stores a new block of another node, and follows it if it has more work than the tip.
+func (c *chain) acceptBlock(header wire.BlockHeader, record blockfile.Record) error {
+	node, err := c.storeBlock(header, record)
+	if err != nil || !node.HasMoreWork(c.tip) {
+		return err
+	}
+	return c.switchTip(node, false)
+}
+
+// extendTip mines one block on the tip.
+func (c *chain) extendTip(transactionCount int) error {
+	_, err := c.mineBranch(ReorgRequest{}, transactionCount)
+	return err
+}
+
+// mineBranch replaces the last request.Depth blocks, which may be 0, by a branch with more work.
+func (c *chain) mineBranch(request ReorgRequest, transactionCount int) (ReorgResult, error) {
+	oldTip := c.tip
+	if err := checkRange("depth", request.Depth, 0, int(oldTip.Height())); err != nil {
+		return ReorgResult{}, err
+	}
+	fork := oldTip.Ancestor(oldTip.Height() - external.Height(request.Depth))
+	slots, err := mining.PlanBranch(c.params, fork, oldTip, request.ReplacementLength, time.Now())
+	if err != nil {
+		return ReorgResult{}, err
+	}
+	if fork != oldTip {
+		if err := c.switchTip(fork, request.DropOrphaned); err != nil {
+			return ReorgResult{}, err
+		}
+	}
+	for index, slot := range slots {
+		if err := c.mineBlock(slot, transactionCount, index == 0 && request.DropOrphaned); err != nil {
+			return ReorgResult{}, err
+		}
+	}
+	return ReorgResult{OldTip: oldTip.Ref(), NewTip: c.tip.Ref(), ForkPoint: fork.Ref()}, nil
+}
+
+func (c *chain) mineBlock(slot mining.Slot, transactionCount int, dropOrphaned bool) error {
+	parent, err := c.readPrefix(c.tip)
+	if err != nil {
+		return err
+	}
+	height := c.tip.Height() + 1
+	submitted := c.ledger.SelectTransactions(mining.MaxTransactionWeight)
+	background, err := traffic.Generate(traffic.Request{
+		Height:           height,
+		ParentCursors:    parent.Cursors,
+		TransactionCount: transactionCount,
+		MaxWeight:        mining.MaxTransactionWeight - submitted.Weight,
+		Random:           c.random,
+		LoadOutputs:      c.loadBackgroundOutputs,
+	})
+	if err != nil {
+		return err
+	}
+	template := newTemplate(height, submitted, background)
+	template.Nonce, template.DropOrphaned = c.random.Uint64(), dropOrphaned
+	node, err := c.storeBlock(mining.Assemble(c.params, template).Solve(c.tip.Hash(), slot))
+	if err != nil {
+		return err
+	}
+	return c.switchTip(node, false)
+}
+
+func newTemplate(height external.Height, submitted ledger.Selection, background traffic.Batch) mining.Template {
+	return mining.Template{
+		Metadata:     mining.Metadata{Cursors: background.Cursors},
+		Height:       height,
+		RewardScript: ledger.FaucetTag.BuildOutputScript(),
+		Fees:         submitted.Fees,
+		Submitted:    submitted.Transactions,
+		Background:   background.Transactions,
+	}
+}
+
+func (c *chain) loadBackgroundOutputs(height external.Height) (*traffic.Outputs, error) {
+	if height == 0 {
+		return &traffic.Outputs{}, nil
+	}
+	node := c.tip.Ancestor(height)
+	if outputs, cached := c.outputCache.Get(node); cached {
+		return outputs, nil
+	}
+	record, err := c.readBlock(node.Hash())
+	if err != nil {
+		return nil, err
+	}
+	outputs, err := mining.ParseBackgroundOutputs(record)
+	if err != nil {
+		return nil, errkind.Corruptf("block %s: %v", node.Hash(), err)
+	}
+	c.outputCache.Add(node, outputs)
+	return outputs, nil
+}

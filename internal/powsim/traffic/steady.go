@@ -1,0 +1,87 @@
+package traffic
+
+import (
+	"math/rand/v2"
+
+	"github.com/btcsuite/btcd/blockchain"
+
+	"github.com/pinchain/pinchain/internal/external"
+)
+
+// maxPairWeight bounds the weight of a shape and its reverse.
+const maxPairWeight = 3300
+
+type shape struct{ inputCount, outputCount int }
+
+// shapes are drawn uniformly. Each is followed by its reverse, so the unspent set keeps its size,
+// and the mean is 2 inputs and 2 outputs. No inputCount exceeds minOutputCount.
+var shapes = [...]shape{
+	{1, 1}, {1, 1}, {1, 2}, {1, 2}, {1, 2}, {1, 2}, {2, 2}, {2, 2}, {2, 2}, {1, 3}, {1, 3}, {2, 3}, {2, 3}, {2, 3}, {1, maxOutputCount},
+}
+
+// Request describes the block for which Generate creates transactions.
+type Request struct {
+	Height        external.Height
+	ParentCursors Cursors
+	// TransactionCount is reached unless MaxWeight is reached first.
+	TransactionCount int
+	MaxWeight        int64
+	Random           *rand.Rand
+	// LoadOutputs returns the outputs of the ancestor at a height. It is called for every input,
+	// so it should cache.
+	LoadOutputs func(external.Height) (*Outputs, error)
+}
+
+// Generate returns transactions that create as many outputs as they spend. It returns none on a
+// chain that has no background outputs.
+func Generate(request Request) (Batch, error) {
+	builder := steadyBuilder{batchBuilder: batchBuilder{
+		Batch:       Batch{Cursors: request.ParentCursors},
+		height:      request.Height,
+		random:      request.Random,
+		loadOutputs: request.LoadOutputs,
+	}}
+	builder.inputQueue = request.Random.IntN(QueueCount)
+	builder.outputQueue = builder.inputQueue
+	for remaining := request.TransactionCount; remaining > 0 && builder.weight+maxPairWeight <= request.MaxWeight; remaining -= 2 {
+		first := shapes[request.Random.IntN(len(shapes))]
+		group := []shape{first, {first.outputCount, first.inputCount}}
+		if remaining == 1 {
+			group = []shape{{2, 2}}
+		}
+		for _, next := range group {
+			if err := builder.addShape(next); err != nil {
+				return Batch{}, err
+			}
+		}
+	}
+	return builder.Batch, nil
+}
+
+type steadyBuilder struct {
+	batchBuilder
+	inputQueue, outputQueue int
+	weight                  int64
+}
+
+func (b *steadyBuilder) addShape(next shape) error {
+	var inputs []Coin
+	for emptyCount := 0; len(inputs) < next.inputCount; b.inputQueue = (b.inputQueue + 1) % QueueCount {
+		coin, err := b.takeCoin(b.inputQueue)
+		if err != nil {
+			return err
+		}
+		if coin != nil {
+			inputs, emptyCount = append(inputs, *coin), 0
+		} else if emptyCount++; emptyCount == QueueCount {
+			return nil // The chain forked below its first background transaction.
+		}
+	}
+	queues := make([]int, next.outputCount)
+	for index := range queues {
+		queues[index], b.outputQueue = b.outputQueue, (b.outputQueue+1)%QueueCount
+	}
+	b.addTransaction(inputs, queues)
+	b.weight += blockchain.GetTransactionWeight(b.Transactions[len(b.Transactions)-1])
+	return nil
+}

@@ -1,0 +1,156 @@
+// Package traffic generates the simulator's background transactions without storing their
+// unspent set.
+//
+// Every background output belongs to one of QueueCount FIFO queues, in chain order. A cursor for
+// each queue separates its spent outputs from its unspent ones, so the whole state at a block is
+// its Cursors, and the outputs are read from the ancestors' bodies on demand. That holds on any
+// branch, with no undo data.
+//
+// Inputs and outputs rotate over the queues, so each queue keeps the length that Seeder gave it,
+// and that length sets the age at which its outputs are spent.
+//
+// A transaction carries all that a spender needs. Its lock time, which consensus ignores because
+// the sequences are final, holds each output's queue in 2 bits. Each output pays to a P2WSH script
+// that pushes a tag, and the tag derives from the transaction's first input.
+package traffic
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/external"
+)
+
+const (
+	// QueueCount is the number of output queues.
+	QueueCount = 1 << queueBits
+	// MaxTransactionsPerBlock is the number of background transactions in a full block.
+	MaxTransactionsPerBlock = 4000
+
+	queueBits      = 2
+	maxOutputCount = 8
+)
+
+// Cursor locates a queue's oldest unspent output: Offset counts the queue's outputs in the block
+// at Height.
+type Cursor struct {
+	Height external.Height
+	Offset uint32
+}
+
+// Cursors is the state of the background traffic after a block.
+type Cursors [QueueCount]Cursor
+
+// Tag selects an anyone-can-spend P2WSH script. It must be odd, so that the script evaluates to true.
+type Tag uint64
+
+// BuildWitness returns the witness that spends an output with the script of t.
+func (t Tag) BuildWitness() wire.TxWitness {
+	script := t.buildWitnessScript()
+	return wire.TxWitness{script[:]}
+}
+
+// BuildOutputScript returns the output script of t.
+func (t Tag) BuildOutputScript() []byte {
+	witnessScript := t.buildWitnessScript()
+	hash := sha256.Sum256(witnessScript[:])
+	return append([]byte{txscript.OP_0, txscript.OP_DATA_32}, hash[:]...)
+}
+
+func (t Tag) buildWitnessScript() [9]byte {
+	script := [9]byte{txscript.OP_DATA_8}
+	binary.LittleEndian.PutUint64(script[1:], uint64(t))
+	return script
+}
+
+func deriveTag(firstInput wire.OutPoint, outputIndex int) Tag {
+	return Tag(binary.LittleEndian.Uint64(firstInput.Hash[:])+uint64(firstInput.Index)<<16+uint64(outputIndex)<<1) | 1
+}
+
+// Coin is an output with the script of Tag.
+type Coin struct {
+	Outpoint wire.OutPoint
+	Value    int64
+	Tag      Tag
+}
+
+// Outputs holds one block's background outputs by queue.
+type Outputs [QueueCount][]Coin
+
+// AddTransaction appends the outputs of a background transaction.
+func (o *Outputs) AddTransaction(transaction *btcutil.Tx) {
+	message := transaction.MsgTx()
+	for index, output := range message.TxOut {
+		queue := message.LockTime >> (queueBits * index) % QueueCount
+		o[queue] = append(o[queue], Coin{
+			Outpoint: wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(index)},
+			Value:    output.Value,
+			Tag:      deriveTag(message.TxIn[0].PreviousOutPoint, index),
+		})
+	}
+}
+
+// Batch is the background traffic of one block.
+type Batch struct {
+	Transactions []*btcutil.Tx
+	Cursors      Cursors
+}
+
+// batchBuilder builds the Batch at height.
+type batchBuilder struct {
+	Batch
+	height      external.Height
+	random      *rand.Rand
+	loadOutputs func(external.Height) (*Outputs, error)
+	created     Outputs
+}
+
+// takeCoin dequeues the oldest output of queue, which may be in the batch itself. It returns nil
+// if the queue is empty.
+func (b *batchBuilder) takeCoin(queue int) (*Coin, error) {
+	for cursor := &b.Cursors[queue]; ; *cursor = (Cursor{Height: cursor.Height + 1}) {
+		outputs := &b.created
+		if cursor.Height < b.height {
+			var err error
+			if outputs, err = b.loadOutputs(cursor.Height); err != nil {
+				return nil, err
+			}
+		}
+		if int(cursor.Offset) < len(outputs[queue]) {
+			cursor.Offset++
+			return &outputs[queue][cursor.Offset-1], nil
+		}
+		if cursor.Height >= b.height {
+			return nil, nil
+		}
+	}
+}
+
+// addTransaction spends inputs into one output for each element of queues. It pays no fee, so the
+// background value never runs out.
+func (b *batchBuilder) addTransaction(inputs []Coin, queues []int) {
+	message := &wire.MsgTx{Version: 2, TxOut: make([]*wire.TxOut, 0, len(queues))}
+	var remainingValue int64
+	for _, coin := range inputs {
+		message.AddTxIn(wire.NewTxIn(&coin.Outpoint, nil, coin.Tag.BuildWitness()))
+		remainingValue += coin.Value
+	}
+	for index, queue := range queues {
+		value := remainingValue
+		if remainingCount := int64(len(queues) - index); remainingCount > 1 {
+			mean := remainingValue / remainingCount
+			value = mean/2 + b.random.Int64N(mean+1)
+		}
+		remainingValue -= value
+		message.AddTxOut(wire.NewTxOut(value, deriveTag(inputs[0].Outpoint, index).BuildOutputScript()))
+		message.LockTime |= uint32(queue) << (queueBits * index)
+	}
+	transaction := btcutil.NewTx(message)
+	b.Transactions = append(b.Transactions, transaction)
+	b.created.AddTransaction(transaction)
+}
