@@ -1,0 +1,99 @@
+package execution
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/execution/chainstore"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	// recentBlockBytes bounds the cache of the last executed blocks: about 60 of 600 transactions.
+	recentBlockBytes = 96 << 20
+	// These estimate the memory of a value apart from its variable-length data.
+	blockOverheadBytes   = 2048
+	receiptOverheadBytes = 600
+	logOverheadBytes     = 300
+	skippedEntryBytes    = 300
+)
+
+type (
+	// Block is the result of executing one payload.
+	Block = chainstore.Block
+	// Header is a Block without its transactions and receipts.
+	Header = chainstore.Header
+	// SkippedTransaction is a payload entry that had no effect.
+	SkippedTransaction = chainstore.SkippedTransaction
+	// TransactionLocation is the position of a transaction in the chain.
+	TransactionLocation = chainstore.TransactionLocation
+	// LogFilter selects logs as eth_getLogs does.
+	LogFilter = chainstore.LogFilter
+)
+
+// ErrTooManyLogs reports that more than LogFilter.MaxLogs logs match.
+var ErrTooManyLogs = chainstore.ErrTooManyLogs
+
+// GetBlock returns the block at height, or errkind.ErrUnavailable above the head.
+func (c *Chain) GetBlock(height protocol.Height) (*Block, error) {
+	if err := c.checkExecuted(height); err != nil {
+		return nil, err
+	}
+	if block, found := c.recentBlocks.getValue(height); found {
+		return block, nil
+	}
+	return c.stores.blocks.GetBlock(height)
+}
+
+// GetHeader returns the header at height, or errkind.ErrUnavailable above the head.
+func (c *Chain) GetHeader(height protocol.Height) (*Header, error) {
+	if err := c.checkExecuted(height); err != nil {
+		return nil, err
+	}
+	if block, found := c.recentBlocks.getValue(height); found {
+		return block.ExtractHeader(), nil
+	}
+	return c.stores.blocks.GetHeader(height)
+}
+
+// GetHeightByHash returns the height of the executed block with the given hash, or false.
+func (c *Chain) GetHeightByHash(hash common.Hash) (protocol.Height, bool, error) {
+	// The store has a block just before it becomes the head.
+	height, found, err := c.stores.blocks.GetHeightByHash(hash)
+	return height, found && height <= c.head.Load().Height(), err
+}
+
+// GetTransactionLocation returns the position of the executed transaction with the given hash, or false.
+func (c *Chain) GetTransactionLocation(hash common.Hash) (TransactionLocation, bool, error) {
+	location, found, err := c.stores.blocks.GetTransactionLocation(hash)
+	return location, found && location.Height <= c.head.Load().Height(), err
+}
+
+// FilterLogs returns the matching logs in chain order, or errkind.ErrUnavailable if the range ends above the head.
+func (c *Chain) FilterLogs(ctx context.Context, filter LogFilter) ([]*types.Log, error) {
+	if err := c.checkExecuted(filter.To); err != nil {
+		return nil, err
+	}
+	return c.stores.blocks.FilterLogs(ctx, filter)
+}
+
+func (c *Chain) checkExecuted(height protocol.Height) error {
+	if headHeight := c.head.Load().Height(); height > headHeight {
+		return errkind.Unavailablef("block %d is above the last executed block %d", height, headHeight)
+	}
+	return nil
+}
+
+func estimateBlockBytes(block *Block) int {
+	size := blockOverheadBytes + len(block.Skipped)*skippedEntryBytes
+	for index, transaction := range block.Transactions() {
+		size += int(transaction.Size()) + transactionOverheadBytes + receiptOverheadBytes
+		for _, log := range block.Receipts[index].Logs {
+			size += len(log.Data) + logOverheadBytes
+		}
+	}
+	return size
+}

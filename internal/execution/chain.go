@@ -1,0 +1,183 @@
+// Package execution derives a standard Ethereum block from each payload, and stores the blocks
+// and their recent states.
+//
+// A block is a function of its parent, its payload and the view at the payload's pin. Caches,
+// speculation and restarts never change it, and a failed read yields an error, never a block.
+// Only Execute makes a block visible. Everything here can be recomputed from the payloads, so
+// nothing is synced on the critical path: a crash discards at most MaxRewindBlocks blocks.
+package execution
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+
+	"github.com/pinchain/pinchain/internal/execution/chainstore"
+	"github.com/pinchain/pinchain/internal/execution/state"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+// blockCacheDivisor gives the block store's share of Config.CacheBytes. The state has the rest.
+const blockCacheDivisor = 16
+
+// Views supplies the view of the external chain at a pin.
+type Views interface {
+	// WaitView blocks until the view at a certified pin is available, or until ctx ends.
+	WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error)
+	// GetView never blocks. It returns errkind.ErrUnavailable for a view that is not available.
+	GetView(pinHash chainhash.Hash) (external.View, error)
+}
+
+// Config configures a Chain.
+type Config struct {
+	Network   *protocol.Network
+	Directory string
+	// CacheBytes is the total size of the database caches. Zero selects their minimum sizes.
+	CacheBytes   int64
+	Transactions *TransactionCache
+	Views        Views
+	Logger       *slog.Logger
+}
+
+// Chain is the executed chain. Calls of Execute and Close must not overlap; every other method is
+// safe for concurrent use.
+type Chain struct {
+	processor    *processor
+	speculator   *speculator
+	stores       *stores
+	recentBlocks *sizedCache[protocol.Height, *Block]
+	head         watch.Value[*Block]
+	logger       *slog.Logger
+}
+
+// Open opens the chain in config.Directory, after importing the genesis state if that has not
+// completed before. It refuses the data of another network.
+func Open(config Config) (*Chain, error) {
+	stores, head, err := openStores(config)
+	if err != nil {
+		return nil, err
+	}
+	chain := &Chain{
+		processor: &processor{
+			network:      config.Network,
+			chainConfig:  NewChainConfig(config.Network),
+			transactions: config.Transactions,
+			views:        config.Views,
+			states:       stores.states,
+			jumpDests:    core.NewJumpDestCache(),
+		},
+		stores:       stores,
+		recentBlocks: newSizedCache[protocol.Height](recentBlockBytes, estimateBlockBytes),
+		logger:       config.Logger,
+	}
+	chain.speculator = &speculator{
+		processor:       chain.processor,
+		head:            &chain.head,
+		byPayloadHash:   make(map[common.Hash]*speculation),
+		finalizedHeight: head.Height(),
+	}
+	chain.head.Store(head)
+	return chain, nil
+}
+
+func openStores(config Config) (*stores, *Block, error) {
+	// The block store is opened first: it locks the directory and checks the network.
+	blocks, err := chainstore.Open(chainstore.Config{
+		Directory:   filepath.Join(config.Directory, "blocks"),
+		GenesisHash: config.Network.GenesisHash,
+		ChainConfig: NewChainConfig(config.Network),
+		CacheBytes:  config.CacheBytes / blockCacheDivisor,
+		Logger:      config.Logger,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	stateDirectory := filepath.Join(config.Directory, "state")
+	lastHeight, err := ensureGenesis(config, blocks, stateDirectory)
+	if err != nil {
+		return nil, nil, errors.Join(err, blocks.Close())
+	}
+	states, err := state.Open(stateDirectory, config.CacheBytes-config.CacheBytes/blockCacheDivisor)
+	if err != nil {
+		return nil, nil, errors.Join(err, blocks.Close())
+	}
+	opened := &stores{blocks: blocks, states: states}
+	head, err := opened.recoverHead(lastHeight)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("recover %s: %w", config.Directory, err), states.Close(), blocks.Close())
+	}
+	if head.Height() < lastHeight {
+		config.Logger.Info("rewound to the last durable state", "from_height", lastHeight, "to_height", head.Height())
+	}
+	return opened, head, nil
+}
+
+// ensureGenesis returns the last stored height. Block 0 is the commit record of the genesis import.
+func ensureGenesis(config Config, blocks *chainstore.Store, stateDirectory string) (protocol.Height, error) {
+	if lastHeight, found, err := blocks.GetLastHeight(); found || err != nil {
+		return lastHeight, err
+	}
+	config.Logger.Info("importing the genesis state", "directory", stateDirectory)
+	genesis, err := importGenesis(config.Network, stateDirectory)
+	if err != nil {
+		return 0, err
+	}
+	return 0, blocks.AppendBlock(genesis)
+}
+
+// Speculate starts executing a verified payload as soon as its parent has been executed, whether
+// speculatively or by Execute. It never blocks, and may ignore the payload.
+func (c *Chain) Speculate(payload *protocol.SealedPayload) {
+	c.speculator.startSpeculation(payload)
+}
+
+// Execute executes the finalized child of the head's payload, stores the block and makes it the
+// head. It waits for the view at the payload's pin. After an error the head is unchanged.
+func (c *Chain) Execute(ctx context.Context, payload *protocol.SealedPayload) (*Block, error) {
+	parent := c.head.Load()
+	if payload.Height != parent.Height()+1 || payload.ParentHash != parent.PayloadHash() {
+		return nil, fmt.Errorf("payload %d with parent %s does not follow executed payload %d with hash %s",
+			payload.Height, payload.ParentHash, parent.Height(), parent.PayloadHash())
+	}
+	block, err := c.deriveFinalizedBlock(ctx, parent, payload)
+	if err != nil {
+		return nil, fmt.Errorf("execute block %d: %w", payload.Height, err)
+	}
+	if err := c.stores.appendBlock(block); err != nil {
+		return nil, fmt.Errorf("store block %d: %w", payload.Height, err)
+	}
+	c.recentBlocks.addValue(block.Height(), block)
+	c.head.Store(block)
+	return block, nil
+}
+
+func (c *Chain) deriveFinalizedBlock(ctx context.Context, parent *Block, payload *protocol.SealedPayload) (*Block, error) {
+	if speculation := c.speculator.finalizePayload(payload); speculation != nil {
+		block, err := speculation.waitForBlock(ctx)
+		if err == nil || ctx.Err() != nil {
+			return block, err
+		}
+		c.logger.Warn("speculative execution failed; executing again", "height", payload.Height, "error", err)
+	}
+	return c.processor.deriveBlock(ctx, parent, payload)
+}
+
+// Head holds the last executed block. The caller must not store to it.
+func (c *Chain) Head() *watch.Value[*Block] { return &c.head }
+
+// DurablePin returns the pin of the lowest block to which a power loss could rewind the head.
+func (c *Chain) DurablePin() chainhash.Hash { return *c.stores.durablePin.Load() }
+
+// Close stops speculation, and makes every executed block and recent state durable.
+func (c *Chain) Close() error {
+	c.speculator.stopAll()
+	return errors.Join(c.stores.saveHead(c.head.Load()), c.stores.states.Close(), c.stores.blocks.Close())
+}

@@ -1,0 +1,62 @@
+package chainstore
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// Block is the result of executing one payload. It is shared between goroutines and never mutated.
+type Block struct {
+	*types.Block
+	// Receipts and Senders have one entry for each transaction.
+	Receipts types.Receipts
+	Senders  []common.Address
+	Payload  protocol.PayloadHeader
+	// Skipped lists the payload's transactions that were left out, including repetitions of
+	// included ones. It is not stored, so it is nil in a block that was read from disk.
+	Skipped []SkippedTransaction
+	// QueryCount is the number of output and confirmation lookups, reverted calls included.
+	QueryCount uint64
+}
+
+// SkippedTransaction is a payload entry that had no effect.
+type SkippedTransaction struct {
+	// Hash is the Keccak-256 of the entry, which is the transaction hash if the entry decodes.
+	Hash common.Hash
+	// Reason wraps go-ethereum's error value, such as core.ErrNonceTooLow.
+	Reason error
+}
+
+// Height returns the block number.
+func (b *Block) Height() protocol.Height { return b.Payload.Height }
+
+// PayloadHash returns the hash of the payload from which b was derived.
+func (b *Block) PayloadHash() common.Hash { return b.MixDigest() }
+
+// DeriveReceiptFields completes a new block: it fills the fields of the receipts and logs that
+// are outside their consensus encoding.
+func (b *Block) DeriveReceiptFields(config *params.ChainConfig) error {
+	return b.Receipts.DeriveFields(config, b.Hash(), b.NumberU64(), b.Time(), b.BaseFee(), nil, b.Transactions())
+}
+
+// Header is a Block without its transactions and receipts. It is never mutated.
+type Header struct {
+	*types.Header
+	Payload          protocol.PayloadHeader
+	TransactionCount uint64
+	QueryCount       uint64
+}
+
+// ExtractHeader returns the Header of b.
+func (b *Block) ExtractHeader() *Header {
+	return &Header{Header: b.Header(), Payload: b.Payload, TransactionCount: uint64(len(b.Receipts)), QueryCount: b.QueryCount}
+}
+
+// TransactionLocation is the position of a transaction in the chain.
+type TransactionLocation struct {
+	Height protocol.Height
+	Index  uint
+}

@@ -1,0 +1,144 @@
+// Package chainstore stores executed blocks with their receipts, and indexes them by block hash,
+// transaction hash and log content.
+//
+// The store holds a contiguous range of heights from 0. A block and its index entries are written
+// atomically, and are durable after the next Sync; a power loss removes only a suffix of the range.
+package chainstore
+
+import (
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/internal/kvstore"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	memTableBytes   = 32 << 20
+	bloomBitsPerKey = 10
+	// walWritebackBytes starts writeback early, so that a Sync has little left to write.
+	walWritebackBytes = 512 << 10
+)
+
+// Config configures a Store.
+type Config struct {
+	Directory   string
+	GenesisHash common.Hash
+	ChainConfig *params.ChainConfig
+	// CacheBytes is the size of Pebble's block cache.
+	CacheBytes int64
+	Logger     *slog.Logger
+}
+
+// Store is safe for one writer and any number of concurrent readers.
+type Store struct {
+	chainConfig *params.ChainConfig
+
+	// mutex is held exclusively only by Close, because Pebble panics on use after its own Close.
+	mutex    sync.RWMutex
+	database *pebble.DB // nil once closed
+}
+
+// Open opens or creates a store. It refuses the data of another network or format version.
+func Open(config Config) (*Store, error) {
+	options := &pebble.Options{
+		CacheSize:          config.CacheBytes + 2*memTableBytes, // Pebble charges memtables to the cache
+		MemTableSize:       memTableBytes,
+		WALBytesPerSync:    walWritebackBytes,
+		FormatMajorVersion: pebble.FormatNewest,
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // deeper levels inherit it
+	identity := kvstore.Identity{FormatVersion: formatVersion, NetworkHash: config.GenesisHash}
+	database, err := kvstore.Open(config.Directory, identity, options, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	return &Store{chainConfig: config.ChainConfig, database: database}, nil
+}
+
+// AppendBlock stores the child of the last block.
+func (s *Store) AppendBlock(block *Block) error {
+	return s.writeBlockEntries(block, func(batch *pebble.Batch, key, value []byte) error {
+		return batch.Set(key, value, nil)
+	})
+}
+
+// RemoveLastBlock deletes the block at height, which must be the last.
+func (s *Store) RemoveLastBlock(height protocol.Height) error {
+	block, err := s.GetBlock(height)
+	if err != nil {
+		return err
+	}
+	return s.writeBlockEntries(block, func(batch *pebble.Batch, key, _ []byte) error {
+		return batch.Delete(key, nil)
+	})
+}
+
+// writeBlockEntries commits one batch, to which write adds an operation for each entry of block.
+func (s *Store) writeBlockEntries(block *Block, write func(batch *pebble.Batch, key, value []byte) error) error {
+	return s.useDatabase(func(database *pebble.DB) error {
+		batch := database.NewBatch()
+		defer batch.Close()
+		for _, entry := range encodeBlock(block) {
+			if err := write(batch, entry.key, entry.value); err != nil {
+				return err
+			}
+		}
+		return batch.Commit(pebble.NoSync)
+	})
+}
+
+type entry struct{ key, value []byte }
+
+func encodeBlock(block *Block) []entry {
+	var entries []entry
+	addRecord := func(key []byte, record any) { entries = append(entries, entry{key, protocol.MustEncodeRLP(record)}) }
+
+	height, header := block.Height(), block.ExtractHeader()
+	receipts := make([]receiptRecord, len(block.Receipts))
+	for index, receipt := range block.Receipts {
+		receipts[index] = receiptRecord{receipt.TxHash, (*types.ReceiptForStorage)(receipt)}
+		addRecord(encodeHashKey(prefixTransaction, receipt.TxHash), TransactionLocation{height, uint(index)})
+	}
+	addRecord(encodeHeightKey(prefixHeader, height), &headerRecord{header.Header, header.Payload, header.TransactionCount, header.QueryCount})
+	addRecord(encodeHeightKey(prefixBody, height), &bodyRecord{block.Transactions(), block.Senders})
+	addRecord(encodeHeightKey(prefixReceipts, height), receipts)
+	addRecord(encodeHashKey(prefixBlockHash, block.Hash()), height)
+	if fingerprints := newFingerprintSet(block.Receipts); len(fingerprints) > 0 {
+		entries = append(entries, entry{encodeHeightKey(prefixFingerprints, height), fingerprints})
+	}
+	return entries
+}
+
+// Sync makes every completed write durable.
+func (s *Store) Sync() error {
+	return s.useDatabase(func(database *pebble.DB) error { return database.LogData(nil, pebble.Sync) })
+}
+
+// Close waits for running operations, and makes later ones fail.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	database := s.database
+	if database == nil {
+		return pebble.ErrClosed
+	}
+	s.database = nil
+	return database.Close()
+}
+
+// useDatabase runs operation unless the store is closed. Calls must not nest.
+func (s *Store) useDatabase(operation func(*pebble.DB) error) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.database == nil {
+		return pebble.ErrClosed
+	}
+	return kvstore.ClassifyError(operation(s.database))
+}

@@ -1,0 +1,99 @@
+package execution
+
+import (
+	"context"
+	"errors"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/internal/execution/precompile"
+	"github.com/pinchain/pinchain/internal/execution/state"
+	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// NewChainConfig returns the EVM rules of network: every fork through Osaka, from genesis.
+func NewChainConfig(network *protocol.Network) *params.ChainConfig {
+	return &params.ChainConfig{
+		ChainID:                 new(big.Int).SetUint64(network.ChainID),
+		HomesteadBlock:          new(big.Int),
+		EIP150Block:             new(big.Int),
+		EIP155Block:             new(big.Int),
+		EIP158Block:             new(big.Int),
+		ByzantiumBlock:          new(big.Int),
+		ConstantinopleBlock:     new(big.Int),
+		PetersburgBlock:         new(big.Int),
+		IstanbulBlock:           new(big.Int),
+		BerlinBlock:             new(big.Int),
+		LondonBlock:             new(big.Int),
+		TerminalTotalDifficulty: new(big.Int),
+		ShanghaiTime:            new(uint64),
+		CancunTime:              new(uint64),
+		PragueTime:              new(uint64),
+		OsakaTime:               new(uint64),
+		// go-ethereum requires a schedule, although no block has blobs.
+		BlobScheduleConfig: &params.BlobScheduleConfig{Cancun: params.DefaultCancunBlobConfig, Prague: params.DefaultPragueBlobConfig},
+	}
+}
+
+// environment is what an EVM reads apart from the state. Its fields are not mutated while an EVM runs.
+type environment struct {
+	chainConfig *params.ChainConfig
+	jumpDests   vm.JumpDestCache
+	header      *types.Header
+	view        external.View
+}
+
+// machine is an EVM with the precompile, on one overlay.
+type machine struct {
+	*vm.EVM
+	queries     *precompile.Contract
+	overlay     *state.Overlay
+	stopWatcher func() bool
+}
+
+// newMachine returns a machine that stops when ctx ends. The caller must call releaseResources.
+func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *machine {
+	stateDB, height := overlay.StateDB(), protocol.Height(e.header.Number.Uint64())
+	evm := vm.NewEVM(vm.BlockContext{
+		CanTransfer: core.CanTransfer,
+		Transfer:    core.Transfer,
+		// The state has the hashes of speculative ancestors; the block store does not.
+		GetHash: func(number uint64) common.Hash {
+			hash, _ := system.GetAncestorHash(stateDB, height, protocol.Height(number))
+			return hash
+		},
+		Coinbase:    e.header.Coinbase,
+		GasLimit:    e.header.GasLimit,
+		BlockNumber: e.header.Number,
+		Time:        e.header.Time,
+		Difficulty:  e.header.Difficulty,
+		BaseFee:     e.header.BaseFee,
+		BlobBaseFee: big.NewInt(params.BlobTxMinBlobGasprice),
+		Random:      &e.header.MixDigest,
+	}, stateDB, e.chainConfig, vm.Config{})
+	evm.SetJumpDestCache(e.jumpDests)
+	return &machine{
+		EVM:         evm,
+		queries:     precompile.Install(evm, e.view, system.NewRecords(stateDB)),
+		overlay:     overlay,
+		stopWatcher: context.AfterFunc(ctx, evm.Cancel),
+	}
+}
+
+// checkResults returns an error if anything that m computed may be wrong. The EVM itself reports
+// neither a failed read nor its cancellation, which looks like a successful STOP. ctx is that of newMachine.
+func (m *machine) checkResults(ctx context.Context) error {
+	return errors.Join(m.queries.Err(), m.overlay.CheckReads(), ctx.Err())
+}
+
+func (m *machine) releaseResources() {
+	m.stopWatcher()
+	m.Release()
+}

@@ -1,0 +1,113 @@
+// Package precompile implements contracts/src/IExternalChain.sol at system.Address.
+//
+// An answer depends only on the input, the view and the system records, and gas depends only on
+// the input. A view error is never an answer: it cancels the EVM and is reported by Contract.Err,
+// and the caller must then discard everything that the EVM computed.
+package precompile
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/external"
+)
+
+// Contract is the precompile of one EVM. It is not safe for concurrent use.
+type Contract struct {
+	evm     *vm.EVM
+	view    external.View
+	records system.Records
+
+	digest     hash.Hash
+	queryCount uint64
+	failure    error
+
+	// Scratch buffers, reused between calls.
+	digestPrefix [9]byte
+	ids          []external.OutputID
+	outputs      []external.Output
+}
+
+// Install adds the precompile to evm, and makes its address warm in every transaction. The
+// caller keeps ownership of view.
+func Install(evm *vm.EVM, view external.View, records system.Records) *Contract {
+	contract := &Contract{evm: evm, view: view, records: records, digest: sha256.New()}
+	precompiles := vm.ActivePrecompiledContracts(evm.GetRules())
+	precompiles[system.Address] = contract
+	evm.SetPrecompiles(precompiles)
+	evm.StateDB = warmingStateDB{evm.StateDB}
+	return contract
+}
+
+// warmingStateDB extends EIP-2929 to the precompile: core.ApplyMessage warms only the standard ones.
+type warmingStateDB struct{ vm.StateDB }
+
+func (s warmingStateDB) Prepare(rules params.Rules, sender, coinbase common.Address, destination *common.Address, precompiles []common.Address, accesses types.AccessList) {
+	s.StateDB.Prepare(rules, sender, coinbase, destination, precompiles, accesses)
+	s.AddAddressToAccessList(system.Address)
+}
+
+// Name implements vm.PrecompiledContract.
+func (*Contract) Name() string { return "EXTERNAL_CHAIN" }
+
+// RequiredGas implements vm.PrecompiledContract.
+func (*Contract) RequiredGas(input []byte) uint64 {
+	query, isValid := parseQuery(input)
+	if !isValid {
+		return baseGas
+	}
+	return baseGas + query.method.itemGas*uint64(query.itemCount)
+}
+
+// Run implements vm.PrecompiledContract.
+func (c *Contract) Run(input []byte) ([]byte, error) {
+	query, isValid := parseQuery(input)
+	if !isValid {
+		// This is not a query: the result is the same in every view, and the gas does not pay for hashing the input.
+		return errMalformedInput.encodeABI(), vm.ErrExecutionReverted
+	}
+	output, err := query.method.answer(c, query.items)
+	if reason, isRevert := errors.AsType[revertReason](err); isRevert {
+		output, err = reason.encodeABI(), vm.ErrExecutionReverted
+	} else if err != nil {
+		c.failure = fmt.Errorf("answer %s at pin %s: %w", query.method.signature, c.view.Pin(), err)
+		c.evm.Cancel()
+		return nil, c.failure
+	}
+	c.updateDigest(input, output, err != nil)
+	return output, err
+}
+
+// updateDigest appends one query to the digest. Lengths are 4 bytes big-endian:
+//
+//	| input length | output length | reverted, 1 | input | output |
+func (c *Contract) updateDigest(input, output []byte, isReverted bool) {
+	c.digestPrefix = [9]byte{}
+	binary.BigEndian.PutUint32(c.digestPrefix[0:], uint32(len(input)))
+	binary.BigEndian.PutUint32(c.digestPrefix[4:], uint32(len(output)))
+	if isReverted {
+		c.digestPrefix[8] = 1
+	}
+	c.digest.Write(c.digestPrefix[:])
+	c.digest.Write(input)
+	c.digest.Write(output)
+}
+
+// Digest returns the SHA-256 of every query and answer so far, in call order, whether or not the
+// calling frame reverted.
+func (c *Contract) Digest() common.Hash { return common.Hash(c.digest.Sum(nil)) }
+
+// QueryCount returns the number of output and confirmation lookups so far.
+func (c *Contract) QueryCount() uint64 { return c.queryCount }
+
+// Err returns a non-nil error if the view has failed.
+func (c *Contract) Err() error { return c.failure }

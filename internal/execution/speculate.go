@@ -1,0 +1,139 @@
+package execution
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+const (
+	// maxSpeculationDepth bounds the height of a speculative block above the head.
+	maxSpeculationDepth = 8
+	// maxSpeculationsPerHeight bounds the work and the state layers that competing payloads cause.
+	maxSpeculationsPerHeight = 3
+)
+
+var errParentNotFinalized = errors.New("a competitor of the parent payload was finalized")
+
+// speculation is the execution of one payload ahead of Chain.Execute.
+type speculation struct {
+	payload *protocol.SealedPayload
+	cancel  context.CancelFunc
+	// done is closed once block or err is set.
+	done  chan struct{}
+	block *Block
+	err   error
+}
+
+func (s *speculation) waitForBlock(ctx context.Context) (*Block, error) {
+	select {
+	case <-s.done:
+		return s.block, s.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// speculator runs each speculation in a goroutine that is idle until its parent block exists.
+// finalizePayload cancels all competitors, so a finalized payload executes alone.
+type speculator struct {
+	processor *processor
+	head      *watch.Value[*Block]
+	running   sync.WaitGroup
+
+	mutex           sync.Mutex
+	byPayloadHash   map[common.Hash]*speculation
+	finalizedHeight protocol.Height
+	isStopped       bool
+}
+
+// startSpeculation ignores a payload that is known, is no longer speculative, or exceeds a limit.
+func (s *speculator) startSpeculation(payload *protocol.SealedPayload) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isInRange := payload.Height > s.finalizedHeight && payload.Height <= s.head.Load().Height()+maxSpeculationDepth
+	if s.isStopped || !isInRange || s.byPayloadHash[payload.Hash] != nil || s.countAtHeight(payload.Height) >= maxSpeculationsPerHeight {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &speculation{payload: payload, cancel: cancel, done: make(chan struct{})}
+	s.byPayloadHash[payload.Hash] = started
+	parent := s.byPayloadHash[payload.ParentHash]
+	s.running.Go(func() {
+		defer close(started.done)
+		defer cancel()
+		started.block, started.err = s.runSpeculation(ctx, parent, payload)
+	})
+}
+
+func (s *speculator) countAtHeight(height protocol.Height) (count int) {
+	for _, speculation := range s.byPayloadHash {
+		if speculation.payload.Height == height {
+			count++
+		}
+	}
+	return count
+}
+
+// runSpeculation executes payload on the result of parent, or on the head if parent is nil or fails.
+func (s *speculator) runSpeculation(ctx context.Context, parent *speculation, payload *protocol.SealedPayload) (*Block, error) {
+	if parent != nil {
+		if parentBlock, err := parent.waitForBlock(ctx); err == nil {
+			return s.processor.deriveBlock(ctx, parentBlock, payload)
+		}
+	}
+	head, err := s.head.WaitUntil(ctx, func(head *Block) bool { return head.Height()+1 >= payload.Height })
+	if err != nil {
+		return nil, err
+	}
+	if head.PayloadHash() != payload.ParentHash {
+		return nil, errParentNotFinalized
+	}
+	return s.processor.deriveBlock(ctx, head, payload)
+}
+
+// finalizePayload drops the speculations that finalized makes obsolete, and returns its own or nil.
+func (s *speculator) finalizePayload(finalized *protocol.SealedPayload) *speculation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.finalizedHeight = finalized.Height
+	remaining := maps.Clone(s.byPayloadHash)
+	for hash, speculation := range s.byPayloadHash {
+		if !s.mayExtend(speculation.payload, finalized) {
+			speculation.cancel()
+			delete(remaining, hash)
+		}
+	}
+	s.byPayloadHash = remaining
+	return remaining[finalized.Hash]
+}
+
+// mayExtend reports whether payload is finalized, descends from it, or has an unknown ancestor above it.
+func (s *speculator) mayExtend(payload, finalized *protocol.SealedPayload) bool {
+	hash := payload.Hash
+	for height := payload.Height; height > finalized.Height; height-- {
+		ancestor := s.byPayloadHash[hash]
+		if ancestor == nil {
+			return true
+		}
+		hash = ancestor.payload.ParentHash
+	}
+	return hash == finalized.Hash
+}
+
+// stopAll cancels every speculation, waits for them, and refuses new ones.
+func (s *speculator) stopAll() {
+	s.mutex.Lock()
+	s.isStopped = true
+	for _, speculation := range s.byPayloadHash {
+		speculation.cancel()
+	}
+	s.mutex.Unlock()
+	s.running.Wait()
+}

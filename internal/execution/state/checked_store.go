@@ -1,0 +1,40 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/ethdb"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+)
+
+// checkedStore records the first failed read. go-ethereum's rawdb accessors discard read errors,
+// and pathdb then caches the account or slot as absent, so every later result is suspect.
+type checkedStore struct {
+	ethdb.KeyValueStore
+	failure atomic.Pointer[error]
+}
+
+// Get implements ethdb.KeyValueReader.
+func (s *checkedStore) Get(key []byte) (value []byte, err error) {
+	defer func() {
+		// Pebble reports a checksum mismatch to its logger, and go-ethereum's logger panics.
+		if cause := recover(); cause != nil {
+			err = errkind.Corruptf("%v", cause)
+		}
+		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+			s.failure.CompareAndSwap(nil, new(fmt.Errorf("read state key %x: %w", key, err)))
+		}
+	}()
+	return s.KeyValueStore.Get(key)
+}
+
+func (s *checkedStore) getFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
