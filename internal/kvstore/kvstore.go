@@ -26,14 +26,17 @@ type Identity struct {
 }
 
 // Open opens or creates the database in directory, and refuses one with another identity.
-// It sets the Logger and EventListener of options.
+// It sets the logger and the corruption listener of options.
 func Open(directory string, identity Identity, options *pebble.Options, logger *slog.Logger) (*pebble.DB, error) {
 	logger = logger.With("directory", directory)
 	options.Logger = pebbleLogger{logger}
+	if options.EventListener == nil {
+		options.EventListener = &pebble.EventListener{}
+	}
 	// Pebble's default listener exits the process; the failed read returns the error anyway.
-	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
 		logger.Error("database file is corrupt", "path", info.Path, "error", info.Details)
-	}}
+	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, ClassifyError(err))
