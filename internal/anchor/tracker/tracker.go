@@ -1,0 +1,126 @@
+// Package tracker finds anchors in external blocks and verifies them ahead of the pin, so that a
+// leader can claim one in the payload whose pin makes it deep.
+//
+// Tracker is a deterministic state machine with no clock, goroutine or stored state: after a
+// restart its owner scans the blocks above GetRetentionFloor again. Its invariants:
+//
+//   - Every candidate has a verified certificate.
+//   - Scripts that a validator announced are always verified. All others share a fixed budget of
+//     pairings for each block, so junk can displace only an anchor that nobody announced.
+//   - A leader reads an immutable Claims snapshot, and so never waits for a scan.
+package tracker
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/anchor"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// retentionBlocks is the number of external blocks for which a candidate is kept after it became
+// deep under the executed pin. Later anchors cover an older one that nobody claimed.
+const retentionBlocks = 64
+
+// History reads this node's executed blocks.
+type History interface {
+	// GetBlockHash returns false if the node does not hold the block at height.
+	GetBlockHash(height protocol.Height) (hash common.Hash, isKnown bool, err error)
+}
+
+// relation is how a checkpoint relates to this node's history.
+type relation uint8
+
+const (
+	relationUnknown relation = iota
+	relationMatches
+	relationConflicts
+)
+
+// candidate is a certified anchor in an external block of any branch.
+type candidate struct {
+	protocol.Checkpoint
+	claim    protocol.AnchorClaim
+	block    *headertree.Node
+	relation relation
+}
+
+// Tracker holds the verified anchors near and above the pin. It is not safe for concurrent use.
+type Tracker struct {
+	network *protocol.Network
+	codec   anchor.Codec
+	history History
+
+	announcers []announcer // by validator index
+	candidates []candidate // in scan order
+
+	// These describe the last executed block.
+	executedHeight protocol.Height
+	anchoredHeight protocol.Height
+	pinHeight      external.Height
+}
+
+// New returns a tracker at the genesis state.
+func New(network *protocol.Network, history History) *Tracker {
+	return &Tracker{
+		network:    network,
+		codec:      anchor.NewCodec(network),
+		history:    history,
+		announcers: make([]announcer, network.ValidatorSet.Size()),
+		pinHeight:  network.External.PinHeight,
+	}
+}
+
+// ObserveState updates the tracker to the last executed block, whose system storage is storage.
+func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reader) error {
+	t.executedHeight, t.anchoredHeight, t.pinHeight = head.Height, anchor.GetAnchoredHeight(storage), head.Pin.Height
+	floor := t.GetRetentionFloor()
+	t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool {
+		return c.block.Height() <= floor || c.relation != relationMatches && anchor.HasConflict(storage, c.Checkpoint)
+	})
+	for index, c := range t.candidates {
+		if c.relation != relationUnknown {
+			continue
+		}
+		var err error
+		if t.candidates[index].relation, err = t.compareWithHistory(c.Checkpoint); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetRetentionFloor returns the external height at and below which the tracker ignores blocks.
+func (t *Tracker) GetRetentionFloor() external.Height {
+	return t.pinHeight - min(t.pinHeight, external.Height(t.network.External.ConfirmationDepth+retentionBlocks))
+}
+
+// GetMinedHeight returns the highest local height of this node's history that is anchored, at any
+// depth, in the chain that ends at tip. It returns 0 if no retained block has such an anchor.
+func (t *Tracker) GetMinedHeight(tip *headertree.Node) protocol.Height {
+	var height protocol.Height
+	for _, c := range slices.Backward(t.candidates) {
+		if c.Height > height && c.relation == relationMatches && tip.Contains(c.block) {
+			height = c.Height
+		}
+	}
+	return height
+}
+
+func (t *Tracker) compareWithHistory(checkpoint protocol.Checkpoint) (relation, error) {
+	if checkpoint.Height > t.executedHeight {
+		return relationUnknown, nil
+	}
+	hash, isKnown, err := t.history.GetBlockHash(checkpoint.Height)
+	switch {
+	case err != nil || !isKnown:
+		return relationUnknown, err
+	case hash == checkpoint.BlockHash:
+		return relationMatches, nil
+	default:
+		return relationConflicts, nil
+	}
+}
