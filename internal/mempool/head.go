@@ -1,0 +1,135 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// maxStateReadAttempts bounds the reads of one sender. Only catch-up moves the head this often.
+const maxStateReadAttempts = 8
+
+// chainHead is an immutable view of one executed block.
+type chainHead struct {
+	height      protocol.Height
+	header      *types.Header
+	nextBaseFee *big.Int
+	state       *execution.State
+}
+
+// syncHead applies the newly executed blocks to the pool. Every operation starts with it, so a
+// client that has seen a block never gets an answer from older state.
+func (p *Pool) syncHead() (*chainHead, error) {
+	chain := p.config.Chain
+	if head := p.head.Load(); head != nil && head.height == chain.Head().Load().Height() {
+		return head, nil
+	}
+	p.headMutex.Lock()
+	defer p.headMutex.Unlock()
+	previous, latest := p.head.Load(), chain.Head().Load()
+	if previous != nil && previous.height == latest.Height() {
+		return previous, nil
+	}
+	state, err := chain.GetState(latest.Height())
+	if err != nil {
+		return nil, fmt.Errorf("open the state of block %d: %w", latest.Height(), err)
+	}
+	blocks, err := p.listBlocksAfter(previous, latest)
+	if err != nil {
+		return nil, err
+	}
+	header := latest.Header()
+	head := &chainHead{height: latest.Height(), header: header, nextBaseFee: eip1559.CalcBaseFee(p.chainConfig, header), state: state}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, block := range blocks {
+		p.table.applyBlock(block)
+	}
+	p.payloads.setExecutedHeight(head.height)
+	p.head.Store(head)
+	return head, nil
+}
+
+func (p *Pool) listBlocksAfter(previous *chainHead, latest *execution.Block) ([]*execution.Block, error) {
+	if previous == nil {
+		return nil, nil
+	}
+	var blocks []*execution.Block
+	for height := previous.height + 1; height < latest.Height(); height++ {
+		block, err := p.config.Chain.GetBlock(height)
+		if err != nil {
+			return nil, fmt.Errorf("read block %d: %w", height, err)
+		}
+		blocks = append(blocks, block)
+	}
+	return append(blocks, latest), nil
+}
+
+// applyBlock removes the entries that block executed or ruled out. It reads no state.
+func (t *table) applyBlock(block *execution.Block) {
+	for index, transaction := range block.Transactions() {
+		if executed := t.entryByHash[transaction.Hash()]; executed != nil {
+			t.removeEntry(executed, nil)
+		}
+		t.advanceNonce(block.Senders[index], transaction.Nonce()+1)
+	}
+	for _, skipped := range block.Skipped {
+		if entry := t.entryByHash[skipped.Hash]; entry != nil && !isTransientSkip(skipped.Reason) {
+			t.removeEntry(entry, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
+		}
+	}
+}
+
+// isTransientSkip reports whether reason depends on where a leader, perhaps a lying one, ordered
+// the transaction.
+func isTransientSkip(reason error) bool {
+	return errors.Is(reason, core.ErrNonceTooHigh) || errors.Is(reason, core.ErrFeeCapTooLow) || errors.Is(reason, core.ErrGasLimitReached)
+}
+
+// senderState is a sender's account at the pool's head.
+type senderState struct {
+	nonce   uint64
+	balance *big.Int
+}
+
+// accessSender reads the state of address without the mutex, and then calls access under the mutex
+// while that state is still the head's.
+func (p *Pool) accessSender(address common.Address, access func(senderState) error) error {
+	for range maxStateReadAttempts {
+		head, err := p.syncHead()
+		if err != nil {
+			return err
+		}
+		nonce, nonceErr := head.state.GetNonce(address)
+		balance, balanceErr := head.state.GetBalance(address)
+		if isCurrent, err := p.runAtHead(head, func() error {
+			if err := errors.Join(nonceErr, balanceErr); err != nil {
+				return fmt.Errorf("read account %s: %w", address, err)
+			}
+			p.table.advanceNonce(address, nonce)
+			return access(senderState{nonce: nonce, balance: balance.ToBig()})
+		}); isCurrent {
+			return err
+		}
+	}
+	return errExecutionBehind
+}
+
+// runAtHead runs call under the mutex, unless head has been superseded.
+func (p *Pool) runAtHead(head *chainHead, call func() error) (isCurrent bool, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.head.Load() != head {
+		return false, nil
+	}
+	return true, call()
+}

@@ -1,0 +1,145 @@
+package mempool
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// maxTrackedPayloads bounds the proposals, and separately the finalized payloads, that await
+// execution. With more finalized ones, execution counts as behind whatever their gas.
+const maxTrackedPayloads = 32
+
+// fingerprint identifies a raw transaction much faster than its Keccak hash. Its key is secret, and
+// a collision would only delay a transaction.
+type fingerprint uint64
+
+type trackedPayload struct {
+	*protocol.SealedPayload
+	fingerprints []fingerprint
+	// gas is the sum of the transactions' gas limits.
+	gas         uint64
+	isFinalized bool
+}
+
+// payloadTracker holds the payloads above the executed height.
+type payloadTracker struct {
+	seed maphash.Seed
+	// maxBacklogGas is the unexecuted gas above which execution is behind.
+	maxBacklogGas uint64
+
+	// payloads is in order of arrival.
+	payloads []*trackedPayload
+	// occurrences counts each transaction in payloads.
+	occurrences map[fingerprint]int
+
+	executedHeight, finalizedHeight, proposedHeight protocol.Height
+}
+
+func newPayloadTracker(maxBacklogGas uint64) *payloadTracker {
+	return &payloadTracker{seed: maphash.MakeSeed(), maxBacklogGas: maxBacklogGas, occurrences: make(map[fingerprint]int)}
+}
+
+// computeFingerprint is the only method that needs no lock.
+func (t *payloadTracker) computeFingerprint(raw []byte) fingerprint {
+	return fingerprint(maphash.Bytes(t.seed, raw))
+}
+
+func (t *payloadTracker) containsTransaction(key fingerprint) bool { return t.occurrences[key] > 0 }
+
+func (t *payloadTracker) addProposal(payload *protocol.SealedPayload) {
+	if payload.Height > t.finalizedHeight {
+		t.trackPayload(payload)
+		t.prunePayloads()
+	}
+}
+
+func (t *payloadTracker) addFinalized(payload *protocol.SealedPayload) {
+	t.finalizedHeight = max(t.finalizedHeight, payload.Height)
+	t.trackPayload(payload).isFinalized = true
+	t.prunePayloads()
+}
+
+func (t *payloadTracker) setExecutedHeight(height protocol.Height) {
+	t.executedHeight, t.finalizedHeight = height, max(t.finalizedHeight, height)
+	t.prunePayloads()
+}
+
+func (t *payloadTracker) findPayload(hash common.Hash) *trackedPayload {
+	for _, tracked := range t.payloads {
+		if tracked.Hash == hash {
+			return tracked
+		}
+	}
+	return nil
+}
+
+func (t *payloadTracker) trackPayload(payload *protocol.SealedPayload) *trackedPayload {
+	if known := t.findPayload(payload.Hash); known != nil {
+		return known
+	}
+	tracked := &trackedPayload{SealedPayload: payload, fingerprints: make([]fingerprint, len(payload.Transactions))}
+	for index, raw := range payload.Transactions {
+		tracked.fingerprints[index] = t.computeFingerprint(raw)
+		t.occurrences[tracked.fingerprints[index]]++
+		if gas, err := execution.ReadGasLimit(raw); err == nil {
+			tracked.gas += gas
+		}
+	}
+	t.payloads = append(t.payloads, tracked)
+	t.proposedHeight = max(t.proposedHeight, payload.Height)
+	return tracked
+}
+
+// prunePayloads drops executed payloads, proposals that lost, and the oldest beyond the limits.
+func (t *payloadTracker) prunePayloads() {
+	var proposalCount, finalizedCount int
+	for index, tracked := range slices.Backward(t.payloads) {
+		count, decidedHeight := &proposalCount, t.finalizedHeight
+		if tracked.isFinalized {
+			count, decidedHeight = &finalizedCount, t.executedHeight
+		}
+		if tracked.Height > decidedHeight && *count < maxTrackedPayloads {
+			*count++
+			continue
+		}
+		for _, key := range tracked.fingerprints {
+			if t.occurrences[key]--; t.occurrences[key] == 0 {
+				delete(t.occurrences, key)
+			}
+		}
+		t.payloads = slices.Delete(t.payloads, index, index+1)
+	}
+}
+
+// isExecutionBehind ignores the newest finalized payload, which is unexecuted for a moment in
+// normal operation. An unknown payload, as after a restart, counts as too much gas.
+func (t *payloadTracker) isExecutionBehind() bool {
+	unknownCount, backlogGas := t.finalizedHeight-t.executedHeight, uint64(0)
+	for _, tracked := range t.payloads {
+		if tracked.isFinalized {
+			unknownCount--
+		}
+		if tracked.Height < t.finalizedHeight {
+			backlogGas += tracked.gas
+		}
+	}
+	return unknownCount > 0 || backlogGas > t.maxBacklogGas
+}
+
+// listUnexecuted returns tip and its ancestors above the executed height, if all are known.
+func (t *payloadTracker) listUnexecuted(tip *protocol.SealedPayload) (payloads []*trackedPayload, isComplete bool) {
+	hash := tip.Hash
+	for height := tip.Height; height > t.executedHeight; height-- {
+		tracked := t.findPayload(hash)
+		if tracked == nil {
+			return nil, false
+		}
+		payloads, hash = append(payloads, tracked), tracked.ParentHash
+	}
+	return payloads, true
+}

@@ -1,0 +1,186 @@
+// Package mempool carries transactions from the validator that accepts them, the entry node, to
+// the leaders that order them. There is no gossip: the entry node forwards a transaction to the
+// next few leaders, and again to later ones, until it is executed or dropped.
+//
+// Invariants:
+//   - The pool holds at most one transaction for each sender and nonce, and none below the
+//     sender's nonce at the pool's head.
+//   - A proposal continues each sender's nonces without a gap, counting its unexecuted ancestors.
+//   - Every Submission completes once while Run is active, with nil only if it was executed.
+//   - No state read or signature recovery happens under the pool's mutex.
+package mempool
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+// maintenanceInterval is the longest time between checks for expiry and retries.
+const maintenanceInterval = 250 * time.Millisecond
+
+// The reasons for refusing or dropping a transaction, besides go-ethereum's error values. A leader
+// may still hold a copy of a dropped transaction, so only core.ErrNonceTooLow rules out its execution.
+var (
+	// ErrOverloaded means that the same transaction may be submitted again later.
+	ErrOverloaded = errors.New("transaction pool is overloaded")
+	// ErrReplaced means that a transaction with the same sender and nonce offered higher fees.
+	ErrReplaced = errors.New("transaction was replaced")
+	// ErrExpired means that the transaction was not ordered within its lifetime.
+	ErrExpired = errors.New("transaction expired")
+	// ErrSkipped means that execution left the transaction out of a block. It is joined with the reason.
+	ErrSkipped = errors.New("transaction was skipped by execution")
+)
+
+// Config holds the dependencies of a pool.
+type Config struct {
+	Network      *protocol.Network
+	Self         quorum.ValidatorIndex
+	Mesh         *p2p.Mesh
+	Chain        *execution.Chain
+	Transactions *execution.TransactionCache
+	// NextLeaders is consensus.Engine.NextLeaders. It is called only from Run.
+	NextLeaders func(count int) []quorum.ValidatorIndex
+	Logger      *slog.Logger
+}
+
+// Pool is one validator's transaction pool. It is safe for concurrent use.
+type Pool struct {
+	config      Config
+	chainConfig *params.ChainConfig
+	signer      types.Signer
+	channel     *p2p.Channel
+	getTime     func() time.Time
+
+	// recoverySlots limits forwarded transactions to half of the cores, which peers get in turn.
+	recoverySlots chan struct{}
+	retryLimiter  *rate.Limiter
+	// hasUnsent and hasNewPayload wake the goroutines of Run.
+	hasUnsent, hasNewPayload chan struct{}
+
+	// headMutex serializes updates of head. It is taken before mutex.
+	headMutex sync.Mutex
+	// head is the last block applied to table. It is stored only under mutex.
+	head atomic.Pointer[chainHead]
+
+	mutex    sync.Mutex
+	table    *table
+	payloads *payloadTracker
+}
+
+// New returns an empty pool. It opens a channel, so it must precede config.Mesh.Run.
+func New(config Config) *Pool {
+	chainConfig := execution.NewChainConfig(config.Network)
+	pool := &Pool{
+		config:        config,
+		chainConfig:   chainConfig,
+		signer:        types.LatestSigner(chainConfig),
+		getTime:       time.Now,
+		recoverySlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		retryLimiter:  rate.NewLimiter(retryBytesPerSecond, retryBytesPerSecond),
+		hasUnsent:     make(chan struct{}, 1),
+		hasNewPayload: make(chan struct{}, 1),
+		table:         newTable(config.Network.ValidatorSet.Size(), config.Self),
+		payloads:      newPayloadTracker(config.Network.Limits.Gas),
+	}
+	pool.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
+		ID: p2p.ChannelTransactions, MaxMessageBytes: maxBatchMessageBytes, Bulk: true, Handle: pool.receiveBatch,
+	})
+	return pool
+}
+
+// Run forwards transactions and follows the chain until ctx ends or reading the chain fails.
+func (p *Pool) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		p.forwardSubmissions(ctx)
+		return nil
+	})
+	group.Go(func() error { return p.followChain(ctx) })
+	return group.Wait()
+}
+
+func (p *Pool) followChain(ctx context.Context) error {
+	for {
+		_, headChanged := p.config.Chain.Head().Watch()
+		if err := p.maintainEntries(); err != nil {
+			return err
+		}
+		select {
+		case <-headChanged:
+		case <-p.hasNewPayload:
+		case <-time.After(maintenanceInterval):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (p *Pool) maintainEntries() error {
+	if _, err := p.syncHead(); err != nil {
+		return err
+	}
+	p.expireEntries()
+	return p.retrySubmissions()
+}
+
+// ObservePayload records a payload that this validator has built or verified.
+func (p *Pool) ObservePayload(payload *protocol.SealedPayload) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.payloads.addProposal(payload)
+	signalEvent(p.hasNewPayload)
+}
+
+// FinalizePayload records a finalized payload. Calls are in height order.
+func (p *Pool) FinalizePayload(payload *protocol.SealedPayload) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.payloads.addFinalized(payload)
+	signalEvent(p.hasNewPayload)
+}
+
+// GetPendingNonce returns the nonce that follows the executed transactions of address and those
+// in this pool that continue them without a gap.
+func (p *Pool) GetPendingNonce(address common.Address) (nonce uint64, err error) {
+	err = p.accessSender(address, func(sender senderState) error {
+		for nonce = sender.nonce; p.table.getEntry(address, nonce) != nil; {
+			nonce++
+		}
+		return nil
+	})
+	return nonce, err
+}
+
+// GetPendingTransaction returns the unexecuted transaction with hash, or nil if the pool lacks it.
+func (p *Pool) GetPendingTransaction(hash common.Hash) *execution.Transaction {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if entry := p.table.entryByHash[hash]; entry != nil {
+		return entry.Transaction
+	}
+	return nil
+}
+
+// signalEvent fills a channel of capacity 1 without blocking.
+func signalEvent(event chan<- struct{}) {
+	select {
+	case event <- struct{}{}:
+	default:
+	}
+}

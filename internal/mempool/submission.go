@@ -1,0 +1,91 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+var errExecutionBehind = fmt.Errorf("%w: execution is behind ordering", ErrOverloaded)
+
+// Submission reports the outcome of a transaction that this validator accepted from a client.
+type Submission struct {
+	hash common.Hash
+	done chan struct{}
+	err  error
+}
+
+func newSubmission(hash common.Hash) *Submission {
+	return &Submission{hash: hash, done: make(chan struct{})}
+}
+
+// Hash returns the transaction's hash.
+func (s *Submission) Hash() common.Hash { return s.hash }
+
+// Done returns a channel that is closed when the transaction has left the pool.
+func (s *Submission) Done() <-chan struct{} { return s.done }
+
+// Err may be called once Done is closed. It returns nil if the transaction is in an executed block,
+// and otherwise an error that wraps ErrReplaced, ErrExpired, ErrSkipped, ErrOverloaded or
+// core.ErrNonceTooLow.
+func (s *Submission) Err() error { return s.err }
+
+func (s *Submission) complete(err error) {
+	s.err = err
+	close(s.done)
+}
+
+// Submit is SubmitTracked for a caller that does not wait for the outcome.
+func (p *Pool) Submit(raw []byte) (common.Hash, error) {
+	submission, err := p.SubmitTracked(raw)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return submission.hash, nil
+}
+
+// SubmitTracked validates and retains the signed transaction raw, and forwards it until it leaves
+// the pool. It also succeeds for a transaction that is already pooled or executed. A refusal wraps
+// ErrOverloaded or one of go-ethereum's error values.
+func (p *Pool) SubmitTracked(raw []byte) (*Submission, error) {
+	if len(raw) > maxTransactionBytes {
+		return nil, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
+	}
+	submission, err := p.admitSubmission(raw)
+	if !errors.Is(err, core.ErrNonceTooLow) && !errors.Is(err, ErrOverloaded) {
+		return submission, err
+	}
+	submission = newSubmission(crypto.Keccak256Hash(raw))
+	if _, isExecuted, lookupErr := p.config.Chain.GetTransactionLocation(submission.hash); lookupErr != nil {
+		return nil, lookupErr
+	} else if !isExecuted {
+		return nil, err
+	}
+	submission.complete(nil)
+	return submission, nil
+}
+
+func (p *Pool) admitSubmission(raw []byte) (*Submission, error) {
+	if _, err := p.syncHead(); err != nil {
+		return nil, err
+	}
+	// This refusal precedes sender recovery, so that it takes little CPU time from execution.
+	if p.isExecutionBehind() && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) == nil {
+		return nil, errExecutionBehind
+	}
+	transaction, err := p.config.Transactions.Decode(raw)
+	if err != nil {
+		return nil, err
+	}
+	return p.admitTransaction(transaction, p.table.origins[p.config.Self])
+}
+
+func (p *Pool) isExecutionBehind() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.payloads.isExecutionBehind()
+}
