@@ -131,11 +131,11 @@ func (o *Observer) fetchFromValidators(ctx context.Context, hash chainhash.Hash)
 
 // acceptBody stores a needed body that matches its header. It returns only local failures.
 func (o *Observer) acceptBody(received delivery) error {
-	block := btcutil.NewBlock(received.block)
-	hash := *block.Hash()
+	hash := received.block.BlockHash()
 	if !o.acceptsBody(hash) {
 		return nil
 	}
+	block := btcutil.NewBlockFromBlockAndBytes(received.block, received.raw)
 	if err := checkCommitment(block); err != nil {
 		o.config.Logger.Warn("dropped an external body", "source", o.describeSource(received.source), "error", err)
 		o.failRequest(request{received.source, hash})
@@ -191,5 +191,5 @@ func (o *Observer) loadBlock(hash chainhash.Hash) (*btcutil.Block, error) {
 	if err != nil || block.BlockHash() != hash {
 		return nil, errkind.Corruptf("stored body %s has a valid checksum but holds other data", hash)
 	}
-	return btcutil.NewBlock(block), nil
+	return btcutil.NewBlockFromBlockAndBytes(block, raw), nil
 }

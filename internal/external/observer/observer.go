@@ -28,6 +28,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/blockstore"
 	"github.com/pinchain/pinchain/internal/external/headertree"
@@ -121,7 +122,9 @@ func Open(config Config) (*Observer, error) {
 
 func (o *Observer) load() error {
 	executedPin, err := o.store.LoadExecutedPin()
-	if err != nil {
+	if errors.Is(err, errkind.ErrCorrupt) {
+		o.config.Logger.Warn("saved executed pin is damaged; using the genesis pin until execution sets another", "error", err)
+	} else if err != nil {
 		return err
 	}
 	if o.headers, err = loadHeaderChain(o.store, o.config); err != nil {
