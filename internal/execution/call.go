@@ -14,7 +14,6 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
-	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution/state"
 )
 
@@ -40,10 +39,20 @@ func (e *RevertError) Error() string {
 
 func (e *RevertError) Unwrap() error { return vm.ErrExecutionReverted }
 
+// CallError reports that a call is not a valid message, or halted with an exception. It is never a
+// local failure. It has the text of its cause, on which Ethereum clients match.
+type CallError struct {
+	cause error
+}
+
+func (e *CallError) Error() string { return e.cause.Error() }
+
+func (e *CallError) Unwrap() error { return e.cause }
+
 // Call runs call after the block, with the block's header and pin, and returns the output. As in
 // eth_call, the nonce is not checked, and a call without fees runs with a base fee of zero.
-// A revert is a *RevertError. Other failures of the call wrap the error values of go-ethereum's
-// packages core and vm. errkind.ErrUnavailable means that the pin's view is no longer held.
+// A failure of the call itself is a *RevertError or a *CallError. errkind.ErrUnavailable means
+// that the view at the pin is no longer held.
 func (s *State) Call(ctx context.Context, call ethereum.CallMsg) ([]byte, error) {
 	simulation, err := s.newSimulation(call)
 	if err != nil {
@@ -72,7 +81,7 @@ func (s *State) EstimateGas(ctx context.Context, call ethereum.CallMsg) (uint64,
 	result, err := simulation.runMessage(ctx, allowance)
 	switch {
 	case isGasLimitTooLow(err) || err == nil && errors.Is(result.Err, vm.ErrOutOfGas):
-		return 0, fmt.Errorf("gas required exceeds allowance (%d): %w", allowance, vm.ErrOutOfGas)
+		return 0, &CallError{fmt.Errorf("gas required exceeds allowance (%d)", allowance)}
 	case err != nil:
 		return 0, err
 	case result.Failed():
@@ -95,7 +104,7 @@ func (s *State) computeGasAllowance(message *core.Message) (uint64, error) {
 		return 0, err
 	}
 	if !balance.Gt(message.Value) {
-		return 0, fmt.Errorf("%w: address %s has %s wei, and the value is %s", core.ErrInsufficientFunds, message.From, balance, message.Value)
+		return 0, &CallError{fmt.Errorf("%w: address %s has %s wei, and the value is %s", core.ErrInsufficientFunds, message.From, balance, message.Value)}
 	}
 	if affordable := balance.Div(balance.Sub(balance, message.Value), message.GasFeeCap); affordable.LtUint64(allowance) {
 		return affordable.Uint64(), nil
@@ -114,7 +123,7 @@ type simulation struct {
 func (s *State) newSimulation(call ethereum.CallMsg) (*simulation, error) {
 	message, err := convertCall(call, s.header.BaseFee)
 	if err != nil {
-		return nil, err
+		return nil, &CallError{err}
 	}
 	view, err := s.processor.views.GetView(s.header.Payload.Pin.Hash)
 	if err != nil {
@@ -139,7 +148,10 @@ func (s *simulation) runMessage(ctx context.Context, gasLimit uint64) (*core.Exe
 	if err := machine.checkResults(ctx); err != nil {
 		return nil, err
 	}
-	return result, rejection
+	if rejection != nil {
+		return nil, &CallError{rejection}
+	}
+	return result, nil
 }
 
 // searchGasLimit bisects the gas limits up to sufficient, with which the message consumed peakGas
@@ -169,18 +181,21 @@ func isGasLimitTooLow(err error) bool {
 }
 
 func convertFailure(result *core.ExecutionResult) error {
-	if errors.Is(result.Err, vm.ErrExecutionReverted) {
+	switch {
+	case errors.Is(result.Err, vm.ErrExecutionReverted):
 		return &RevertError{Data: result.Revert()}
+	case result.Failed():
+		return &CallError{result.Err}
 	}
-	return result.Err
+	return nil
 }
 
 func convertCall(call ethereum.CallMsg, baseFee *big.Int) (*core.Message, error) {
 	if len(call.BlobHashes) > 0 {
-		return nil, errkind.Invalidf("%w: blob transaction", core.ErrTxTypeNotSupported)
+		return nil, fmt.Errorf("%w: blob transaction", core.ErrTxTypeNotSupported)
 	}
 	if call.GasPrice != nil && (call.GasFeeCap != nil || call.GasTipCap != nil) {
-		return nil, errkind.Invalidf("both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified")
+		return nil, errors.New("both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified")
 	}
 	value, valueErr := convertAmount("value", call.Value)
 	feeCap, feeCapErr := convertAmount("maxFeePerGas", cmp.Or(call.GasPrice, call.GasFeeCap))
@@ -211,7 +226,7 @@ func convertCall(call ethereum.CallMsg, baseFee *big.Int) (*core.Message, error)
 func convertAmount(name string, amount *big.Int) (*uint256.Int, error) {
 	converted := new(uint256.Int)
 	if amount != nil && (amount.Sign() < 0 || converted.SetFromBig(amount)) {
-		return nil, errkind.Invalidf("%s is %s, expected an unsigned 256-bit integer", name, amount)
+		return nil, fmt.Errorf("%s is %s, expected an unsigned 256-bit integer", name, amount)
 	}
 	return converted, nil
 }

@@ -20,6 +20,9 @@ type checkedStore struct {
 
 // Get implements ethdb.KeyValueReader.
 func (s *checkedStore) Get(key []byte) (value []byte, err error) {
+	if err := s.getFailure(); err != nil {
+		return nil, err
+	}
 	defer func() {
 		// Pebble reports a checksum mismatch to its logger, and go-ethereum's logger panics.
 		if cause := recover(); cause != nil {
@@ -30,6 +33,15 @@ func (s *checkedStore) Get(key []byte) (value []byte, err error) {
 		}
 	}()
 	return s.KeyValueStore.Get(key)
+}
+
+// Close implements io.Closer. It leaves a corrupt store open, because the recovered panic leaked
+// file references, on which Pebble's Close would panic again.
+func (s *checkedStore) Close() error {
+	if err := s.getFailure(); errors.Is(err, errkind.ErrCorrupt) {
+		return err
+	}
+	return s.KeyValueStore.Close()
 }
 
 func (s *checkedStore) getFailure() error {

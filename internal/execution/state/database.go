@@ -8,6 +8,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -63,7 +64,11 @@ func Open(directory string, cacheBytes int64) (*Database, error) {
 		TrienodeHistory:  -1,
 		SnapshotNoBuild:  true, // ImportGenesis writes the flat state
 	}})
-	return &Database{disk: disk, tries: tries, states: gethstate.NewMPTDatabase(tries, nil)}, nil
+	database := &Database{disk: disk, tries: tries, states: gethstate.NewMPTDatabase(tries, nil)}
+	if err := disk.getFailure(); err != nil {
+		return nil, fmt.Errorf("open state database in %s: %w", directory, cmp.Or(database.Close(), err))
+	}
+	return database, nil
 }
 
 // HasState reports whether the state with the given root is readable.

@@ -1,0 +1,59 @@
+package execution
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+)
+
+func FuzzDecodeAgreesWithReadGasLimit(f *testing.F) {
+	cache := NewTransactionCache(protocoltest.NewFixture(f, 1).Network)
+	key := crypto.ToECDSAUnsafe(crypto.Keccak256(nil))
+	for _, data := range []types.TxData{
+		&types.LegacyTx{Nonce: 1, Gas: 2}, &types.AccessListTx{Nonce: 3, Gas: 400}, &types.DynamicFeeTx{Gas: 1<<64 - 1}, &types.SetCodeTx{Gas: 21_000},
+	} {
+		raw, err := types.MustSignNewTx(key, cache.signer, data).MarshalBinary()
+		require.NoError(f, err)
+		transaction, err := cache.Decode(raw)
+		require.NoError(f, err)
+		require.Equal(f, crypto.PubkeyToAddress(key.PublicKey), transaction.Sender)
+		f.Add(raw)
+		f.Add(raw[:len(raw)/2])
+	}
+	f.Add([]byte{})
+	f.Add([]byte{types.BlobTxType})
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		gasLimit, readErr := ReadGasLimit(raw)
+		buffer := bytes.Clone(raw)
+		transaction, err := cache.Decode(buffer)
+		if err != nil {
+			require.ErrorIs(t, err, errkind.ErrInvalid)
+			return
+		}
+		clear(buffer)
+		require.NoError(t, readErr)
+		require.Equal(t, transaction.Gas(), gasLimit)
+		require.Equal(t, crypto.Keccak256Hash(transaction.Raw), transaction.Hash())
+		cached, err := cache.Decode(raw)
+		require.NoError(t, err)
+		require.Same(t, transaction, cached)
+	})
+}
+
+func TestSizedCacheEvictsLeastRecentlyUsedValues(t *testing.T) {
+	cache := newSizedCache[string](10, func(size int) int { return size })
+	cache.addValue("a", 4)
+	cache.addValue("b", 4)
+	cache.addValue("b", 4)
+	cache.getValue("a")
+	cache.addValue("c", 4)
+	require.Equal(t, []string{"a", "c"}, cache.entries.Keys())
+	cache.addValue("oversized", 11)
+	require.Equal(t, []string{"oversized"}, cache.entries.Keys())
+}
