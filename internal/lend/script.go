@@ -73,7 +73,7 @@ func ParseExternalAddress(text string, params *chaincfg.Params) ([]byte, error) 
 
 // ParseOutpoint parses TXID:VOUT, with the txid in display order and an optional 0x prefix.
 func ParseOutpoint(text string) (wire.OutPoint, error) {
-	txidText, voutText, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(text), "0x"), ":")
+	txidText, voutText, _ := strings.Cut(trimHex(text), ":")
 	txid, txidErr := chainhash.NewHashFromStr(txidText)
 	vout, voutErr := strconv.ParseUint(voutText, 10, 32)
 	if len(txidText) != chainhash.MaxHashStringSize || txidErr != nil || voutErr != nil {

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+func init() { subcommands = append(subcommands, newLendCommand(dialLendNode)) }
+
+// lendNode is a connection to one node.
+type lendNode interface {
+	lend.Node
+	Close()
+}
+
+type lendDialer func(ctx context.Context, url, genesisPath string) (lendNode, error)
+
+func dialLendNode(ctx context.Context, url, genesisPath string) (lendNode, error) {
+	return client.Dial(ctx, url, genesisPath)
+}
+
+func newLendCommand(dial lendDialer) *cobra.Command {
+	session := &lendSession{dial: dial}
+	command := &cobra.Command{
+		Use:   "lend",
+		Short: "Use and operate Dolmen Lend",
+		Long: `Use and operate Dolmen Lend. Each transaction waits for a verified receipt.
+
+ACCOUNT is a hex address or the name of a devnet account (operator, 0, 1, ...).
+An optional ACCOUNT defaults to the signing account.
+AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	flags := command.PersistentFlags()
+	flags.StringVar((*string)(&session.directory), "dir", layout.DefaultDirectory, "devnet directory that supplies the defaults of the other flags")
+	flags.StringVar(&session.rpcURL, "rpc", "", "RPC URL (default: the devnet's first validator)")
+	flags.StringVar(&session.genesisPath, "genesis", "", "genesis file (default: the devnet's)")
+	flags.StringVar(&session.deploymentPath, "deployment", "", "deployment record (default: the devnet's)")
+	flags.StringVar(&session.contract, "contract", "", "contract address; trusts the node for the custodian keys, unlike --deployment")
+	flags.StringVar(&session.accountName, "account", "", "devnet account that signs (default: 0, or operator for operator commands)")
+	flags.StringVar(&session.keyPath, "key-file", "", "file with the hex private key that signs")
+	flags.DurationVar(&session.timeout, "timeout", time.Minute, "timeout of the whole command")
+	command.MarkFlagsMutuallyExclusive("account", "key-file")
+	command.MarkFlagsMutuallyExclusive("contract", "deployment")
+
+	addGroup := func(title, defaultAccountName string, verbs []*cobra.Command) {
+		command.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, verb := range verbs {
+			verb.GroupID = title
+			verb.PreRun = func(*cobra.Command, []string) { session.defaultAccountName = defaultAccountName }
+		}
+		command.AddCommand(verbs...)
+	}
+	addGroup("Queries:", "0", session.newQueryVerbs())
+	addGroup("User commands:", "0", session.newUserVerbs())
+	addGroup("Operator commands:", layout.OperatorAccount, session.newOperatorVerbs())
+	return command
+}
+
+// lendAction runs a verb with its positional arguments.
+type lendAction func(ctx context.Context, args []string) error
+
+// newVerb returns a subcommand that connects to the node and loads the deployment before action.
+func (s *lendSession) newVerb(usage, summary string, action lendAction) *cobra.Command {
+	return s.newConnectedVerb(usage, summary, func(ctx context.Context, args []string) error {
+		if err := s.loadDeployment(ctx); err != nil {
+			return err
+		}
+		return action(ctx, args)
+	})
+}
+
+// newConnectedVerb takes the argument count from usage: "[X]" is optional and "X..." repeats.
+func (s *lendSession) newConnectedVerb(usage, summary string, action lendAction) *cobra.Command {
+	return &cobra.Command{
+		Use:   usage,
+		Short: summary,
+		Args: func(command *cobra.Command, args []string) error {
+			maxCount := strings.Count(usage, " ")
+			if len(args) < maxCount-strings.Count(usage, "[") || (len(args) > maxCount && !strings.HasSuffix(usage, "...")) {
+				return fmt.Errorf("wrong number of arguments (%d); usage: %s", len(args), command.UseLine())
+			}
+			return nil
+		},
+		RunE: func(command *cobra.Command, args []string) error {
+			if s.timeout <= 0 {
+				return fmt.Errorf("--timeout is %s, expected a positive duration", s.timeout)
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), s.timeout)
+			defer cancel()
+			if err := s.connectNode(ctx); err != nil {
+				return err
+			}
+			defer s.node.Close()
+			s.command = command
+			return action(ctx, args)
+		},
+	}
+}

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+func (s *lendSession) newOperatorVerbs() []*cobra.Command {
+	defaults := lend.DefaultParameters(nil)
+	deploy := s.newConnectedVerb("deploy", "Deploy the token and the contract, and write a new --deployment record", s.deployContracts)
+	deploy.Flags().String("custodian-key", "", "hex public key that controls the deposits (default: the devnet's)")
+	deploy.Flags().String("pool", lend.FormatDecimal(defaults.PoolAmount, lend.TokenDecimals), "AMOUNT to mint into the pool")
+	deploy.Flags().String("price", lend.FormatDecimal(defaults.Price, lend.TokenDecimals), "initial price of one coin")
+	configure := s.newTransactionVerb("configure", "Change the parameters that are given as flags", s.configureContract)
+	for _, setting := range lend.ListSettings(&defaults.Risk) {
+		deploy.Flags().String(setting.Name, setting.Format(), setting.Description)
+		configure.Flags().String(setting.Name, "", setting.Description)
+	}
+	return []*cobra.Command{
+		deploy,
+		configure,
+		s.newTransactionVerb("price AMOUNT", "Set the price of one coin", s.bindAmount((*lend.Client).SetPrice)),
+		s.newTransactionVerb("mint AMOUNT [ACCOUNT]", "Issue loan tokens", s.bindAmountAndAccount((*lend.Client).MintTokens)),
+		s.newTransactionVerb("fund AMOUNT", "Move your loan tokens into the pool", s.bindAmount((*lend.Client).FundPool)),
+		s.newTransactionVerb("withdraw AMOUNT [ACCOUNT]", "Move loan tokens out of the pool", s.bindAmountAndAccount((*lend.Client).WithdrawPool)),
+		s.newTransactionVerb("pause", "Stop claims, loans, releases and liquidations", s.bindClient((*lend.Client).Pause)),
+		s.newTransactionVerb("unpause", "Resume after pause", s.bindClient((*lend.Client).Unpause)),
+		s.newTransactionVerb("grant ROLE ACCOUNT", "Grant a role: "+lend.RoleNames, s.bindRole((*lend.Client).GrantRole)),
+		s.newTransactionVerb("revoke ROLE ACCOUNT", "Revoke a role", s.bindRole((*lend.Client).RevokeRole)),
+		s.newTransactionVerb("add-custodian-key PUBLIC_KEY", "Add a key version for new deposits, also to the --deployment record", s.addCustodianKey),
+		s.newTransactionVerb("upgrade", "Upgrade the contract to the version in this program", s.bindClient((*lend.Client).UpgradeContract)),
+	}
+}
+
+// bindClient adapts an operation that has no arguments.
+func (s *lendSession) bindClient(operation func(*lend.Client, context.Context) (*types.Receipt, error)) lendTransaction {
+	return func(ctx context.Context, _ []string) (*types.Receipt, error) { return operation(s.client, ctx) }
+}
+
+// bindRole adapts an operation to the arguments ROLE ACCOUNT.
+func (s *lendSession) bindRole(
+	operation func(*lend.Client, context.Context, lend.Role, common.Address) (*types.Receipt, error),
+) lendTransaction {
+	return func(ctx context.Context, args []string) (*types.Receipt, error) {
+		role, roleErr := lend.ParseRole(args[0])
+		account, accountErr := s.parseAccount(args[1])
+		if err := errors.Join(roleErr, accountErr); err != nil {
+			return nil, err
+		}
+		return operation(s.client, ctx, role, account)
+	}
+}
+
+func (s *lendSession) deployContracts(ctx context.Context, _ []string) error {
+	if s.contract != "" {
+		return errors.New("--contract does not apply to deploy")
+	}
+	parameters, parametersErr := s.parseDeployFlags()
+	key, keyErr := s.loadSigningKey()
+	if err := errors.Join(parametersErr, keyErr); err != nil {
+		return err
+	}
+	// Creating the file first finds an unusable path before any gas is spent.
+	path := s.getDeploymentPath()
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
+	if err != nil {
+		return fmt.Errorf("--deployment must name a new file: %w", err)
+	}
+	defer file.Close()
+	deployment, err := lend.Deploy(ctx, s.node, key, parameters)
+	if err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	s.printField("contract", deployment.Lend)
+	s.printField("token", deployment.Token)
+	s.printField("deployment record", path)
+	return deployment.Save(path)
+}
+
+func (s *lendSession) parseDeployFlags() (lend.Parameters, error) {
+	custodianKey, err := s.parseCustodianKey(s.command.Flag("custodian-key").Value.String())
+	if err != nil {
+		return lend.Parameters{}, fmt.Errorf("--custodian-key: %w", err)
+	}
+	parameters := lend.DefaultParameters(custodianKey)
+	if parameters.PoolAmount, err = lend.ParseDecimal(s.command.Flag("pool").Value.String(), lend.TokenDecimals); err != nil {
+		return lend.Parameters{}, fmt.Errorf("--pool: %w", err)
+	}
+	if parameters.Price, err = lend.ParseDecimal(s.command.Flag("price").Value.String(), lend.TokenDecimals); err != nil {
+		return lend.Parameters{}, fmt.Errorf("--price: %w", err)
+	}
+	parameters.Risk, err = s.applySettingFlags(parameters.Risk)
+	return parameters, err
+}
+
+// parseCustodianKey returns the devnet's custodian key if text is empty.
+func (s *lendSession) parseCustodianKey(text string) (*btcec.PublicKey, error) {
+	if text != "" {
+		return lend.ParsePublicKey(text)
+	}
+	key, err := lend.LoadKey(s.directory.CustodianKeyPath())
+	if err != nil {
+		return nil, err
+	}
+	return btcec.ParsePubKey(crypto.CompressPubkey(&key.PublicKey))
+}
+
+func (s *lendSession) applySettingFlags(parameters contracts.RiskParameters) (contracts.RiskParameters, error) {
+	for _, setting := range lend.ListSettings(&parameters) {
+		if flag := s.command.Flag(setting.Name); flag.Changed {
+			if err := setting.Parse(flag.Value.String()); err != nil {
+				return parameters, fmt.Errorf("--%s: %w", setting.Name, err)
+			}
+		}
+	}
+	return parameters, nil
+}
+
+func (s *lendSession) configureContract(ctx context.Context, _ []string) (*types.Receipt, error) {
+	current, err := s.client.GetParameters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	parameters, err := s.applySettingFlags(current)
+	if err != nil {
+		return nil, err
+	}
+	if parameters == current {
+		return nil, errors.New("no flag changes a parameter; see --help")
+	}
+	return s.client.SetParameters(ctx, parameters)
+}
+
+func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*types.Receipt, error) {
+	key, err := lend.ParsePublicKey(args[0])
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := s.client.AddCustodianKey(ctx, key)
+	if err != nil || s.contract != "" {
+		return receipt, err
+	}
+	deployment := s.client.Deployment
+	deployment.CustodianKeys = append(deployment.CustodianKeys, key.SerializeCompressed())
+	if err := deployment.Save(s.getDeploymentPath()); err != nil {
+		return nil, fmt.Errorf("the contract has the new key, but custodian_keys in the deployment record does not: %w", err)
+	}
+	return receipt, nil
+}

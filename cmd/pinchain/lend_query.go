@@ -1,0 +1,157 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+func (s *lendSession) newQueryVerbs() []*cobra.Command {
+	payouts := s.newVerb("payouts", "List releases and liquidations with their payment status", s.printPayouts)
+	payouts.Flags().Uint64("start", 0, "index of the first payout")
+	return []*cobra.Command{
+		s.newVerb("status", "Show the contract's addresses, pool, price and parameters", s.printStatus),
+		s.newVerb("address [ACCOUNT]", "Print an account's deposit address on the external chain", s.printDepositAddress),
+		s.newVerb("balance [ACCOUNT]", "Print an account's loan tokens", s.printBalance),
+		s.newVerb("position [ACCOUNT]", "Show an account's collateral, debt and deposits", s.printPosition),
+		s.newVerb("output OUTPUT", "Show the state of a credited output", s.printOutput),
+		payouts,
+	}
+}
+
+func (s *lendSession) printStatus(ctx context.Context, _ []string) error {
+	isPaused, err := s.reader.IsPaused(ctx)
+	if err != nil {
+		return err
+	}
+	pool, err := s.reader.GetBalance(ctx, s.reader.Deployment.Lend)
+	if err != nil {
+		return err
+	}
+	price, err := s.reader.GetPrice(ctx)
+	if err != nil {
+		return err
+	}
+	parameters, err := s.reader.GetParameters(ctx)
+	if err != nil {
+		return err
+	}
+	s.printField("contract", s.reader.Deployment.Lend)
+	s.printField("token", s.reader.Deployment.Token)
+	s.printField("paused", isPaused)
+	s.printField("pool", lend.FormatAmount(pool))
+	s.printField("price", fmt.Sprintf("%s per coin, set %s ago", lend.FormatAmount(price.Price), time.Duration(price.Age)*time.Second))
+	for _, setting := range lend.ListSettings(&parameters) {
+		s.printField(setting.Name, setting.Format())
+	}
+	return nil
+}
+
+func (s *lendSession) printDepositAddress(_ context.Context, args []string) error {
+	account, err := s.parseOptionalAccount(args)
+	if err != nil {
+		return err
+	}
+	scheme, err := s.reader.GetDepositScheme()
+	if err != nil {
+		return err
+	}
+	s.printLine("%s", s.formatScript(scheme.BuildOutputScript(account)))
+	return nil
+}
+
+func (s *lendSession) printBalance(ctx context.Context, args []string) error {
+	account, err := s.parseOptionalAccount(args)
+	if err != nil {
+		return err
+	}
+	balance, err := s.reader.GetBalance(ctx, account)
+	if err != nil {
+		return err
+	}
+	s.printLine("%s", lend.FormatAmount(balance))
+	return nil
+}
+
+func (s *lendSession) printPosition(ctx context.Context, args []string) error {
+	account, err := s.parseOptionalAccount(args)
+	if err != nil {
+		return err
+	}
+	position, err := s.reader.GetPosition(ctx, account)
+	if err != nil {
+		return err
+	}
+	s.printField("account", account)
+	s.printField("collateral", lend.FormatValue(position.Collateral))
+	s.printField("debt", lend.FormatAmount(position.Debt))
+	s.printField("debt limit", lend.FormatAmount(position.DebtLimit))
+	s.printField("bad debt", lend.FormatAmount(position.BadDebt))
+	s.printField("liquidatable", position.Liquidatable)
+	for _, deposit := range position.Deposits {
+		s.printDeposit(deposit)
+	}
+	return nil
+}
+
+func (s *lendSession) printOutput(ctx context.Context, args []string) error {
+	deposit, err := s.findDeposit(ctx, args[0])
+	if err != nil {
+		return err
+	}
+	s.printField("account", deposit.Account)
+	s.printField("key version", deposit.KeyVersion)
+	s.printDeposit(deposit)
+	return nil
+}
+
+func (s *lendSession) printDeposit(deposit contracts.DepositView) {
+	description := fmt.Sprintf("%s  %s  %s", lend.GetOutpoint(deposit), lend.FormatValue(deposit.Value), lend.DepositState(deposit.State))
+	switch state := lend.DepositState(deposit.State); {
+	case state == lend.DepositCredited && !deposit.Spendable:
+		description += " (counts as zero; impairment not recorded yet)"
+	case state == lend.DepositImpaired && deposit.Spendable:
+		description += " (counts again; restoration not recorded yet)"
+	}
+	s.printField("deposit", description)
+}
+
+func (s *lendSession) printPayouts(ctx context.Context, _ []string) error {
+	startIndex, err := s.command.Flags().GetUint64("start")
+	if err != nil {
+		return err
+	}
+	for index := startIndex; ; {
+		payouts, err := s.reader.ListPayouts(ctx, index)
+		if err != nil {
+			return err
+		}
+		for _, payout := range payouts {
+			s.printPayout(index, payout)
+			index++
+		}
+		if len(payouts) < lend.PayoutPageLength {
+			s.printField("payouts listed", index-startIndex)
+			return nil
+		}
+	}
+}
+
+func (s *lendSession) printPayout(index uint64, payout contracts.PayoutView) {
+	s.printField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, recorded in block %d", lend.PayoutStatus(payout.Status), payout.LocalHeight))
+	s.printDeposit(payout.Deposit)
+	s.printField("payee", s.formatScript(payout.PayeeScript)+"  "+lend.FormatValue(payout.PayeeValue))
+	if payout.SurplusValue != 0 {
+		s.printField("surplus", s.formatScript(payout.SurplusScript)+"  "+lend.FormatValue(payout.SurplusValue))
+	}
+	s.printLine("")
+}
+
+func (s *lendSession) formatScript(script []byte) string {
+	return lend.FormatScript(script, s.node.Verifier().ExternalParams())
+}

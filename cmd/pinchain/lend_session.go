@@ -1,0 +1,155 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+// lendSession is the state of one `pinchain lend` invocation.
+type lendSession struct {
+	dial lendDialer
+
+	directory          layout.Directory
+	rpcURL             string
+	genesisPath        string
+	deploymentPath     string
+	contract           string
+	accountName        string
+	defaultAccountName string
+	keyPath            string
+	timeout            time.Duration
+
+	// These are set before a verb's action runs; client only for a verb that sends transactions.
+	command *cobra.Command
+	node    lendNode
+	reader  *lend.Reader
+	client  *lend.Client
+}
+
+func (s *lendSession) connectNode(ctx context.Context) (err error) {
+	if s.rpcURL == "" {
+		urls, err := s.directory.ReadRPCURLs()
+		if err != nil {
+			return err
+		}
+		s.rpcURL = urls[0]
+	}
+	s.node, err = s.dial(ctx, s.rpcURL, cmp.Or(s.genesisPath, s.directory.GenesisPath()))
+	return err
+}
+
+func (s *lendSession) getDeploymentPath() string {
+	return cmp.Or(s.deploymentPath, s.directory.LendPath())
+}
+
+func (s *lendSession) loadDeployment(ctx context.Context) error {
+	deployment, err := s.resolveDeployment(ctx)
+	s.reader = lend.NewReader(s.node, deployment)
+	return err
+}
+
+func (s *lendSession) resolveDeployment(ctx context.Context) (lend.Deployment, error) {
+	if s.contract != "" {
+		address, err := lend.ParseAddress(s.contract)
+		if err != nil {
+			return lend.Deployment{}, fmt.Errorf("--contract: %w", err)
+		}
+		return lend.FetchDeployment(ctx, s.node, address)
+	}
+	deployment, err := lend.LoadDeployment(s.getDeploymentPath())
+	if err != nil {
+		return lend.Deployment{}, fmt.Errorf("read the deployment record (see --deployment and --contract): %w", err)
+	}
+	return deployment, deployment.CheckCurrent(ctx, s.node)
+}
+
+func (s *lendSession) loadSigningKey() (*ecdsa.PrivateKey, error) {
+	if s.keyPath != "" {
+		return lend.LoadKey(s.keyPath)
+	}
+	return s.loadNamedKey(cmp.Or(s.accountName, s.defaultAccountName))
+}
+
+func (s *lendSession) loadNamedKey(name string) (*ecdsa.PrivateKey, error) {
+	key, err := lend.LoadKey(s.directory.AccountKeyPath(strings.TrimSpace(name)))
+	if err != nil {
+		return nil, fmt.Errorf("devnet account %q: %w", name, err)
+	}
+	return key, nil
+}
+
+// parseAccount accepts a hex address or the name of a devnet account.
+func (s *lendSession) parseAccount(text string) (common.Address, error) {
+	if strings.HasPrefix(text, "0x") || len(text) > common.AddressLength {
+		return lend.ParseAddress(text)
+	}
+	return deriveLendAddress(s.loadNamedKey(text))
+}
+
+// parseOptionalAccount returns the signing account if args is empty.
+func (s *lendSession) parseOptionalAccount(args []string) (common.Address, error) {
+	if len(args) == 0 {
+		return deriveLendAddress(s.loadSigningKey())
+	}
+	return s.parseAccount(args[0])
+}
+
+func deriveLendAddress(key *ecdsa.PrivateKey, err error) (common.Address, error) {
+	if err != nil {
+		return common.Address{}, err
+	}
+	return crypto.PubkeyToAddress(key.PublicKey), nil
+}
+
+// findDeposit returns the credit of an OUTPUT argument.
+func (s *lendSession) findDeposit(ctx context.Context, text string) (contracts.DepositView, error) {
+	outpoint, err := lend.ParseOutpoint(text)
+	if err != nil {
+		return contracts.DepositView{}, err
+	}
+	return s.reader.GetDeposit(ctx, outpoint)
+}
+
+// lendTransaction sends a verb's transaction through lendSession.client.
+type lendTransaction func(ctx context.Context, args []string) (*types.Receipt, error)
+
+// newTransactionVerb returns a subcommand that runs send and prints the receipt's events.
+func (s *lendSession) newTransactionVerb(usage, summary string, send lendTransaction) *cobra.Command {
+	return s.newVerb(usage, summary, func(ctx context.Context, args []string) error {
+		key, err := s.loadSigningKey()
+		if err != nil {
+			return err
+		}
+		s.client = lend.NewClient(s.node, s.reader.Deployment, key)
+		receipt, err := send(ctx, args)
+		if err != nil {
+			return err
+		}
+		s.printLine("Transaction %s is final in block %d (receipt verified).", receipt.TxHash, receipt.BlockNumber)
+		for _, line := range s.client.Deployment.DescribeEvents(receipt) {
+			s.printLine("  %s", line)
+		}
+		return nil
+	})
+}
+
+func (s *lendSession) printLine(format string, args ...any) {
+	fmt.Fprintf(s.command.OutOrStdout(), format+"\n", args...)
+}
+
+func (s *lendSession) printField(name string, value any) {
+	s.printLine("%-23s%v", name+":", value)
+}

@@ -1,0 +1,57 @@
+package lend
+
+import (
+	"crypto/ecdsa"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+// LoadKey reads a file with one hex secp256k1 private key.
+func LoadKey(path string) (*ecdsa.PrivateKey, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	key, err := crypto.HexToECDSA(trimHex(strings.TrimPrefix(string(content), "\ufeff")))
+	if err != nil {
+		return nil, fmt.Errorf("%s: expected a private key of 64 hex digits: %w", path, err)
+	}
+	return key, nil
+}
+
+// ParseAddress parses a hex account address. One in mixed case must have a valid EIP-55 checksum.
+func ParseAddress(text string) (common.Address, error) {
+	digits := trimHex(text)
+	if len(digits) != 2*common.AddressLength || !common.IsHexAddress(digits) {
+		return common.Address{}, fmt.Errorf("invalid address %q: expected 40 hex digits", text)
+	}
+	address := common.HexToAddress(digits)
+	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && "0x"+digits != address.Hex() {
+		return common.Address{}, fmt.Errorf("invalid address %q: its letter case fails the EIP-55 checksum", text)
+	}
+	return address, nil
+}
+
+// ParsePublicKey parses a hex secp256k1 public key.
+func ParsePublicKey(text string) (*btcec.PublicKey, error) {
+	encoding, err := hex.DecodeString(trimHex(text))
+	if err != nil {
+		return nil, fmt.Errorf("invalid public key: %w", err)
+	}
+	return btcec.ParsePubKey(encoding)
+}
+
+// trimHex removes surrounding space and the optional 0x prefix.
+func trimHex(text string) string {
+	text = strings.TrimSpace(text)
+	if strings.HasPrefix(text, "0x") || strings.HasPrefix(text, "0X") {
+		return text[2:]
+	}
+	return text
+}

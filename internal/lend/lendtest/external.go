@@ -1,0 +1,46 @@
+package lendtest
+
+import (
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/anchor"
+	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// MineBranch pins the last of blockCount new blocks on parent. The first of them holds transactions.
+func (n *Node) MineBranch(parent *externaltest.Block, blockCount int, transactions ...*wire.MsgTx) {
+	n.t.Helper()
+	n.Pin = n.External.MineEmptyBlocks(n.External.MineBlock(parent, transactions...), blockCount-1)
+	n.ExecuteBlock(n.Pin)
+}
+
+// MineBlocks is MineBranch on the pin, so transactions get blockCount confirmations.
+func (n *Node) MineBlocks(blockCount int, transactions ...*wire.MsgTx) {
+	n.t.Helper()
+	n.MineBranch(n.Pin, blockCount, transactions...)
+}
+
+// AdvanceTime executes an empty block that is duration later than the head, and keeps the pin.
+func (n *Node) AdvanceTime(duration time.Duration) {
+	n.t.Helper()
+	head := n.GetHeadPayload()
+	n.ExecutePayload(head.NewChild(head.Timestamp + protocol.Timestamp(duration.Milliseconds())).Seal())
+}
+
+// AnchorHead makes the current head superfinal.
+func (n *Node) AnchorHead() {
+	n.t.Helper()
+	head := n.Chain.Head().Load()
+	checkpoint := protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()}
+	script := anchor.NewCodec(n.Network).EncodeScript(protocol.CertifiedCheckpoint{
+		Checkpoint: checkpoint, Certificate: n.SignCertificate(checkpoint.Statement(), len(n.Signers)),
+	})
+	transaction := n.External.NewPayment(n.Pin, wire.NewTxOut(0, script))
+	n.MineBlocks(int(n.Network.External.ConfirmationDepth), transaction)
+	payload := n.NewPayload(n.GetHeadPayload(), nil)
+	payload.AnchorClaim = &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: script}
+	n.ExecutePayload(payload.Seal())
+}

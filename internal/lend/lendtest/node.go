@@ -1,0 +1,122 @@
+// Package lendtest runs Dolmen Lend on the real execution layer and precompile, over test chains.
+package lendtest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"path/filepath"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// SpentWindow is short, so that tests can mine past it.
+const SpentWindow = 20
+
+// Node is a lend.Node that executes each transaction in a block of its own, and answers every read
+// at the head. It builds no receipt proofs. Only the test's goroutine may use it.
+type Node struct {
+	*executiontest.Harness
+	// Pin is the pin of the head.
+	Pin *externaltest.Block
+
+	t        testing.TB
+	verifier *client.Verifier
+}
+
+// NewNode returns a Node whose pin is high enough for externaltest.Chain.NewPayment.
+func NewNode(t testing.TB) *Node {
+	t.Helper()
+	harness := executiontest.NewHarness(t, func(genesis *protocol.Genesis) { genesis.External.SpentWindow = SpentWindow })
+	genesisPath := filepath.Join(t.TempDir(), "genesis.json")
+	require.NoError(t, configfile.WriteJSON(genesisPath, &harness.Network.Genesis, 0o600))
+	verifier, err := client.LoadVerifier(genesisPath)
+	require.NoError(t, err)
+	node := &Node{Harness: harness, Pin: harness.External.Genesis, t: t, verifier: verifier}
+	node.MineBlocks(int(harness.External.Params.CoinbaseMaturity))
+	return node
+}
+
+// Verifier implements lend.Node.
+func (n *Node) Verifier() *client.Verifier { return n.verifier }
+
+// CallContract implements lend.Node.
+func (n *Node) CallContract(ctx context.Context, message ethereum.CallMsg, _ *big.Int) ([]byte, error) {
+	output, err := n.GetHeadState().Call(ctx, message)
+	return output, convertToRPCError(err)
+}
+
+// EstimateGas implements lend.Node.
+func (n *Node) EstimateGas(ctx context.Context, message ethereum.CallMsg) (uint64, error) {
+	gas, err := n.GetHeadState().EstimateGas(ctx, message)
+	return gas, convertToRPCError(err)
+}
+
+// SuggestGasTipCap implements lend.Node.
+func (*Node) SuggestGasTipCap(context.Context) (*big.Int, error) { return big.NewInt(1), nil }
+
+// HeaderByNumber implements lend.Node.
+func (n *Node) HeaderByNumber(context.Context, *big.Int) (*types.Header, error) {
+	return n.Chain.Head().Load().Header(), nil
+}
+
+// PendingNonceAt implements lend.Node.
+func (n *Node) PendingNonceAt(_ context.Context, account common.Address) (uint64, error) {
+	return n.GetHeadState().GetNonce(account)
+}
+
+// SendTransactionVerified implements lend.Node.
+func (n *Node) SendTransactionVerified(_ context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	raw, err := transaction.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	block := n.ExecuteBlock(nil, raw)
+	if len(block.Skipped) != 0 {
+		return nil, fmt.Errorf("transaction left out: %w", block.Skipped[0].Reason)
+	}
+	return block.Receipts[0], nil
+}
+
+// ExecuteCalls sends one transaction for each of inputs from the account at senderIndex, all in one
+// block, and returns their receipts. A nil recipient creates contracts.
+func (n *Node) ExecuteCalls(senderIndex int, recipient *common.Address, inputs ...[]byte) types.Receipts {
+	n.t.Helper()
+	sender := n.Accounts[senderIndex]
+	var err error
+	sender.Nonce, err = n.GetHeadState().GetNonce(sender.Address)
+	require.NoError(n.t, err)
+	var transactions [][]byte
+	for _, input := range inputs {
+		transactions = append(transactions, n.SignCall(sender, recipient, input))
+	}
+	block := n.ExecuteBlock(nil, transactions...)
+	require.Empty(n.t, block.Skipped)
+	return block.Receipts
+}
+
+// rpcRevertError has the code and data with which JSON-RPC reports a revert.
+type rpcRevertError struct{ *execution.RevertError }
+
+func (rpcRevertError) ErrorCode() int   { return 3 }
+func (e rpcRevertError) ErrorData() any { return hexutil.Encode(e.Data) }
+
+func convertToRPCError(err error) error {
+	if revert, ok := errors.AsType[*execution.RevertError](err); ok {
+		return rpcRevertError{revert}
+	}
+	return err
+}

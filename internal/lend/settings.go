@@ -1,0 +1,73 @@
+package lend
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"strings"
+	"time"
+
+	"github.com/pinchain/pinchain/contracts"
+)
+
+// Setting is the text form of one risk parameter.
+type Setting struct {
+	Name        string
+	Description string
+	// Format returns the parameter in a form that Parse accepts.
+	Format func() string
+	// Parse stores the parameter. The contract checks the parameters against each other.
+	Parse func(text string) error
+}
+
+// ListSettings returns a Setting that reads and writes each field of parameters.
+func ListSettings(parameters *contracts.RiskParameters) []Setting {
+	newPercentSetting := func(name, description string, bps *uint16) Setting {
+		return newDecimalSetting(name, description, bps, PercentDecimals, "%")
+	}
+	return []Setting{
+		newPercentSetting("loan-to-value", "debt limit, in percent of the collateral", &parameters.LoanToValueBps),
+		newPercentSetting("liquidation-threshold", "debt that permits liquidation, in percent of the collateral", &parameters.LiquidationThresholdBps),
+		newPercentSetting("liquidation-bonus", "liquidator's bonus, in percent of the repayment", &parameters.LiquidationBonusBps),
+		newPercentSetting("interest-rate", "interest, in percent a year", &parameters.InterestRateBps),
+		newDurationSetting("max-pin-age", "pin age above which claims, loans and releases are refused", &parameters.MaxPinAge),
+		newDurationSetting("max-price-age", "age above which the price is stale", &parameters.MaxPriceAge),
+		newDecimalSetting("min-deposit", "smallest output that can be claimed, in coins", &parameters.MinDepositValue, CoinDecimals, " coin"),
+	}
+}
+
+func newDecimalSetting[Field uint16 | uint64](name, description string, field *Field, decimals int, unit string) Setting {
+	formatUnits := func(units Field) string { return FormatDecimal(new(big.Int).SetUint64(uint64(units)), decimals) + unit }
+	return Setting{
+		Name:        name,
+		Description: description,
+		Format:      func() string { return formatUnits(*field) },
+		Parse: func(text string) error {
+			units, err := ParseDecimal(strings.TrimSuffix(strings.TrimSpace(text), unit), decimals)
+			if err != nil {
+				return err
+			}
+			if maximum := ^Field(0); !units.IsUint64() || units.Uint64() > uint64(maximum) {
+				return fmt.Errorf("%q exceeds the maximum of %s", text, formatUnits(maximum))
+			}
+			*field = Field(units.Uint64())
+			return nil
+		},
+	}
+}
+
+func newDurationSetting(name, description string, seconds *uint32) Setting {
+	return Setting{
+		Name:        name,
+		Description: description,
+		Format:      func() string { return (time.Duration(*seconds) * time.Second).String() },
+		Parse: func(text string) error {
+			duration, err := time.ParseDuration(strings.TrimSpace(text))
+			if err != nil || duration <= 0 || duration%time.Second != 0 || duration/time.Second > math.MaxUint32 {
+				return fmt.Errorf("invalid duration %q: expected 1..%d whole seconds with a unit, such as 30s or 1h", text, uint32(math.MaxUint32))
+			}
+			*seconds = uint32(duration / time.Second)
+			return nil
+		},
+	}
+}
