@@ -97,7 +97,7 @@ func (n *fakeNode) dial(t *testing.T) *client.Client {
 
 func (n *fakeNode) requireAccepted(t *testing.T, c *client.Client) {
 	t.Helper()
-	n.reply.Store(reply{result: n.block.NewProver(t, n.Fixture, 0).ProveReceipt(targetIndex)})
+	n.reply.Store(reply{result: n.block.NewProver(t).ProveReceipt(n.block.ProveBlock(n.Fixture, 0), targetIndex)})
 	receipt, err := c.SendTransactionVerified(t.Context(), n.block.Transactions[targetIndex])
 	require.NoError(t, err)
 	require.Equal(t, n.block.Receipts[targetIndex], receipt)
@@ -177,7 +177,7 @@ func TestConcurrentSendsReuseTheirConnections(t *testing.T) {
 	const concurrency, roundCount = 50, 5
 	node := startFakeNode(t)
 	c := node.dial(t)
-	proof := node.block.NewProver(t, node.Fixture, 0).ProveReceipt(0)
+	proof := node.block.NewProver(t).ProveReceipt(node.block.ProveBlock(node.Fixture, 0), 0)
 	for range roundCount {
 		var barrier sync.WaitGroup
 		barrier.Add(concurrency)

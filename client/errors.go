@@ -27,6 +27,7 @@ var (
 // IsRetryable reports whether the same request may succeed later or at another node: the node is
 // syncing, overloaded, unreachable or faulty, or the request timed out. It reports false for nil,
 // a refused or reverted request, ethereum.NotFound, a canceled context and a closed client.
+// An expired context is retryable with a new one, so a retry loop must also check its own context.
 func IsRetryable(err error) bool {
 	if errors.Is(err, context.Canceled) || errors.Is(err, rpc.ErrClientQuit) {
 		return false

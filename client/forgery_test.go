@@ -18,7 +18,7 @@ import (
 
 func buildProof(t *testing.T, fixture *protocoltest.Fixture, block *prooftest.Block, index uint32, descendantCount int) *receiptproof.Proof {
 	t.Helper()
-	proof, err := receiptproof.Decode(block.NewProver(t, fixture, descendantCount).ProveReceipt(index))
+	proof, err := receiptproof.Decode(block.NewProver(t).ProveReceipt(block.ProveBlock(fixture, descendantCount), index))
 	require.NoError(t, err)
 	return proof
 }

@@ -20,12 +20,12 @@ func (c *Client) GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, 
 
 // GetOutputs looks up at most pinapi.MaxQueries outpoints at the pin of a recent block.
 func (c *Client) GetOutputs(ctx context.Context, outpoints []pinapi.Outpoint, block pinapi.BlockID) (pinapi.OutputsAtPin, error) {
-	return callMethod[pinapi.OutputsAtPin](ctx, c, "pin_getOutputs", outpoints, block)
+	return callMethod[pinapi.OutputsAtPin](ctx, c, "pin_getOutputs", toArray(outpoints), block)
 }
 
 // GetConfirmations looks up at most pinapi.MaxQueries txids at the pin of a recent block.
 func (c *Client) GetConfirmations(ctx context.Context, txids []common.Hash, block pinapi.BlockID) (pinapi.ConfirmationsAtPin, error) {
-	return callMethod[pinapi.ConfirmationsAtPin](ctx, c, "pin_getConfirmations", txids, block)
+	return callMethod[pinapi.ConfirmationsAtPin](ctx, c, "pin_getConfirmations", toArray(txids), block)
 }
 
 // GetFinality returns the finality level of block, or ethereum.NotFound if it is not finalized.
@@ -54,3 +54,6 @@ func (c *Client) GetAnchorConflicts(ctx context.Context, firstIndex, count uint6
 func (c *Client) GetBlockSummaries(ctx context.Context, firstHeight, count uint64) ([]pinapi.BlockSummary, error) {
 	return callMethod[[]pinapi.BlockSummary](ctx, c, "pin_getBlockSummaries", firstHeight, count)
 }
+
+// toArray makes a nil slice encode as [], because a node takes null for a missing parameter.
+func toArray[Element any](elements []Element) []Element { return append([]Element{}, elements...) }

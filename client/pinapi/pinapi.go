@@ -47,8 +47,10 @@ type NodeStatus struct {
 	// It is 0 between a start of the node and its first certificate.
 	CertifiedHeight uint64      `json:"certifiedHeight"`
 	CertifiedHash   common.Hash `json:"certifiedHash"`
-	// ExecutedHeight shows progress only. Blocks above CertifiedHeight cannot be read.
+	// ExecutedHeight and OrderedHeight show the progress of execution and consensus. Blocks above
+	// CertifiedHeight cannot be read.
 	ExecutedHeight uint64 `json:"executedHeight"`
+	OrderedHeight  uint64 `json:"orderedHeight"`
 	// SuperfinalHeight, AnchoredHeight and Pin are those of the block at CertifiedHeight. The two
 	// heights are 0 if the node is syncing and no longer holds that block's state.
 	SuperfinalHeight uint64 `json:"superfinalHeight"`
@@ -178,7 +180,7 @@ type BlockSummary struct {
 	TimestampMs uint64 `json:"timestampMs"`
 	Pin         Pin    `json:"pin"`
 	// TransactionCount includes the system transaction, if the block has one.
-	TransactionCount int    `json:"transactionCount"`
+	TransactionCount uint64 `json:"transactionCount"`
 	GasUsed          uint64 `json:"gasUsed"`
 	// QueryCount is the number of external queries that the block's transactions made.
 	QueryCount uint64 `json:"queryCount"`

@@ -20,20 +20,25 @@ import (
 const (
 	formatVersion = 1
 
-	// MaxHeaders bounds Proof.Headers. Nearly every block has a certificate of its own.
+	// MaxHeaders bounds BlockProof.Headers. Nearly every block has a certificate of its own.
 	MaxHeaders = 1024
 	// maxNodes bounds Proof.Nodes: three paths, each of at most 9 nodes for a 4-byte key.
 	maxNodes = 27
 )
 
+// BlockProof proves that a block is finalized. All receipts of the block share it.
+type BlockProof struct {
+	// Certificate covers the height and hash of the last header.
+	Certificate quorum.Certificate
+	// Headers holds the RLP of each header from the proven block to the certified block.
+	Headers [][]byte
+}
+
 // Proof is the decoded form of:
 //
 //	| format version, 1 byte | RLP of Proof |
 type Proof struct {
-	// Certificate covers the height and hash of the last header.
-	Certificate quorum.Certificate
-	// Headers holds the RLP of each header from the transaction's block to the certified block.
-	Headers [][]byte
+	BlockProof
 	// Index is the position of the transaction in its block.
 	Index uint32
 	// Nodes holds the trie nodes on the paths to the transaction, to its receipt, and to the
@@ -53,24 +58,26 @@ func Decode(encoding []byte) (*Proof, error) {
 	}
 	// The lists stay encoded until their lengths are checked: a one-byte item decodes to 24 bytes.
 	var fields struct {
-		Certificate quorum.Certificate
-		Headers     rlp.RawList[[]byte]
-		Index       uint32
-		Nodes       rlp.RawList[[]byte]
+		Block struct {
+			Certificate quorum.Certificate
+			Headers     rlp.RawList[[]byte]
+		}
+		Index uint32
+		Nodes rlp.RawList[[]byte]
 	}
 	if err := rlp.DecodeBytes(encoding[1:], &fields); err != nil {
 		return nil, errkind.Invalidf("decode proof: %w", err)
 	}
-	if count := fields.Headers.Len(); count == 0 || count > MaxHeaders {
+	if count := fields.Block.Headers.Len(); count == 0 || count > MaxHeaders {
 		return nil, errkind.Invalidf("proof has %d headers, expected 1..%d", count, MaxHeaders)
 	}
 	if count := fields.Nodes.Len(); count > maxNodes {
 		return nil, errkind.Invalidf("proof has %d trie nodes, expected at most %d", count, maxNodes)
 	}
-	headers, headersErr := fields.Headers.Items()
+	headers, headersErr := fields.Block.Headers.Items()
 	nodes, nodesErr := fields.Nodes.Items()
 	if err := errors.Join(headersErr, nodesErr); err != nil {
 		return nil, errkind.Invalidf("decode proof: %w", err)
 	}
-	return &Proof{Certificate: fields.Certificate, Headers: headers, Index: fields.Index, Nodes: nodes}, nil
+	return &Proof{BlockProof: BlockProof{Certificate: fields.Block.Certificate, Headers: headers}, Index: fields.Index, Nodes: nodes}, nil
 }

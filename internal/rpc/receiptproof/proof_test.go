@@ -26,9 +26,9 @@ func TestEveryIndexVerifiesToItsReceipt(t *testing.T) {
 	for descendantCount, transactionCount := range []int{1, 2, 3, 16, 17, 128, 129, 130, 256, 257, 600} {
 		t.Run(fmt.Sprintf("%d transactions", transactionCount), func(t *testing.T) {
 			block := prooftest.NewBlock(fixture.Network, transactionCount)
-			prover := block.NewProver(t, fixture, descendantCount)
+			prover, blockProof := block.NewProver(t), block.ProveBlock(fixture, descendantCount)
 			for index, expected := range block.Receipts {
-				receipt, err := verifier.VerifyReceipt(expected.TxHash, prover.ProveReceipt(uint32(index)))
+				receipt, err := verifier.VerifyReceipt(expected.TxHash, prover.ProveReceipt(blockProof, uint32(index)))
 				require.NoError(t, err)
 				require.Equal(t, expected, receipt)
 			}
@@ -39,15 +39,15 @@ func TestEveryIndexVerifiesToItsReceipt(t *testing.T) {
 func TestProverRefusesReceiptsThatDifferFromTheHeader(t *testing.T) {
 	block := prooftest.NewBlock(protocoltest.NewFixture(t, 1).Network, 3)
 	block.Receipts[1].CumulativeGasUsed++
-	_, err := receiptproof.NewProver(block.Transactions, block.Receipts, block.BuildHeaders(0), quorum.Certificate{})
+	_, err := receiptproof.NewProver(block.Header, block.Transactions, block.Receipts)
 	require.ErrorIs(t, err, errkind.ErrCorrupt)
 }
 
 func TestDecodeRefusesListsPastTheirLimits(t *testing.T) {
 	for expectedMessage, proof := range map[string]receiptproof.Proof{
 		"has 0 headers":     {},
-		"has 1025 headers":  {Headers: make([][]byte, receiptproof.MaxHeaders+1)},
-		"has 28 trie nodes": {Headers: make([][]byte, 1), Nodes: make([][]byte, 28)},
+		"has 1025 headers":  {BlockProof: receiptproof.BlockProof{Headers: make([][]byte, receiptproof.MaxHeaders+1)}},
+		"has 28 trie nodes": {BlockProof: receiptproof.BlockProof{Headers: make([][]byte, 1)}, Nodes: make([][]byte, 28)},
 	} {
 		_, err := receiptproof.Decode(proof.Encode())
 		require.ErrorContains(t, err, expectedMessage)
@@ -72,13 +72,12 @@ func TestConcurrentProofsWithDifferentCertificatesCostOnePairing(t *testing.T) {
 	start := make(chan struct{})
 	var group errgroup.Group
 	for signerCount := set.WeakQuorum(); signerCount <= set.Size(); signerCount++ {
-		certificate := prooftest.SignHeader(fixture, block.Header, signerCount)
-		prover, err := receiptproof.NewProver(block.Transactions, block.Receipts, block.BuildHeaders(0), certificate)
-		require.NoError(t, err)
+		prover, blockProof := block.NewProver(t), block.ProveBlock(fixture, 0)
+		blockProof.Certificate = prooftest.SignHeader(fixture, block.Header, signerCount)
 		for index, transaction := range block.Transactions {
 			group.Go(func() error {
 				<-start
-				_, err := verifier.VerifyReceipt(transaction.Hash(), prover.ProveReceipt(uint32(index)))
+				_, err := verifier.VerifyReceipt(transaction.Hash(), prover.ProveReceipt(blockProof, uint32(index)))
 				return err
 			})
 		}
@@ -94,7 +93,7 @@ func FuzzVerifyReceipt(f *testing.F) {
 	verifier := newVerifier(fixture)
 	block := prooftest.NewBlock(fixture.Network, 20)
 	for descendantCount, index := range []uint8{0, 2, 17} {
-		f.Add(index, block.NewProver(f, fixture, descendantCount).ProveReceipt(uint32(index)))
+		f.Add(index, block.NewProver(f).ProveReceipt(block.ProveBlock(fixture, descendantCount), uint32(index)))
 	}
 	f.Fuzz(func(t *testing.T, index uint8, encoding []byte) {
 		expected := block.Receipts[int(index)%len(block.Receipts)]
@@ -111,17 +110,17 @@ func BenchmarkBlockOf1000Transactions(b *testing.B) {
 	const index = 500
 	fixture := protocoltest.NewFixture(b, 4)
 	block := prooftest.NewBlock(fixture.Network, 1000)
-	prover := block.NewProver(b, fixture, 0)
+	prover, blockProof := block.NewProver(b), block.ProveBlock(fixture, 0)
 	b.Run("NewProver", func(b *testing.B) {
 		for b.Loop() {
-			_, err := receiptproof.NewProver(block.Transactions, block.Receipts, block.BuildHeaders(0), quorum.Certificate{})
+			_, err := receiptproof.NewProver(block.Header, block.Transactions, block.Receipts)
 			require.NoError(b, err)
 		}
 	})
-	proof := prover.ProveReceipt(index)
+	proof := prover.ProveReceipt(blockProof, index)
 	b.Run("ProveReceipt", func(b *testing.B) {
 		for b.Loop() {
-			prover.ProveReceipt(index)
+			prover.ProveReceipt(blockProof, index)
 		}
 		b.ReportMetric(float64(len(proof)), "proof-bytes")
 	})

@@ -11,43 +11,36 @@ import (
 	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/quorum"
 )
 
 // Prover holds the hashed tries of one block, so that a proof costs no hashing.
 // It is immutable and safe for concurrent use.
 type Prover struct {
-	certificate            quorum.Certificate
-	headers                [][]byte
 	transactions, receipts listTrie
 }
 
-// NewProver returns the prover of the block with headers[0], transactions and receipts. The other
-// headers are its descendants up to the block that certificate covers.
-func NewProver(transactions types.Transactions, receipts types.Receipts, headers []*types.Header, certificate quorum.Certificate) (*Prover, error) {
-	prover := &Prover{certificate: certificate}
+// NewProver hashes the tries of a block. It needs no certificate, so it can run while the
+// checkpoint votes are in flight.
+func NewProver(header *types.Header, transactions types.Transactions, receipts types.Receipts) (*Prover, error) {
+	prover := new(Prover)
 	var group sync.WaitGroup
 	group.Go(func() { prover.transactions = buildListTrie(transactions) })
 	prover.receipts = buildListTrie(receipts)
 	group.Wait()
-	if prover.transactions.root != headers[0].TxHash || prover.receipts.root != headers[0].ReceiptHash {
-		return nil, errkind.Corruptf("the transactions or receipts of block %d do not match its header", headers[0].Number)
-	}
-	for _, header := range headers {
-		prover.headers = append(prover.headers, protocol.MustEncodeRLP(header))
+	if prover.transactions.root != header.TxHash || prover.receipts.root != header.ReceiptHash {
+		return nil, errkind.Corruptf("the transactions or receipts of block %d do not match its header", header.Number)
 	}
 	return prover, nil
 }
 
-// ProveReceipt returns the encoded proof for the block's transaction at index.
-func (p *Prover) ProveReceipt(index uint32) []byte {
+// ProveReceipt returns the encoded proof for the transaction at index. block proves p's block.
+func (p *Prover) ProveReceipt(block BlockProof, index uint32) []byte {
 	receiptIndexes := []uint32{index}
 	if index > 0 {
 		receiptIndexes = append(receiptIndexes, index-1)
 	}
 	nodes := append(p.transactions.collectNodes(index), p.receipts.collectNodes(receiptIndexes...)...)
-	proof := Proof{Certificate: p.certificate, Headers: p.headers, Index: index, Nodes: nodes}
+	proof := Proof{BlockProof: block, Index: index, Nodes: nodes}
 	return proof.Encode()
 }
 

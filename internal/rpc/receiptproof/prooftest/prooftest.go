@@ -98,13 +98,22 @@ func (b *Block) BuildHeaders(descendantCount int) []*types.Header {
 	return headers
 }
 
-// NewProver returns the prover of b, with an f+1 certificate that is descendantCount blocks above it.
-func (b *Block) NewProver(t require.TestingT, fixture *protocoltest.Fixture, descendantCount int) *receiptproof.Prover {
-	headers := b.BuildHeaders(descendantCount)
-	certificate := SignHeader(fixture, headers[descendantCount], fixture.Network.ValidatorSet.WeakQuorum())
-	prover, err := receiptproof.NewProver(b.Transactions, b.Receipts, headers, certificate)
+// NewProver returns the prover of b.
+func (b *Block) NewProver(t testing.TB) *receiptproof.Prover {
+	t.Helper()
+	prover, err := receiptproof.NewProver(b.Header, b.Transactions, b.Receipts)
 	require.NoError(t, err)
 	return prover
+}
+
+// ProveBlock returns a proof of b with an f+1 certificate that is descendantCount blocks above it.
+func (b *Block) ProveBlock(fixture *protocoltest.Fixture, descendantCount int) receiptproof.BlockProof {
+	headers := b.BuildHeaders(descendantCount)
+	proof := receiptproof.BlockProof{Certificate: SignHeader(fixture, headers[descendantCount], fixture.Network.ValidatorSet.WeakQuorum())}
+	for _, header := range headers {
+		proof.Headers = append(proof.Headers, protocol.MustEncodeRLP(header))
+	}
+	return proof
 }
 
 // SignHeader returns the checkpoint certificate of the first signerCount validators for header.

@@ -1,0 +1,128 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/execution"
+)
+
+// serveBlock replies with the result of format for a block, or with null if it is unknown.
+func (s *Server) serveBlock(ctx context.Context, limiter *limiter, id pinapi.BlockID, format func(*execution.Block) (any, error)) (json.RawMessage, error) {
+	return s.serveRead(ctx, limiter, func(_ context.Context, chain snapshot) (any, error) {
+		block, err := chain.getBlock(id)
+		if err != nil {
+			return nil, err
+		}
+		return format(block)
+	})
+}
+
+// BlockNumber implements eth_blockNumber.
+func (api ethAPI) BlockNumber(ctx context.Context) (json.RawMessage, error) {
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) { return hexutil.Uint64(chain.latest), nil })
+}
+
+// GetBlockByNumber implements eth_getBlockByNumber.
+func (api ethAPI) GetBlockByNumber(ctx context.Context, id pinapi.BlockID, hasFullTransactions bool) (json.RawMessage, error) {
+	limiter := api.server.lookups
+	if hasFullTransactions {
+		limiter = api.server.scans
+	}
+	return api.server.serveBlock(ctx, limiter, id, func(block *execution.Block) (any, error) {
+		return newBlockJSON(block, hasFullTransactions)
+	})
+}
+
+// GetBlockByHash implements eth_getBlockByHash.
+func (api ethAPI) GetBlockByHash(ctx context.Context, hash common.Hash, hasFullTransactions bool) (json.RawMessage, error) {
+	return api.GetBlockByNumber(ctx, pinapi.AtHash(hash), hasFullTransactions)
+}
+
+// GetBlockTransactionCountByNumber implements eth_getBlockTransactionCountByNumber.
+func (api ethAPI) GetBlockTransactionCountByNumber(ctx context.Context, id pinapi.BlockID) (json.RawMessage, error) {
+	return api.server.serveBlock(ctx, api.server.lookups, id, func(block *execution.Block) (any, error) {
+		return hexutil.Uint(len(block.Transactions())), nil
+	})
+}
+
+// GetBlockTransactionCountByHash implements eth_getBlockTransactionCountByHash.
+func (api ethAPI) GetBlockTransactionCountByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	return api.GetBlockTransactionCountByNumber(ctx, pinapi.AtHash(hash))
+}
+
+// GetBlockReceipts implements eth_getBlockReceipts.
+func (api ethAPI) GetBlockReceipts(ctx context.Context, id pinapi.BlockID) (json.RawMessage, error) {
+	return api.server.serveBlock(ctx, api.server.scans, id, func(block *execution.Block) (any, error) {
+		receipts := make([]*receiptJSON, len(block.Receipts))
+		for index := range receipts {
+			receipts[index] = newReceiptJSON(block, uint(index))
+		}
+		return receipts, nil
+	})
+}
+
+// GetTransactionByBlockNumberAndIndex implements eth_getTransactionByBlockNumberAndIndex.
+func (api ethAPI) GetTransactionByBlockNumberAndIndex(ctx context.Context, id pinapi.BlockID, index hexutil.Uint) (json.RawMessage, error) {
+	return api.server.serveBlock(ctx, api.server.lookups, id, func(block *execution.Block) (any, error) {
+		if uint(index) >= uint(len(block.Transactions())) {
+			return nil, errNullResult
+		}
+		return newTransactionJSON(block, uint(index))
+	})
+}
+
+// GetTransactionByBlockHashAndIndex implements eth_getTransactionByBlockHashAndIndex.
+func (api ethAPI) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.Hash, index hexutil.Uint) (json.RawMessage, error) {
+	return api.GetTransactionByBlockNumberAndIndex(ctx, pinapi.AtHash(hash), index)
+}
+
+// GetTransactionByHash implements eth_getTransactionByHash. A transaction is pending from its
+// submission to this node until its block is certified.
+func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+		// A transaction moves from the mempool to the chain, so this order of reads cannot miss it.
+		pooled := api.server.config.Pool.GetPendingTransaction(hash)
+		location, isExecuted, err := chain.executed.GetTransactionLocation(hash)
+		switch {
+		case err != nil:
+			return nil, err
+		case !isExecuted && pooled == nil:
+			return nil, errNullResult
+		case !isExecuted:
+			return newPendingTransactionJSON(pooled.Transaction, pooled.Sender)
+		}
+		block, err := chain.executed.GetBlock(location.Height)
+		if err != nil {
+			return nil, err
+		}
+		if location.Height > chain.latest {
+			return newPendingTransactionJSON(block.Transactions()[location.Index], block.Senders[location.Index])
+		}
+		return newTransactionJSON(block, location.Index)
+	})
+}
+
+// GetTransactionReceipt implements eth_getTransactionReceipt.
+func (api ethAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+		location, err := chain.locateTransaction(hash)
+		if err != nil {
+			return nil, err
+		}
+		return api.server.readReceipt(location)
+	})
+}
+
+// readReceipt returns the receipt at a certified location.
+func (s *Server) readReceipt(location execution.TransactionLocation) (*receiptJSON, error) {
+	block, err := s.config.Chain.GetBlock(location.Height)
+	if err != nil {
+		return nil, err
+	}
+	return newReceiptJSON(block, location.Index), nil
+}

@@ -1,0 +1,133 @@
+package rpc
+
+import (
+	"encoding/json"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/execution"
+)
+
+// jsonObject holds the members of a JSON object.
+type jsonObject map[string]any
+
+// mergeObject adds to o the members of base that are not null and that o does not have. Headers and
+// transactions get their consensus fields from go-ethereum this way, for every fork and type.
+func (o jsonObject) mergeObject(base json.Marshaler) (jsonObject, error) {
+	encoding, err := base.MarshalJSON()
+	if err != nil {
+		return nil, err
+	}
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(encoding, &members); err != nil {
+		return nil, err
+	}
+	for name, value := range members {
+		if _, exists := o[name]; !exists && string(value) != "null" {
+			o[name] = value
+		}
+	}
+	return o, nil
+}
+
+func newBlockJSON(block *execution.Block, hasFullTransactions bool) (jsonObject, error) {
+	transactions := make([]any, len(block.Transactions()))
+	for index, transaction := range block.Transactions() {
+		var err error
+		if !hasFullTransactions {
+			transactions[index] = transaction.Hash()
+		} else if transactions[index], err = newTransactionJSON(block, uint(index)); err != nil {
+			return nil, err
+		}
+	}
+	return jsonObject{
+		"size":         hexutil.Uint64(block.Size()),
+		"transactions": transactions,
+		"uncles":       []common.Hash{},
+		"withdrawals":  types.Withdrawals{},
+	}.mergeObject(block.Header())
+}
+
+func newTransactionJSON(block *execution.Block, index uint) (jsonObject, error) {
+	transaction := block.Transactions()[index]
+	return jsonObject{
+		"blockHash":        block.Hash(),
+		"blockNumber":      hexutil.Uint64(block.NumberU64()),
+		"blockTimestamp":   hexutil.Uint64(block.Time()),
+		"transactionIndex": hexutil.Uint(index),
+		"from":             block.Senders[index],
+		"to":               transaction.To(),
+		"gasPrice":         (*hexutil.Big)(block.Receipts[index].EffectiveGasPrice),
+	}.mergeObject(transaction)
+}
+
+func newPendingTransactionJSON(transaction *types.Transaction, sender common.Address) (jsonObject, error) {
+	return jsonObject{
+		"blockHash":        nil,
+		"blockNumber":      nil,
+		"transactionIndex": nil,
+		"from":             sender,
+		"to":               transaction.To(),
+		"gasPrice":         (*hexutil.Big)(transaction.GasFeeCap()),
+	}.mergeObject(transaction)
+}
+
+// receiptJSON is the result of eth_getTransactionReceipt. The JSON of types.Receipt lacks the sender
+// and recipient, and has no null contract address.
+type receiptJSON struct {
+	Type              hexutil.Uint64  `json:"type"`
+	TransactionHash   common.Hash     `json:"transactionHash"`
+	TransactionIndex  hexutil.Uint    `json:"transactionIndex"`
+	BlockHash         common.Hash     `json:"blockHash"`
+	BlockNumber       hexutil.Uint64  `json:"blockNumber"`
+	From              common.Address  `json:"from"`
+	To                *common.Address `json:"to"`
+	Status            hexutil.Uint64  `json:"status"`
+	GasUsed           hexutil.Uint64  `json:"gasUsed"`
+	CumulativeGasUsed hexutil.Uint64  `json:"cumulativeGasUsed"`
+	EffectiveGasPrice *hexutil.Big    `json:"effectiveGasPrice"`
+	ContractAddress   *common.Address `json:"contractAddress"`
+	Logs              []*types.Log    `json:"logs"`
+	LogsBloom         types.Bloom     `json:"logsBloom"`
+}
+
+func newReceiptJSON(block *execution.Block, index uint) *receiptJSON {
+	receipt := block.Receipts[index]
+	result := &receiptJSON{
+		Type:              hexutil.Uint64(receipt.Type),
+		TransactionHash:   receipt.TxHash,
+		TransactionIndex:  hexutil.Uint(index),
+		BlockHash:         receipt.BlockHash,
+		BlockNumber:       hexutil.Uint64(block.NumberU64()),
+		From:              block.Senders[index],
+		To:                block.Transactions()[index].To(),
+		Status:            hexutil.Uint64(receipt.Status),
+		GasUsed:           hexutil.Uint64(receipt.GasUsed),
+		CumulativeGasUsed: hexutil.Uint64(receipt.CumulativeGasUsed),
+		EffectiveGasPrice: (*hexutil.Big)(receipt.EffectiveGasPrice),
+		Logs:              ensureArray(receipt.Logs),
+		LogsBloom:         receipt.Bloom,
+	}
+	if result.To == nil {
+		result.ContractAddress = &receipt.ContractAddress
+	}
+	return result
+}
+
+// ensureArray makes a nil slice encode as [] instead of null.
+func ensureArray(logs []*types.Log) []*types.Log {
+	if logs == nil {
+		return []*types.Log{}
+	}
+	return logs
+}
+
+// getOrZero returns the value of an optional parameter. The zero pinapi.BlockID is the latest block.
+func getOrZero[Value any](parameter *Value) (value Value) {
+	if parameter != nil {
+		value = *parameter
+	}
+	return value
+}

@@ -1,0 +1,110 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/execution"
+)
+
+// suggestedTip is in wei. Inclusion needs no tip, but clients add it to their fee cap, where it is
+// the margin for a rise of the base fee, which falls to a few wei on an idle chain.
+const suggestedTip = params.GWei / 1000
+
+// MaxPriorityFeePerGas implements eth_maxPriorityFeePerGas.
+func (ethAPI) MaxPriorityFeePerGas() hexutil.Uint64 { return suggestedTip }
+
+// GasPrice implements eth_gasPrice: the base fee of the next block plus suggestedTip.
+func (api ethAPI) GasPrice(ctx context.Context) (json.RawMessage, error) {
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+		header, err := chain.getHeader(pinapi.AtLatest())
+		if err != nil {
+			return nil, err
+		}
+		baseFee := eip1559.CalcBaseFee(api.server.chainConfig, header.Header)
+		return (*hexutil.Big)(new(big.Int).Add(baseFee, big.NewInt(suggestedTip))), nil
+	})
+}
+
+type feeHistoryJSON struct {
+	OldestBlock hexutil.Uint64 `json:"oldestBlock"`
+	// BaseFees ends with the base fee of the block after the range.
+	BaseFees      []*hexutil.Big   `json:"baseFeePerGas"`
+	GasUsedRatios []float64        `json:"gasUsedRatio"`
+	Rewards       [][]*hexutil.Big `json:"reward,omitempty"`
+}
+
+// FeeHistory implements eth_feeHistory. It shortens a range of more than maxFeeHistoryBlocks.
+func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64, newestID pinapi.BlockID, percentiles *[]float64) (json.RawMessage, error) {
+	if err := validatePercentiles(getOrZero(percentiles)); err != nil {
+		return nil, err
+	}
+	return api.server.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+		newest, err := chain.getHeader(newestID)
+		if err != nil {
+			return nil, requireBlock(newestID, err)
+		}
+		end := newest.Number.Uint64() + 1
+		oldest := end - min(uint64(blockCount), maxFeeHistoryBlocks, end)
+		history := &feeHistoryJSON{OldestBlock: hexutil.Uint64(oldest), GasUsedRatios: []float64{}}
+		for height := oldest; height < end && ctx.Err() == nil; height++ {
+			if err := history.appendBlock(chain, pinapi.AtHeight(height), getOrZero(percentiles)); err != nil {
+				return nil, err
+			}
+		}
+		history.BaseFees = append(history.BaseFees, (*hexutil.Big)(eip1559.CalcBaseFee(api.server.chainConfig, newest.Header)))
+		return history, ctx.Err()
+	})
+}
+
+func validatePercentiles(percentiles []float64) error {
+	if len(percentiles) > 0 && (!slices.IsSorted(percentiles) || percentiles[0] < 0 || percentiles[len(percentiles)-1] > 100) {
+		return newError(pinapi.CodeInvalidParams, "reward percentiles must ascend within 0..100")
+	}
+	return checkLimit("the number of reward percentiles", len(percentiles), maxFeeHistoryPercentiles)
+}
+
+func (h *feeHistoryJSON) appendBlock(chain snapshot, id pinapi.BlockID, percentiles []float64) error {
+	header, err := chain.getHeader(id)
+	if err != nil {
+		return err
+	}
+	h.BaseFees = append(h.BaseFees, (*hexutil.Big)(header.BaseFee))
+	h.GasUsedRatios = append(h.GasUsedRatios, float64(header.GasUsed)/float64(header.GasLimit))
+	if len(percentiles) == 0 {
+		return nil
+	}
+	block, err := chain.getBlock(id)
+	if err != nil {
+		return err
+	}
+	h.Rewards = append(h.Rewards, computeRewards(block, percentiles))
+	return nil
+}
+
+// computeRewards returns the tips that block's transactions paid at percentiles, weighted by gas used.
+func computeRewards(block *execution.Block, percentiles []float64) []*hexutil.Big {
+	remaining := slices.SortedFunc(slices.Values(block.Receipts), func(a, b *types.Receipt) int {
+		return a.EffectiveGasPrice.Cmp(b.EffectiveGasPrice)
+	})
+	rewards := make([]*hexutil.Big, len(percentiles))
+	tip, countedGas := new(big.Int), uint64(0)
+	for index, percentile := range percentiles {
+		thresholdGas := max(1, uint64(float64(block.GasUsed())*percentile/100))
+		for ; countedGas < thresholdGas && len(remaining) > 0; remaining = remaining[1:] {
+			tip = new(big.Int).Sub(remaining[0].EffectiveGasPrice, block.BaseFee())
+			countedGas += remaining[0].GasUsed
+		}
+		rewards[index] = (*hexutil.Big)(tip)
+	}
+	return rewards
+}

@@ -1,0 +1,93 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"runtime"
+	"strconv"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/execution"
+)
+
+// Each exported method of these types is a JSON-RPC method of the type's namespace.
+type (
+	ethAPI  struct{ server *Server }
+	pinAPI  struct{ server *Server }
+	netAPI  struct{ server *Server }
+	web3API struct{ server *Server }
+)
+
+// ClientVersion implements web3_clientVersion.
+func (api web3API) ClientVersion() string {
+	return fmt.Sprintf("pinchain/%s/%s-%s/%s", api.server.config.Version, runtime.GOOS, runtime.GOARCH, runtime.Version())
+}
+
+// Version implements net_version.
+func (api netAPI) Version() string { return strconv.FormatUint(api.server.config.Network.ChainID, 10) }
+
+// ChainId implements eth_chainId.
+func (api ethAPI) ChainId() hexutil.Uint64 { //nolint:revive // the Go name determines the JSON-RPC name
+	return hexutil.Uint64(api.server.config.Network.ChainID)
+}
+
+// Accounts implements eth_accounts. A node holds no account keys.
+func (ethAPI) Accounts() []common.Address { return []common.Address{} }
+
+// Syncing implements eth_syncing.
+func (api ethAPI) Syncing() any {
+	config := &api.server.config
+	if config.Checkpoints.CheckCurrent() == nil {
+		return false
+	}
+	executedHeight := config.Chain.Head().Load().Height()
+	return jsonObject{
+		"startingBlock": hexutil.Uint64(api.server.startingHeight),
+		"currentBlock":  hexutil.Uint64(executedHeight),
+		"highestBlock":  hexutil.Uint64(max(executedHeight, config.Finalized.Load().Height)),
+	}
+}
+
+// GetStatus implements pin_getStatus.
+func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
+	return api.server.serveRequest(ctx, api.server.lookups, func(context.Context) (any, error) {
+		config := &api.server.config
+		isSyncing := config.Checkpoints.CheckCurrent() != nil
+		chain := api.server.takeSnapshot()
+		header, err := chain.getHeader(pinapi.AtLatest())
+		if err != nil {
+			return nil, err
+		}
+		// During catch-up, execution runs far ahead of the last certificate.
+		superfinal, anchored, err := chain.getAnchorHeights()
+		if errors.Is(err, execution.ErrStatePruned) {
+			isSyncing = true
+		} else if err != nil {
+			return nil, err
+		}
+		observed := config.Observer.GetStatus()
+		return pinapi.NodeStatus{
+			GenesisHash:          config.Network.GenesisHash,
+			ChainID:              config.Network.ChainID,
+			ValidatorIndex:       int(config.Self),
+			ValidatorCount:       config.Network.ValidatorSet.Size(),
+			Syncing:              isSyncing,
+			CertifiedHeight:      uint64(chain.latest),
+			CertifiedHash:        header.Hash(),
+			ExecutedHeight:       uint64(config.Chain.Head().Load().Height()),
+			OrderedHeight:        uint64(config.Finalized.Load().Height),
+			SuperfinalHeight:     uint64(superfinal),
+			AnchoredHeight:       uint64(anchored),
+			Pin:                  convertPin(header.Payload.Pin),
+			ObserverTip:          convertExternalBlock(observed.Tip.Height, observed.Tip.Hash),
+			ObserverHeaderHeight: uint32(observed.HeaderHeight),
+			ValidatorPeerCount:   len(config.Mesh.ListConnectedPeers()),
+			ExternalPeerCount:    observed.PeerCount,
+		}, nil
+	})
+}

@@ -1,0 +1,194 @@
+// Package rpc serves the Ethereum JSON-RPC methods and the pin_ methods, over HTTP and WebSocket
+// on one port.
+//
+// Invariants:
+//   - Every read goes through a snapshot, which hides the blocks above the certified height.
+//   - While the node is not current, only the methods that report its status answer. The others
+//     return a retryable error, never old state or "not found".
+//   - Every request that uses a store holds a slot of a limiter. That bounds the cores that reads
+//     take from execution, and lets Run return only after the last use of a store.
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/ethereum/go-ethereum/params"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/net/netutil"
+
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/observer"
+	"github.com/pinchain/pinchain/internal/mempool"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/rpc/receiptproof"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+// DefaultListenAddress accepts connections from this machine only.
+const DefaultListenAddress = "127.0.0.1:8545"
+
+// Checkpoints is the part of checkpoint.Tracker that the server needs.
+type Checkpoints interface {
+	Certified() *watch.Value[protocol.CertifiedCheckpoint]
+	FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error)
+	CheckCurrent() error
+}
+
+// Observer is the part of observer.Observer that the server needs.
+type Observer interface {
+	GetView(pinHash chainhash.Hash) (external.View, error)
+	GetStatus() observer.Status
+}
+
+// Mesh is the part of p2p.Mesh that the server needs.
+type Mesh interface {
+	ListConnectedPeers() []quorum.ValidatorIndex
+}
+
+// Config holds the settings and dependencies of a Server.
+type Config struct {
+	Network *protocol.Network
+	Self    quorum.ValidatorIndex
+	// ListenAddress is a TCP host and port. Empty selects DefaultListenAddress.
+	ListenAddress string
+	// AllowedHosts lists the names that a Host header may have, beside localhost and IP addresses.
+	// "*" allows all.
+	AllowedHosts []string
+	// AllowedOrigins lists the web origins, such as "https://app.example", whose pages may call the
+	// server. "*" allows all. A request without an Origin header is always allowed.
+	AllowedOrigins []string
+	// Version is the program version in web3_clientVersion.
+	Version string
+
+	// Finalized is the last ordered payload. It only shows progress.
+	Finalized   *watch.Value[*protocol.SealedPayload]
+	Chain       *execution.Chain
+	Checkpoints Checkpoints
+	Pool        *mempool.Pool
+	Observer    Observer
+	Mesh        Mesh
+	Logger      *slog.Logger
+}
+
+// Server is the JSON-RPC endpoint of one node.
+type Server struct {
+	config      Config
+	chainConfig *params.ChainConfig
+	listener    net.Listener
+	methods     *ethrpc.Server
+	// startingHeight is the executed height at the start of the node.
+	startingHeight protocol.Height
+
+	lookups, scans, sends, subscriptions *limiter
+	certifiedWaiters                     *heightWaiters
+	provers                              *heightCache[*receiptproof.Prover]
+	blockProofs                          *heightCache[receiptproof.BlockProof]
+
+	// lifetime ends when the server begins to stop, and cancels every request.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// failure carries the first error that must stop the node.
+	failure chan error
+}
+
+// New binds the listen address. The caller must call Run, which releases it.
+func New(config Config) (*Server, error) {
+	if err := validateAccessLists(config); err != nil {
+		return nil, err
+	}
+	s := &Server{
+		config:           config,
+		chainConfig:      execution.NewChainConfig(config.Network),
+		methods:          ethrpc.NewServer(),
+		startingHeight:   config.Chain.Head().Load().Height(),
+		lookups:          newLimiter("lookups", countReadWorkers(), maxAdmittedLookups),
+		scans:            newLimiter("calls and scans", countReadWorkers(), maxAdmittedScans),
+		sends:            newLimiter("transaction submissions", maxWaitingSends, maxWaitingSends),
+		subscriptions:    newLimiter("subscriptions", maxSubscriptions, maxSubscriptions),
+		certifiedWaiters: newHeightWaiters(),
+		failure:          make(chan error, 1),
+	}
+	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
+	s.methods.SetHTTPBodyLimit(maxRequestBytes)
+	s.methods.SetWebsocketReadLimit(maxRequestBytes)
+	s.methods.SetBatchLimits(maxBatchLength, maxBatchReplyBytes)
+	for namespace, api := range map[string]any{"eth": ethAPI{s}, "pin": pinAPI{s}, "net": netAPI{s}, "web3": web3API{s}} {
+		if err := s.methods.RegisterName(namespace, api); err != nil {
+			return nil, err
+		}
+	}
+	listener, err := net.Listen("tcp", cmp.Or(config.ListenAddress, DefaultListenAddress))
+	if err != nil {
+		return nil, fmt.Errorf("RPC listen address: %w", err)
+	}
+	s.listener = netutil.LimitListener(listener, maxConnections)
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	return s, nil
+}
+
+// Address returns the bound host and port.
+func (s *Server) Address() string { return s.listener.Addr().String() }
+
+// Run serves requests until ctx ends, the listener fails, or a request reads corrupt data.
+// No request uses a store after it returns.
+func (s *Server) Run(ctx context.Context) error {
+	httpServer := &http.Server{
+		Handler:        s.newHandler(),
+		ReadTimeout:    httpReadTimeout,
+		WriteTimeout:   httpWriteTimeout,
+		IdleTimeout:    httpIdleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		s.reportFailure(httpServer.Serve(s.listener))
+	}()
+	err := s.followCertified(ctx)
+
+	s.endLifetime()
+	for _, limiter := range []*limiter{s.sends, s.scans, s.lookups} {
+		limiter.drainRequests()
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if httpServer.Shutdown(shutdownCtx) != nil {
+		err = errors.Join(err, httpServer.Close())
+	}
+	// Closing the WebSocket connections ends the writes in which subscriptions may be blocked.
+	s.methods.Stop()
+	s.subscriptions.drainRequests()
+	<-served
+	return err
+}
+
+func (s *Server) followCertified(ctx context.Context) error {
+	for {
+		certified, changed := s.config.Checkpoints.Certified().Watch()
+		s.certifiedWaiters.advanceHeight(certified.Height)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		case err := <-s.failure:
+			return fmt.Errorf("RPC server: %w", err)
+		}
+	}
+}
+
+func (s *Server) reportFailure(err error) {
+	select {
+	case s.failure <- err:
+	default:
+	}
+}

@@ -1,0 +1,175 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/ethereum/go-ethereum"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/errkind"
+)
+
+const chainIDRequest = `{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}`
+
+type httpReply struct {
+	statusCode int
+	header     http.Header
+	body       string
+}
+
+// postRequest sends body to the node's own address; header only changes what the request claims.
+func (n *testNode) postRequest(header http.Header, body string) httpReply {
+	request := mustSucceed(http.NewRequestWithContext(n.t.Context(), http.MethodPost, "http://"+n.server.Address(), strings.NewReader(body)))(n.t)
+	request.Header, request.Host, request.Close = header.Clone(), header.Get("Host"), true
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(n.t, err)
+	defer response.Body.Close()
+	return httpReply{response.StatusCode, response.Header, string(mustSucceed(io.ReadAll(response.Body))(n.t))}
+}
+
+func TestHostAndOriginChecks(t *testing.T) {
+	defaultNode := startNode(t)
+	listingNode := startNode(t, func(config *Config) {
+		config.AllowedHosts, config.AllowedOrigins = []string{"rpc.example"}, []string{"https://app.example"}
+	})
+	openNode := startNode(t, func(config *Config) { config.AllowedHosts, config.AllowedOrigins = []string{"*"}, []string{"*"} })
+	for _, test := range []struct {
+		node         *testNode
+		host, origin string
+		isAllowed    bool
+	}{
+		{defaultNode, "localhost:8545", "", true},
+		{defaultNode, "[::1]:8545", "", true},
+		{defaultNode, "rpc.example", "", false},
+		{defaultNode, "localhost.example", "", false},
+		{defaultNode, "localhost", "https://app.example", false},
+		{defaultNode, "localhost", "null", false},
+		{listingNode, "RPC.example:443", "https://app.example", true},
+		{listingNode, "rpc.example", "http://app.example", false},
+		{listingNode, "other.example", "https://app.example", false},
+		{openNode, "other.example", "https://other.example", true},
+	} {
+		header := http.Header{"Host": {test.host}}
+		if test.origin != "" {
+			header.Set("Origin", test.origin)
+		}
+		reply := test.node.postRequest(header, chainIDRequest)
+		connection, err := ethrpc.DialOptions(t.Context(), "ws://"+test.node.server.Address(), ethrpc.WithHeaders(header))
+		if !test.isAllowed {
+			require.Equal(t, http.StatusForbidden, reply.statusCode, "%v", header)
+			require.ErrorContains(t, err, "403", "%v", header)
+			continue
+		}
+		require.Contains(t, reply.body, `"result":"0x539"`, "%v", header)
+		require.Equal(t, test.origin, reply.header.Get("Access-Control-Allow-Origin"))
+		require.NoError(t, err, "%v", header)
+		connection.Close()
+	}
+}
+
+func TestNewRefusesAccessListEntriesThatCannotMatch(t *testing.T) {
+	require.ErrorContains(t, getError(New(Config{AllowedHosts: []string{"rpc.example:8545"}})), "without scheme and port")
+	require.ErrorContains(t, getError(New(Config{AllowedOrigins: []string{"app.example"}})), "scheme://host")
+	require.ErrorContains(t, getError(New(Config{AllowedOrigins: []string{"https://app.example/"}})), "scheme://host")
+}
+
+func TestRequestAndBatchLimits(t *testing.T) {
+	node := startNode(t)
+	oversized := node.postRequest(http.Header{"Expect": {"100-continue"}}, chainIDRequest+strings.Repeat(" ", maxRequestBytes))
+	require.Equal(t, http.StatusRequestEntityTooLarge, oversized.statusCode)
+	postBatch := func(length int) string {
+		return node.postRequest(http.Header{}, "["+strings.Repeat(chainIDRequest+",", length-1)+chainIDRequest+"]").body
+	}
+	require.Equal(t, maxBatchLength, strings.Count(postBatch(maxBatchLength), `"result"`))
+	require.Contains(t, postBatch(maxBatchLength+1), "batch too large")
+}
+
+func TestScanOverloadIsRetryableAndBlocksNoOtherClass(t *testing.T) {
+	node, ctx := startNode(t), t.Context()
+	require.True(t, node.server.scans.admitted.TryAcquire(maxAdmittedScans))
+	_, callErr := node.client.CallContract(ctx, ethereum.CallMsg{}, nil)
+	_, lookupErr := node.client.BlockNumber(ctx)
+	sendErr := node.client.SendTransaction(ctx, node.signTransfer(0))
+	node.server.scans.admitted.Release(maxAdmittedScans)
+
+	require.True(t, client.IsOverloaded(callErr) && client.IsRetryable(callErr), "%v", callErr)
+	require.NoError(t, errors.Join(lookupErr, sendErr))
+	mustSucceed(node.client.CallContract(ctx, ethereum.CallMsg{}, nil))(t)
+}
+
+func TestSendIsOverloadedWhileExecutionIsBehind(t *testing.T) {
+	node := startNode(t)
+	parent := node.GetHeadPayload()
+	for range 100 {
+		parent = node.NewPayload(parent, nil, node.SignCall(node.Accounts[1], nil, nil)).Seal()
+		node.pool.FinalizePayload(parent)
+	}
+	requireCode(t, pinapi.CodeOverloaded, "overloaded", getError(node.client.SendTransactionVerified(t.Context(), node.signTransfer(0))))
+}
+
+func TestLimiterQueuesThenRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiter("scans", 1, 2)
+		results := make(chan error, 1)
+		queueRequest := func() {
+			go func() { results <- limiter.acquireSlot(t.Context()) }()
+			synctest.Wait()
+			require.Empty(t, results)
+		}
+		require.NoError(t, limiter.acquireSlot(t.Context()))
+		queueRequest()
+		requireCode(t, pinapi.CodeOverloaded, "2 scans are in progress", limiter.acquireSlot(t.Context()))
+		requireCode(t, pinapi.CodeOverloaded, "waited 5s", <-results)
+		queueRequest()
+		limiter.releaseSlot()
+		require.NoError(t, <-results)
+	})
+}
+
+func TestScanEndsAtTheReadTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &Server{config: Config{Checkpoints: &testNode{}}, scans: newLimiter("scans", 1, 1), lifetime: t.Context()}
+		_, err := server.serveScan(t.Context(), func(ctx context.Context, _ snapshot) (any, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		requireCode(t, codeRefused, "timeout = 5s", err)
+	})
+}
+
+func TestStoppingEndsWaitingRequestsWithRetryableErrors(t *testing.T) {
+	node := startNode(t)
+	overHTTP, overWebSocket := node.signTransfer(0), node.signTransfer(1)
+	waitForHTTP, waitForWebSocket := node.startSend(node.client, overHTTP), node.startSend(node.dial("ws"), overWebSocket)
+	node.waitUntilPooled(overHTTP, overWebSocket)
+	node.stopServer()
+	require.NoError(t, node.waitForServer())
+	require.Empty(t, node.server.sends.workers)
+	for _, err := range []error{getError(waitForHTTP()), getError(waitForWebSocket())} {
+		require.True(t, client.IsRetryable(err), "%v", err)
+	}
+}
+
+func TestFailedReadIsNoAnswerAndCorruptionStopsTheServer(t *testing.T) {
+	node, ctx := startNode(t), t.Context()
+	queries := make([]pinapi.Outpoint, 1)
+	node.viewError.Store(errors.New("read /private/index: input/output error"))
+	_, err := node.client.GetOutputs(ctx, queries, pinapi.AtLatest())
+	requireCode(t, pinapi.CodeInternal, "local failure", err)
+	require.NotContains(t, err.Error(), "/private")
+
+	node.expectedRunError = errkind.ErrCorrupt
+	node.viewError.Store(errkind.Corruptf("checksum mismatch"))
+	require.True(t, client.IsRetryable(getError(node.client.GetOutputs(ctx, queries, pinapi.AtLatest()))))
+	require.ErrorIs(t, node.waitForServer(), errkind.ErrCorrupt)
+}
