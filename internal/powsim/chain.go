@@ -101,22 +101,31 @@ func openChain(historyDirectory, directory string, seed uint64) (*chain, error) 
 		random:      rand.New(rand.NewPCG(seed, uint64(live.CountBlocks()))),
 		outputCache: lru.NewBasicLRU[*headertree.Node, *traffic.Outputs](outputCacheBlocks),
 	}
-	if err := opened.switchTip(best, false); err != nil {
+	if err := opened.switchTip(best); err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
 	return opened, nil
 }
 
-// switchTip makes target the tip, whatever its work. Orphaned submitted transactions return to the
-// mempool, unless dropOrphaned is set here or in the first block of the new branch.
-func (c *chain) switchTip(target *headertree.Node, dropOrphaned bool) error {
+// switchTip makes target the tip, whatever its work, and updates the mempool.
+func (c *chain) switchTip(target *headertree.Node) error {
+	orphaned, err := c.moveLedger(target)
+	if err == nil {
+		c.rebuildMempool(orphaned)
+	}
+	return err
+}
+
+// moveLedger is switchTip without the mempool. It returns the orphaned submitted transactions,
+// unless the first block of the new branch drops them.
+func (c *chain) moveLedger(target *headertree.Node) ([]*btcutil.Tx, error) {
 	fork := headertree.FindFork(c.tip, target)
 	oldBranch := headertree.ListPath(fork, c.tip)
 	orphaned := make([][]*btcutil.Tx, len(oldBranch))
 	for index, node := range slices.Backward(oldBranch) {
 		prefix, err := c.readPrefix(node)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		c.ledger.DisconnectBlock(prefix.Transactions)
 		orphaned[index] = prefix.Transactions[1:]
@@ -124,19 +133,21 @@ func (c *chain) switchTip(target *headertree.Node, dropOrphaned bool) error {
 	for index, node := range headertree.ListPath(fork, target) {
 		prefix, err := c.readPrefix(node)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := c.ledger.ConnectBlock(node.Height(), prefix.Transactions); err != nil {
-			return err
+			return nil, err
 		}
-		dropOrphaned = dropOrphaned || index == 0 && prefix.DropOrphaned
-	}
-	if dropOrphaned {
-		orphaned = nil
+		if index == 0 && prefix.DropOrphaned {
+			orphaned = nil
+		}
 	}
 	c.tip = target
-	c.ledger.SetTip(target.Height(), mining.NewSchedule(c.params, target).GetMedianTime(), slices.Concat(orphaned...))
-	return nil
+	return slices.Concat(orphaned...), nil
+}
+
+func (c *chain) rebuildMempool(orphaned []*btcutil.Tx) (evicted []*btcutil.Tx) {
+	return c.ledger.SetTip(c.tip.Height(), mining.NewSchedule(c.params, c.tip).GetMedianTime(), orphaned)
 }
 
 // acceptBlock stores a new block of another node, and follows it if it has more work than the tip.
@@ -145,7 +156,7 @@ func (c *chain) acceptBlock(header wire.BlockHeader, record blockfile.Record) er
 	if err != nil || !node.HasMoreWork(c.tip) {
 		return err
 	}
-	return c.switchTip(node, false)
+	return c.switchTip(node)
 }
 
 // extendTip mines one block on the tip.
@@ -165,14 +176,24 @@ func (c *chain) mineBranch(request ReorgRequest, transactionCount int) (ReorgRes
 	if err != nil {
 		return ReorgResult{}, err
 	}
+	var evicted []*btcutil.Tx
 	if fork != oldTip {
-		if err := c.switchTip(fork, request.DropOrphaned); err != nil {
+		orphaned, err := c.moveLedger(fork)
+		if err != nil {
 			return ReorgResult{}, err
 		}
+		if request.DropOrphaned {
+			orphaned = nil
+		}
+		evicted = c.rebuildMempool(orphaned)
 	}
 	for index, slot := range slots {
 		if err := c.mineBlock(slot, transactionCount, index == 0 && request.DropOrphaned); err != nil {
 			return ReorgResult{}, err
+		}
+		// A lock time or a coinbase's maturity that is not reached at the fork is reached later.
+		if len(evicted) > 0 {
+			evicted = c.rebuildMempool(evicted)
 		}
 	}
 	return ReorgResult{OldTip: oldTip.Ref(), NewTip: c.tip.Ref(), ForkPoint: fork.Ref()}, nil
@@ -202,7 +223,7 @@ func (c *chain) mineBlock(slot mining.Slot, transactionCount int, dropOrphaned b
 	if err != nil {
 		return err
 	}
-	return c.switchTip(node, false)
+	return c.switchTip(node)
 }
 
 func newTemplate(height external.Height, submitted ledger.Selection, background traffic.Batch) mining.Template {

@@ -1,11 +1,13 @@
 package powsim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -65,6 +67,10 @@ func RunNode(ctx context.Context, directory string, index int, logger *slog.Logg
 		return err
 	}
 	defer chain.Close()
+	mempoolPath := filepath.Join(nodeDirectory, mempoolFileName)
+	if err := restoreMempool(mempoolPath, chain.ledger); err != nil {
+		return err
+	}
 
 	n := &node{
 		index:       index,
@@ -76,7 +82,8 @@ func RunNode(ctx context.Context, directory string, index int, logger *slog.Logg
 	}
 	n.settings.Store(manifest.Settings)
 	n.visibility.Store(visibility{self: peerIdentity{isNode: true, nodeIndex: index}, tip: chain.tip, deliveredTip: chain.tip})
-	return n.run(ctx, manifest, random)
+	err = n.run(ctx, manifest, random)
+	return cmp.Or(err, n.updateState(func() error { return saveMempool(mempoolPath, chain.ledger) }))
 }
 
 func (n *node) run(ctx context.Context, manifest clusterManifest, random *rand.Rand) error {

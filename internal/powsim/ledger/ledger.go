@@ -87,29 +87,34 @@ func listSpendingInputs(transaction *btcutil.Tx) []*wire.TxIn {
 }
 
 // SetTip rebuilds the mempool for the tip at height from orphaned, which is in chain order, and
-// the current entries. It leaves out what is confirmed or no longer valid.
-func (l *Ledger) SetTip(height external.Height, medianTime time.Time, orphaned []*btcutil.Tx) {
+// the current entries. It returns the unconfirmed transactions that are invalid at this tip or do
+// not fit. It does not run scripts again.
+func (l *Ledger) SetTip(height external.Height, medianTime time.Time, orphaned []*btcutil.Tx) (evicted []*btcutil.Tx) {
 	l.nextHeight, l.medianTime = int32(height)+1, medianTime
 	previous := l.pool.entries
 	l.pool = newMempool()
+	restoreEntry := func(transaction *btcutil.Tx, sequence uint64) {
+		if l.confirmed[*transaction.Hash()] != nil {
+			return
+		}
+		restored, _, err := l.checkTransaction(transaction)
+		if err != nil || len(l.pool.listConflicts(transaction)) > 0 || l.pool.weight+restored.weight > maxMempoolWeight {
+			evicted = append(evicted, transaction)
+			return
+		}
+		l.pool.insertEntry(restored, sequence)
+	}
 	for _, transaction := range orphaned {
-		l.restoreEntry(transaction, l.allocateSequence())
+		restoreEntry(transaction, l.allocateSequence())
 	}
 	renumber := len(l.pool.entries) > 0
 	for _, old := range previous {
 		if renumber {
 			old.sequence = l.allocateSequence()
 		}
-		l.restoreEntry(old.transaction, old.sequence)
+		restoreEntry(old.transaction, old.sequence)
 	}
-}
-
-// restoreEntry adds a transaction whose scripts have already run, unless it has become invalid.
-func (l *Ledger) restoreEntry(transaction *btcutil.Tx, sequence uint64) {
-	restored, _, err := l.checkTransaction(transaction)
-	if err == nil && len(l.pool.listConflicts(transaction)) == 0 && l.pool.weight+restored.weight <= maxMempoolWeight {
-		l.pool.insertEntry(restored, sequence)
-	}
+	return evicted
 }
 
 func (l *Ledger) allocateSequence() uint64 {

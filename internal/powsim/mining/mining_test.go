@@ -1,0 +1,72 @@
+package mining
+
+import (
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/blockchain"
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/powsim/blockfile"
+)
+
+var startTime = time.Unix(1_700_000_000, 0)
+
+func TestScheduleIsValidAndWorkIsBoundedAtAnyInterval(t *testing.T) {
+	for _, network := range []external.Network{external.Regtest, external.Retarget} {
+		params, err := network.Params()
+		require.NoError(t, err)
+		block := Assemble(params, Template{})
+		for _, interval := range []time.Duration{0, 100 * time.Millisecond, 2 * time.Second, time.Minute} {
+			tree := headertree.New(params)
+			for tip, now := tree.Genesis(), startTime; tip.Height() < 400; now = now.Add(interval) {
+				slots, err := PlanBranch(params, tip, tip, 0, now)
+				require.NoError(t, err)
+				require.Len(t, slots, 1)
+				require.LessOrEqual(t, blockchain.CalcWork(slots[0].Bits).Int64(), (ordinaryWorkLimit+1)*params.RetargetAdjustmentFactor)
+				header, _ := block.Solve(tip.Hash(), slots[0])
+				nodes, err := tree.AddHeaders([]wire.BlockHeader{header})
+				require.NoError(t, err)
+				tip = nodes[0]
+			}
+		}
+	}
+}
+
+func TestPlanBranchRefusesTimestampsThatPeersWouldReject(t *testing.T) {
+	params := &chaincfg.RegressionNetParams
+	genesis := headertree.New(params).Genesis()
+	slots, err := PlanBranch(params, genesis, genesis, 39_000, startTime)
+	require.NoError(t, err)
+	require.Less(t, slots[len(slots)-1].Timestamp.Sub(startTime), blockchain.MaxTimeOffsetSeconds*time.Second)
+	_, err = PlanBranch(params, genesis, genesis, 40_000, startTime)
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
+}
+
+func FuzzParseBlock(f *testing.F) {
+	transactions := []*btcutil.Tx{btcutil.NewTx(&wire.MsgTx{TxIn: []*wire.TxIn{{}}, TxOut: []*wire.TxOut{{Value: 1}}})}
+	template := Template{Metadata: Metadata{Nonce: 5, DropOrphaned: true}, Height: 300, Submitted: transactions, Background: transactions}
+	params := &chaincfg.RegressionNetParams
+	_, record := Assemble(params, template).Solve(*params.GenesisHash, Slot{startTime, params.PowLimitBits})
+	prefix, err := ParsePrefix(record.Raw)
+	require.NoError(f, err)
+	require.Equal(f, template.Metadata, prefix.Metadata)
+	require.Equal(f, record.PrefixLength, prefix.Length)
+
+	f.Add(record.Raw)
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		prefix, err := ParsePrefix(raw)
+		if err == nil {
+			_, err = ParseBackgroundOutputs(blockfile.Record{Raw: raw, PrefixLength: prefix.Length})
+		}
+		if err != nil {
+			require.ErrorIs(t, err, errkind.ErrInvalid)
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package traffic
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/btcsuite/btcd/blockchain"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/propertytest"
+)
+
+// model checks batches against an explicit unspent set.
+type model struct {
+	t       require.TestingT
+	random  *rand.Rand
+	unspent map[wire.OutPoint]*wire.TxOut
+	heights map[chainhash.Hash]int
+	blocks  []*Outputs
+	cursors Cursors
+}
+
+func newSeededModel(t require.TestingT, outputCount int, seed uint64) *model {
+	root := Coin{Value: 1e11, Tag: 3}
+	m := &model{
+		t:       t,
+		random:  rand.New(rand.NewPCG(seed, 0)),
+		unspent: map[wire.OutPoint]*wire.TxOut{root.Outpoint: wire.NewTxOut(root.Value, root.Tag.BuildOutputScript())},
+		heights: make(map[chainhash.Hash]int),
+	}
+	seeder := NewSeeder([]Coin{root}, outputCount, m.random)
+	for range seeder.CountRemainingBatches() + 1 {
+		m.applyBatch(seeder.BuildBatch(external.Height(len(m.blocks))), blockchain.MaxBlockWeight)
+	}
+	return m
+}
+
+func (m *model) applyBatch(batch Batch, maxWeight int64) {
+	var outputs Outputs
+	var weight int64
+	for _, transaction := range batch.Transactions {
+		var fee int64
+		for _, input := range transaction.MsgTx().TxIn {
+			spent := m.unspent[input.PreviousOutPoint]
+			require.NotNil(m.t, spent)
+			require.Equal(m.t, spent.PkScript[2:], chainhash.HashB(input.Witness[0]))
+			delete(m.unspent, input.PreviousOutPoint)
+			fee += spent.Value
+		}
+		for index, output := range transaction.MsgTx().TxOut {
+			require.GreaterOrEqual(m.t, output.Value, int64(0))
+			m.unspent[wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(index)}] = output
+			fee -= output.Value
+		}
+		require.Zero(m.t, fee)
+		weight += blockchain.GetTransactionWeight(transaction)
+		m.heights[*transaction.Hash()] = len(m.blocks)
+		outputs.AddTransaction(transaction)
+	}
+	require.LessOrEqual(m.t, weight, maxWeight)
+	m.blocks, m.cursors = append(m.blocks, &outputs), batch.Cursors
+}
+
+func (m *model) generateBatch(transactionCount int, maxWeight int64) Batch {
+	batch, err := Generate(Request{
+		Height: external.Height(len(m.blocks)), ParentCursors: m.cursors, TransactionCount: transactionCount, MaxWeight: maxWeight, Random: m.random,
+		LoadOutputs: func(height external.Height) (*Outputs, error) { return m.blocks[height], nil },
+	})
+	require.NoError(m.t, err)
+	m.applyBatch(batch, maxWeight)
+	return batch
+}
+
+func TestUnspentSetKeepsItsSize(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		outputCount := rapid.IntRange(0, 200).Draw(t, "outputCount")
+		m := newSeededModel(t, outputCount, rapid.Uint64().Draw(t, "seed"))
+		for _, transactionCount := range rapid.SliceOfN(rapid.IntRange(0, 60), 1, 6).Draw(t, "transactionCounts") {
+			require.Len(t, m.generateBatch(transactionCount, blockchain.MaxBlockWeight).Transactions, transactionCount)
+			m.generateBatch(transactionCount, rapid.Int64Range(0, 3*maxPairWeight).Draw(t, "maxWeight"))
+			require.Len(t, m.unspent, max(outputCount, minOutputCount))
+		}
+	})
+}
+
+func TestFullBlockSpendsOldAndRecentOutputs(t *testing.T) {
+	m := newSeededModel(t, 30_000, 1)
+	seededHeight := len(m.blocks)
+	m.generateBatch(MaxTransactionsPerBlock, blockchain.MaxBlockWeight)
+	batch := m.generateBatch(MaxTransactionsPerBlock, blockchain.MaxBlockWeight)
+	require.Len(t, batch.Transactions, MaxTransactionsPerBlock)
+
+	var seededCount, previousBlockCount, sameBlockCount int
+	for _, transaction := range batch.Transactions {
+		for _, input := range transaction.MsgTx().TxIn {
+			switch m.heights[input.PreviousOutPoint.Hash] {
+			case seededHeight + 1:
+				sameBlockCount++
+			case seededHeight:
+				previousBlockCount++
+			default:
+				seededCount++
+			}
+		}
+	}
+	require.InEpsilon(t, 2*MaxTransactionsPerBlock, seededCount+previousBlockCount+sameBlockCount, 0.03)
+	require.Greater(t, min(seededCount, previousBlockCount, sameBlockCount), 400)
+	scripts := make(map[string]bool)
+	for _, output := range m.unspent {
+		scripts[string(output.PkScript)] = true
+	}
+	require.Equal(t, 30_000, len(scripts))
+}
