@@ -5,6 +5,7 @@
 package payloadlog
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -95,13 +96,14 @@ func (l *Log) Append(payload *protocol.SealedPayload) error {
 	return nil
 }
 
-// Get returns the payload at height, which is at least 1.
-func (l *Log) Get(height protocol.Height) (*protocol.SealedPayload, error) {
-	switch last := l.last.Load(); {
-	case height == last.Height:
+// WaitPayload returns the payload at height, which is at least 1, as soon as it is durable.
+func (l *Log) WaitPayload(ctx context.Context, height protocol.Height) (*protocol.SealedPayload, error) {
+	last, err := l.last.WaitUntil(ctx, func(last *protocol.SealedPayload) bool { return last.Height >= height })
+	if err != nil {
+		return nil, err
+	}
+	if last.Height == height {
 		return last, nil
-	case height > last.Height:
-		return nil, errkind.Unavailablef("payload %d is above the finalized height %d", height, last.Height)
 	}
 	return readPayload(l.db, height)
 }

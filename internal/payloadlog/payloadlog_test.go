@@ -1,6 +1,7 @@
 package payloadlog
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 
@@ -29,11 +30,14 @@ func TestAppendedPayloadsSurvivePowerLoss(t *testing.T) {
 
 	recovered := openLog(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), network)
 	require.Equal(t, second.Hash, recovered.Last().Load().Hash)
-	payload, err := recovered.Get(1)
+	payload, err := recovered.WaitPayload(t.Context(), 1)
 	require.NoError(t, err)
 	require.Equal(t, first.Hash, payload.Hash)
-	_, err = recovered.Get(3)
-	require.ErrorIs(t, err, errkind.ErrUnavailable)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = recovered.WaitPayload(ctx, 3)
+	require.ErrorIs(t, err, context.Canceled)
 }
 
 func TestAppendRejectsAPayloadThatDoesNotExtendTheLog(t *testing.T) {

@@ -46,9 +46,6 @@ func (d Directory) SimulatorDirectory() string { return d.join("simulator") }
 // ValidatorDirectory returns the directory of the validator at index.
 func (d Directory) ValidatorDirectory(index int) string { return d.join(ValidatorName(index)) }
 
-// LockPath returns the path of the file that a running devnet locks.
-func (d Directory) LockPath() string { return d.join("LOCK") }
-
 func (d Directory) endpointsPath() string { return d.join("endpoints.json") }
 
 // ValidatorName returns the name by which the simulator knows the observer of a validator.

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/rpc"
+)
+
+func init() { subcommands = append(subcommands, newDevnetCommand()) }
+
+func newDevnetCommand() *cobra.Command {
+	var directory string
+	config, configErr := devnet.DefaultLendingConfig()
+	command := &cobra.Command{
+		Use:   "devnet",
+		Short: "Run the simulator and a network of validators on this machine",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if configErr != nil {
+				return configErr
+			}
+			if command.Flags().Changed("validators") {
+				if err := checkValidatorCount(layout.Directory(directory), config.ValidatorCount); err != nil {
+					return err
+				}
+			}
+			return runDevnet(command.Context(), layout.Directory(directory), config, command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&directory, "dir", layout.DefaultDirectory, "directory of the devnet; an existing devnet is resumed")
+	flags.IntVar(&config.ValidatorCount, "validators", config.ValidatorCount, "number of validators in a new devnet")
+	flags.IntVar(&config.UnspentOutputCount, "outputs", config.UnspentOutputCount, "unspent outputs in the external history of a new devnet")
+	flags.Uint64Var(&config.SimulatorSeed, "seed", config.SimulatorSeed, "seed of the simulator")
+	flags.StringVar(&config.FirstRPCAddress, "rpc", rpc.DefaultListenAddress, "host:port of the first validator's RPC; empty selects a free port")
+	return command
+}
+
+func checkValidatorCount(directory layout.Directory, expectedCount int) error {
+	if !devnet.Exists(directory) {
+		return nil
+	}
+	network, err := protocol.LoadNetwork(directory.GenesisPath())
+	if err == nil && len(network.Validators) != expectedCount {
+		return fmt.Errorf("--validators is %d, but the devnet in %q has %d: omit the flag to resume it, or choose another --dir",
+			expectedCount, directory, len(network.Validators))
+	}
+	return err
+}
+
+func runDevnet(ctx context.Context, directory layout.Directory, config devnet.LendingConfig, output io.Writer) error {
+	lock, err := process.LockDirectory(string(directory))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	fmt.Fprintf(output, "Starting the devnet in %s\n", directory)
+	network, err := devnet.StartLending(ctx, directory, config)
+	if err != nil {
+		return err
+	}
+	defer network.Stop()
+	if err := printDevnet(output, network); err != nil {
+		return err
+	}
+	return reportExits(ctx, network.Network, output)
+}
+
+func printDevnet(output io.Writer, network *devnet.LendingNetwork) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "\nChain ID\t%d\nGenesis\t%s\nDolmen Lend\t%s\nLoan token\t%s\n",
+		devnet.ChainID, network.Directory.GenesisPath(), network.Deployment.Lend, network.Deployment.Token)
+	fmt.Fprint(table, "\nProcess\tEndpoint\tPID\n")
+	for index, validator := range network.Validators {
+		fmt.Fprintf(table, "%s\t%s\t%d\n", layout.ValidatorName(index), validator.RPCURL, validator.Process.PID())
+	}
+	for index, child := range network.Simulator.Children() {
+		fmt.Fprintf(table, "simulator-%d\t%s\t%d\n", index, network.Simulator.PeerAddresses()[index], child.PID())
+	}
+	fmt.Fprint(table, "\nFunded account\tAddress\tPrivate key file\n")
+	for _, name := range devnet.AccountNames {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", name, crypto.PubkeyToAddress(network.Keys[name].PublicKey), network.Directory.AccountKeyPath(name))
+	}
+	fmt.Fprint(table, "\nThe devnet is ready. Press Ctrl-C to stop it.\n")
+	return table.Flush()
+}
+
+// reportExits prints each process that exits before ctx ends. The devnet keeps running while any
+// validator does, so that a user can kill some and watch the rest.
+func reportExits(ctx context.Context, network *devnet.Network, output io.Writer) error {
+	watchExits := func(children []*process.Child) <-chan error {
+		exits := make(chan error, len(children))
+		for _, child := range children {
+			go func() { exits <- child.ExitError() }()
+		}
+		return exits
+	}
+	validatorExits, simulatorExits := watchExits(network.ListProcesses()), watchExits(network.Simulator.Children())
+	for runningCount := len(network.Validators); runningCount > 0; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-simulatorExits:
+			fmt.Fprintln(output, err)
+		case err := <-validatorExits:
+			fmt.Fprintln(output, err)
+			runningCount--
+		}
+	}
+	return errors.New("every validator has exited")
+}

@@ -1,0 +1,100 @@
+// Package devnet runs a whole network on one machine: the proof-of-work simulator and the
+// validators, each a separate process with its own loopback ports and directory.
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/anchor/publisher"
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	// ChainID is the chain ID of every devnet.
+	ChainID = 1337
+	// anchorWalletSatoshis pays for about 200,000 anchors.
+	anchorWalletSatoshis = btcutil.SatoshiPerBitcoin
+)
+
+// CreateConfig describes a new devnet.
+type CreateConfig struct {
+	ValidatorCount int
+	History        powsim.HistoryConfig
+	// EditGenesis adds the accounts. history.PaymentOutpoints starts with those of History.Payments.
+	EditGenesis func(genesis *protocol.Genesis, history *powsim.History) error
+}
+
+// Exists reports whether Create has completed in directory.
+func Exists(directory layout.Directory) bool {
+	_, err := os.Stat(directory.GenesisPath())
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// Create writes the validator keys, the external history and, last, the genesis file.
+func Create(ctx context.Context, directory layout.Directory, config CreateConfig) error {
+	if config.ValidatorCount < 1 || config.ValidatorCount > quorum.MaxValidators {
+		return fmt.Errorf("validator count %d is outside 1..%d", config.ValidatorCount, quorum.MaxValidators)
+	}
+	if Exists(directory) {
+		return fmt.Errorf("%s already exists", directory.GenesisPath())
+	}
+	var validators []protocol.Validator
+	config.History.Payments = slices.Clone(config.History.Payments)
+	for index := range config.ValidatorCount {
+		keys, err := loadOrGenerateKeys(directory.ValidatorDirectory(index))
+		if err != nil {
+			return err
+		}
+		validators = append(validators, keys.Validator())
+		config.History.Payments = append(config.History.Payments,
+			wire.TxOut{Value: anchorWalletSatoshis, PkScript: publisher.WalletScript(keys.Anchor.PubKey())})
+	}
+	history, err := rebuildHistory(ctx, directory.HistoryDirectory(), config.History)
+	if err != nil {
+		return fmt.Errorf("build the external history: %w", err)
+	}
+	genesis := protocol.NewGenesis(ChainID, protocol.Timestamp(time.Now().UnixMilli()), history.Network, history.Tip(), validators)
+	genesis.External.SetPin(history.BlockAt(history.Tip().Height - external.Height(genesis.External.PinLag)))
+	if err := config.EditGenesis(genesis, history); err != nil {
+		return err
+	}
+	return configfile.WriteJSON(directory.GenesisPath(), genesis, 0o644)
+}
+
+// loadOrGenerateKeys never replaces a key file.
+func loadOrGenerateKeys(validatorDirectory string) (protocol.ValidatorKeys, error) {
+	if err := os.MkdirAll(validatorDirectory, 0o700); err != nil {
+		return protocol.ValidatorKeys{}, err
+	}
+	path := filepath.Join(validatorDirectory, node.DefaultConfig().KeyFile)
+	keys, err := node.LoadKeyFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return node.GenerateKeyFile(path)
+	}
+	return keys, err
+}
+
+// rebuildHistory replaces the history that an interrupted Create left in historyDirectory.
+func rebuildHistory(ctx context.Context, historyDirectory string, config powsim.HistoryConfig) (*powsim.History, error) {
+	if _, err := powsim.LoadHistory(historyDirectory); err == nil {
+		if err := os.RemoveAll(historyDirectory); err != nil {
+			return nil, err
+		}
+	}
+	return powsim.BuildHistory(ctx, historyDirectory, config)
+}

@@ -1,0 +1,117 @@
+package devnet
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// AccountNames lists the funded accounts of a LendingNetwork.
+var AccountNames = []string{layout.OperatorAccount, "0", "1", "2", "3"}
+
+// accountBalance is one million native tokens, in wei.
+var accountBalance = uint256.MustFromDecimal("1000000000000000000000000")
+
+// LendingConfig describes a devnet for interactive use.
+type LendingConfig struct {
+	StartConfig
+	// ValidatorCount and UnspentOutputCount apply only to a new devnet.
+	ValidatorCount     int
+	UnspentOutputCount int
+}
+
+// DefaultLendingConfig returns a small network that runs the current executable.
+func DefaultLendingConfig() (LendingConfig, error) {
+	executable, err := os.Executable()
+	return LendingConfig{
+		StartConfig:    StartConfig{Executable: executable, SimulatorSeed: 1, Simulator: powsim.DefaultSettings()},
+		ValidatorCount: 4, UnspentOutputCount: 10_000,
+	}, err
+}
+
+// LendingNetwork is a devnet with funded accounts and a deployment of Dolmen Lend.
+type LendingNetwork struct {
+	*Network
+	Deployment lend.Deployment
+	// Keys holds the key of each of AccountNames.
+	Keys map[string]*ecdsa.PrivateKey
+}
+
+// StartLending resumes the devnet in directory, after creating whatever it still lacks.
+func StartLending(ctx context.Context, directory layout.Directory, config LendingConfig) (_ *LendingNetwork, err error) {
+	n := &LendingNetwork{Keys: make(map[string]*ecdsa.PrivateKey)}
+	for _, name := range AccountNames {
+		if n.Keys[name], err = loadOrGenerateKey(directory, directory.AccountKeyPath(name)); err != nil {
+			return nil, err
+		}
+	}
+	custodianKey, err := loadOrGenerateKey(directory, directory.CustodianKeyPath())
+	if err != nil {
+		return nil, err
+	}
+	if !Exists(directory) {
+		history := powsim.HistoryConfig{Seed: config.SimulatorSeed, UnspentOutputCount: config.UnspentOutputCount}
+		if err := Create(ctx, directory, CreateConfig{config.ValidatorCount, history, n.fundAccounts}); err != nil {
+			return nil, err
+		}
+	}
+	if n.Network, err = Start(ctx, directory, config.StartConfig); err != nil {
+		return nil, err
+	}
+	if n.Deployment, err = n.loadOrDeployLend(ctx, custodianKey); err != nil {
+		n.Stop()
+		return nil, fmt.Errorf("deploy Dolmen Lend: %w", err)
+	}
+	return n, nil
+}
+
+func (n *LendingNetwork) fundAccounts(genesis *protocol.Genesis, _ *powsim.History) error {
+	for _, name := range AccountNames {
+		genesis.Accounts = append(genesis.Accounts, protocol.Account{Address: crypto.PubkeyToAddress(n.Keys[name].PublicKey), Balance: accountBalance})
+	}
+	return nil
+}
+
+func (n *LendingNetwork) loadOrDeployLend(ctx context.Context, custodianKey *ecdsa.PrivateKey) (lend.Deployment, error) {
+	deployment, err := lend.LoadDeployment(n.Directory.LendPath())
+	if !errors.Is(err, os.ErrNotExist) {
+		return deployment, err
+	}
+	_, custodianPublicKey := btcec.PrivKeyFromBytes(crypto.FromECDSA(custodianKey))
+	parameters := lend.DefaultParameters(custodianPublicKey)
+	parameters.Risk.MaxPriceAge = math.MaxUint32 // A devnet has no price feed.
+	if deployment, err = lend.Deploy(ctx, n.Validators[0].Client, n.Keys[layout.OperatorAccount], parameters); err != nil {
+		return deployment, err
+	}
+	return deployment, deployment.Save(n.Directory.LendPath())
+}
+
+// loadOrGenerateKey generates a key only for a devnet that has no genesis yet.
+func loadOrGenerateKey(directory layout.Directory, path string) (*ecdsa.PrivateKey, error) {
+	key, err := lend.LoadKey(path)
+	if !errors.Is(err, os.ErrNotExist) || Exists(directory) {
+		return key, err
+	}
+	if key, err = crypto.GenerateKey(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	return key, configfile.Write(path, []byte(hex.EncodeToString(crypto.FromECDSA(key))+"\n"), 0o600)
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/anchor/publisher"
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/rpc"
+)
+
+// Config is the content of a node's TOML file.
+type Config struct {
+	Name             string     `toml:"name"              comment:"Shown to external peers in the user agent."`
+	GenesisFile      string     `toml:"genesis_file"      comment:"Relative paths start at this file's directory."`
+	KeyFile          string     `toml:"key_file"`
+	DataDirectory    string     `toml:"data_directory"    comment:"Votes, payloads, external blocks and the anchor wallet."`
+	DerivedDirectory string     `toml:"derived_directory" comment:"The output index and the EVM state, which the node can recompute."`
+	LogLevel         slog.Level `toml:"log_level"         comment:"DEBUG, INFO, WARN or ERROR."`
+	ProfileAddress   string     `toml:"profile_address"   comment:"Serves /debug/pprof without authentication. Empty disables it."`
+
+	Validators PeerConfig         `toml:"validators" comment:"Links for attestations, checkpoint votes and transactions."`
+	Consensus  ConsensusConfig    `toml:"consensus"`
+	External   ExternalConfig     `toml:"external"`
+	RPC        RPCConfig          `toml:"rpc"`
+	Cache      CacheConfig        `toml:"cache"`
+	Anchor     publisher.Settings `toml:"anchor"`
+}
+
+// PeerConfig locates this validator and the others.
+type PeerConfig struct {
+	ListenAddress string   `toml:"listen_address"`
+	PeerAddresses []string `toml:"peer_addresses" comment:"One host:port for each validator, in genesis order."`
+}
+
+// ConsensusConfig configures the consensus engine.
+type ConsensusConfig struct {
+	PeerConfig
+	BlockInterval configfile.Duration `toml:"block_interval" comment:"The least time between two proposals. Use one value on all validators."`
+}
+
+// ExternalConfig configures the observer.
+type ExternalConfig struct {
+	Peers   []string `toml:"peers"   comment:"Trusted full nodes of the external chain. No other address is dialed."`
+	Archive bool     `toml:"archive" comment:"Keep every external block body."`
+}
+
+// RPCConfig configures the JSON-RPC server.
+type RPCConfig struct {
+	ListenAddress  string   `toml:"listen_address"`
+	AllowedHosts   []string `toml:"allowed_hosts"   comment:"Host header names to accept, beside localhost and IP addresses."`
+	AllowedOrigins []string `toml:"allowed_origins" comment:"Web origins whose pages may call the server."`
+}
+
+// CacheConfig caps the database caches. They grow on demand.
+type CacheConfig struct {
+	IndexMiB uint32 `toml:"index_mib"`
+	StateMiB uint32 `toml:"state_mib"`
+}
+
+// DefaultConfig returns the values of the keys that a file may omit.
+func DefaultConfig() Config {
+	return Config{
+		GenesisFile:      "genesis.json",
+		KeyFile:          "key.json",
+		DataDirectory:    "data",
+		DerivedDirectory: "derived",
+		Consensus:        ConsensusConfig{BlockInterval: configfile.Duration{Duration: 200 * time.Millisecond}},
+		RPC:              RPCConfig{ListenAddress: rpc.DefaultListenAddress},
+		Cache:            CacheConfig{IndexMiB: 4096, StateMiB: 2048},
+		Anchor:           publisher.DefaultSettings(),
+	}
+}
+
+// LoadConfig reads the file at path, and resolves the paths in it.
+func LoadConfig(path string) (Config, error) {
+	config := DefaultConfig()
+	if err := configfile.ReadTOML(path, &config); err != nil {
+		return config, err
+	}
+	if err := config.validate(); err != nil {
+		return config, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, field := range []*string{&config.GenesisFile, &config.KeyFile, &config.DataDirectory, &config.DerivedDirectory} {
+		if !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return config, nil
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Validators.ListenAddress == "":
+		return errors.New("validators.listen_address is missing")
+	case c.Consensus.ListenAddress == "":
+		return errors.New("consensus.listen_address is missing")
+	case c.Consensus.BlockInterval.Duration <= 0:
+		return fmt.Errorf("consensus.block_interval is %s, expected a positive duration", c.Consensus.BlockInterval)
+	case len(c.External.Peers) == 0:
+		return errors.New("external.peers is empty: the observer needs at least one full node")
+	}
+	return c.Anchor.Validate()
+}
+
+func (c Config) getIndexDirectory() string { return filepath.Join(c.DerivedDirectory, "index") }
+
+func (c Config) getChainDirectory() string { return filepath.Join(c.DerivedDirectory, "chain") }

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	_ "net/http/pprof" // Registers with http.DefaultServeMux, which only serveProfiles uses.
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/external/headertree"
+)
+
+const (
+	progressLogInterval  = 10 * time.Second
+	profileHeaderTimeout = 10 * time.Second
+)
+
+// runServices returns once every service has. The first failure stops the others.
+func (v *validator) runServices(ctx context.Context) error {
+	v.logger.Info("validator started", "version", Version, "index", v.signer.Index(),
+		"genesis", v.network.GenesisHash, "rpc", v.server.Address())
+	group, ctx := errgroup.WithContext(ctx)
+	for name, run := range map[string]func(context.Context) error{
+		"p2p":        v.mesh.Run,
+		"observer":   v.observer.Run,
+		"pin":        v.pins.Run,
+		"mempool":    v.pool.Run,
+		"consensus":  v.runConsensus,
+		"execution":  v.executePayloads,
+		"checkpoint": v.checkpoints.Run,
+		"anchor":     v.anchors.Run,
+		"rpc":        v.server.Run,
+		"progress":   v.logProgress,
+		"profiler":   v.serveProfiles,
+	} {
+		group.Go(func() error {
+			if err := run(ctx); err != nil && !errors.Is(err, ctx.Err()) {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// runConsensus starts the engine once the observer has the header of the genesis pin, from which
+// every pin proof descends.
+func (v *validator) runConsensus(ctx context.Context) error {
+	expected := v.network.External.Pin()
+	isKnown := func(*headertree.Node) bool { return v.observer.Headers().Get(expected.Hash) != nil }
+	if _, err := v.observer.Tip().WaitUntil(ctx, isKnown); err != nil {
+		return err
+	}
+	if actual := v.observer.Headers().Get(expected.Hash).Ref(); !actual.Equal(expected) {
+		return fmt.Errorf("the genesis file gives its pin height %d and work %#x, but the external chain has height %d and work %#x",
+			expected.Height, expected.Work, actual.Height, actual.Work)
+	}
+	return v.engine.Run(ctx)
+}
+
+// executePayloads feeds the finalized payloads to execution, in order.
+func (v *validator) executePayloads(ctx context.Context) error {
+	for ctx.Err() == nil {
+		payload, err := v.payloads.WaitPayload(ctx, v.chain.Head().Load().Height()+1)
+		if err != nil {
+			return err
+		}
+		if _, err := v.chain.Execute(ctx, payload); err != nil {
+			return err
+		}
+		v.observer.SetExecutedPin(v.chain.DurablePin())
+	}
+	return nil
+}
+
+func (v *validator) logProgress(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(progressLogInterval):
+		}
+		finalized, observed := v.payloads.Last().Load(), v.observer.GetStatus()
+		v.logger.Info("progress", "finalized", finalized.Height, "executed", v.chain.Head().Load().Height(),
+			"certified", v.checkpoints.Certified().Load().Height, "pin", finalized.Pin.Height,
+			"external_tip", observed.Tip.Height, "external_headers", observed.HeaderHeight,
+			"external_peers", observed.PeerCount, "validator_peers", len(v.mesh.ListConnectedPeers()))
+	}
+}
+
+func (v *validator) serveProfiles(ctx context.Context) error {
+	if v.config.ProfileAddress == "" {
+		return nil
+	}
+	server := &http.Server{Addr: v.config.ProfileAddress, ReadHeaderTimeout: profileHeaderTimeout}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/anchor/anchoring"
+	"github.com/pinchain/pinchain/internal/bodyexchange"
+	"github.com/pinchain/pinchain/internal/checkpoint"
+	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/consensus/cometbft"
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/external/observer"
+	"github.com/pinchain/pinchain/internal/mempool"
+	"github.com/pinchain/pinchain/internal/ordering"
+	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/payloadlog"
+	"github.com/pinchain/pinchain/internal/pin"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/rpc"
+)
+
+// validator holds the parts of one node, in the order in which data flows through them.
+type validator struct {
+	config  Config
+	logger  *slog.Logger
+	network *protocol.Network
+	keys    protocol.ValidatorKeys
+	signer  *quorum.Signer
+	mesh    *p2p.Mesh
+
+	observer     *observer.Observer
+	pins         *pin.Service
+	transactions *execution.TransactionCache
+	pool         *mempool.Pool
+	engine       consensus.Engine
+	payloads     *payloadlog.Log
+	chain        *execution.Chain
+	checkpoints  *checkpoint.Tracker
+	anchors      *anchoring.Service
+	server       *rpc.Server
+
+	openedStores []io.Closer
+}
+
+func (v *validator) getLogger(component string) *slog.Logger {
+	return v.logger.With("component", component)
+}
+
+func (v *validator) getDataDirectory(name string) string {
+	return filepath.Join(v.config.DataDirectory, name)
+}
+
+func (v *validator) loadIdentity() (err error) {
+	if v.network, err = protocol.LoadNetwork(v.config.GenesisFile); err != nil {
+		return err
+	}
+	if v.keys, err = LoadKeyFile(v.config.KeyFile); err != nil {
+		return err
+	}
+	if v.signer, err = v.network.ValidatorSet.NewSigner(v.keys.BLS); err != nil {
+		return err
+	}
+	v.mesh, err = p2p.New(p2p.Config{
+		Network: v.network, Self: v.signer.Index(), Identity: v.keys.Identity, Logger: v.getLogger("p2p"),
+		ListenAddress: v.config.Validators.ListenAddress, PeerAddresses: v.config.Validators.PeerAddresses,
+	})
+	return err
+}
+
+func (v *validator) openStores() (err error) {
+	// The payload log comes first: it refuses another network's data before anything is written.
+	if v.payloads, err = payloadlog.Open(vfs.Default, v.getDataDirectory("payloads"), v.network, v.getLogger("payloads")); err != nil {
+		return err
+	}
+	v.openedStores = append(v.openedStores, v.payloads)
+
+	bodies := bodyexchange.New(v.mesh, func(hash chainhash.Hash) ([]byte, error) { return v.observer.GetRawBlock(hash) })
+	v.observer, err = observer.Open(observer.Config{
+		Params: v.network.ExternalParams, SpentWindow: v.network.External.SpentWindow, GenesisPin: v.network.External.Pin(),
+		Directory: v.getDataDirectory("external"), Archive: v.config.External.Archive,
+		IndexDirectory: v.config.getIndexDirectory(), IndexCacheBytes: int64(v.config.Cache.IndexMiB) << 20,
+		Peers: v.config.External.Peers, Name: v.config.Name, FetchFromValidators: bodies.FetchBlock, Logger: v.getLogger("observer"),
+	})
+	if err != nil {
+		return err
+	}
+	v.openedStores = append(v.openedStores, v.observer)
+
+	v.transactions = execution.NewTransactionCache(v.network)
+	v.chain, err = execution.Open(execution.Config{
+		Network: v.network, Directory: v.config.getChainDirectory(), CacheBytes: int64(v.config.Cache.StateMiB) << 20,
+		Transactions: v.transactions, Views: v.observer, Logger: v.getLogger("execution"),
+	})
+	if err != nil {
+		return err
+	}
+	v.openedStores = append(v.openedStores, v.chain)
+	v.observer.SetExecutedPin(v.chain.DurablePin())
+
+	v.checkpoints, err = checkpoint.Open(checkpoint.Config{
+		Network: v.network, Signer: v.signer, Mesh: v.mesh, Directory: v.getDataDirectory("checkpoints"),
+		Finalized: v.payloads.Last(), WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
+		Now: time.Now, Logger: v.getLogger("checkpoint"),
+	})
+	if err != nil {
+		return err
+	}
+	v.openedStores = append(v.openedStores, v.checkpoints)
+	return nil
+}
+
+func (v *validator) closeStores() (err error) {
+	for _, store := range slices.Backward(v.openedStores) {
+		err = errors.Join(err, store.Close())
+	}
+	return err
+}
+
+func (v *validator) wireServices() (err error) {
+	self := v.signer.Index()
+	v.pins = pin.NewService(pin.Config{
+		Network: v.network, Signer: v.signer, Mesh: v.mesh, Observer: v.observer, Finalized: v.payloads.Last(), Logger: v.getLogger("pin"),
+	})
+	v.pool = mempool.New(mempool.Config{
+		Network: v.network, Self: self, Mesh: v.mesh, Chain: v.chain, Transactions: v.transactions, Logger: v.getLogger("mempool"),
+		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) },
+	})
+	v.anchors, err = anchoring.New(anchoring.Config{
+		Network: v.network, Self: self, Key: v.keys.Anchor, Settings: v.config.Anchor, FS: vfs.Default, Directory: v.getDataDirectory("anchor"),
+		Observer: v.observer, Mesh: v.mesh, Chain: v.chain, Checkpoints: v.checkpoints.QuorumCertified(), Logger: v.getLogger("anchor"),
+	})
+	if err != nil {
+		return err
+	}
+	v.engine, err = cometbft.New(cometbft.Config{
+		Network: v.network, Self: self, Identity: v.keys.Identity, Directory: v.getDataDirectory("cometbft"),
+		ListenAddress: v.config.Consensus.ListenAddress, PeerAddresses: v.config.Consensus.PeerAddresses,
+		BlockInterval: v.config.Consensus.BlockInterval.Duration, Logger: v.getLogger("consensus"),
+		Application: &ordering.Application{
+			Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: v.chain, Now: time.Now,
+		},
+	})
+	if err != nil {
+		return err
+	}
+	v.server, err = rpc.New(rpc.Config{
+		Network: v.network, Self: self, Version: Version, Logger: v.getLogger("rpc"),
+		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
+		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: v.checkpoints, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
+	})
+	return err
+}
+
+func (v *validator) watchExecutedHeight() (protocol.Height, <-chan struct{}) {
+	head, changed := v.chain.Head().Watch()
+	return head.Height(), changed
+}
+
+func (v *validator) getExecutedHeader(height protocol.Height) (*types.Header, error) {
+	header, err := v.chain.GetHeader(height)
+	if err != nil {
+		return nil, err
+	}
+	return header.Header, nil
+}

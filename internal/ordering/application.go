@@ -1,0 +1,130 @@
+// Package ordering gives consensus payloads their meaning: it builds them, decides their validity
+// and stores the finalized ones.
+//
+// Validity needs no EVM state and no output index, so execution, reorgs and catch-up stay off the
+// voting path.
+package ordering
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/payloadlog"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// Pins selects, verifies and stores pins.
+type Pins interface {
+	SelectPin(parent protocol.PayloadHeader) (protocol.Pin, *protocol.PinProof)
+	VerifyPin(parent protocol.PayloadHeader, payload *protocol.Payload) error
+	StorePin(payload *protocol.Payload) error
+}
+
+// Anchors selects the anchor that a proposal claims.
+type Anchors interface {
+	SelectClaim(parent *protocol.SealedPayload, pin external.BlockRef) *protocol.AnchorClaim
+}
+
+// Mempool selects the transactions of a proposal, and learns which ones are already ordered.
+type Mempool interface {
+	SelectTransactions(parent *protocol.SealedPayload) [][]byte
+	ObservePayload(payload *protocol.SealedPayload)
+	FinalizePayload(payload *protocol.SealedPayload)
+}
+
+// Executor starts executing a payload before it is finalized.
+type Executor interface {
+	Speculate(payload *protocol.SealedPayload)
+}
+
+// Application implements consensus.Application. All fields are required.
+type Application struct {
+	Network  *protocol.Network
+	Log      *payloadlog.Log
+	Pins     Pins
+	Anchors  Anchors
+	Mempool  Mempool
+	Executor Executor
+	Now      func() time.Time
+}
+
+// BuildPayload implements consensus.Application.
+func (a *Application) BuildPayload(_ context.Context, parentEncoding []byte) ([]byte, error) {
+	parent, err := a.decodeParent(parentEncoding)
+	if err != nil {
+		return nil, err
+	}
+	payload := parent.NewChild(max(a.getTimestamp(), parent.Timestamp+1))
+	payload.Pin, payload.PinProof = a.Pins.SelectPin(parent.PayloadHeader)
+	payload.AnchorClaim = a.Anchors.SelectClaim(parent, payload.Pin.BlockRef)
+	payload.Transactions = a.Mempool.SelectTransactions(parent)
+	sealed := payload.Seal()
+	a.announceProposal(sealed)
+	return sealed.Encoding, nil
+}
+
+// VerifyPayload implements consensus.Application.
+func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding []byte) error {
+	parent, err := a.decodeParent(parentEncoding)
+	if err != nil {
+		return err
+	}
+	sealed, err := protocol.DecodePayload(encoding)
+	if err != nil {
+		return err
+	}
+	if err := checkHeader(parent, sealed.PayloadHeader, a.getTimestamp()); err != nil {
+		return err
+	}
+	if err := checkLimits(a.Network.Limits, &sealed.Payload); err != nil {
+		return err
+	}
+	if err := a.Pins.VerifyPin(parent.PayloadHeader, &sealed.Payload); err != nil {
+		return err
+	}
+	a.announceProposal(sealed)
+	return nil
+}
+
+// DeliverPayload implements consensus.Application.
+func (a *Application) DeliverPayload(_ context.Context, encoding []byte) error {
+	sealed, err := protocol.DecodePayload(encoding)
+	if err != nil {
+		return err
+	}
+	// The pin's headers must be durable before the payload that needs them.
+	if err := a.Pins.StorePin(&sealed.Payload); err != nil {
+		return fmt.Errorf("store the pin of payload %d: %w", sealed.Height, err)
+	}
+	// Appending starts execution, which the mempool expects only for a payload that it knows.
+	a.Mempool.FinalizePayload(sealed)
+	return a.Log.Append(sealed)
+}
+
+// LastDelivered implements consensus.Application.
+func (a *Application) LastDelivered() (protocol.Height, []byte) {
+	last := a.Log.Last().Load()
+	return last.Height, last.Encoding
+}
+
+func (a *Application) announceProposal(payload *protocol.SealedPayload) {
+	a.Executor.Speculate(payload)
+	a.Mempool.ObservePayload(payload)
+}
+
+func (a *Application) decodeParent(encoding []byte) (*protocol.SealedPayload, error) {
+	if len(encoding) == 0 {
+		return a.Network.GenesisPayload(), nil
+	}
+	if last := a.Log.Last().Load(); bytes.Equal(encoding, last.Encoding) {
+		return last, nil
+	}
+	return protocol.DecodePayload(encoding)
+}
+
+func (a *Application) getTimestamp() protocol.Timestamp {
+	return protocol.Timestamp(a.Now().UnixMilli())
+}
