@@ -17,7 +17,7 @@ const (
 	maxExtraPublishers = 2
 	// checkpointSkew is the number of local blocks by which two validators' newest checkpoints may
 	// differ at the start of an interval before one considers the other's anchor stale.
-	checkpointSkew = 2
+	checkpointSkew = 1
 )
 
 // duty decides when this validator publishes.

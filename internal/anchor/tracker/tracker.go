@@ -55,7 +55,8 @@ type Tracker struct {
 	history History
 
 	announcers []announcer // by validator index
-	candidates []candidate // in scan order
+	// candidates is in scan order. The verification budget bounds it for each retained block.
+	candidates []candidate
 
 	// These describe the last executed block.
 	executedHeight protocol.Height
@@ -79,7 +80,9 @@ func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reade
 	t.executedHeight, t.anchoredHeight, t.pinHeight = head.Height, anchor.GetAnchoredHeight(storage), head.Pin.Height
 	floor := t.GetRetentionFloor()
 	t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool {
-		return c.block.Height() <= floor || c.relation != relationMatches && anchor.HasConflict(storage, c.Checkpoint)
+		// During a catch-up thousands of candidates are above the pin; they cost no storage read.
+		mayBeRecorded := c.relation != relationMatches && c.block.Height() <= t.pinHeight
+		return c.block.Height() <= floor || mayBeRecorded && anchor.HasConflict(storage, c.Checkpoint)
 	})
 	for index, c := range t.candidates {
 		if c.relation != relationUnknown {
@@ -99,9 +102,9 @@ func (t *Tracker) GetRetentionFloor() external.Height {
 }
 
 // GetMinedHeight returns the highest local height of this node's history that is anchored, at any
-// depth, in the chain that ends at tip. It returns 0 if no retained block has such an anchor.
+// depth, in the chain that ends at tip. For blocks that are not retained it relies on the anchored height.
 func (t *Tracker) GetMinedHeight(tip *headertree.Node) protocol.Height {
-	var height protocol.Height
+	height := t.anchoredHeight
 	for _, c := range slices.Backward(t.candidates) {
 		if c.Height > height && c.relation == relationMatches && tip.Contains(c.block) {
 			height = c.Height

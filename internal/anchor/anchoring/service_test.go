@@ -1,0 +1,133 @@
+package anchoring
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/anchor"
+	"github.com/pinchain/pinchain/internal/anchor/publisher"
+	"github.com/pinchain/pinchain/internal/anchor/tracker"
+	"github.com/pinchain/pinchain/internal/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/external/observer"
+	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/p2p/p2ptest"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+const waitTimeout, pollInterval = time.Minute, 5 * time.Millisecond
+
+// channelObserver is an Observer that is safe for concurrent use.
+type channelObserver struct {
+	*externaltest.Chain
+	headers      *headertree.Tree
+	tip          watch.Value[*headertree.Node]
+	transactions chan *wire.MsgTx
+	rejections   chan observer.Rejection
+}
+
+var _ Observer = (*observer.Observer)(nil)
+
+func (o *channelObserver) Headers() *headertree.Tree             { return o.headers }
+func (o *channelObserver) Tip() *watch.Value[*headertree.Node]   { return &o.tip }
+func (o *channelObserver) Rejections() <-chan observer.Rejection { return o.rejections }
+
+func (o *channelObserver) GetBlock(hash chainhash.Hash) (*wire.MsgBlock, error) {
+	return o.Chain.GetBlock(hash).MsgBlock, nil
+}
+
+func (o *channelObserver) BroadcastTransaction(transaction *wire.MsgTx) error {
+	o.transactions <- transaction
+	return nil
+}
+
+func (o *channelObserver) setTip(t *testing.T, tip *externaltest.Block) {
+	_, err := o.headers.AddHeaders(tip.ListHeadersAbove(0))
+	require.NoError(t, err)
+	o.tip.Store(o.headers.Get(tip.Ref.Hash))
+}
+
+func TestServicePublishesAndClaimsWithRealExecutionAndMesh(t *testing.T) {
+	h := executiontest.NewHarness(t)
+	feed := &channelObserver{
+		Chain: h.External, headers: headertree.New(h.Network.ExternalParams),
+		transactions: make(chan *wire.MsgTx, 1), rejections: make(chan observer.Rejection, 1),
+	}
+	key := h.Keys[0].Anchor
+	tip := h.External.MineEmptyBlocks(h.External.Genesis, 100)
+	tip = h.External.MineBlock(tip, h.External.NewPayment(tip, wire.NewTxOut(fundingValue, publisher.WalletScript(key.PubKey()))))
+	feed.setTip(t, tip)
+
+	cluster, announcements := p2ptest.NewCluster(t, h.Fixture), make(chan []byte, len(h.Keys))
+	for _, mesh := range cluster.Meshes[1:] {
+		mesh.OpenChannel(p2p.ChannelConfig{
+			ID: p2p.ChannelAnchor, MaxMessageBytes: publisher.MaxAnnouncementBytes,
+			Handle: func(_ quorum.ValidatorIndex, message []byte) { announcements <- message },
+		})
+	}
+	var checkpoints watch.Value[protocol.CertifiedCheckpoint]
+	service, err := New(Config{
+		Network: h.Network, Key: key, Settings: publisher.DefaultSettings(), FS: vfs.Default, Directory: t.TempDir(),
+		Observer: feed, Mesh: cluster.Meshes[0], Chain: h.Chain, Checkpoints: &checkpoints, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	cluster.Start()
+	ctx, cancel := context.WithCancel(t.Context())
+	var group errgroup.Group
+	group.Go(func() error { return service.Run(ctx) })
+	defer func() {
+		cancel()
+		require.NoError(t, group.Wait())
+	}()
+
+	checkpoint := protocol.Checkpoint{Height: 1, BlockHash: h.ExecuteBlock(nil).Hash()}
+	checkpoints.Store(protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: h.SignCertificate(checkpoint.Statement(), 3)})
+	require.Eventually(t, func() bool { return len(feed.transactions) > 0 && len(announcements) > 0 }, waitTimeout, pollInterval)
+	transaction := <-feed.transactions
+	require.Equal(t, publisher.Announcement{TipHeight: 101, Script: transaction.TxOut[0].PkScript}.Encode(), <-announcements)
+	feed.rejections <- observer.Rejection{Txid: transaction.TxHash(), Peer: "peer", Reason: "mempool full"}
+	require.Eventually(t, func() bool { return service.GetStatus().Rejection != nil }, waitTimeout, pollInterval)
+
+	pin := h.External.MineEmptyBlocks(h.External.MineBlock(tip, transaction), 5)
+	feed.setTip(t, h.External.MineEmptyBlocks(pin, 3))
+	parent := h.GetHeadPayload()
+	require.Eventually(t, func() bool { return service.SelectClaim(parent, pin.Ref) != nil }, waitTimeout, pollInterval)
+	payload := h.NewPayload(parent, pin)
+	payload.AnchorClaim = service.SelectClaim(parent, pin.Ref)
+	h.ExecutePayload(payload.Seal())
+	require.NoError(t, h.GetHeadState().ReadRecords(func(records system.Records) {
+		require.Equal(t, checkpoint.Height, anchor.GetSuperfinalHeight(records))
+	}))
+	require.Eventually(t, func() bool { return service.SelectClaim(parent, pin.Ref) == nil }, waitTimeout, pollInterval)
+}
+
+func TestAnnouncementFloodDisplacesOnlyItsSender(t *testing.T) {
+	inbox := newInbox(2)
+	inbox.addMessage(0, publisher.Announcement{TipHeight: 7, Script: []byte{1}}.Encode())
+	inbox.addMessage(0, []byte("malformed"))
+	for height := range external.Height(1000) {
+		inbox.addMessage(1, publisher.Announcement{TipHeight: height, Script: []byte{1}}.Encode())
+	}
+	heights := make([][]external.Height, 2)
+	for range 2 {
+		inbox.drainAnnouncements(func(from quorum.ValidatorIndex, announcement publisher.Announcement) {
+			heights[from] = append(heights[from], announcement.TipHeight)
+		})
+	}
+	require.Equal(t, []external.Height{7}, heights[0])
+	require.Len(t, heights[1], tracker.MaxAnnouncedScripts)
+	require.Contains(t, heights[1], external.Height(999))
+}
