@@ -27,6 +27,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -244,21 +245,24 @@ func (x *Index) insertDelta(added *delta) error {
 func (x *Index) SetExecutedPin(pin *headertree.Node) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	rewound := pin.Height() < x.executedPin.Height()
-	x.executedPin = pin
-	if rewound {
-		x.waitForFlush() // it may be raising the floor for the previous pin
-	}
 	if x.failure != nil {
 		return x.failure
 	}
-	current := x.state.Load()
-	retained := current.catalog.dropGenerations(func(candidate generation) bool {
+	hasExpiredPin := func(candidate generation) bool {
 		return !isWindowRetained(candidate.floor.Height(), pin.Height(), x.config.SpentWindow)
-	})
-	if len(retained.generations) < len(current.catalog.generations) {
-		x.config.Logger.Warn("rebuilding the output index: the executed pin has expired", "pin", pin.Ref())
-		x.state.Store(current.replaceBase(retained, current.base))
+	}
+	rewound := pin.Height() < x.executedPin.Height()
+	x.executedPin = pin
+	if !rewound && !slices.ContainsFunc(x.state.Load().catalog.generations, hasExpiredPin) {
+		return nil
+	}
+	x.waitForFlush() // its catalog was computed for the previous pin
+	if x.failure != nil {
+		return x.failure
+	}
+	if current := x.state.Load(); slices.ContainsFunc(current.catalog.generations, hasExpiredPin) {
+		x.config.Logger.Warn("rebuilding the output index", "reason", "the executed pin has expired", "pin", pin.Ref())
+		x.state.Store(current.replaceBase(current.catalog.dropGenerations(hasExpiredPin), current.base))
 	}
 	return nil
 }

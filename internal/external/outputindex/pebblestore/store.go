@@ -120,6 +120,10 @@ func (s *Store) newOptions() *pebble.Options {
 	}
 	// With uniform keys every table is read equally often, so read-triggered compaction only adds work.
 	options.Experimental.ReadSamplingMultiplier = -1
+	// Pebble takes keys with one prefix for old versions, and would move their values to separate blocks.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = targetFileBytes
 		options.Levels[level] = pebble.LevelOptions{

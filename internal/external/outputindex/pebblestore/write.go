@@ -107,7 +107,9 @@ func (s *Store) writeTable(path string, fill tableFiller) error {
 	if err != nil {
 		return err
 	}
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
+	options := s.options.MakeWriterOptions(0, s.db.TableFormat())
+	options.DisableValueBlocks = true // as the span policy does for compactions
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	// Close syncs the file, as Ingest requires.
 	return errors.Join(fill(table), table.Close())
 }

@@ -1,0 +1,248 @@
+package outputindex
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+)
+
+const testSpentWindow = 10
+
+// testingT is the part of testing.T that rapid.T also has.
+type testingT interface {
+	require.TestingT
+	Cleanup(func())
+}
+
+// harness drives an Index whose limits are so small that a few dozen blocks cause flushes and expiry.
+type harness struct {
+	t          testingT
+	chain      *externaltest.Chain
+	config     Config
+	limits     limits
+	fileSystem *vfs.MemFS
+	index      *Index
+}
+
+func newConfig(params *chaincfg.Params, directory string, spentWindow uint32) Config {
+	return Config{
+		Directory:   directory,
+		CacheBytes:  1 << 20,
+		SpentWindow: spentWindow,
+		Params:      params,
+		Headers:     headertree.New(params),
+		Logger:      slog.New(slog.DiscardHandler),
+	}
+}
+
+func newHarness(t testingT) *harness {
+	chain := externaltest.NewChain(testSpentWindow)
+	params := *chain.Params
+	params.CoinbaseMaturity = 2
+	chain.Params = &params
+	h := &harness{
+		t:          t,
+		chain:      chain,
+		config:     newConfig(&params, "index", testSpentWindow),
+		limits:     limits{retainedBlocks: 2, minFlushBlocks: 3, maxUnflushedBlocks: 8, viewMargin: 4, prunePartitionCount: 2},
+		fileSystem: vfs.NewCrashableMem(),
+	}
+	h.openIndex(h.fileSystem)
+	t.Cleanup(func() { require.NoError(t, h.index.Close()) })
+	return h
+}
+
+// openIndex closes the index, if there is one, and opens the one on fileSystem.
+func (h *harness) openIndex(fileSystem vfs.FS) {
+	if h.index != nil {
+		require.NoError(h.t, h.index.Close())
+	}
+	index, err := openIndex(h.config, h.limits, fileSystem)
+	require.NoError(h.t, err)
+	h.index = index
+}
+
+func (h *harness) getNode(block *externaltest.Block) *headertree.Node {
+	if node := h.config.Headers.Get(block.Ref.Hash); node != nil {
+		return node
+	}
+	nodes, err := h.config.Headers.AddHeaders(block.ListHeadersAbove(0))
+	require.NoError(h.t, err)
+	return nodes[len(nodes)-1]
+}
+
+func (h *harness) connectBlock(block *externaltest.Block, mode Mode) error {
+	return h.index.ConnectBlock(h.getNode(block), btcutil.NewBlock(block.MsgBlock), mode)
+}
+
+// connectBlocks validates blocks until the first error, without waiting for flushes.
+func (h *harness) connectBlocks(blocks []*externaltest.Block) error {
+	for _, block := range blocks {
+		if err := h.connectBlock(block, Validate); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *harness) listMissingBlocks(tip *externaltest.Block) []*externaltest.Block {
+	return tip.ListBlocksAbove(h.index.FindConnectedAncestor(h.getNode(tip)).Height())
+}
+
+// connectChain connects the missing blocks up to tip. It waits for each flush, so that the contents
+// of the base do not depend on timing.
+func (h *harness) connectChain(tip *externaltest.Block, mode Mode) {
+	for missing := h.listMissingBlocks(tip); len(missing) > 0; missing = h.listMissingBlocks(tip) {
+		require.NoError(h.t, h.connectBlock(missing[0], mode))
+		waitUntilFlushed(h.index)
+	}
+}
+
+// executeChain connects the missing blocks up to tip, and makes each the executed pin.
+func (h *harness) executeChain(tip *externaltest.Block) {
+	for _, block := range h.listMissingBlocks(tip) {
+		h.connectChain(block, Validate)
+		h.setExecutedPin(block)
+	}
+}
+
+func (h *harness) setExecutedPin(pin *externaltest.Block) {
+	require.NoError(h.t, h.index.SetExecutedPin(h.getNode(pin)))
+}
+
+func waitUntilFlushed(index *Index) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.waitForFlush()
+}
+
+// minePayments mines count valid blocks. Each spends a coinbase, creates an unspendable output, and
+// spends an output that it creates.
+func (h *harness) minePayments(tip *externaltest.Block, count int) *externaltest.Block {
+	for range count {
+		if tip.Ref.Height < external.Height(h.chain.Params.CoinbaseMaturity) {
+			tip = h.chain.MineBlock(tip)
+			continue
+		}
+		payment := h.chain.NewPayment(tip, externaltest.NewOutput(1000), externaltest.NewOutput(2000),
+			wire.NewTxOut(0, append([]byte{txscript.OP_RETURN}, tip.Ref.Hash[:]...)))
+		tip = h.chain.MineBlock(tip, payment, newSpend(payment, 0, 900))
+	}
+	return tip
+}
+
+func newSpend(source *wire.MsgTx, vout int, value int64) *wire.MsgTx {
+	return externaltest.NewTransaction([]wire.OutPoint{externaltest.GetOutpoint(source, vout)}, externaltest.NewOutput(value))
+}
+
+// getView returns a view that is released when the test ends.
+func (h *harness) getView(pin *externaltest.Block) external.View {
+	view, err := h.index.GetView(h.getNode(pin))
+	require.NoError(h.t, err)
+	h.t.Cleanup(view.Release)
+	return view
+}
+
+func (h *harness) getOutput(pin *externaltest.Block, outpoint wire.OutPoint) external.Output {
+	output, err := h.getView(pin).GetOutput(outpoint)
+	require.NoError(h.t, err)
+	return output
+}
+
+// requireAnswers compares the view at pin with the naive view, on the outputs of pin's chain and
+// of the chains of otherTips.
+func (h *harness) requireAnswers(pin *externaltest.Block, otherTips ...*externaltest.Block) {
+	outpoints := listOutpoints(append(otherTips, pin)...)
+	require.NoError(h.t, compareViews(h.chain.NewView(pin), h.getView(pin), outpoints))
+}
+
+// countStoredVersions returns the number of versions of outpoints in the base.
+func (h *harness) countStoredVersions(outpoints ...wire.OutPoint) int {
+	count := 0
+	err := h.index.state.Load().base.ReadOutputs(listIDs(outpoints), func(_ int, versions []recordstore.Version) {
+		count += len(versions)
+	})
+	require.NoError(h.t, err)
+	return count
+}
+
+// listOutpoints returns every output on the chains of tips, and one missing vout per transaction.
+func listOutpoints(tips ...*externaltest.Block) []wire.OutPoint {
+	var outpoints []wire.OutPoint
+	visited := map[*externaltest.Block]bool{}
+	for _, block := range tips {
+		for ; block != nil && !visited[block]; block = block.Parent {
+			visited[block] = true
+			for _, transaction := range block.Transactions {
+				txid := transaction.TxHash()
+				for vout := range len(transaction.TxOut) + 1 {
+					outpoints = append(outpoints, wire.OutPoint{Hash: txid, Index: uint32(vout)})
+				}
+			}
+		}
+	}
+	return outpoints
+}
+
+func listIDs(outpoints []wire.OutPoint) []external.OutputID {
+	ids := make([]external.OutputID, len(outpoints))
+	for index, outpoint := range outpoints {
+		ids[index] = external.NewOutputID(outpoint)
+	}
+	return ids
+}
+
+// answer holds the result of each kind of output query for one outpoint.
+type answer struct {
+	byOutpoint, byID external.Output
+	confirmations    uint32
+}
+
+func queryOutpoints(view external.View, outpoints []wire.OutPoint) ([]answer, error) {
+	outputs := make([]external.Output, len(outpoints))
+	if err := view.GetOutputsByID(listIDs(outpoints), outputs); err != nil {
+		return nil, err
+	}
+	answers := make([]answer, len(outpoints))
+	for index, outpoint := range outpoints {
+		output, err := view.GetOutput(outpoint)
+		if err != nil {
+			return nil, err
+		}
+		confirmations, err := view.GetConfirmations(outpoint.Hash)
+		if err != nil {
+			return nil, err
+		}
+		answers[index] = answer{output, outputs[index], confirmations}
+	}
+	return answers, nil
+}
+
+// compareViews returns the first query error or differing answer.
+func compareViews(expectedView, actualView external.View, outpoints []wire.OutPoint) error {
+	expected, err := queryOutpoints(expectedView, outpoints)
+	if err != nil {
+		return err
+	}
+	actual, err := queryOutpoints(actualView, outpoints)
+	if err != nil {
+		return err
+	}
+	for index, outpoint := range outpoints {
+		if actual[index] != expected[index] {
+			return fmt.Errorf("output %s at pin %s is %+v, expected %+v", outpoint, actualView.Pin(), actual[index], expected[index])
+		}
+	}
+	return nil
+}
