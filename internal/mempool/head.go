@@ -34,11 +34,21 @@ func (p *Pool) syncHead() (*chainHead, error) {
 	}
 	p.headMutex.Lock()
 	defer p.headMutex.Unlock()
-	previous, latest := p.head.Load(), chain.Head().Load()
+	for {
+		// During catch-up, execution can prune a state before this goroutine opens it.
+		latest := chain.Head().Load()
+		if head, err := p.advanceHead(latest); !errors.Is(err, execution.ErrStatePruned) || latest == chain.Head().Load() {
+			return head, err
+		}
+	}
+}
+
+func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
+	previous := p.head.Load()
 	if previous != nil && previous.height == latest.Height() {
 		return previous, nil
 	}
-	state, err := chain.GetState(latest.Height())
+	state, err := p.config.Chain.GetState(latest.Height())
 	if err != nil {
 		return nil, fmt.Errorf("open the state of block %d: %w", latest.Height(), err)
 	}
@@ -111,10 +121,12 @@ func (p *Pool) accessSender(address common.Address, access func(senderState) err
 		}
 		nonce, nonceErr := head.state.GetNonce(address)
 		balance, balanceErr := head.state.GetBalance(address)
+		if err := errors.Join(nonceErr, balanceErr); errors.Is(err, execution.ErrStatePruned) {
+			continue
+		} else if err != nil {
+			return fmt.Errorf("read account %s: %w", address, err)
+		}
 		if isCurrent, err := p.runAtHead(head, func() error {
-			if err := errors.Join(nonceErr, balanceErr); err != nil {
-				return fmt.Errorf("read account %s: %w", address, err)
-			}
 			p.table.advanceNonce(address, nonce)
 			return access(senderState{nonce: nonce, balance: balance.ToBig()})
 		}); isCurrent {

@@ -51,8 +51,7 @@ func (m *Mesh) runLink(ctx context.Context, peer *peer, lane lane, connection *t
 	// tls.Conn.Close would write an alert, which can block.
 	context.AfterFunc(l.ctx, func() { _ = connection.NetConn().Close() })
 	l.sendKeepalives()
-	peer.attachLink(l)
-	if peer.isConnected() {
+	if peer.attachLink(l) {
 		for _, handle := range m.connectHandlers {
 			handle(peer.index)
 		}

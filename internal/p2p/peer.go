@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -27,6 +28,8 @@ var errReplaced = errors.New("the peer opened a newer link")
 type peer struct {
 	index quorum.ValidatorIndex
 	links [laneCount]atomic.Pointer[link]
+	// attachMutex makes only the later of two simultaneous links complete the connection.
+	attachMutex sync.Mutex
 	// requestSlots and serveSlots bound the open requests to and from the peer.
 	requestSlots, serveSlots *semaphore.Weighted
 }
@@ -45,11 +48,16 @@ func (p *peer) isConnected() bool {
 
 // attachLink makes link current. The newer link wins, because a restarted peer dials before its
 // old link has timed out. Waiting for the old reader keeps the peer's messages in order.
-func (p *peer) attachLink(link *link) {
-	if previous := p.links[link.lane].Swap(link); previous != nil {
+func (p *peer) attachLink(link *link) (isConnected bool) {
+	p.attachMutex.Lock()
+	previous := p.links[link.lane].Swap(link)
+	isConnected = p.isConnected()
+	p.attachMutex.Unlock()
+	if previous != nil {
 		previous.close(errReplaced)
 		<-previous.detached
 	}
+	return isConnected
 }
 
 // detachLink is called once link delivers no further message.

@@ -17,7 +17,8 @@ import (
 
 // adapter presents a consensus.Application to CometBFT, which calls it from one goroutine at a time.
 //
-// It never returns an error, because CometBFT panics on one, in block sync without recovering.
+// It neither panics nor returns an error, on which CometBFT would panic: block sync does not
+// recover, and a replay of the write-ahead log leaves the log's goroutines running.
 // It calls fail instead, which ends ctx, and from then on leaves the application alone. Blocks
 // that CometBFT commits before it stops are delivered by the handshake of the next start.
 type adapter struct {
@@ -82,7 +83,7 @@ func (a *adapter) handleProposal(action string, height int64, call func(parent [
 	if int64(parentHeight) != height-1 {
 		return // The application is ahead, so this height is already decided.
 	}
-	switch err := call(parent); {
+	switch err := catchPanic(func() error { return call(parent) }); {
 	case errors.Is(err, errkind.ErrInvalid), errors.Is(err, errkind.ErrUnavailable):
 		a.logger.Warn("cannot "+action+" a payload", "height", height, "error", err)
 	case err != nil:
@@ -92,7 +93,7 @@ func (a *adapter) handleProposal(action string, height int64, call func(parent [
 
 func (a *adapter) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	a.schedule.proposedHeight.Store(request.Height)
-	if err := a.deliverPayload(request); err != nil {
+	if err := catchPanic(func() error { return a.deliverPayload(request) }); err != nil {
 		a.fail(fmt.Errorf("deliver payload %d: %w", request.Height, err))
 	}
 	response := &abci.ResponseFinalizeBlock{}

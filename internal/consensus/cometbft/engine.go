@@ -97,7 +97,7 @@ func (e *Engine) Run(ctx context.Context) error {
 func catchPanic(call func() error) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			err = fmt.Errorf("CometBFT panicked: %v\n%s", value, debug.Stack())
+			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
 	}()
 	return call()

@@ -1,0 +1,158 @@
+package mempool
+
+import (
+	"math/big"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/execution/executiontest"
+)
+
+func TestInvalidSubmissionsGetGoEthereumErrors(t *testing.T) {
+	node := newTestNode(t)
+	node.ExecuteBlock(nil, node.signTransfer(0, 0))
+	node.submitTransaction(node.signTransfer(0, 1, spendMostFunds))
+	for expected, raw := range map[error][]byte{
+		errkind.ErrInvalid:           {0x02, 0xff},
+		txpool.ErrOversizedData:      node.signTransfer(1, 0, setDataBytes(maxTransactionBytes)),
+		txpool.ErrReplaceUnderpriced: node.signTransfer(0, 1, raiseFees(replacementBumpPercent-1)),
+		core.ErrNonceTooLow:          node.signTransfer(0, 0, raiseFees(50)),
+		core.ErrNonceTooHigh:         node.signTransfer(1, maxSenderNonces),
+		core.ErrInsufficientFunds:    node.signTransfer(0, 2, spendMostFunds),
+		core.ErrIntrinsicGas:         node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.Gas-- }),
+		core.ErrGasLimitTooHigh:      node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.Gas = params.MaxTxGas + 1 }),
+		core.ErrFeeCapTooLow:         node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.GasFeeCap = big.NewInt(100) }),
+	} {
+		node.requireRefusal(raw, expected)
+		node.forwardTransactions(1, raw)
+		require.Nil(t, node.pool.GetPendingTransaction(crypto.Keccak256Hash(raw)))
+	}
+}
+
+func TestResubmissionSucceedsBeforeAndAfterExecution(t *testing.T) {
+	node := newTestNode(t)
+	raw := node.signTransfer(0, 0, spendMostFunds)
+	node.forwardTransactions(1, raw)
+	submission := node.submitTransaction(raw)
+	require.Same(t, submission, node.submitTransaction(raw))
+	node.advanceTime(forwardedLifetime)
+	require.Equal(t, raw, node.pool.GetPendingTransaction(submission.Hash()).Raw)
+
+	node.ExecuteBlock(nil, raw)
+	node.ExecuteBlock(nil)
+	requireOutcome(t, node.submitTransaction(raw), nil)
+	requireOutcome(t, submission, nil)
+}
+
+func TestFeeBumpReplacesUnlessOrdered(t *testing.T) {
+	node := newTestNode(t)
+	original := node.submitTransaction(node.signTransfer(0, 0, spendMostFunds))
+	replacement := node.signTransfer(0, 0, spendMostFunds, raiseFees(replacementBumpPercent))
+	node.submitTransaction(replacement)
+	requireOutcome(t, original, ErrReplaced)
+	require.Equal(t, [][]byte{replacement}, node.proposePayload(node.GetHeadPayload()).Transactions)
+	node.requireRefusal(node.signTransfer(0, 0, raiseFees(100)), core.ErrNonceTooLow)
+}
+
+func TestExecutionDecidesTheOutcome(t *testing.T) {
+	node := newTestNode(t)
+	unaffordable, misordered, duplicated := node.signTransfer(1, 1, spendMostFunds), node.signTransfer(2, 1), node.signTransfer(3, 0)
+	superseded := node.submitTransaction(node.signTransfer(0, 0))
+	skipped, waiting, executed := node.submitTransaction(unaffordable), node.submitTransaction(misordered), node.submitTransaction(duplicated)
+	node.commitPayload(node.finalizeChild(node.GetHeadPayload(), node.signTransfer(0, 0, raiseFees(1)),
+		node.signTransfer(1, 0, spendMostFunds), unaffordable, misordered, node.signTransfer(2, 0), duplicated, duplicated))
+
+	requireOutcome(t, superseded, core.ErrNonceTooLow)
+	requireOutcome(t, skipped, ErrSkipped)
+	requireOutcome(t, skipped, core.ErrInsufficientFunds)
+	requireOutcome(t, executed, nil)
+	require.False(t, isDone(waiting))
+	node.commitPayload(node.proposePayload(node.GetHeadPayload()))
+	requireOutcome(t, waiting, nil)
+}
+
+func TestAuthorizationThatAdvancesANonceClosesTheGap(t *testing.T) {
+	node := newTestNode(t)
+	waiting := node.signTransfer(0, 1)
+	node.submitTransaction(waiting)
+	node.pool.takeUnsent()
+	authorization, err := types.SignSetCode(node.Accounts[0].Key, types.SetCodeAuthorization{})
+	require.NoError(t, err)
+	node.ExecuteBlock(nil, node.SignTransaction(node.Accounts[1], &types.SetCodeTx{
+		Gas: 100_000, GasFeeCap: uint256.NewInt(executiontest.GasFeeCap), AuthList: []types.SetCodeAuthorization{authorization},
+	}))
+	node.advanceTime(retryTimeout)
+	require.Equal(t, [][]byte{waiting}, node.pool.SelectTransactions(node.GetHeadPayload()))
+}
+
+func TestOnlyUnorderedTransactionsExpire(t *testing.T) {
+	node := newTestNode(t)
+	ordered := node.submitTransaction(node.signTransfer(0, 0))
+	payload := node.proposePayload(node.GetHeadPayload())
+	gapped := node.submitTransaction(node.signTransfer(1, 1))
+	abandoned, retried := node.signTransfer(2, 1), node.signTransfer(3, 1)
+	node.forwardTransactions(1, abandoned, retried)
+	node.advanceTime(forwardedLifetime / 2)
+	node.forwardTransactions(1, retried)
+	node.advanceTime(forwardedLifetime / 2)
+	require.Nil(t, node.pool.GetPendingTransaction(crypto.Keccak256Hash(abandoned)))
+	require.NotNil(t, node.pool.GetPendingTransaction(crypto.Keccak256Hash(retried)))
+	require.False(t, isDone(gapped))
+
+	node.advanceTime(submissionLifetime)
+	requireOutcome(t, gapped, ErrExpired)
+	node.commitPayload(payload)
+	requireOutcome(t, ordered, nil)
+}
+
+func TestHotSenderLeavesCapacityForOthers(t *testing.T) {
+	const capacity = 4 * priorityNonceCount
+	node := newTestNode(t)
+	node.pool.table.originLimit.entryCount = capacity
+	oldest := node.submitTransaction(node.signTransfer(0, 1))
+	for nonce := uint64(2); nonce <= capacity/2; nonce++ {
+		node.submitTransaction(node.signTransfer(0, nonce))
+	}
+	node.requireRefusal(node.signTransfer(0, capacity/2+1), ErrOverloaded)
+	node.submitTransaction(node.signTransfer(0, 0))
+	for index := range capacity/2 - 1 {
+		node.submitTransaction(node.signTransfer(1+index/priorityNonceCount, uint64(index%priorityNonceCount)))
+	}
+
+	node.requireRefusal(node.signTransfer(9, 0), ErrOverloaded)
+	node.advanceTime(minEvictionAge)
+	node.submitTransaction(node.signTransfer(9, 0))
+	requireOutcome(t, oldest, ErrOverloaded)
+}
+
+func TestSenderBytesAreLimited(t *testing.T) {
+	const dataBytes = 120 << 10
+	node := newTestNode(t)
+	for nonce := range uint64(maxSenderBytes / dataBytes) {
+		node.submitTransaction(node.signTransfer(0, nonce, setDataBytes(dataBytes)))
+	}
+	node.requireRefusal(node.signTransfer(0, maxSenderBytes/dataBytes, setDataBytes(dataBytes)), txpool.ErrAccountLimitExceeded)
+}
+
+func TestFloodingPeerExcludesNeitherPeersNorClients(t *testing.T) {
+	const sharedCount = 2 * executiontest.ValidatorCount
+	node := newTestNode(t)
+	node.pool.table.sharedLimit.entryCount = sharedCount
+	for nonce := range uint64(priorityNonceCount - 1) {
+		node.forwardTransactions(1, node.signTransfer(1, nonce+1))
+	}
+	require.Equal(t, sharedCount, node.pool.table.usage.entryCount)
+	for nonce := range uint64(5) {
+		node.forwardTransactions(2, node.signTransfer(2, nonce))
+		node.submitTransaction(node.signTransfer(0, nonce))
+	}
+	require.Len(t, node.pool.SelectTransactions(node.GetHeadPayload()), 2+5)
+}

@@ -1,0 +1,132 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"pgregory.net/rapid"
+
+	"github.com/pinchain/pinchain/internal/propertytest"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+const testTimeout = time.Minute
+
+// startPools runs one connected pool for each validator. They share the chain of node.
+func startPools(t *testing.T, node *testNode, leaders *watch.Value[[]quorum.ValidatorIndex]) (pools []*Pool) {
+	var group errgroup.Group
+	for index, mesh := range node.cluster.Meshes {
+		pool := node.newPool(index, mesh, func(int) []quorum.ValidatorIndex { return leaders.Load() })
+		group.Go(func() error { return pool.Run(t.Context()) })
+		pools = append(pools, pool)
+	}
+	t.Cleanup(func() { require.NoError(t, group.Wait()) })
+	node.cluster.Start()
+	return pools
+}
+
+func TestEntryNodeForwardsToNextLeadersAndRetriesWithLaterOnes(t *testing.T) {
+	node := newTestNode(t)
+	var leaders watch.Value[[]quorum.ValidatorIndex]
+	leaders.Store([]quorum.ValidatorIndex{1, 0, 2, 3})
+	pools := startPools(t, node, &leaders)
+	hash, err := pools[0].Submit(node.signTransfer(0, 0))
+	require.NoError(t, err)
+	waitForCopy := func(pool *Pool) {
+		require.Eventually(t, func() bool { return pool.GetPendingTransaction(hash) != nil }, testTimeout, time.Millisecond)
+	}
+	waitForCopy(pools[1])
+	waitForCopy(pools[2])
+	require.Nil(t, pools[3].GetPendingTransaction(hash))
+
+	node.cluster.StopMesh(1)
+	waitForCopy(pools[3])
+}
+
+func TestHotKeyEnteringAtAllValidatorsIsExecutedInOrder(t *testing.T) {
+	const transactionCount = 400
+	node := newTestNode(t)
+	var leaders watch.Value[[]quorum.ValidatorIndex]
+	leaders.Store([]quorum.ValidatorIndex{0, 1, 2, 3})
+	pools := startPools(t, node, &leaders)
+	var clients errgroup.Group
+	submissions := make([]*Submission, transactionCount)
+	for nonce := range slices.Backward(submissions) {
+		raw := node.signTransfer(0, uint64(nonce))
+		clients.Go(func() (err error) {
+			submissions[nonce], err = pools[nonce%len(pools)].SubmitTracked(raw)
+			return err
+		})
+	}
+	require.NoError(t, clients.Wait())
+
+	deadline := time.Now().Add(testTimeout)
+	for slices.ContainsFunc(submissions, func(submission *Submission) bool { return !isDone(submission) }) {
+		require.True(t, time.Now().Before(deadline), "submissions are still open")
+		order, parent := leaders.Load(), node.GetHeadPayload()
+		payload := node.NewPayload(parent, nil, pools[order[0]].SelectTransactions(parent)...).Seal()
+		leaders.Store(slices.Concat(order[1:], order[:1]))
+		for _, pool := range pools {
+			pool.FinalizePayload(payload)
+		}
+		require.Empty(t, node.ExecutePayload(payload).Skipped)
+	}
+	for _, submission := range submissions {
+		requireOutcome(t, submission, nil)
+	}
+}
+
+func TestRetryIsDueByHeightOrTimeUnlessOrdered(t *testing.T) {
+	node := newTestNode(t)
+	ordered, censored := node.signTransfer(0, 0), node.signTransfer(1, 0)
+	node.submitTransaction(ordered)
+	node.submitTransaction(censored)
+	require.Equal(t, [][]byte{ordered, censored}, node.pool.takeUnsent())
+	requireOverdue := func(expected ...[]byte) {
+		t.Helper()
+		overdue, _ := node.pool.takeOverdue()
+		require.Equal(t, expected, overdue)
+	}
+	first := node.finalizeChild(node.GetHeadPayload())
+	requireOverdue()
+	node.finalizeChild(first, ordered)
+	requireOverdue(censored)
+	requireOverdue()
+	node.now = node.now.Add(retryTimeout)
+	requireOverdue(censored)
+}
+
+func TestBatchesRoundTripWithinTheMessageLimit(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		var transactions, decoded [][]byte
+		for _, size := range rapid.SliceOfN(rapid.SampledFrom([]int{1, 56, 512, 70_000, maxTransactionBytes}), 0, 3).Draw(t, "sizes") {
+			count := rapid.IntRange(1, min(2*maxBatchBytes/size, 2*maxBatchTransactions)).Draw(t, "count")
+			transactions = append(transactions, slices.Repeat([][]byte{make([]byte, size)}, count)...)
+		}
+		for _, message := range encodeBatches(transactions) {
+			require.LessOrEqual(t, len(message), maxBatchMessageBytes)
+			batch, err := decodeBatch(message)
+			require.NoError(t, err)
+			decoded = append(decoded, batch...)
+		}
+		require.Equal(t, transactions, decoded)
+	})
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	f.Add(protocol.MustEncodeRLP([][]byte{{1}, {2, 3}}))
+	f.Add(protocol.MustEncodeRLP(make([][]byte, maxBatchTransactions+1)))
+	f.Add([]byte{0xc1, 0xc0})
+	f.Add([]byte{0xc0, 0x00})
+	f.Fuzz(func(t *testing.T, message []byte) {
+		if transactions, err := decodeBatch(message); err == nil {
+			require.LessOrEqual(t, len(transactions), maxBatchTransactions)
+			require.Equal(t, message, protocol.MustEncodeRLP(transactions))
+		}
+	})
+}
