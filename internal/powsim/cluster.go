@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strconv"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/gofrs/flock"
 
 	"github.com/pinchain/pinchain/internal/configfile"
 	"github.com/pinchain/pinchain/internal/process"
@@ -62,7 +60,7 @@ type Cluster struct {
 // It resumes the chain in config.Directory, with config.Settings and without faults.
 // ctx bounds only the start.
 func StartCluster(ctx context.Context, config ClusterConfig) (*Cluster, error) {
-	lock, err := lockDirectory(config.Directory)
+	lock, err := process.LockDirectory(config.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -186,17 +184,4 @@ func (m *clusterManifest) validate() error {
 
 func getNodeDirectory(clusterDirectory string, index int) string {
 	return filepath.Join(clusterDirectory, fmt.Sprintf("node-%d", index))
-}
-
-// lockDirectory creates directory and takes its exclusive lock.
-func lockDirectory(directory string) (io.Closer, error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return nil, err
-	}
-	lock := flock.New(filepath.Join(directory, "LOCK"))
-	locked, err := lock.TryLock()
-	if err == nil && !locked {
-		err = fmt.Errorf("directory %q is in use by another process", directory)
-	}
-	return lock, err
 }

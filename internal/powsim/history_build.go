@@ -28,6 +28,7 @@ import (
 	"github.com/pinchain/pinchain/internal/powsim/ledger"
 	"github.com/pinchain/pinchain/internal/powsim/mining"
 	"github.com/pinchain/pinchain/internal/powsim/traffic"
+	"github.com/pinchain/pinchain/internal/process"
 )
 
 const (
@@ -74,7 +75,7 @@ func BuildHistory(ctx context.Context, directory string, config HistoryConfig) (
 	if err != nil {
 		return nil, err
 	}
-	lock, err := lockDirectory(directory)
+	lock, err := process.LockDirectory(directory)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/powsim/blockfile"
+	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
@@ -56,7 +57,7 @@ func RunNode(ctx context.Context, directory string, index int, logger *slog.Logg
 		return err
 	}
 	nodeDirectory := getNodeDirectory(directory, index)
-	lock, err := lockDirectory(nodeDirectory)
+	lock, err := process.LockDirectory(nodeDirectory)
 	if err != nil {
 		return err
 	}
