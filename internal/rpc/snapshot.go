@@ -90,7 +90,7 @@ func (s snapshot) getAnchorHeights() (superfinal, anchored protocol.Height, err 
 }
 
 // classifyMissingData decides whether a read at height that lacks its state or external view is
-// retryable. An earlier block has lost them for good. The latest block lacks them only while
+// retryable. An earlier block has lost them permanently. The latest block lacks them only while
 // execution is far ahead of the certificates.
 func (s snapshot) classifyMissingData(height protocol.Height, err error) error {
 	switch {

@@ -48,7 +48,8 @@ func (api ethAPI) Logs(ctx context.Context, arguments *filterArguments) (*ethrpc
 // subscription is a cursor in the certified chain. It has no queue: a slow subscriber, or one whose
 // node is syncing or overloaded, falls behind and later receives every block in order.
 type subscription struct {
-	*ethrpc.Subscription
+	id                ethrpc.ID
+	unsubscribed      <-chan error
 	server            *Server
 	notifier          *ethrpc.Notifier
 	listNotifications func(snapshot, pinapi.BlockID) ([]any, error)
@@ -66,8 +67,10 @@ func (s *Server) startSubscription(ctx context.Context, listNotifications func(s
 	if err := s.subscriptions.acquireSlot(ctx); err != nil {
 		return nil, s.convertError(err)
 	}
+	handle := notifier.CreateSubscription()
 	started := &subscription{
-		Subscription:      notifier.CreateSubscription(),
+		id:                handle.ID,
+		unsubscribed:      handle.Err(),
 		server:            s,
 		notifier:          notifier,
 		listNotifications: listNotifications,
@@ -77,7 +80,7 @@ func (s *Server) startSubscription(ctx context.Context, listNotifications func(s
 		defer s.subscriptions.releaseSlot()
 		started.followChain()
 	}()
-	return started.Subscription, nil
+	return handle, nil
 }
 
 // followChain returns when the subscriber leaves, its connection fails or the server stops.
@@ -89,7 +92,7 @@ func (s *subscription) followChain() {
 		}
 		select {
 		case <-changed:
-		case <-s.Err():
+		case <-s.unsubscribed: //nolint:errcheck // the cause of a disconnect needs no handling
 			return
 		case <-s.server.lifetime.Done():
 			return
@@ -97,11 +100,11 @@ func (s *subscription) followChain() {
 	}
 }
 
-// notifyThrough advances the cursor towards lastHeight, and reports whether the subscription lives on.
+// notifyThrough advances the cursor towards lastHeight, and reports whether the subscription is still active.
 func (s *subscription) notifyThrough(lastHeight protocol.Height) bool {
 	for ; s.nextHeight <= lastHeight; s.nextHeight++ {
 		select {
-		case <-s.Err():
+		case <-s.unsubscribed: //nolint:errcheck // the cause of a disconnect needs no handling
 			return false
 		default:
 		}
@@ -110,7 +113,7 @@ func (s *subscription) notifyThrough(lastHeight protocol.Height) bool {
 			return true // the next certificate retries this height
 		}
 		for _, notification := range notifications {
-			if s.notifier.Notify(s.ID, notification) != nil {
+			if s.notifier.Notify(s.id, notification) != nil {
 				return false
 			}
 		}
