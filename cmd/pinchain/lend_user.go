@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"strings"
 
@@ -116,6 +117,9 @@ func (s *lendSession) checkCollateral(ctx context.Context, args []string) (*type
 }
 
 func (s *lendSession) auditPositions(ctx context.Context, args []string) (*types.Receipt, error) {
+	if len(args) > lend.MaxAuditAccounts {
+		return nil, fmt.Errorf("%d accounts exceed the limit of %d for one audit", len(args), lend.MaxAuditAccounts)
+	}
 	var accounts []common.Address
 	for _, text := range args {
 		account, err := s.parseAccount(text)

@@ -23,9 +23,6 @@ using UnspentBatches for UnspentBatch global;
 
 /// @notice Field access for `OutputSummary`. The fields are those of `IExternalChain.Output`.
 library OutputSummaries {
-    /// @dev The confirmations that a coinbase output needs before it can be spent.
-    uint256 internal constant COINBASE_MATURITY = 100;
-
     function getValue(OutputSummary summary) internal pure returns (uint64) {
         return uint64(OutputSummary.unwrap(summary));
     }
@@ -49,32 +46,52 @@ library OutputSummaries {
     function isCoinbase(OutputSummary summary) internal pure returns (bool) {
         return (OutputSummary.unwrap(summary) >> 168) & 1 != 0;
     }
-
-    /// @notice Whether the output is unspent, has `minConfirmations`, and is mature if it is a coinbase output.
-    function isSpendable(OutputSummary summary, uint256 minConfirmations) internal pure returns (bool spendable) {
-        uint256 unspent = uint256(IExternalChain.Status.UNSPENT);
-        // Branch-free, because it runs once for each output of a batch.
-        assembly ("memory-safe") {
-            let confirmations := and(shr(96, summary), 0xffffffff)
-            let immature := and(shr(168, summary), lt(confirmations, COINBASE_MATURITY))
-            let statusDifference := xor(byte(11, summary), unspent)
-            spendable := iszero(or(or(statusDifference, immature), lt(confirmations, minConfirmations)))
-        }
-    }
 }
 
 /// @notice Element access for `OutputBatch`. An `index` out of range reverts.
 library OutputBatches {
+    /// @dev The confirmations that a coinbase output needs before it can be spent.
+    uint256 internal constant COINBASE_MATURITY = 100;
+
+    error BatchTooLargeForMask(uint256 count);
+
     function getCount(OutputBatch memory batch) internal pure returns (uint256) {
         return batch.words.length / 2;
     }
 
     function getSummary(OutputBatch memory batch, uint256 index) internal pure returns (OutputSummary) {
-        return OutputSummary.wrap(uint256(batch.words[index + index]));
+        return OutputSummary.wrap(uint256(batch.words[2 * index]));
     }
 
     function getScriptHash(OutputBatch memory batch, uint256 index) internal pure returns (bytes32) {
-        return batch.words[index + index + 1];
+        return batch.words[2 * index + 1];
+    }
+
+    /// @notice Sums the spendable outputs of a batch of at most 256: those that are unspent, have
+    /// `minConfirmations`, and are mature if they are coinbase outputs.
+    /// @return value The sum in satoshis.
+    /// @return excludedMask Bit `index` is set if that output is not spendable.
+    function sumSpendable(
+        OutputBatch memory batch,
+        uint256 minConfirmations
+    ) internal pure returns (uint256 value, uint256 excludedMask) {
+        bytes32[] memory words = batch.words;
+        if (words.length > 2 * 256) revert BatchTooLargeForMask(getCount(batch));
+        uint256 unspent = uint256(IExternalChain.Status.UNSPENT);
+        assembly ("memory-safe") {
+            let start := add(words, 32)
+            let end := add(start, shl(5, mload(words)))
+            for { let cursor := start } lt(cursor, end) { cursor := add(cursor, 64) } {
+                let summary := mload(cursor)
+                let confirmations := and(shr(96, summary), 0xffffffff)
+                let immature := and(shr(168, summary), lt(confirmations, COINBASE_MATURITY))
+                if or(or(xor(byte(11, summary), unspent), immature), lt(confirmations, minConfirmations)) {
+                    excludedMask := or(excludedMask, shl(shr(6, sub(cursor, start)), 1))
+                    continue
+                }
+                value := add(value, and(summary, 0xffffffffffffffff))
+            }
+        }
     }
 }
 

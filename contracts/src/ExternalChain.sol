@@ -53,6 +53,21 @@ library ExternalChain {
         return OutputBatch(_queryWords(IExternalChain.getOutputByIdBatch.selector, outputIds));
     }
 
+    /// @notice `getOutputsById` for the first `count` of `storedIds`, with one SLOAD for each. The caller
+    /// keeps `count`, so it can share a slot with other fields. Unused elements cost nothing.
+    function getStoredOutputs(bytes32[256] storage storedIds, uint8 count) internal view returns (OutputBatch memory) {
+        bytes32[] memory outputIds = new bytes32[](count);
+        assembly ("memory-safe") {
+            let slot := storedIds.slot
+            let last := add(outputIds, shl(5, mload(outputIds)))
+            for { let cursor := outputIds } lt(cursor, last) { slot := add(slot, 1) } {
+                cursor := add(cursor, 32)
+                mstore(cursor, sload(slot))
+            }
+        }
+        return getOutputsById(outputIds);
+    }
+
     /// @notice `getOutput` for each of `outpoints`, in one call.
     function getOutputs(Outpoint[] memory outpoints) internal view returns (OutputBatch memory) {
         bytes memory packed = new bytes(outpoints.length * OUTPOINT_BYTES);

@@ -61,8 +61,12 @@ library ExternalTransaction {
     /// @dev Reads a CompactSize, and refuses a count of items that the remaining data cannot hold.
     function _readCount(Reader memory reader, uint256 minItemBytes) private pure returns (uint256 count) {
         count = _readInteger(reader, 1);
-        // The prefixes 0xfd, 0xfe and 0xff announce 2, 4 and 8 bytes.
-        if (count >= 0xfd) count = _readInteger(reader, 2 << (count - 0xfd));
+        if (count >= 0xfd) {
+            // The prefixes 0xfd, 0xfe and 0xff announce 2, 4 and 8 bytes. Only the shortest form is valid.
+            uint256 byteCount = 2 << (count - 0xfd);
+            count = _readInteger(reader, byteCount);
+            require(count >= (byteCount == 2 ? 0xfd : 1 << (4 * byteCount)), MalformedTransaction(reader.offset));
+        }
         require(count * minItemBytes <= reader.data.length - reader.offset, MalformedTransaction(reader.offset));
     }
 

@@ -58,6 +58,12 @@ func (a argumentsByName) formatArgument(name string) string {
 		if name == "collateral" || name == "value" || strings.HasSuffix(name, "Value") {
 			return FormatValue(value)
 		}
+	case []uint64:
+		texts := make([]string, len(value))
+		for index, satoshis := range value {
+			texts[index] = FormatValue(satoshis)
+		}
+		return "[" + strings.Join(texts, ", ") + "]"
 	case uint8:
 		if name == "state" {
 			return DepositState(value).String()

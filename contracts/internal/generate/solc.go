@@ -11,7 +11,7 @@ import (
 	"strings"
 )
 
-// optimizerRuns trades code size for run-time cost.
+// optimizerRuns trades code size for run-time cost. See journal/dolmen-lend.md.
 const optimizerRuns = 200
 
 // artifactsBySource maps a source path and a contract name to the compiled contract.

@@ -8,19 +8,19 @@ import {EXTERNAL_CHAIN, IExternalChain} from "../../src/IExternalChain.sol";
 
 /// @notice Exposes the internal functions of the libraries to the Go tests.
 contract LibraryHarness {
-    function getOutputs(ExternalChain.Outpoint[] memory keys) external view returns (IExternalChain.Output[] memory) {
+    function getOutputs(ExternalChain.Outpoint[] calldata keys) external view returns (IExternalChain.Output[] memory) {
         return _unpackOutputs(ExternalChain.getOutputs(keys));
     }
 
-    function getOutputsById(bytes32[] memory outputIds) external view returns (IExternalChain.Output[] memory) {
+    function getOutputsById(bytes32[] calldata outputIds) external view returns (IExternalChain.Output[] memory) {
         return _unpackOutputs(ExternalChain.getOutputsById(outputIds));
     }
 
-    function isSpendable(bytes memory outpoints, uint256 index, uint32 minConfirmations) external view returns (bool) {
-        return ExternalChain.getPackedOutputs(outpoints).getSummary(index).isSpendable(minConfirmations);
+    function sumSpendable(bytes calldata outpoints, uint32 minConfirmations) external view returns (uint256 value, uint256 mask) {
+        return ExternalChain.getPackedOutputs(outpoints).sumSpendable(minConfirmations);
     }
 
-    function checkUnspent(bytes32[] memory outputIds, uint32 readCount) external view returns (bool[] memory answers) {
+    function checkUnspent(bytes32[] calldata outputIds, uint32 readCount) external view returns (bool[] memory answers) {
         UnspentBatch memory batch = ExternalChain.checkUnspent(outputIds);
         answers = new bool[](readCount);
         for (uint256 index; index < readCount; ++index) {
@@ -28,7 +28,7 @@ contract LibraryHarness {
         }
     }
 
-    function getConfirmations(bytes32[] memory txids) external view returns (uint256[] memory) {
+    function getConfirmations(bytes32[] calldata txids) external view returns (uint256[] memory) {
         return ExternalChain.getConfirmations(txids);
     }
 
@@ -36,18 +36,18 @@ contract LibraryHarness {
         return ExternalChain.observeOutput(EXTERNAL_CHAIN.getOutput(txid, vout));
     }
 
-    function getSpendState(ExternalChain.Observation memory seen) external view returns (ExternalChain.SpendState) {
+    function getSpendState(ExternalChain.Observation calldata seen) external view returns (ExternalChain.SpendState) {
         return ExternalChain.getSpendState(seen);
     }
 
     function verifyTransaction(
-        bytes memory transaction,
-        ExternalChain.TransactionProof memory proof
+        bytes calldata transaction,
+        ExternalChain.TransactionProof calldata proof
     ) external view returns (bytes32 txid, uint32 confirmations) {
         return ExternalChain.verifyTransaction(transaction, proof);
     }
 
-    function decodeTransaction(bytes memory data) external pure returns (ExternalTransaction.Transaction memory) {
+    function decodeTransaction(bytes calldata data) external pure returns (ExternalTransaction.Transaction memory) {
         return ExternalTransaction.decodeTransaction(data);
     }
 

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {OutputBatch, OutputSummary} from "../ExternalBatches.sol";
+import {OutputBatch} from "../ExternalBatches.sol";
 import {ExternalChain} from "../ExternalChain.sol";
 import {LendDebt} from "./LendDebt.sol";
 import {MIN_CONFIRMATIONS} from "./LendTypes.sol";
@@ -48,34 +48,22 @@ abstract contract LendCollateral is LendDebt {
         delete position.outputIds[lastIndex];
     }
 
-    /// @dev The hot path: one SLOAD for each deposit and one precompile call.
-    function _queryCollateral(Position storage position) internal view returns (uint64, uint256 impairedMask) {
-        uint256 depositCount = position.depositCount;
+    /// @dev Returns the collateral and the impaired mask at the pin, with one SLOAD for each deposit and
+    /// one precompile call.
+    function _queryCollateral(Position storage position) internal view returns (uint64, uint256) {
+        uint8 depositCount = position.depositCount;
         if (depositCount == 0) return (0, 0);
-        bytes32[] memory outputIds = new bytes32[](depositCount);
-        for (uint256 index; index < depositCount; ++index) {
-            outputIds[index] = position.outputIds[index];
-        }
-        OutputBatch memory outputs = ExternalChain.getOutputsById(outputIds);
-        uint256 collateral;
-        for (uint256 index; index < depositCount; ++index) {
-            OutputSummary output = outputs.getSummary(index);
-            if (output.isSpendable(MIN_CONFIRMATIONS)) {
-                // 32 credited values of 56 bits fit in 64 bits.
-                unchecked {
-                    collateral += output.getValue();
-                }
-            } else {
-                impairedMask |= 1 << index;
-            }
-        }
+        OutputBatch memory outputs = ExternalChain.getStoredOutputs(position.outputIds, depositCount);
+        (uint256 collateral, uint256 impairedMask) = outputs.sumSpendable(MIN_CONFIRMATIONS);
+        // 32 credited values of 56 bits fit in 64 bits.
         return (uint64(collateral), impairedMask);
     }
 
     function _isSpendable(bytes32 outputId) internal view returns (bool) {
         bytes32[] memory outputIds = new bytes32[](1);
         outputIds[0] = outputId;
-        return ExternalChain.getOutputsById(outputIds).getSummary(0).isSpendable(MIN_CONFIRMATIONS);
+        (, uint256 excludedMask) = ExternalChain.getOutputsById(outputIds).sumSpendable(MIN_CONFIRMATIONS);
+        return excludedMask == 0;
     }
 
     function _isImpaired(Position storage position, uint256 index) internal view returns (bool) {

@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
-import {OutputSummaries} from "../ExternalBatches.sol";
+import {OutputBatches} from "../ExternalBatches.sol";
 import {EXTERNAL_CHAIN, IExternalChain} from "../IExternalChain.sol";
 import {LendCollateral} from "./LendCollateral.sol";
 import {DepositState, DepositView, MAX_POSITION_DEPOSITS, MIN_CONFIRMATIONS} from "./LendTypes.sol";
@@ -111,7 +111,8 @@ abstract contract LendDeposits is LendCollateral {
             emit DepositEvicted(account, position.outputIds[index]);
             _removeDeposit(position, index);
         }
-        position.outputIds[position.depositCount++] = outputId;
+        position.outputIds[position.depositCount] = outputId;
+        ++position.depositCount;
     }
 
     function _findSmallestDeposit(Position storage position) private view returns (uint256 smallestIndex, uint256 smallestValue) {
@@ -130,7 +131,7 @@ abstract contract LendDeposits is LendCollateral {
         require(output.status == IExternalChain.Status.UNSPENT, OutputSpent(output.spentHeight));
         uint64 minValue = _parameters.minDepositValue;
         require(output.value >= minValue, DepositTooSmall(output.value, minValue));
-        uint256 required = output.coinbase ? OutputSummaries.COINBASE_MATURITY : MIN_CONFIRMATIONS;
+        uint256 required = output.coinbase ? OutputBatches.COINBASE_MATURITY : MIN_CONFIRMATIONS;
         require(output.confirmations >= required, InsufficientConfirmations(output.confirmations, required));
     }
 }

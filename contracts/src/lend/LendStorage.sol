@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 
-import {DepositState, MAX_POSITION_DEPOSITS, RiskParameters} from "./LendTypes.sol";
+import {DepositState, RiskParameters} from "./LendTypes.sol";
 
 /// @notice All storage of Dolmen Lend, except the namespaced storage of its OpenZeppelin bases.
 /// @dev An upgrade may only append variables. The initializer version is the layout's version.
@@ -16,7 +16,8 @@ abstract contract LendStorage {
         /// Bit `index` is set while `outputIds[index]` is recorded as IMPAIRED.
         uint32 impairedMask;
         uint8 depositCount;
-        bytes32[MAX_POSITION_DEPOSITS] outputIds;
+        /// In the form of `ExternalChain.getStoredOutputs`. At most MAX_POSITION_DEPOSITS are in use.
+        bytes32[256] outputIds;
     }
 
     /// @dev One slot that is written once and never deleted, so an output is credited once.

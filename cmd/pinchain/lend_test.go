@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+)
+
+const lendPayeeAddress = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
+
+// lendFixture is a devnet directory whose node runs in the test's process.
+type lendFixture struct {
+	*lendtest.Node
+	t         *testing.T
+	directory layout.Directory
+}
+
+func (*lendFixture) Close() {}
+
+func newLendFixture(t *testing.T) *lendFixture {
+	f := &lendFixture{lendtest.NewNode(t), t, layout.Directory(t.TempDir())}
+	require.NoError(t, f.directory.WriteRPCURLs([]string{"unused"}))
+	require.NoError(t, os.Mkdir(filepath.Dir(f.directory.AccountKeyPath("0")), 0o700))
+	for index, name := range []string{layout.OperatorAccount, "0", "1"} {
+		require.NoError(t, crypto.SaveECDSA(f.directory.AccountKeyPath(name), f.Accounts[index].Key))
+	}
+	require.NoError(t, crypto.SaveECDSA(f.directory.CustodianKeyPath(), f.Accounts[3].Key))
+	f.requireOutput("deploy --interest-rate 0 --pool 100000", "contract:")
+	return f
+}
+
+func (f *lendFixture) runCommand(commandLine string) (string, error) {
+	command := newLendCommand(func(context.Context, string, string) (lendNode, error) { return f, nil })
+	var output strings.Builder
+	command.SetOut(&output)
+	command.SetErr(&output)
+	command.SetArgs(append([]string{"--dir", string(f.directory)}, strings.Fields(commandLine)...))
+	err := command.ExecuteContext(f.t.Context())
+	f.t.Logf("lend %s\n%s", commandLine, &output)
+	return strings.Join(strings.Fields(output.String()), " "), err
+}
+
+func (f *lendFixture) requireOutput(commandLine, expected string) string {
+	f.t.Helper()
+	output, err := f.runCommand(commandLine)
+	require.NoError(f.t, err)
+	require.Contains(f.t, output, expected)
+	return output
+}
+
+// payDepositAddress mines a deposit of one coin for account 0, and returns it as TXID:VOUT.
+func (f *lendFixture) payDepositAddress(confirmations int) string {
+	script, err := lend.ParseExternalAddress(f.requireOutput("address", "bcrt1q"), f.External.Params)
+	require.NoError(f.t, err)
+	payment := f.External.NewPayment(f.Pin, wire.NewTxOut(100_000_000, script))
+	f.MineBlocks(confirmations, payment)
+	return payment.TxID() + ":0"
+}
+
+func TestLendCoversDepositToRelease(t *testing.T) {
+	f := newLendFixture(t)
+	output := f.payDepositAddress(2)
+	_, err := f.runCommand("claim " + output)
+	require.ErrorContains(t, err, "2 of 6 required confirmations")
+	f.MineBlocks(4)
+	f.requireOutput("claim "+output+" 0 --account 1", "value=1 coin")
+	f.requireOutput("borrow 1250.75", "debt=1250.75 DUSD")
+	f.requireOutput("position", "collateral: 1 coin debt: 1250.75 DUSD debt limit: 35000 DUSD")
+	f.requireOutput("repay 0.75", "debt=1250 DUSD")
+	f.requireOutput("balance "+f.Accounts[1].Address.Hex(), "1250 DUSD")
+	f.requireOutput("check", "collateral=1 coin")
+	f.requireOutput("audit 0 1", "collaterals=[1 coin, 0 coin]")
+	f.requireOutput("repay all", "debt=0 DUSD")
+	f.requireOutput("release "+output+" "+lendPayeeAddress, "DepositReleased")
+	f.requireOutput("output "+output, "released")
+	f.requireOutput("refresh-payout "+output, "PayoutRefreshed")
+	f.AnchorHead()
+	require.Contains(t, f.requireOutput("payouts", "payout 0: payable"), "payee: "+lendPayeeAddress+" 1 coin")
+}
+
+func TestLendCoversOperationAndLiquidation(t *testing.T) {
+	f := newLendFixture(t)
+	f.requireOutput("add-custodian-key "+hex.EncodeToString(crypto.CompressPubkey(&f.Accounts[4].Key.PublicKey)), "keyVersion=1")
+	output := f.payDepositAddress(6)
+	f.requireOutput("claim "+output, "DepositCredited")
+	f.requireOutput("borrow 32000", "Borrowed")
+	f.requireOutput("transfer 32000 1", "receipt verified")
+	f.requireOutput("grant price-feed 1", "role=price-feed")
+	f.requireOutput("price 35000 --key-file "+f.directory.AccountKeyPath("1"), "price=35000 DUSD")
+	f.requireOutput("revoke price-feed 1", "RoleRevoked")
+	f.requireOutput("liquidate "+output+" "+lendPayeeAddress+" --account 1", "payeeValue=0.96 coin surplusValue=0.04 coin")
+	f.requireOutput("payouts", "surplus: "+f.requireOutput("address 0", "bcrt1q"))
+	f.requireOutput("mint 5", "receipt verified")
+	f.requireOutput("fund 5", "PoolFunded")
+	f.requireOutput("withdraw 2", "PoolWithdrawn")
+	f.requireOutput("configure --interest-rate 7.25% --max-pin-age 2m", "ParametersUpdated")
+	f.requireOutput("upgrade", "Upgraded")
+	f.requireOutput("pause", "Paused")
+	deployment, err := lend.LoadDeployment(f.directory.LendPath())
+	require.NoError(t, err)
+	status := f.requireOutput("status --contract "+deployment.Lend.Hex(), "paused: true pool: 100003 DUSD")
+	require.Contains(t, status, "interest-rate: 7.25% max-pin-age: 2m0s")
+	f.requireOutput("unpause", "Unpaused")
+}
+
+func TestLendErrorsNameTheCause(t *testing.T) {
+	f := newLendFixture(t)
+	secondRecord := filepath.Join(t.TempDir(), "second.json")
+	for _, test := range []struct{ commandLine, expected string }{
+		{"borow 1", `unknown command "borow"`},
+		{"borrow", "usage: lend borrow AMOUNT"},
+		{"borrow 1,000", `invalid number "1,000"`},
+		{"borrow 1 --account 9", `devnet account "9"`},
+		{"borrow 1 --timeout 0s", "--timeout"},
+		{"claim abc:0", "expected TXID:VOUT"},
+		{"position 0x1234", "expected 40 hex digits"},
+		{"price 1 --account 0", "does not have the price-feed role"},
+		{"grant owner 0", `unknown role "owner"`},
+		{"configure", "no flag changes a parameter"},
+		{"configure --loan-to-value 700", "exceeds the maximum of 655.35%"},
+		{"configure --max-pin-age 30", "--max-pin-age: invalid duration"},
+		{"deploy", "--deployment must name a new file"},
+		{"deploy --loan-to-value 90 --deployment " + secondRecord, "loanToValueBps"},
+		{"status --dir " + t.TempDir(), "no devnet found"},
+		{"status --contract 0x" + strings.Repeat("1", 40), "no contract at address"},
+		{"release " + strings.Repeat("1", 64) + ":0 " + lendPayeeAddress + "x", "invalid regtest address"},
+	} {
+		_, err := f.runCommand(test.commandLine)
+		require.ErrorContains(t, err, test.expected)
+	}
+	require.NoFileExists(t, secondRecord)
+}

@@ -1,0 +1,144 @@
+package lend_test
+
+import (
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+)
+
+// liquidateDeposit mints 100,000 tokens for the third party, which then liquidates.
+func (f *fixture) liquidateDeposit(id external.OutputID) (*types.Receipt, error) {
+	budget := lend.NewAmount(100_000)
+	f.requireSuccess(f.operator.MintTokens(f.t.Context(), f.thirdParty.Address(), budget))
+	return f.thirdParty.Liquidate(f.t.Context(), id, budget, payeeScript)
+}
+
+func (f *fixture) requirePayout(expected lend.PayoutStatus, id external.OutputID) contracts.PayoutView {
+	f.t.Helper()
+	payout, err := f.operator.GetPayout(f.t.Context(), id)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, lend.PayoutStatus(payout.Status))
+	require.Equal(f.t, payeeScript, payout.PayeeScript)
+	return payout
+}
+
+func TestReleaseKeepsTheDebtWithinTheLimit(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	deposits := f.creditDeposits(coin, coin)
+	f.requireSuccess(f.borrowTokens(35_000))
+	f.requireRevert("NotDepositOwner")(f.thirdParty.RequestRelease(ctx, deposits.getID(0), payeeScript))
+	f.requireRevert("UnknownDeposit")(f.borrower.RequestRelease(ctx, external.OutputID{}, payeeScript))
+	f.requireRevert("InvalidPayeeScript")(f.borrower.RequestRelease(ctx, deposits.getID(0), nil))
+	f.requireRevert("InvalidPayeeScript")(f.borrower.RequestRelease(ctx, deposits.getID(0), make([]byte, 35)))
+	f.requireRevert("UnknownPayout")(f.borrower.GetPayout(ctx, deposits.getID(0)))
+
+	receipt := f.requireSuccess(f.borrower.RequestRelease(ctx, deposits.getID(0), payeeScript))
+	payout := f.requirePayout(lend.PayoutPending, deposits.getID(0))
+	require.Equal(t, receipt.BlockNumber.Uint64(), payout.LocalHeight)
+	require.Equal(t, deposits.getOutpoint(0), lend.GetOutpoint(payout.Deposit))
+	require.EqualValues(t, coin, payout.PayeeValue)
+	require.Empty(t, payout.SurplusScript)
+	f.requireRevert("DebtLimitExceeded")(f.borrower.RequestRelease(ctx, deposits.getID(1), payeeScript))
+}
+
+func TestPaidReleaseThatBecomesUnspentNeverCountsAgain(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	deposit := f.creditDeposits(coin)
+	id := deposit.getID(0)
+	f.requireSuccess(f.borrower.RequestRelease(ctx, id, payeeScript))
+	f.AnchorHead()
+	f.requirePayout(lend.PayoutPayable, id)
+	fork := f.Pin
+	f.MineBlocks(1, deposit.newSpend(0))
+	f.requirePayout(lend.PayoutPaid, id)
+
+	f.reorganizeChain(fork)
+	f.requirePayout(lend.PayoutPayable, id)
+	f.requireState(lend.DepositReleased, deposit.getOutpoint(0))
+	require.Zero(t, f.getPosition().Collateral)
+	f.requireRevert("AlreadyCredited")(f.claimDeposit(f.borrower, deposit.getOutpoint(0)))
+	f.requireRevert("UnexpectedDepositState")(f.borrower.ReinstateDeposit(ctx, id))
+	f.requireRevert("UnexpectedDepositState")(f.borrower.RequestRelease(ctx, id, make([]byte, 22)))
+
+	f.MineBlocks(lendtest.SpentWindow+1, deposit.newSpend(0))
+	payouts, err := f.operator.ListPayouts(ctx, 0)
+	require.NoError(t, err)
+	require.Equal(t, []contracts.PayoutView{f.requirePayout(lend.PayoutPaid, id)}, payouts)
+	payouts, err = f.operator.ListPayouts(ctx, 2)
+	require.NoError(t, err)
+	require.Empty(t, payouts)
+}
+
+func TestPayoutIsUnpayableUntilItsOutputReturns(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	deposit := f.creditDeposits(coin)
+	id := deposit.getID(0)
+	f.requireSuccess(f.borrower.RequestRelease(ctx, id, payeeScript))
+	f.AnchorHead()
+	f.reorganizeChain(deposit.parent)
+	f.requirePayout(lend.PayoutUnpayable, id)
+	f.requireRevert("OutputNotObservable")(f.thirdParty.RefreshPayout(ctx, id))
+
+	f.MineBlocks(1, deposit.MsgTx)
+	f.requirePayout(lend.PayoutPayable, id)
+	f.requireSuccess(f.thirdParty.RefreshPayout(ctx, id))
+	f.MineBlocks(lendtest.SpentWindow+1, deposit.newSpend(0))
+	f.requirePayout(lend.PayoutPaid, id)
+}
+
+func TestLiquidationPaysTheBonusAndReturnsTheSurplus(t *testing.T) {
+	f := newFixture(t)
+	deposit := f.creditDeposits(coin)
+	id := deposit.getID(0)
+	f.requireSuccess(f.borrowTokens(32_000))
+	f.setPrice(40_000) // exactly at the threshold
+	f.requireRevert("PositionHealthy")(f.thirdParty.Liquidate(t.Context(), id, lend.NewAmount(32_000), payeeScript))
+	f.setPrice(35_000)
+	f.requireRevert("RepaymentAboveMaximum")(f.thirdParty.Liquidate(t.Context(), id, lend.NewAmount(31_999), payeeScript))
+	require.True(t, f.getPosition().Liquidatable)
+
+	requireAmount(t, "0", requireOneEvent(t, f.requireSuccess(f.liquidateDeposit(id)), binding.UnpackDepositSeizedEvent).Debt)
+	f.requireBalance("68000", f.thirdParty)
+	f.requireState(lend.DepositSeized, deposit.getOutpoint(0))
+	f.requireRevert("UnexpectedDepositState")(f.liquidateDeposit(id))
+	f.requireRevert("UnexpectedDepositState")(f.borrower.RequestRelease(t.Context(), id, payeeScript))
+	payout := f.requirePayout(lend.PayoutPending, id)
+	require.EqualValues(t, 96_000_000, payout.PayeeValue) // 32,000 * 1.05 / 35,000 coins
+
+	spend := deposit.newSpend(0, wire.NewTxOut(int64(payout.SurplusValue), payout.SurplusScript))
+	f.MineBlocks(6, spend)
+	f.requireSuccess(f.claimDeposit(f.borrower, externaltest.GetOutpoint(spend, 0)))
+	require.EqualValues(t, 4_000_000, f.getPosition().Collateral)
+}
+
+func TestLiquidationStopsOnceThePositionIsHealthy(t *testing.T) {
+	f := newFixture(t)
+	deposits := f.creditDeposits(coin, coin)
+	f.requireSuccess(f.borrowTokens(70_000))
+	f.setPrice(42_000)
+	f.requireSuccess(f.liquidateDeposit(deposits.getID(0)))
+	requireAmount(t, "30000", f.getPosition().Debt)
+	require.Zero(t, f.requirePayout(lend.PayoutPending, deposits.getID(0)).SurplusValue)
+	f.requireRevert("PositionHealthy")(f.liquidateDeposit(deposits.getID(1)))
+}
+
+func TestUncoveredDebtStaysOnTheAccount(t *testing.T) {
+	f := newFixture(t)
+	deposit := f.creditDeposits(coin)
+	f.requireSuccess(f.borrowTokens(35_000))
+	f.setPrice(21_000)
+	receipt := f.requireSuccess(f.liquidateDeposit(deposit.getID(0)))
+	requireAmount(t, "15000", requireOneEvent(t, receipt, binding.UnpackBadDebtDetectedEvent).Amount)
+
+	later := f.creditDeposits(coin / 2)
+	requireAmount(t, "4500", f.getPosition().BadDebt)
+	f.requireRevert("DebtLimitExceeded")(f.borrower.RequestRelease(t.Context(), later.getID(0), payeeScript))
+}

@@ -1,0 +1,131 @@
+package lend
+
+import (
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/external/externaltest"
+)
+
+func TestParseDecimal(t *testing.T) {
+	for text, expected := range map[string]int64{"0": 0, " 10 ": 10_000_000, ".5": 500_000, "1.": 1_000_000, "0.00000100": 1} {
+		units, err := ParseDecimal(text, TokenDecimals)
+		require.NoError(t, err)
+		require.Equal(t, expected, units.Int64())
+	}
+	for _, text := range []string{"", ".", "-1", "+1", "1e3", "1,000", "1_0", "1.2.3", "0x10", "1 0"} {
+		_, err := ParseDecimal(text, TokenDecimals)
+		require.ErrorContains(t, err, "expected digits", text)
+	}
+	_, err := ParseDecimal("0.0000001", TokenDecimals)
+	require.ErrorContains(t, err, "more than 6 decimal places")
+	_, err = ParseDecimal(strings.Repeat("9", 31), TokenDecimals)
+	require.ErrorContains(t, err, "more than 30 digits")
+}
+
+func FuzzParseDecimal(f *testing.F) {
+	for _, seed := range []string{"1250.75", "100", "0.000001", "0"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		units, err := ParseDecimal(text, TokenDecimals)
+		if err != nil {
+			return
+		}
+		for _, equivalent := range []string{strings.TrimSpace(text), FormatDecimal(units, TokenDecimals)} {
+			expected, ok := new(big.Rat).SetString(equivalent)
+			require.True(t, ok)
+			require.Zero(t, expected.Cmp(new(big.Rat).SetFrac(units, NewAmount(1))))
+		}
+	})
+}
+
+func FuzzParseOutpoint(f *testing.F) {
+	f.Add(" 0x" + strings.Repeat("aB", 32) + ":7\r\n")
+	f.Add("ab:0")
+	f.Fuzz(func(t *testing.T, text string) {
+		if outpoint, err := ParseOutpoint(text); err == nil {
+			require.Contains(t, strings.ToLower(text), outpoint.Hash.String()+":")
+		}
+	})
+}
+
+func FuzzDecodeRevert(f *testing.F) {
+	f.Add([]byte{})
+	for _, definition := range lendBinding.GetABI().Errors {
+		f.Add(slices.Concat(definition.ID[:4], make([]byte, 96)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) { require.NotEmpty(t, DecodeRevert(data).Reason) })
+}
+
+func TestReasonTemplatesMatchTheABI(t *testing.T) {
+	for name, template := range reasonTemplates {
+		definition, exists := lendBinding.GetABI().Errors[name]
+		if !exists {
+			definition, exists = tokenBinding.GetABI().Errors[name]
+		}
+		require.True(t, exists, name)
+		os.Expand(template, func(argument string) string {
+			hasName := func(input abi.Argument) bool { return input.Name == argument }
+			require.True(t, slices.ContainsFunc(definition.Inputs, hasName), "%s has no argument %s", name, argument)
+			return ""
+		})
+	}
+}
+
+func TestParseAddressChecksMixedCaseOnly(t *testing.T) {
+	const checksummed = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed"
+	for _, text := range []string{checksummed, strings.ToLower(checksummed), strings.ToUpper(checksummed), checksummed[2:] + " "} {
+		address, err := ParseAddress(text)
+		require.NoError(t, err)
+		require.Equal(t, checksummed, address.Hex())
+	}
+	_, err := ParseAddress(checksummed[:41] + "e")
+	require.ErrorContains(t, err, "checksum")
+	_, err = ParseAddress(checksummed[:41])
+	require.ErrorContains(t, err, "40 hex digits")
+}
+
+func TestLoadKeyAcceptsEditedFiles(t *testing.T) {
+	path, digits := filepath.Join(t.TempDir(), "account.key"), strings.Repeat("Ab", 32)
+	require.NoError(t, os.WriteFile(path, []byte("\ufeff 0x"+digits+"\r\n\r\n"), 0o600))
+	key, err := LoadKey(path)
+	require.NoError(t, err)
+	require.Equal(t, common.FromHex(digits), crypto.FromECDSA(key))
+}
+
+func TestDepositAddressIsPayableAndSpendableByTheCustodian(t *testing.T) {
+	const value = 50_000
+	privateKey, publicKey := btcec.PrivKeyFromBytes([]byte{1})
+	scheme, account := DepositScheme{ChainID: 1, CustodianKey: publicKey}, common.Address{1}
+	script, witnessScript := scheme.BuildOutputScript(account), scheme.BuildWitnessScript(account)
+	text := FormatScript(script, &chaincfg.RegressionNetParams)
+	parsed, err := ParseExternalAddress(text, &chaincfg.RegressionNetParams)
+	require.NoError(t, err)
+	require.Equal(t, script, parsed)
+	_, err = ParseExternalAddress(text, &chaincfg.MainNetParams)
+	require.ErrorContains(t, err, "mainnet")
+
+	spend := externaltest.NewTransaction([]wire.OutPoint{{Index: 1}}, externaltest.NewOutput(value-500))
+	fetcher := txscript.NewCannedPrevOutputFetcher(script, value)
+	hashes := txscript.NewTxSigHashes(spend, fetcher)
+	signature, err := txscript.RawTxInWitnessSignature(spend, hashes, 0, value, witnessScript, txscript.SigHashAll, privateKey)
+	require.NoError(t, err)
+	spend.TxIn[0].Witness = wire.TxWitness{signature, witnessScript}
+	engine, err := txscript.NewEngine(script, spend, 0, txscript.StandardVerifyFlags, nil, hashes, value, fetcher)
+	require.NoError(t, err)
+	require.NoError(t, engine.Execute())
+}
