@@ -19,6 +19,8 @@ const (
 	logTailBytes = 2048
 	// readinessPollInterval is the time between two probes of WaitReady.
 	readinessPollInterval = 50 * time.Millisecond
+	// probeTimeout bounds one probe, which may have reached another program on the child's port.
+	probeTimeout = 5 * time.Second
 	// supervisedVariable tells a child that its standard input is a pipe held open by its parent.
 	supervisedVariable = "PINCHAIN_SUPERVISED"
 )
@@ -87,7 +89,9 @@ func (c *Child) ExitError() error {
 // WaitReady polls probe until it succeeds, the child exits or ctx ends.
 func (c *Child) WaitReady(ctx context.Context, probe func(context.Context) error) error {
 	for {
-		err := probe(ctx)
+		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		err := probe(probeContext)
+		cancel()
 		if err == nil {
 			return nil
 		}

@@ -1,0 +1,33 @@
+GOLANGCI_LINT := bin/golangci-lint
+
+.PHONY: build demo test lint contracts lint-contracts
+
+build:
+	go build -o bin/ ./cmd/...
+
+demo: build
+	bin/pinchain demo
+
+# The end-to-end tests start whole networks, so they run after the other packages, not beside them.
+test:
+	go test -race -timeout 30m $$(go list ./... | grep -v /test/)
+	go test -count 1 -timeout 50m -p 1 ./test/...
+
+lint: $(GOLANGCI_LINT)
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...
+	go mod tidy -diff
+
+# The two contract targets need Node.js.
+contracts: contracts/node_modules
+	go generate ./contracts
+
+lint-contracts: contracts/node_modules
+	npm --prefix contracts run lint
+
+contracts/node_modules: contracts/package-lock.json
+	npm --prefix contracts ci --no-audit --no-fund
+	touch $@
+
+$(GOLANGCI_LINT): tools/go.mod
+	go build -C tools -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
