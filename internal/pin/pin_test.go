@@ -1,6 +1,7 @@
 package pin
 
 import (
+	"fmt"
 	"math/big"
 	"slices"
 	"testing"
@@ -276,4 +277,24 @@ func TestPinIsMonotonicAndRecoversAfterRandomSplits(t *testing.T) {
 		c.setTips(0, healedTip)
 		require.Equal(t, getLaggedPin(healedTip, 0).BlockRef, c.finalizeBlock(drawValidator()).BlockRef)
 	})
+}
+
+// BenchmarkVerify measures a voter's cost for a pin move among 150 validators.
+func BenchmarkVerify(b *testing.B) {
+	fixture := protocoltest.NewFixture(b, 150)
+	for _, removedCount := range []int{0, 8, 1000} {
+		b.Run(fmt.Sprintf("removed=%d", removedCount), func(b *testing.B) {
+			c := newCluster(b, fixture)
+			oldTip := c.mineBlocks(c.tree.Genesis(), 1010)
+			c.finalized.Pin = getLaggedPin(oldTip, 0)
+			c.setTips(0, c.mineBlocks(oldTip.Ancestor(oldTip.Height()-external.Height(removedCount)), removedCount+1))
+			c.exchangeVotes()
+			payload := c.proposePayload(0, time.Second)
+			require.NotNil(b, payload.PinProof)
+			for b.Loop() {
+				require.NoError(b, c.verifyPayload(payload))
+			}
+			b.ReportMetric(float64(len(protocol.MustEncodeRLP(payload.PinProof))), "proof-bytes")
+		})
+	}
 }
