@@ -52,7 +52,7 @@ func TestAuditQueriesEveryDepositWithinTheGasLimit(t *testing.T) {
 	require.Len(t, listEvents(receipt, binding.UnpackDepositImpairedEvent), depositCount)
 }
 
-// BenchmarkAuditPositions measures the contract's loop: the state is in memory and the view is a map.
+// BenchmarkAuditPositions reports exact gas. Its time includes the lookups of the naive test view.
 func BenchmarkAuditPositions(b *testing.B) {
 	const accountCount, depositCount = 100, 10
 	f := newFixture(b)

@@ -142,3 +142,15 @@ func TestUncoveredDebtStaysOnTheAccount(t *testing.T) {
 	requireAmount(t, "4500", f.getPosition().BadDebt)
 	f.requireRevert("DebtLimitExceeded")(f.borrower.RequestRelease(t.Context(), later.getID(0), payeeScript))
 }
+
+func TestRemovingADepositKeepsTheStatesOfTheOthers(t *testing.T) {
+	f := newFixture(t)
+	deposits := f.creditDeposits(coin, coin, coin)
+	f.MineBlocks(1, deposits.newSpend(2))
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), deposits.getID(0), payeeScript))
+	added := f.creditDeposits(coin)
+	f.requireState(lend.DepositCredited, deposits.getOutpoint(1))
+	f.requireState(lend.DepositImpaired, deposits.getOutpoint(2))
+	f.requireState(lend.DepositCredited, added.getOutpoint(0))
+	require.Len(t, f.checkCollateral().Logs, 1, "no state change")
+}

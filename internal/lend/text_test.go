@@ -21,8 +21,8 @@ import (
 )
 
 func TestParseDecimal(t *testing.T) {
-	for text, expected := range map[string]int64{"0": 0, " 10 ": 10_000_000, ".5": 500_000, "1.": 1_000_000, "0.00000100": 1} {
-		units, err := ParseDecimal(text, TokenDecimals)
+	for text, expected := range map[string]int64{"0": 0, "10": 10_000_000, ".5": 500_000, "1.": 1_000_000, "0.00000100": 1} {
+		units, err := ParseDecimal(" "+text+"\r\n", TokenDecimals)
 		require.NoError(t, err)
 		require.Equal(t, expected, units.Int64())
 	}
