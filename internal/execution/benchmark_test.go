@@ -41,8 +41,10 @@ const (
 var (
 	// auditor loads the output ids in those slots and queries them in one batch.
 	auditor = common.Address{0xb1}
-	// lender is auditor, but also rewrites the slots.
+	// lender is auditor, but also flips the low bit of each stored vout.
 	lender = common.Address{0xb2}
+	// prober is auditor with computed, absent ids: the least gas for each lookup.
+	prober = common.Address{0xb4}
 	// recoverer calls ecrecover once for each index, with the input that follows the two words.
 	recoverer = common.Address{0xb3}
 )
@@ -54,13 +56,11 @@ func compileLoop(body func(*program.Program)) *program.Program {
 	return code.Push(1).Op(vm.ADD, vm.DUP1).Push(32).Op(vm.CALLDATALOAD, vm.GT).Push(start).Op(vm.JUMPI)
 }
 
-func compileAuditor(isWriter bool) []byte {
+// compileBatchQuery returns a contract that queries the id which pushID computes for each i.
+func compileBatchQuery(pushID *program.Program) []byte {
 	return compileLoop(func(code *program.Program) {
-		// memory[68 + 32*(i-first)] = storage[i]
-		code.Op(vm.DUP1, vm.SLOAD, vm.PUSH0, vm.CALLDATALOAD, vm.DUP3, vm.SUB).Push(32).Op(vm.MUL).Push(68).Op(vm.ADD, vm.MSTORE)
-		if isWriter { // storage[i] ^= 1, which names the transaction's other output
-			code.Op(vm.DUP1, vm.SLOAD).Push(1).Op(vm.XOR, vm.DUP2, vm.SSTORE)
-		}
+		// memory[68 + 32*(i-first)] = id
+		code.Append(pushID.Bytes()).Op(vm.PUSH0, vm.CALLDATALOAD, vm.DUP3, vm.SUB).Push(32).Op(vm.MUL).Push(68).Op(vm.ADD, vm.MSTORE)
 	}).Op(vm.PUSH0, vm.PUSH0).Push(36).Op(vm.MLOAD).Push(32).Op(vm.MUL).Push(68).Op(vm.ADD, vm.PUSH0).
 		Push(system.Address).Op(vm.GAS, vm.STATICCALL, vm.CALLER).Push(64).Op(vm.PUSH0, vm.LOG1).Bytes()
 }
@@ -106,8 +106,9 @@ func addBenchmarkState(genesis *protocol.Genesis, ids [][32]byte) (senders []*ex
 		slots[index] = protocol.StorageSlot{Key: abiword.FromUint(uint64(index)), Value: ids[rand.N(len(ids))]}
 	}
 	genesis.Accounts = append(genesis.Accounts,
-		protocol.Account{Address: auditor, Code: compileAuditor(false), Storage: slots},
-		protocol.Account{Address: lender, Code: compileAuditor(true), Storage: slots},
+		protocol.Account{Address: auditor, Code: compileBatchQuery(program.New().Op(vm.DUP1, vm.SLOAD)), Storage: slots},
+		protocol.Account{Address: lender, Code: compileBatchQuery(program.New().Op(vm.DUP1, vm.SLOAD).Push(1).Op(vm.XOR, vm.DUP1, vm.DUP3, vm.SSTORE)), Storage: slots},
+		protocol.Account{Address: prober, Code: compileBatchQuery(program.New().Push(crypto.Keccak256(nil)).Op(vm.DUP2, vm.MUL))},
 		protocol.Account{Address: recoverer, Code: compileLoop(func(code *program.Program) { code.StaticCall(nil, 1, 0, 128, 128, 0).Op(vm.POP) }).Bytes()},
 	)
 	return senders
@@ -144,12 +145,17 @@ func BenchmarkExecute(b *testing.B) {
 		recipient                    common.Address
 		newInput                     func() []byte
 	}{
-		{"WarmUp", 150, 600, lender, func() []byte { return packAudit(4) }},
-		{"Lending", 100, 600, lender, func() []byte { return packAudit(4) }},
+		{"WarmUp", 50, 600, lender, func() []byte { return packAudit(4) }},
+		{"Lending", 50, 600, lender, func() []byte { return packAudit(4) }},
 		{"StoredKeyQueries", 5, 50, auditor, func() []byte { return packAudit(1000) }},
 		{"CalldataQueries", 5, 50, system.Address, func() []byte {
-			return binding.PackGetOutputByIdBatch(ids[rand.N(len(ids)-1000):][:1000])
+			sample := make([][32]byte, 1000)
+			for index := range sample {
+				sample[index] = ids[rand.N(len(ids))]
+			}
+			return binding.PackGetOutputByIdBatch(sample)
 		}},
+		{"ComputedKeyQueries", 5, 50, prober, func() []byte { return packAudit(1000) }},
 		{"StorageWrites", 5, 50, lender, func() []byte { return packAudit(1000) }},
 		{"Ecrecover", 3, 20, recoverer, func() []byte { return packLoop(1000, recoverInput) }},
 		{"Transfers", 5, 16384, common.Address{0xee}, func() []byte { return nil }},

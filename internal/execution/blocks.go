@@ -34,7 +34,7 @@ type (
 	LogFilter = chainstore.LogFilter
 )
 
-// ErrTooManyLogs reports that more than LogFilter.MaxLogs logs match.
+// ErrTooManyLogs reports that the matching logs exceed LogFilter.MaxLogs or 32 MiB of data.
 var ErrTooManyLogs = chainstore.ErrTooManyLogs
 
 // GetBlock returns the block at height, or errkind.ErrUnavailable above the head.

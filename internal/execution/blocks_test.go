@@ -7,6 +7,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -108,4 +110,14 @@ func TestFilterLogsLimits(t *testing.T) {
 	filter.To = 13
 	_, err = h.Chain.FilterLogs(t.Context(), filter)
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
+}
+
+func TestFilterLogsBoundsDataBytes(t *testing.T) {
+	h := newHarness(t)
+	constructor := program.New().Push(900<<10).Op(vm.PUSH0, vm.LOG0).Bytes()
+	for range 37 {
+		require.Len(t, h.ExecuteBlock(nil, h.SignCall(h.Accounts[0], nil, constructor)).Receipts[0].Logs, 1)
+	}
+	_, err := h.Chain.FilterLogs(t.Context(), execution.LogFilter{To: 37, MaxLogs: 100})
+	require.ErrorIs(t, err, execution.ErrTooManyLogs)
 }

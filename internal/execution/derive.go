@@ -60,7 +60,7 @@ func (p *processor) deriveBlock(ctx context.Context, parent *Block, payload *pro
 		return nil, fmt.Errorf("wait for the view at pin %s: %w", payload.Pin.BlockRef, err)
 	}
 	defer view.Release()
-	transition, err := p.states.BeginTransition(parent.Root())
+	transition, err := p.states.BeginTransition(state.Version{Height: parent.Height(), Root: parent.Root()})
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +174,7 @@ func (b *blockBuilder) sealBlock(ctx context.Context) (*Block, error) {
 		body := &types.Body{Transactions: b.included, Withdrawals: types.Withdrawals{}}
 		assembled <- types.NewBlock(b.header, body, b.block.Receipts, trie.NewStackTrie(nil))
 	}()
-	stateRoot, err := b.transition.Commit(b.machine.GetRules(), b.block.Height())
+	stateRoot, err := b.transition.Commit(b.machine.GetRules())
 	unsealed := <-assembled
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ func (c *Chain) GetState(height protocol.Height) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := c.stores.states.OpenSnapshot(header.Root)
+	snapshot, err := c.stores.states.OpenSnapshot(state.Version{Height: height, Root: header.Root})
 	if err != nil {
 		return nil, err
 	}

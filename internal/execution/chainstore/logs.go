@@ -13,7 +13,10 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// ErrTooManyLogs reports that more than LogFilter.MaxLogs logs match.
+// maxLogDataBytes bounds the summed data of the logs in one result, because one log can hold megabytes.
+const maxLogDataBytes = 32 << 20
+
+// ErrTooManyLogs reports that the matching logs exceed LogFilter.MaxLogs or 32 MiB of data.
 var ErrTooManyLogs = errors.New("too many logs")
 
 // LogFilter selects logs as eth_getLogs does.
@@ -44,8 +47,7 @@ func (f LogFilter) Matches(log *types.Log) bool {
 // FilterLogs returns the matching logs in chain order. It scans the fingerprints of the blocks in
 // the range that have logs, and decodes the receipts only of those that may match.
 func (s *Store) FilterLogs(ctx context.Context, filter LogFilter) ([]*types.Log, error) {
-	var logs []*types.Log
-	query := newFingerprintQuery(filter)
+	collector, query := logCollector{filter: filter}, newFingerprintQuery(filter)
 	err := s.useDatabase(func(database *pebble.DB) error {
 		iterator, err := database.NewIter(&pebble.IterOptions{
 			LowerBound: encodeHeightKey(prefixFingerprints, filter.From),
@@ -63,11 +65,8 @@ func (s *Store) FilterLogs(ctx context.Context, filter LogFilter) ([]*types.Log,
 			if !query.mayMatch(iterator.Value()) {
 				continue
 			}
-			if logs, err = appendMatchingLogs(logs, database, height, filter); err != nil {
+			if err := collector.collectBlock(database, height); err != nil {
 				return err
-			}
-			if len(logs) > filter.MaxLogs {
-				return fmt.Errorf("%w: more than %d match in blocks %d to %d", ErrTooManyLogs, filter.MaxLogs, filter.From, height)
 			}
 		}
 		return errors.Join(iterator.Error(), ctx.Err())
@@ -75,28 +74,38 @@ func (s *Store) FilterLogs(ctx context.Context, filter LogFilter) ([]*types.Log,
 	if err != nil {
 		return nil, err
 	}
-	return logs, nil
+	return collector.logs, nil
 }
 
-func appendMatchingLogs(logs []*types.Log, database *pebble.DB, height protocol.Height, filter LogFilter) ([]*types.Log, error) {
+type logCollector struct {
+	filter    LogFilter
+	logs      []*types.Log
+	dataBytes int
+}
+
+func (c *logCollector) collectBlock(database *pebble.DB, height protocol.Height) error {
 	var (
 		header   headerRecord
 		receipts []receiptRecord
 	)
 	err := errors.Join(readBlockRecord(database, prefixHeader, height, &header), readBlockRecord(database, prefixReceipts, height, &receipts))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	blockHash, logIndex := header.Header.Hash(), uint(0)
 	for transactionIndex, record := range receipts {
 		for _, log := range record.Receipt.Logs {
-			if filter.Matches(log) {
+			if c.filter.Matches(log) {
 				log.BlockNumber, log.BlockHash, log.BlockTimestamp = uint64(height), blockHash, header.Header.Time
 				log.TxHash, log.TxIndex, log.Index = record.TransactionHash, uint(transactionIndex), logIndex
-				logs = append(logs, log)
+				c.logs, c.dataBytes = append(c.logs, log), c.dataBytes+len(log.Data)
 			}
 			logIndex++
 		}
 	}
-	return logs, nil
+	if len(c.logs) > c.filter.MaxLogs || c.dataBytes > maxLogDataBytes {
+		return fmt.Errorf("%w: the matches in blocks %d to %d exceed %d logs or %d bytes of data",
+			ErrTooManyLogs, c.filter.From, height, c.filter.MaxLogs, maxLogDataBytes)
+	}
+	return nil
 }

@@ -30,8 +30,9 @@ const (
 	AccountCount = 16
 	// BlockInterval is the time in milliseconds from a payload to the child that NewPayload returns.
 	BlockInterval = 1000
-	// GasLimit and GasFeeCap apply to the transactions of SignCall.
-	GasLimit  = 10_000_000
+	// GasLimit is the gas limit of the transactions of SignCall.
+	GasLimit = 10_000_000
+	// GasFeeCap is their fee cap in wei.
 	GasFeeCap = 10 * params.GWei
 )
 

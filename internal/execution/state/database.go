@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/rawdb"
@@ -41,11 +42,21 @@ const (
 // ErrPruned reports a state that the database no longer holds.
 var ErrPruned = errors.New("historical state is not available")
 
+// Version identifies the state after one block.
+type Version struct {
+	Height protocol.Height
+	Root   common.Hash
+}
+
 // Database holds the recent states. It is safe for concurrent use.
 type Database struct {
 	disk   *checkedStore
 	tries  *triedb.Database
 	states *gethstate.MPTDatabase
+
+	mutex sync.Mutex
+	// highestCommit is the greatest height at which a commit has started.
+	highestCommit protocol.Height
 }
 
 // Open opens the database that ImportGenesis created in directory.
@@ -99,17 +110,30 @@ func (d *Database) Close() error {
 	return errors.Join(d.tries.Close(), d.disk.Close())
 }
 
-// checkRead returns the error, if any, of reads from the state at root for which go-ethereum
-// reported readErr.
-func (d *Database) checkRead(root common.Hash, readErr error) error {
+func (d *Database) recordCommit(height protocol.Height) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.highestCommit = max(d.highestCommit, height)
+}
+
+// isExpiring reports whether the layer at height is leaving memory or has left. pathdb still lists
+// such a state for one more block, but a read that overlaps the flush may fail.
+func (d *Database) isExpiring(height protocol.Height) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return height+MemoryLayerCount <= d.highestCommit
+}
+
+// checkRead returns the error, if any, of reads from version for which go-ethereum reported readErr.
+func (d *Database) checkRead(version Version, readErr error) error {
 	if err := d.disk.getFailure(); err != nil {
 		return err
 	}
 	if readErr == nil {
 		return nil
 	}
-	if !d.HasState(root) {
+	if d.isExpiring(version.Height) || !d.HasState(version.Root) {
 		readErr = ErrPruned
 	}
-	return fmt.Errorf("state %s: %w", root, readErr)
+	return fmt.Errorf("state of block %d: %w", version.Height, readErr)
 }

@@ -20,10 +20,9 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// listAccounts returns 2,000 accounts. Every 100th is a contract, whose first slot is zero. Their
-// import takes several batches.
+// listAccounts returns 500 accounts. Every 100th is a contract, whose first slot is zero.
 func listAccounts() (accounts []protocol.Account) {
-	for index := range uint64(2000) {
+	for index := range uint64(500) {
 		account := protocol.Account{Address: common.BigToAddress(big.NewInt(int64(index))), Balance: uint256.NewInt(index + 1), Nonce: index % 3}
 		if index%100 == 0 {
 			account.Code = []byte{1, byte(index)}
@@ -57,7 +56,7 @@ func TestImportMatchesGoEthereumGenesisAfterInterruptedImport(t *testing.T) {
 	directory, accounts := t.TempDir(), listAccounts()
 	errInterrupted := errors.New("interrupted")
 	_, err := ImportGenesis(directory, func(visit func(protocol.Account) error) error {
-		return errors.Join(visit(protocol.Account{Address: common.MaxAddress, Nonce: 1}), newSource(accounts...)(visit), errInterrupted)
+		return errors.Join(visit(protocol.Account{Address: common.MaxAddress, Code: make([]byte, importBatchBytes)}), errInterrupted)
 	})
 	require.ErrorIs(t, err, errInterrupted)
 
@@ -65,7 +64,7 @@ func TestImportMatchesGoEthereumGenesisAfterInterruptedImport(t *testing.T) {
 	defer database.Close()
 	require.True(t, database.tries.SnapshotCompleted(), "reads must use the flat state")
 	require.NoError(t, database.tries.VerifyState(root))
-	transition, err := database.BeginTransition(root)
+	transition, err := database.BeginTransition(Version{Root: root})
 	require.NoError(t, err)
 	defer transition.Release()
 
@@ -82,7 +81,7 @@ func TestImportMatchesGoEthereumGenesisAfterInterruptedImport(t *testing.T) {
 		}
 		expected[account.Address] = types.Account{Nonce: 9, Balance: account.Balance.ToBig(), Code: account.Code, Storage: storage}
 	}
-	root, err = transition.Commit(params.Rules{}, 1)
+	root, err = transition.Commit(params.Rules{})
 	require.NoError(t, err)
 	require.Equal(t, (&core.Genesis{Config: params.TestChainConfig, Alloc: expected}).ToBlock().Root(), root)
 }
@@ -105,7 +104,7 @@ func TestFailedDiskReadIsNotAnAbsentAccount(t *testing.T) {
 	accounts := listAccounts()[:2]
 	database, root := openImported(t, t.TempDir(), accounts)
 	defer database.Close()
-	snapshot, err := database.OpenSnapshot(root)
+	snapshot, err := database.OpenSnapshot(Version{Root: root})
 	require.NoError(t, err)
 
 	// The second read succeeds from pathdb's cache, which now holds the account as absent.
