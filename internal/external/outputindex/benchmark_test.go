@@ -63,6 +63,14 @@ func (w *workload) benchmarkQueries(b *testing.B) {
 			}
 		})
 	}
+	ids, outputs := make([]external.OutputID, 50_000), make([]external.Output, 50_000)
+	runQuery("GetOutputsByID50000", func() (bool, error) {
+		for index := range ids {
+			ids[index] = external.NewOutputID(drawOutpoint())
+		}
+		err := view.GetOutputsByID(ids, outputs)
+		return slices.EqualFunc(ids, outputs, func(id external.OutputID, output external.Output) bool { return output.ID == id }), err
+	})
 	runQuery("GetOutput", func() (bool, error) {
 		output, err := view.GetOutput(drawOutpoint())
 		return output.Status == external.StatusUnspent, err
@@ -76,14 +84,6 @@ func (w *workload) benchmarkQueries(b *testing.B) {
 	runQuery("GetConfirmations", func() (bool, error) {
 		confirmations, err := view.GetConfirmations(drawOutpoint().Hash)
 		return confirmations > 0, err
-	})
-	ids, outputs := make([]external.OutputID, 50_000), make([]external.Output, 50_000)
-	runQuery("GetOutputsByID50000", func() (bool, error) {
-		for index := range ids {
-			ids[index] = external.NewOutputID(drawOutpoint())
-		}
-		err := view.GetOutputsByID(ids, outputs)
-		return slices.EqualFunc(ids, outputs, func(id external.OutputID, output external.Output) bool { return output.ID == id }), err
 	})
 }
 

@@ -22,48 +22,59 @@ type delta struct {
 
 // newDelta returns the delta of writes. Among writes with equal ID and Height, the last one wins.
 func newDelta(node *headertree.Node, writes []recordstore.Record) *delta {
-	// Sorting 16-byte keys is several times faster than sorting records.
-	type sortKey struct {
-		leadingWord uint64
-		index       int
-	}
-	keys := make([]sortKey, len(writes))
-	for index := range writes {
-		keys[index] = sortKey{binary.BigEndian.Uint64(writes[index].ID[:]), index}
-	}
-	slices.SortFunc(keys, func(a, b sortKey) int {
-		if a.leadingWord != b.leadingWord {
-			return cmp.Compare(a.leadingWord, b.leadingWord)
-		}
-		return cmp.Or(recordstore.CompareRecords(&writes[a.index], &writes[b.index]), b.index-a.index)
+	result := &delta{node: node, records: sortRecords(writes), filter: newTxidFilter(len(writes))}
+	result.records = slices.CompactFunc(result.records, func(a, b recordstore.Record) bool {
+		return a.ID == b.ID && a.Height == b.Height
 	})
-	result := &delta{node: node, records: make([]recordstore.Record, 0, len(writes)), filter: newTxidFilter(len(writes))}
-	for position, key := range keys {
-		record := &writes[key.index]
-		if position == 0 || recordstore.CompareRecords(&writes[keys[position-1].index], record) != 0 {
-			result.records = append(result.records, *record)
-			result.filter.addTxid(record.ID[:])
-		}
+	for index := range result.records {
+		result.filter.addTxid(result.records[index].ID[:])
 	}
 	return result
 }
 
-// listRecords returns the records whose ID starts with idPrefix, which holds at least a txid prefix.
-func (d *delta) listRecords(idPrefix []byte) []recordstore.Record {
-	if !d.filter.mayContainTxid(idPrefix) {
-		return nil
+// sortRecords returns a sorted copy of records, with equal ones in reverse order. It sorts the
+// integers | first 4 bytes of the ID | index |, and compares records only to break ties.
+func sortRecords(records []recordstore.Record) []recordstore.Record {
+	keys := make([]uint64, len(records))
+	for index := range records {
+		keys[index] = uint64(binary.BigEndian.Uint32(records[index].ID[:]))<<32 | uint64(index)
 	}
-	compareAt := func(index int) int { return bytes.Compare(d.records[index].ID[:len(idPrefix)], idPrefix) }
-	start := sort.Search(len(d.records), func(index int) bool { return compareAt(index) >= 0 })
-	end := sort.Search(len(d.records), func(index int) bool { return compareAt(index) > 0 })
-	return d.records[start:end]
+	slices.Sort(keys)
+	for start, end := 0, 0; start < len(keys); start = end {
+		for end < len(keys) && keys[end]>>32 == keys[start]>>32 {
+			end++
+		}
+		slices.SortFunc(keys[start:end], func(a, b uint64) int {
+			return cmp.Or(recordstore.CompareRecords(&records[uint32(a)], &records[uint32(b)]), cmp.Compare(b, a))
+		})
+	}
+	sorted := make([]recordstore.Record, len(records))
+	for position, key := range keys {
+		sorted[position] = records[uint32(key)]
+	}
+	return sorted
+}
+
+// findLastRecord returns the index of the last record whose ID starts with idPrefix, or -1.
+// idPrefix holds at least a txid prefix.
+func (d *delta) findLastRecord(idPrefix []byte) int {
+	if !d.filter.mayContainTxid(idPrefix) {
+		return -1
+	}
+	end := sort.Search(len(d.records), func(index int) bool {
+		return bytes.Compare(d.records[index].ID[:len(idPrefix)], idPrefix) > 0
+	})
+	if end == 0 || !bytes.HasPrefix(d.records[end-1].ID[:], idPrefix) {
+		return -1
+	}
+	return end - 1
 }
 
 // findInDeltas returns the latest record of id in deltas, which are newest first, or nil.
 func findInDeltas(deltas []*delta, id *external.OutputID) *recordstore.Record {
 	for _, candidate := range deltas {
-		if records := candidate.listRecords(id[:]); len(records) > 0 {
-			return &records[len(records)-1]
+		if index := candidate.findLastRecord(id[:]); index >= 0 {
+			return &candidate.records[index]
 		}
 	}
 	return nil

@@ -209,22 +209,29 @@ type answer struct {
 	confirmations    uint32
 }
 
+// maxSingleQueries bounds the outpoints that queryOutpoints also queries one at a time. Under the
+// race detector, Pebble records a stack trace for each table that a query opens.
+const maxSingleQueries = 48
+
+// queryOutpoints queries all outpoints in one batch, and a sample that depends on the pin singly.
 func queryOutpoints(view external.View, outpoints []wire.OutPoint) ([]answer, error) {
 	outputs := make([]external.Output, len(outpoints))
-	if err := view.GetOutputsByID(listIDs(outpoints), outputs); err != nil {
+	err := view.GetOutputsByID(listIDs(outpoints), outputs)
+	if err != nil {
 		return nil, err
 	}
-	answers := make([]answer, len(outpoints))
+	answers, stride := make([]answer, len(outpoints)), len(outpoints)/maxSingleQueries+1
 	for index, outpoint := range outpoints {
-		output, err := view.GetOutput(outpoint)
-		if err != nil {
+		answers[index].byID = outputs[index]
+		if (index+int(view.Pin().Height))%stride != 0 {
+			continue
+		}
+		if answers[index].byOutpoint, err = view.GetOutput(outpoint); err != nil {
 			return nil, err
 		}
-		confirmations, err := view.GetConfirmations(outpoint.Hash)
-		if err != nil {
+		if answers[index].confirmations, err = view.GetConfirmations(outpoint.Hash); err != nil {
 			return nil, err
 		}
-		answers[index] = answer{output, outputs[index], confirmations}
 	}
 	return answers, nil
 }

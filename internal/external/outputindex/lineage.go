@@ -1,6 +1,8 @@
 package outputindex
 
 import (
+	"slices"
+
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 )
@@ -31,8 +33,7 @@ func (l lineage) includesVersion(version *recordstore.Version) bool {
 // resolveVersions returns the state of an output at the end of l, and the index of the version that
 // holds it, or -1. That is the last included version: the latest creation, from the latest branch.
 func (l lineage) resolveVersions(versions []recordstore.Version) (recordstore.Record, int) {
-	for index := len(versions) - 1; index >= 0; index-- {
-		version := versions[index]
+	for index, version := range slices.Backward(versions) {
 		if !l.includesVersion(&version) {
 			continue
 		}

@@ -69,9 +69,11 @@ func (r *reader) findTransactionRecord(
 	prefix recordstore.TxidPrefix, predicate func(recordstore.Record) bool,
 ) (recordstore.Record, error) {
 	for index, candidate := range r.deltas {
-		records := candidate.listRecords(prefix[:])
-		for position := range records {
-			record := &records[position]
+		for position := candidate.findLastRecord(prefix[:]); position >= 0; position-- {
+			record := &candidate.records[position]
+			if recordstore.TxidPrefix(record.ID[:]) != prefix {
+				break
+			}
 			if predicate(*record) && findInDeltas(r.deltas[:index+1], &record.ID) == record {
 				return *record, nil
 			}

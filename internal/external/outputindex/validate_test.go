@@ -25,7 +25,9 @@ func TestInvalidBlockIsRejectedUnlessCertified(t *testing.T) {
 	withRepeatedInput.AddTxIn(withRepeatedInput.TxIn[0])
 	withOverflow := newSpend(stored, 1, 2)
 	withOverflow.TxOut = append(withOverflow.TxOut, externaltest.NewOutput(math.MaxInt64), externaltest.NewOutput(math.MaxInt64))
-	mineBlock := func(transactions ...*wire.MsgTx) *externaltest.Block { return h.chain.MineBlock(parent, transactions...) }
+	mineBlock := func(transactions ...*wire.MsgTx) *externaltest.Block {
+		return h.chain.MineBlock(parent, transactions...)
+	}
 	mineWithFeeClaim := func(fee int64) *externaltest.Block {
 		return h.chain.MineCustomBlock(parent, func(block *wire.MsgBlock) {
 			block.Transactions[0].TxOut[0].Value += fee

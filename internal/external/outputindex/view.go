@@ -1,6 +1,9 @@
 package outputindex
 
 import (
+	"sync"
+	"sync/atomic"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -9,12 +12,20 @@ import (
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 )
 
+// maxCachedTransactions bounds view.visibleRecords, which is emptied when it is full.
+const maxCachedTransactions = 1 << 16
+
 // view implements external.View. It applies the spent window to the records of reader.
 type view struct {
 	reader      *reader
 	pin         *headertree.Node
 	spentWindow uint32
 	headers     *headertree.Tree
+
+	// visibleRecords caches findVisibleRecord. It may scan thousands of expired outputs that are
+	// still on disk, and repeating a query must not repeat that scan.
+	visibleRecords   sync.Map
+	cacheInsertCount atomic.Int64
 }
 
 func (v *view) Pin() external.BlockRef { return v.pin.Ref() }
@@ -43,14 +54,29 @@ func (v *view) GetOutputsByID(ids []external.OutputID, outputs []external.Output
 
 func (v *view) GetConfirmations(txid chainhash.Hash) (uint32, error) {
 	prefix, suffix := splitTxid(txid)
-	// The first record ends the scan for a txid with another suffix.
-	record, err := v.reader.findTransactionRecord(prefix, func(candidate recordstore.Record) bool {
-		return candidate.TxidSuffix != suffix || v.getStatus(candidate) != external.StatusAbsent
-	})
+	record, err := v.findVisibleRecord(prefix)
 	if err != nil || record.TxidSuffix != suffix {
 		return 0, err
 	}
 	return v.newOutput(record).Confirmations, nil
+}
+
+// findVisibleRecord returns any record of a transaction that is not absent, or the zero Record.
+func (v *view) findVisibleRecord(prefix recordstore.TxidPrefix) (recordstore.Record, error) {
+	if cached, found := v.visibleRecords.Load(prefix); found {
+		return cached.(recordstore.Record), nil
+	}
+	record, err := v.reader.findTransactionRecord(prefix, func(candidate recordstore.Record) bool {
+		return v.getStatus(candidate) != external.StatusAbsent
+	})
+	if err != nil {
+		return recordstore.Record{}, err
+	}
+	if v.cacheInsertCount.Add(1)%maxCachedTransactions == 0 {
+		v.visibleRecords.Clear()
+	}
+	v.visibleRecords.Store(prefix, record)
+	return record, nil
 }
 
 func (v *view) GetHeader(height external.Height) (wire.BlockHeader, bool) {

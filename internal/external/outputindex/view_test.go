@@ -1,6 +1,7 @@
 package outputindex
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -46,6 +47,37 @@ func TestOnlyOpReturnAndOversizedScriptsAreUnspendable(t *testing.T) {
 		outpoint := externaltest.GetOutpoint(payment, vout)
 		require.Equal(t, inWindow, h.getOutput(tip.Parent, outpoint).Status, "vout %d", vout)
 		require.Equal(t, afterWindow, h.getOutput(tip, outpoint).Status, "vout %d", vout)
+	}
+}
+
+func TestTransactionIsFoundWhileAnyOutputIsVisible(t *testing.T) {
+	// With the larger value, the expired spend is still a delta above an unspent record in the base.
+	for _, retainedBlocks := range []int{0, testSpentWindow + 1} {
+		h := newHarness(t)
+		h.limits.retainedBlocks, h.limits.minFlushBlocks, h.limits.maxUnflushedBlocks = retainedBlocks, 1, retainedBlocks+1
+		h.openIndex(h.fileSystem)
+		parent := h.minePayments(h.chain.Genesis, 2)
+		payment := h.chain.NewPayment(parent, slices.Repeat([]*wire.TxOut{externaltest.NewOutput(1)}, 3*minLookupsPerWorker)...)
+		txid := payment.TxHash()
+		var outpoints []wire.OutPoint
+		for vout := range payment.TxOut {
+			outpoints = append(outpoints, wire.OutPoint{Hash: txid, Index: uint32(vout)})
+		}
+		tip := h.chain.MineBlock(parent, payment)
+		for inputs := range slices.Chunk(outpoints, len(outpoints)-1) {
+			tip = h.chain.MineBlock(tip, externaltest.NewTransaction(inputs, externaltest.NewOutput(int64(len(inputs)))))
+		}
+		tip = h.chain.MineEmptyBlocks(tip, testSpentWindow)
+		h.connectChain(tip, Validate)
+
+		for pin, expected := range map[*externaltest.Block]uint32{parent: 0, tip.Parent: testSpentWindow + 2, tip: 0} {
+			view := h.getView(pin)
+			for range 2 { // the second answer is cached
+				confirmations, err := view.GetConfirmations(txid)
+				require.NoError(t, err)
+				require.Equal(t, expected, confirmations, "pin %s", pin.Ref)
+			}
+		}
 	}
 }
 

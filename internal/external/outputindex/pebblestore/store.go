@@ -34,6 +34,9 @@ const (
 // Pebble's configuration; journal/output-index.md has the measurements.
 const (
 	targetFileBytes = 64 << 20
+	dataBlockBytes  = 16 << 10
+	// indexBlockBytes holds the whole index of a table, which saves a lookup one block.
+	indexBlockBytes = 1 << 20
 	// baseLevelBytes is a few times the size of an L0 compaction, each of which rewrites the
 	// whole base level because keys are uniform.
 	baseLevelBytes           = 1 << 30
@@ -127,8 +130,10 @@ func (s *Store) newOptions() *pebble.Options {
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = targetFileBytes
 		options.Levels[level] = pebble.LevelOptions{
-			Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
-			FilterPolicy: bloom.FilterPolicy(bloomBitsPerTransaction),
+			BlockSize:      dataBlockBytes,
+			IndexBlockSize: indexBlockBytes,
+			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+			FilterPolicy:   bloom.FilterPolicy(bloomBitsPerTransaction),
 		}
 	}
 	options.EnsureDefaults()
