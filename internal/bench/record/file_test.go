@@ -1,0 +1,71 @@
+package record
+
+import (
+	"bytes"
+	"io"
+	"math/big"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/stretchr/testify/require"
+)
+
+func writeFile(t testing.TB, entries ...Entry) string {
+	path := filepath.Join(t.TempDir(), "record")
+	writer, err := Create(path)
+	require.NoError(t, err)
+	var group sync.WaitGroup
+	for _, entry := range entries {
+		group.Go(func() { writer.Write(entry) })
+	}
+	group.Wait()
+	require.NoError(t, writer.Close())
+	return path
+}
+
+func TestScanMergesFilesAndSkipsOtherKinds(t *testing.T) {
+	acknowledged := &Submission{Transaction: []byte{1}, Validator: 3, AnsweredAt: Now(), Receipt: &Receipt{Height: 7, Succeeded: true}}
+	refused := &Submission{Transaction: []byte{2}, Error: "overloaded"}
+	paths := []string{writeFile(t, acknowledged, &Fault{Name: "kill"}), writeFile(t, &Replay{Height: 9}, refused)}
+	var submissions []*Submission
+	require.NoError(t, Scan(paths, Visit(func(submission *Submission) error {
+		submissions = append(submissions, submission)
+		return nil
+	})))
+	require.Equal(t, []*Submission{acknowledged, refused}, submissions)
+}
+
+func TestScanRejectsEveryTruncation(t *testing.T) {
+	path := writeFile(t, &Fault{Name: "kill"})
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for length := range content {
+		require.NoError(t, os.WriteFile(path, content[:length], 0o600))
+		require.ErrorContains(t, Scan([]string{path}), "truncated")
+	}
+}
+
+func TestScanRejectsAnotherFormatVersion(t *testing.T) {
+	require.ErrorContains(t, scanFrames(bytes.NewBufferString("pinbench record, format 0\n"), nil), "format 0")
+}
+
+func TestCloseReportsFailedWrite(t *testing.T) {
+	writer, err := Create(filepath.Join(t.TempDir(), "record"))
+	require.NoError(t, err)
+	writer.Write(&LoanBook{Price: big.NewInt(-1)})
+	require.ErrorContains(t, writer.Close(), "negative")
+}
+
+func FuzzScanFrames(f *testing.F) {
+	compressed, err := os.ReadFile(writeFile(f, &Submission{Receipt: &Receipt{}}))
+	require.NoError(f, err)
+	content, err := io.ReadAll(s2.NewReader(bytes.NewReader(compressed)))
+	require.NoError(f, err)
+	f.Add(content)
+	f.Fuzz(func(_ *testing.T, content []byte) {
+		_ = scanFrames(bytes.NewReader(content), []Visitor{Visit(func(*Submission) error { return nil })})
+	})
+}
