@@ -30,7 +30,7 @@ type Receipt struct {
 	TransactionIndex uint
 	Succeeded        bool
 	GasUsed          uint64
-	// LogsHash is the result of HashLogs.
+	// LogsHash is the SHA-256 of the RLP of the logs.
 	LogsHash common.Hash
 }
 
@@ -41,7 +41,7 @@ func NewReceipt(receipt *types.Receipt) *Receipt {
 	}
 	return &Receipt{
 		Height: receipt.BlockNumber.Uint64(), BlockHash: receipt.BlockHash, TransactionIndex: receipt.TransactionIndex,
-		Succeeded: receipt.Status == types.ReceiptStatusSuccessful, GasUsed: receipt.GasUsed, LogsHash: HashLogs(NewLogs(receipt.Logs)),
+		Succeeded: receipt.Status == types.ReceiptStatusSuccessful, GasUsed: receipt.GasUsed, LogsHash: hashLogs(convertLogs(receipt.Logs)),
 	}
 }
 
@@ -52,8 +52,8 @@ type Log struct {
 	Data    []byte
 }
 
-// NewLogs converts logs. The result shares their topics and data.
-func NewLogs(logs []*types.Log) []Log {
+// convertLogs returns logs without copying their topics and data.
+func convertLogs(logs []*types.Log) []Log {
 	converted := make([]Log, len(logs))
 	for index, log := range logs {
 		converted[index] = Log{log.Address, log.Topics, log.Data}
@@ -61,8 +61,7 @@ func NewLogs(logs []*types.Log) []Log {
 	return converted
 }
 
-// HashLogs returns the SHA-256 of the RLP of logs.
-func HashLogs(logs []Log) common.Hash { return sha256.Sum256(protocol.MustEncodeRLP(logs)) }
+func hashLogs(logs []Log) common.Hash { return sha256.Sum256(protocol.MustEncodeRLP(logs)) }
 
 // Read is one call of pin_getOutputs, with Outpoints and Outputs, or of pin_getConfirmations, with
 // Txids and Confirmations.

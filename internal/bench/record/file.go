@@ -103,11 +103,21 @@ type Visitor struct {
 	visit func(encoding []byte) error
 }
 
-// Visit returns a Visitor that calls visit, which may retain its argument.
-func Visit[Value any, Pointer interface {
+type entryPointer[Value any] interface {
 	*Value
 	Entry
-}](visit func(Pointer) error) Visitor {
+}
+
+// Collect returns a Visitor that appends to entries.
+func Collect[Value any, Pointer entryPointer[Value]](entries *[]Pointer) Visitor {
+	return Visit(func(entry Pointer) error {
+		*entries = append(*entries, entry)
+		return nil
+	})
+}
+
+// Visit returns a Visitor that calls visit, which may retain its argument.
+func Visit[Value any, Pointer entryPointer[Value]](visit func(Pointer) error) Visitor {
 	return Visitor{Pointer(nil).getKind(), func(encoding []byte) error {
 		entry := new(Value)
 		if err := rlp.DecodeBytes(encoding, entry); err != nil {

@@ -31,10 +31,7 @@ func TestScanMergesFilesAndSkipsOtherKinds(t *testing.T) {
 	refused := &Submission{Transaction: []byte{2}, Error: "overloaded"}
 	paths := []string{writeFile(t, acknowledged, &Fault{Name: "kill"}), writeFile(t, &Replay{Height: 9}, refused)}
 	var submissions []*Submission
-	require.NoError(t, Scan(paths, Visit(func(submission *Submission) error {
-		submissions = append(submissions, submission)
-		return nil
-	})))
+	require.NoError(t, Scan(paths, Collect(&submissions)))
 	require.Equal(t, []*Submission{acknowledged, refused}, submissions)
 }
 

@@ -31,6 +31,9 @@ type ValidatorStatus struct {
 	Pin, ObserverTip                 pinapi.ExternalBlock
 }
 
+// IsServing reports whether the validator answered, and accepts reads.
+func (s *ValidatorStatus) IsServing() bool { return s.Time != 0 && s.Error == "" && !s.Syncing }
+
 // SimulatorStatus is one poll of the simulator.
 type SimulatorStatus struct {
 	// Time is the arrival of the answer.
@@ -52,6 +55,12 @@ type Block struct {
 	Transactions []Transaction
 }
 
+// GetReceipt returns the acknowledgement of the transaction at index.
+func (b *Block) GetReceipt(index int) *Receipt {
+	transaction := b.Transactions[index]
+	return &Receipt{b.Header.Number.Uint64(), b.Hash, uint(index), transaction.Succeeded, transaction.GasUsed, hashLogs(transaction.Logs)}
+}
+
 // Transaction is an executed transaction with its outcome.
 type Transaction struct {
 	// Encoding is the signed transaction in the EIP-2718 encoding.
@@ -60,6 +69,11 @@ type Transaction struct {
 	Succeeded bool
 	GasUsed   uint64
 	Logs      []Log
+}
+
+// NewTransaction combines a signed transaction with its receipt.
+func NewTransaction(encoding []byte, sender common.Address, receipt *types.Receipt) Transaction {
+	return Transaction{encoding, sender, receipt.Status == types.ReceiptStatusSuccessful, receipt.GasUsed, convertLogs(receipt.Logs)}
 }
 
 // ReorgList is the result of pin_getReorgs, up to the last Block. A record has one.

@@ -48,6 +48,9 @@ func Now() Time { return NewTime(time.Now()) }
 // ToTime is the inverse of NewTime.
 func (t Time) ToTime() time.Time { return time.Unix(0, int64(t)) }
 
+// String returns the time of day in UTC, with milliseconds.
+func (t Time) String() string { return t.ToTime().UTC().Format("15:04:05.000Z") }
+
 // Add returns t + duration.
 func (t Time) Add(duration time.Duration) Time { return t + Time(duration) }
 

@@ -1,0 +1,134 @@
+package chainmodel
+
+import (
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+)
+
+// Status has the values of IExternalChain.Status.
+type Status uint8
+
+// The statuses of an output.
+const (
+	StatusAbsent Status = iota
+	StatusUnspent
+	StatusRecentlySpent
+	StatusUnspendable
+)
+
+// Answer is the state of an output at a pin. It is zero for an absent output.
+type Answer struct {
+	Status                             Status
+	IsCoinbase                         bool
+	Height, Confirmations, SpentHeight uint32
+	Value                              uint64
+	ScriptHash                         common.Hash
+}
+
+type transaction struct {
+	isCoinbase bool
+	// blocks has the blocks that contain the transaction, on all branches.
+	blocks []*Block
+	// outputs has the outputs that pass the filter, by ascending vout.
+	outputs []Output
+}
+
+// Output is the history of an output on all branches. A nil *Output is absent at every pin.
+type Output struct {
+	transaction    *transaction
+	spendingBlocks []*Block
+	vout           uint32
+	isUnspendable  bool
+	value          uint64
+	scriptHash     common.Hash
+}
+
+// Model answers queries at the pin that SetPin selected.
+type Model struct {
+	spentWindow  uint32
+	transactions map[common.Hash]*transaction
+	// chain has the pin and its ancestors, by height.
+	chain []*Block
+}
+
+// SetPin selects pin, which must be one of the pins of Load or an ancestor.
+func (m *Model) SetPin(pin *Block) {
+	length := int(pin.Height) + 1
+	keptLength := min(length, len(m.chain))
+	m.chain = append(m.chain[:keptLength], make([]*Block, length-keptLength)...)
+	for block := pin; block != nil && m.chain[block.Height] != block; block = block.Parent {
+		m.chain[block.Height] = block
+	}
+}
+
+// FindOutput returns the output at outpoint, or nil if no loaded block creates it.
+func (m *Model) FindOutput(outpoint pinapi.Outpoint) *Output {
+	known := m.transactions[outpoint.Txid]
+	if known == nil {
+		return nil
+	}
+	index, found := sort.Find(len(known.outputs), func(index int) int { return int(outpoint.Vout) - int(known.outputs[index].vout) })
+	if !found {
+		return nil
+	}
+	return &known.outputs[index]
+}
+
+// GetAnswer returns the state of output at the pin.
+func (m *Model) GetAnswer(output *Output) Answer {
+	if output == nil {
+		return Answer{}
+	}
+	creator := m.findPinnedBlock(output.transaction.blocks)
+	if creator == nil {
+		return Answer{}
+	}
+	pinHeight := uint32(len(m.chain) - 1)
+	answer := Answer{
+		Status: StatusUnspent, IsCoinbase: output.transaction.isCoinbase, Height: creator.Height,
+		Confirmations: pinHeight - creator.Height + 1, Value: output.value, ScriptHash: output.scriptHash,
+	}
+	var windowStart uint32
+	switch spender := m.findPinnedBlock(output.spendingBlocks); {
+	case output.isUnspendable:
+		answer.Status, windowStart = StatusUnspendable, creator.Height
+	case spender != nil:
+		answer.Status, answer.SpentHeight, windowStart = StatusRecentlySpent, spender.Height, spender.Height
+	default:
+		return answer
+	}
+	if pinHeight-windowStart >= m.spentWindow {
+		return Answer{}
+	}
+	return answer
+}
+
+// GetOutput returns the state of outpoint at the pin.
+func (m *Model) GetOutput(outpoint pinapi.Outpoint) Answer {
+	return m.GetAnswer(m.FindOutput(outpoint))
+}
+
+// GetConfirmations returns the confirmations of txid at the pin, or 0 if all its outputs are absent.
+func (m *Model) GetConfirmations(txid common.Hash) uint32 {
+	if known := m.transactions[txid]; known != nil {
+		for index := range known.outputs {
+			if answer := m.GetAnswer(&known.outputs[index]); answer.Status != StatusAbsent {
+				return answer.Confirmations
+			}
+		}
+	}
+	return 0
+}
+
+// findPinnedBlock returns the one of blocks that is on the pinned chain, or nil.
+func (m *Model) findPinnedBlock(blocks []*Block) *Block {
+	for _, block := range blocks {
+		if int(block.Height) < len(m.chain) && m.chain[block.Height] == block {
+			return block
+		}
+	}
+	return nil
+}

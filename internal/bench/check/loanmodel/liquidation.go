@@ -1,0 +1,77 @@
+package loanmodel
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
+const (
+	minPayeeScriptBytes = 22
+	maxPayeeScriptBytes = 34
+)
+
+func decodeLiquidate(arguments *decoder) Call {
+	id, maxRepayment, payeeScript := arguments.readWord(), arguments.readAmount(), arguments.readArray(1)
+	return Call{execute: func(m *Model, sender common.Address) error {
+		return m.seizeDeposit(sender, id, maxRepayment, payeeScript)
+	}}
+}
+
+func (m *Model) seizeDeposit(liquidator common.Address, id common.Hash, maxRepayment uint256.Int, payeeScript []byte) error {
+	if err := m.checkPriceAge(); err != nil {
+		return err
+	}
+	account := m.owners[id]
+	collateral := m.recheckCollateral(account)
+	deposits, debt := m.positions[account].deposits, m.getDebt(account)
+	index := slices.IndexFunc(deposits, func(held deposit) bool { return held.id == id && !held.isImpaired })
+	if index < 0 {
+		return errors.New("UnknownDeposit or UnexpectedDepositState")
+	}
+	value := m.getCollateralValue(deposits[index])
+	repayment, payeeValue := m.quoteSeizure(debt, value)
+	switch {
+	case !debt.Gt(m.convertToAmount(collateral, m.book.Parameters.LiquidationThresholdBps)):
+		return errors.New("PositionHealthy")
+	case repayment.Gt(&maxRepayment):
+		return errors.New("RepaymentAboveMaximum")
+	case len(payeeScript) < minPayeeScriptBytes || len(payeeScript) > maxPayeeScriptBytes:
+		return errors.New("InvalidPayeeScript")
+	}
+	m.removeDeposit(account, index)
+	m.setDebt(account, *debt.Sub(&debt, &repayment))
+	collateral -= value
+	m.emitEvent(m.book.Lend, eventDepositSeized,
+		encodeAddress(account), id, encodeAddress(liquidator), encodeAmount(repayment), encodeUint(collateral), encodeAmount(debt))
+	m.queryOutput(deposits[index].output) // The payout records the block that contains the output.
+	m.emitPayoutCreated(id, payeeScript, payeeValue, value-payeeValue)
+	m.reportBadDebt(account, collateral)
+	if err := m.transferToPool(liquidator, repayment); err != nil {
+		return err
+	}
+	m.payoutCount++
+	return nil
+}
+
+func (m *Model) quoteSeizure(debt uint256.Int, value uint64) (repayment uint256.Int, payeeValue uint64) {
+	divisor := satoshisPerCoin / bpsScale * (bpsScale + uint64(m.book.Parameters.LiquidationBonusBps))
+	if covered := divideRoundingUp(multiplyAmount(&m.price, value), divisor); !debt.Lt(covered) {
+		return *covered, value
+	}
+	product := multiplyAmount(&debt, divisor)
+	return debt, product.Div(product, &m.price).Uint64()
+}
+
+func (m *Model) emitPayoutCreated(id common.Hash, payeeScript []byte, payeeValue, surplusValue uint64) {
+	const scriptOffset = 4 * wordBytes
+	words := []common.Hash{
+		id, encodeUint(m.payoutCount), encodeUint(scriptOffset), encodeUint(payeeValue), encodeUint(surplusValue), encodeUint(uint64(len(payeeScript))),
+	}
+	for chunk := range slices.Chunk(payeeScript, wordBytes) {
+		words = append(words, common.Hash(common.RightPadBytes(chunk, wordBytes)))
+	}
+	m.emitEvent(m.book.Lend, eventPayoutCreated, words...)
+}

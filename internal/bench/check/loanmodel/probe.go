@@ -1,0 +1,54 @@
+package loanmodel
+
+import (
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bench/check/chainmodel"
+)
+
+func decodeRunQueries(arguments *decoder) Call {
+	lend, accounts := arguments.readAddress(), arguments.readAddresses()
+	outpoints, singleOutpointCount := arguments.readPackedOutpoints(), int(arguments.readUint(32))
+	txids, singleTxidCount := arguments.readWords(), int(arguments.readUint(32))
+	return Call{Outpoints: outpoints, Txids: txids, execute: func(m *Model, _ common.Address) error {
+		if singleOutpointCount > len(outpoints) || singleTxidCount > len(txids) {
+			return errors.New("a single-call count exceeds the length of its list")
+		}
+		if len(accounts) > 0 {
+			if lend != m.book.Lend {
+				return errors.New("the lend argument is not the lending contract")
+			}
+			m.auditPositions(accounts)
+		}
+		m.emitEvent(m.book.Probe, eventQueriesAnswered, m.hashAnswers(outpoints, txids))
+		return nil
+	}}
+}
+
+func (m *Model) hashAnswers(outpoints []pinapi.Outpoint, txids []common.Hash) common.Hash {
+	m.outcome.QueryCount += uint64(len(outpoints) + len(txids))
+	answers := make([]byte, 0, (2*len(outpoints)+len(txids))*wordBytes)
+	for _, outpoint := range outpoints {
+		answer := m.external.GetOutput(outpoint)
+		answers = append(append(answers, encodeSummary(answer).Bytes()...), answer.ScriptHash[:]...)
+	}
+	for _, txid := range txids {
+		answers = append(answers, encodeUint(uint64(m.external.GetConfirmations(txid))).Bytes()...)
+	}
+	return crypto.Keccak256Hash(answers)
+}
+
+// encodeSummary packs these bits: value 0-63, height 64-95, confirmations 96-127, spent height
+// 128-159, status 160-167, coinbase 168.
+func encodeSummary(answer chainmodel.Answer) common.Hash {
+	summary := uint256.Int{answer.Value, uint64(answer.Height) | uint64(answer.Confirmations)<<32, uint64(answer.SpentHeight) | uint64(answer.Status)<<32}
+	if answer.IsCoinbase {
+		summary[2] |= 1 << 40
+	}
+	return encodeAmount(summary)
+}

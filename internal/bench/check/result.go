@@ -1,0 +1,119 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The promises of the protocol.
+const (
+	Agreement      = "agreement"
+	Replay         = "replay"
+	NoLoss         = "no_loss"
+	PinMonotonic   = "pin_monotonic"
+	CreditOnce     = "credit_once"
+	ReorgVisible   = "reorg_visible"
+	Superfinal     = "superfinal"
+	BlocksContinue = "blocks_continue"
+	PinRecovery    = "pin_recovery"
+)
+
+// The further checks that a run must pass.
+const (
+	QueryAnswers     = "query_answers"
+	ContractOutcomes = "contract_outcomes"
+	PinFreshness     = "pin_freshness"
+	Convergence      = "convergence"
+)
+
+// maxListedViolations bounds Verdict.Violations.
+const maxListedViolations = 10
+
+// Verdict is the result of one check. A check that the run did not exercise has Passed set and a
+// CheckedCount of 0.
+type Verdict struct {
+	Passed         bool   `json:"passed"`
+	CheckedCount   uint64 `json:"checked_count"`
+	ViolationCount uint64 `json:"violation_count,omitempty"`
+	// Violations describes the first violations.
+	Violations []string `json:"violations,omitempty"`
+}
+
+// Sample is a measurement of something that started at Time.
+type Sample[Value any] struct {
+	Time  time.Time
+	Value Value
+}
+
+// BlockMetrics describes a block that was finalized while the monitor ran.
+type BlockMetrics struct {
+	Height uint64
+	// SeenAt is the time at which an honest validator first reported the block or a descendant.
+	SeenAt time.Time
+	// Gap is the time since the SeenAt of the parent.
+	Gap time.Duration
+	// TransactionCount excludes the system transaction.
+	TransactionCount, QueryCount, GasUsed uint64
+}
+
+// Result is the judgment of a record, and the measurements derived from it.
+type Result struct {
+	// Promises has the nine promises, and Checks the further checks, by name.
+	Promises, Checks map[string]Verdict
+
+	Blocks []BlockMetrics
+	// PinDelays has, for each external block h+pin_lag, the time from its release to a final pin at h.
+	PinDelays []Sample[time.Duration]
+	// PinRecoveries has the time from each heal of a split until the pin caught up.
+	PinRecoveries []Sample[time.Duration]
+	// SuperfinalDistances has, for each block that became superfinal, the growth of the external tip's
+	// height since the block was finalized.
+	SuperfinalDistances []Sample[int]
+}
+
+// Passed reports whether no check found a violation.
+func (r *Result) Passed() bool {
+	for _, verdicts := range []map[string]Verdict{r.Promises, r.Checks} {
+		for _, verdict := range verdicts {
+			if !verdict.Passed {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// scoreboard accumulates the verdicts.
+type scoreboard map[string]*Verdict
+
+var (
+	promiseNames = []string{Agreement, Replay, NoLoss, PinMonotonic, CreditOnce, ReorgVisible, Superfinal, BlocksContinue, PinRecovery}
+	checkNames   = []string{QueryAnswers, ContractOutcomes, PinFreshness, Convergence}
+)
+
+func newScoreboard() scoreboard {
+	board := make(scoreboard)
+	for _, name := range slices.Concat(promiseNames, checkNames) {
+		board[name] = &Verdict{Passed: true}
+	}
+	return board
+}
+
+func (s scoreboard) addChecked(name string, count int) { s[name].CheckedCount += uint64(count) }
+
+func (s scoreboard) addViolation(name, format string, arguments ...any) {
+	verdict := s[name]
+	verdict.Passed = false
+	if verdict.ViolationCount++; verdict.ViolationCount <= maxListedViolations {
+		verdict.Violations = append(verdict.Violations, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (s scoreboard) selectVerdicts(names []string) map[string]Verdict {
+	verdicts := make(map[string]Verdict)
+	for _, name := range names {
+		verdicts[name] = *s[name]
+	}
+	return verdicts
+}

@@ -1,0 +1,181 @@
+package checker
+
+import (
+	"flag"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+const (
+	userCount         = 4
+	workloadStepCount = 300
+)
+
+var seedCount = flag.Uint64("model.seeds", 4, "number of seeds of TestModelPredictsRandomWorkload")
+
+// workload drives a network with random calls, valid and invalid, among spends and reorgs.
+type workload struct {
+	*network
+	random *rand.Rand
+	// outpoints has the outputs of all payments, and ownerIndexes the account that each one pays.
+	outpoints    []wire.OutPoint
+	ownerIndexes map[wire.OutPoint]int
+}
+
+func TestModelPredictsRandomWorkload(t *testing.T) {
+	hasTopic := make(map[common.Hash]bool)
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			w := &workload{network: newNetwork(t), random: rand.New(rand.NewPCG(seed, 0)), ownerIndexes: make(map[wire.OutPoint]int)}
+			w.runSteps()
+			h := w.buildHistory()
+			w.requirePass(t, h)
+			for _, block := range h.Blocks {
+				for _, transaction := range block.Transactions {
+					for _, log := range transaction.Logs {
+						hasTopic[log.Topics[0]] = true
+					}
+				}
+			}
+		})
+	}
+	lendABI, err := contracts.DolmenLendMetaData.ParseABI()
+	require.NoError(t, err)
+	for _, name := range []string{"BadDebtDetected", "Borrowed", "DepositEvicted", "DepositImpaired", "DepositRestored", "DepositSeized", "Repaid"} {
+		require.True(t, hasTopic[lendABI.Events[name].ID], "no seed caused a %s event", name)
+	}
+}
+
+func (w *workload) runSteps() {
+	w.MineBlocks(20)
+	w.minePayment()
+	steps := slices.Concat(
+		[]func(){w.minePayment, w.minePayment, w.mineSpends, w.replaceBlocks, w.changePrice, w.advanceTime, w.callToken, w.callProbe},
+		slices.Repeat([]func(){w.callLendFunctions}, 8),
+	)
+	for range workloadStepCount {
+		pickElement(w.random, steps...)()
+	}
+}
+
+func pickElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+func (w *workload) pickAddress() common.Address {
+	if w.random.IntN(20) == 0 {
+		return common.Address{}
+	}
+	return w.Accounts[w.random.IntN(userCount)].Address
+}
+
+func (w *workload) pickAmount() *big.Int {
+	return pickElement(w.random, common.Big0, math.MaxBig256, big.NewInt(w.random.Int64N(1e7)), big.NewInt(w.random.Int64N(1e9)), big.NewInt(w.random.Int64N(1e10)))
+}
+
+func (w *workload) pickOutpoint() wire.OutPoint {
+	outpoint := pickElement(w.random, w.outpoints...)
+	if w.random.IntN(20) == 0 {
+		outpoint.Hash[0]++ // This is the last byte in display order, which an output ID omits.
+	}
+	return outpoint
+}
+
+func (w *workload) minePayment() {
+	ownerIndex := w.random.IntN(userCount)
+	outputs := []*wire.TxOut{wire.NewTxOut(0, pickElement(w.random, []byte{txscript.OP_RETURN}, make([]byte, txscript.MaxScriptSize+1)))}
+	for range pickElement(w.random, 0, 1, 3, 20) {
+		outputs = append(outputs, w.newDeposit(ownerIndex, pickElement(w.random, 9_999, 10_000, 10_000+w.random.Int64N(5_000_000))))
+	}
+	payment := w.External.NewPayment(w.Pin, outputs...)
+	for vout := range outputs {
+		outpoint := externaltest.GetOutpoint(payment, vout)
+		w.outpoints, w.ownerIndexes[outpoint] = append(w.outpoints, outpoint), ownerIndex
+	}
+	w.MineBlocks(1+w.random.IntN(7), payment)
+	w.Pin = w.External.MineCustomBlock(w.Pin, func(block *wire.MsgBlock) { block.Transactions[0].TxOut[0] = w.newDeposit(operatorIndex, 6_000_000) })
+	w.outpoints = append(w.outpoints, externaltest.GetOutpoint(w.Pin.Transactions[0], 0))
+}
+
+func (w *workload) mineSpends() {
+	view := w.External.NewView(w.Pin)
+	var spends []*wire.MsgTx
+	for _, outpoint := range w.outpoints {
+		output, err := view.GetOutput(outpoint)
+		require.NoError(w.t, err)
+		if output.Status == external.StatusUnspent && !output.Coinbase && w.random.IntN(30) == 0 {
+			spends = append(spends, externaltest.NewTransaction([]wire.OutPoint{outpoint}, externaltest.NewOutput(1)))
+		}
+	}
+	w.MineBlocks(1, spends...)
+}
+
+// replaceBlocks mines all orphaned transactions again in one block, or none of them.
+func (w *workload) replaceBlocks() {
+	depth := 1 + w.random.IntN(15)
+	forkPoint := w.Pin.Ancestor(w.Pin.Ref.Height - external.Height(depth))
+	var orphaned []*wire.MsgTx
+	for _, block := range w.Pin.ListBlocksAbove(forkPoint.Ref.Height) {
+		orphaned = append(orphaned, block.Transactions[1:]...)
+	}
+	w.MineBranch(w.External.MineEmptyBlocks(forkPoint, depth), 1, pickElement(w.random, nil, orphaned, orphaned)...)
+}
+
+func (w *workload) changePrice() {
+	w.setPrice(big.NewInt(w.random.Int64N(lend.NewAmount(80_000).Int64())))
+}
+
+func (w *workload) advanceTime() {
+	w.AdvanceTime(pickElement(w.random, time.Millisecond, 27*time.Second, time.Hour))
+}
+
+func (w *workload) callToken() {
+	w.ExecuteCalls(w.random.IntN(userCount), &w.book.Token,
+		tokenBinding.PackTransfer(w.pickAddress(), w.pickAmount()),
+		tokenBinding.PackApprove(w.pickAddress(), w.pickAmount()),
+		tokenBinding.PackApprove(w.book.Lend, w.pickAmount()),
+	)
+}
+
+func (w *workload) callProbe() {
+	w.runQueries([]common.Address{w.pickAddress(), w.pickAddress()}[w.random.IntN(3):], append(slices.Clone(w.outpoints), w.pickOutpoint())...)
+}
+
+func (w *workload) callLendFunctions() {
+	var inputs [][]byte
+	for range 20 {
+		outpoint := w.pickOutpoint()
+		claim := w.packClaim(w.ownerIndexes[outpoint], outpoint)
+		input := pickElement(w.random, claim, claim, claim,
+			lendBinding.PackClaimDeposit(w.pickAddress(), uint8(w.random.IntN(2)), external.ToDisplayOrder(outpoint.Hash), outpoint.Index),
+			lendBinding.PackBorrow(w.pickAmount()),
+			lendBinding.PackBorrow(w.pickAmount()),
+			lendBinding.PackRepay(w.pickAddress(), w.pickAmount()),
+			lendBinding.PackCheckCollateral(w.pickAddress()),
+			lendBinding.PackAuditPositions([]common.Address{w.pickAddress(), w.pickAddress()}),
+			lendBinding.PackLiquidate(external.NewOutputID(outpoint), math.MaxBig256, slices.Repeat([]byte{7}, 21+w.random.IntN(15))),
+			lendBinding.PackLiquidate(external.NewOutputID(outpoint), w.pickAmount(), make([]byte, 22)),
+			lendBinding.PackSetPrice(pickElement(w.random, common.Big0, math.MaxBig256, w.book.Price)),
+		)
+		if w.random.IntN(30) == 0 {
+			input = input[:4+w.random.IntN(len(input)-4)]
+		}
+		inputs = append(inputs, input)
+	}
+	w.callLend(w.random.IntN(userCount), inputs...)
+}
