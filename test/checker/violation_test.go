@@ -67,6 +67,8 @@ func TestAgreement(t *testing.T) {
 	s.requireViolation(t, "different pin", check.Agreement, "validator 1 reported block", func(h *history) { h.Statuses[s.loan][1].Pin.Height++ })
 	s.requireViolation(t, "resynchronization", check.Agreement, "without an injected fault", restartExecution)
 	s.requireViolation(t, "different state root", check.Agreement, "contradicts", func(h *history) { h.Blocks[s.loan].Header.Root[0]++ })
+	s.requireViolation(t, "another genesis", check.Agreement, "commits to genesis hash", func(h *history) { h.Network.GenesisHash[0]++ })
+	s.requireViolation(t, "repeated timestamp", check.Agreement, "has timestamp", func(h *history) { h.Blocks[2].TimestampMs = h.Blocks[1].TimestampMs })
 	s.requireViolation(t, "block of a fork", check.Agreement, "has parent hash", func(h *history) {
 		block := h.Blocks[s.loan]
 		block.Header.Root[0]++
@@ -124,6 +126,11 @@ func TestPinMonotonic(t *testing.T) {
 	s.requireViolation(t, "unknown header", check.PinMonotonic, "no such header", func(h *history) { h.Blocks[s.loan].Pin.Hash[0]++ })
 	s.requireViolation(t, "wrong work", check.PinMonotonic, "no such header", func(h *history) { h.Blocks[s.loan].Pin.Work.SetUint64(1 << 40) })
 	s.requireViolation(t, "insufficient lag", check.PinMonotonic, "before it has 4 descendants", func(h *history) { h.Network.PinLag++ })
+	s.requireTolerated(t, "descendants orphaned between two polls", func(h *history) {
+		for _, status := range h.SimulatorStatuses[s.queries+1 : s.deepReorg] {
+			status.Tips = h.SimulatorStatuses[s.deepReorg].Tips
+		}
+	})
 }
 
 func TestCreditOnce(t *testing.T) {
@@ -206,6 +213,19 @@ func TestPinRecovery(t *testing.T) {
 		}
 		h.delayPolls(s.recovery+1, time.Minute)
 	})
+	s.requireTolerated(t, "lagged tip is not a successor yet", func(h *history) {
+		s.delayRecovery(h, time.Minute)
+		lowerTip := s.mineTip(h.Blocks[s.claim].Pin.Hash, 1)
+		for _, status := range h.SimulatorStatuses[s.heal : s.recovery-1] {
+			status.Tips = []common.Hash{lowerTip.Hash}
+		}
+	})
+	s.requireTolerated(t, "second split before the recovery", func(h *history) {
+		s.delayRecovery(h, time.Minute)
+		for _, status := range h.SimulatorStatuses[s.heal+1 : s.recovery-1] {
+			status.IsSplit = true
+		}
+	})
 	s.requireTolerated(t, "withheld blocks", func(h *history) {
 		s.delayRecovery(h, time.Minute)
 		for _, status := range h.SimulatorStatuses[s.heal : s.recovery-1] {
@@ -255,6 +275,18 @@ func TestContractOutcomes(t *testing.T) {
 	})
 	s.requireViolation(t, "unknown contract", check.ContractOutcomes, "calls no contract", func(h *history) { h.Book.Probe[0]++ })
 	s.requireViolation(t, "unknown function", check.ContractOutcomes, "does not implement", func(h *history) { h.Book.Token = h.Book.Probe })
+}
+
+func TestReadFreshness(t *testing.T) {
+	s := runScript(t)
+	repeatPollLater := func(h *history, isSyncing bool) {
+		status := *h.Statuses[len(h.Statuses)-1][1]
+		status.Time, status.Syncing = status.Time.Add(11*time.Second), isSyncing
+		h.Statuses = append(h.Statuses, []*record.ValidatorStatus{&status})
+		h.addFault(record.EffectUnavailable, s.recovery, 0, 1)
+	}
+	s.requireViolation(t, "cut-off validator serves", check.ReadFreshness, "as the latest for 11s", func(h *history) { repeatPollLater(h, false) })
+	s.requireTolerated(t, "cut-off validator refuses", func(h *history) { repeatPollLater(h, true) })
 }
 
 func TestConvergence(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 // checkPinLag requires that each pin had pin_lag descendants when it was finalized. A poll's content
 // can be older than its arrival, so the check includes the second poll that arrived after the block.
+// It skips a pin that is orphaned by then: its descendants may have existed only between two polls.
 func (t *timeline) checkPinLag() {
 	// hasLag is closed under ancestry.
 	hasLag, pollCount := make(map[*chainmodel.Block]bool), 0
@@ -25,7 +26,7 @@ func (t *timeline) checkPinLag() {
 				}
 			}
 		}
-		if pin := t.blocks[height].pin; pin != t.blocks[height-1].pin && !hasLag[pin] {
+		if pin := t.blocks[height].pin; pin != t.blocks[height-1].pin && !hasLag[pin] && t.states[pollCount-1].tip.HasAncestor(pin) {
 			t.addViolation(PinMonotonic, "block %d pins %s before it has %d descendants", height, formatExternalBlock(pin.ExternalBlock), t.network.PinLag)
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	QueryAnswers     = "query_answers"
 	ContractOutcomes = "contract_outcomes"
 	PinFreshness     = "pin_freshness"
+	ReadFreshness    = "read_freshness"
 	Convergence      = "convergence"
 )
 
@@ -89,7 +90,7 @@ type scoreboard map[string]*Verdict
 
 var (
 	promiseNames = []string{Agreement, Replay, NoLoss, PinMonotonic, CreditOnce, ReorgVisible, Superfinal, BlocksContinue, PinRecovery}
-	checkNames   = []string{QueryAnswers, ContractOutcomes, PinFreshness, Convergence}
+	checkNames   = []string{QueryAnswers, ContractOutcomes, PinFreshness, ReadFreshness, Convergence}
 )
 
 func newScoreboard() scoreboard {

@@ -13,6 +13,8 @@ import (
 // The limits of the liveness checks.
 const (
 	maxBlockGap = 10 * time.Second
+	// maxServedBlockAge is a node's own limit of 5 s, plus a margin for the delay of a poll.
+	maxServedBlockAge = 10 * time.Second
 	// maxPinDelay bounds pin_recovery and pin_freshness.
 	maxPinDelay = 30 * time.Second
 	// maxRecoveredDistance is the number of blocks by which a recovered pin may trail the lagged tip.
@@ -49,6 +51,7 @@ func (c *checker) checkLiveness() *Result {
 	t := c.buildTimeline()
 	t.checkBlockGaps()
 	t.countBlocksDuringDisagreement()
+	t.checkReadFreshness()
 	t.checkConvergence()
 	t.checkPinLag()
 	return &Result{
