@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,24 +68,16 @@ func Start(ctx context.Context, directory layout.Directory, config StartConfig) 
 }
 
 func (n *Network) startValidators(count int, config StartConfig) error {
-	addresses, err := process.ReserveAddresses(3 * count)
+	topology, err := ReserveTopology(count, n.Simulator.PeerAddresses())
 	if err != nil {
 		return err
 	}
-	meshAddresses, consensusAddresses, rpcAddresses := addresses[:count], addresses[count:2*count], addresses[2*count:]
 	if config.FirstRPCAddress != "" {
-		rpcAddresses[0] = config.FirstRPCAddress
+		topology.RPCAddresses[0] = config.FirstRPCAddress
 	}
 	var rpcURLs []string
 	for index := range count {
-		nodeConfig := node.DefaultConfig()
-		nodeConfig.Name = layout.ValidatorName(index)
-		nodeConfig.GenesisFile = layout.Directory("..").GenesisPath()
-		nodeConfig.Validators = node.PeerConfig{ListenAddress: meshAddresses[index], PeerAddresses: slices.Clone(meshAddresses)}
-		nodeConfig.Consensus.PeerConfig = node.PeerConfig{ListenAddress: consensusAddresses[index], PeerAddresses: slices.Clone(consensusAddresses)}
-		nodeConfig.External.Peers = n.Simulator.PeerAddresses()
-		nodeConfig.RPC.ListenAddress = rpcAddresses[index]
-		if err := n.startValidator(index, nodeConfig, config); err != nil {
+		if err := n.startValidator(index, topology.ConfigureValidator(index), config); err != nil {
 			return err
 		}
 		rpcURLs = append(rpcURLs, n.Validators[index].RPCURL)
@@ -96,11 +86,7 @@ func (n *Network) startValidators(count int, config StartConfig) error {
 }
 
 func (n *Network) startValidator(index int, nodeConfig node.Config, config StartConfig) error {
-	directory := n.Directory.ValidatorDirectory(index)
-	configPath := filepath.Join(directory, "node.toml")
-	spec := process.Spec{
-		Name: nodeConfig.Name, Command: []string{config.Executable, "node", "--config", configPath}, LogPath: filepath.Join(directory, "node.log"),
-	}
+	spec, configPath := NewValidatorSpec(config.Executable, n.Directory, index)
 	if config.EditValidator != nil {
 		config.EditValidator(index, &nodeConfig, &spec)
 	}

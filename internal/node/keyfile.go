@@ -20,9 +20,14 @@ type keyFile struct {
 
 // GenerateKeyFile writes a random validator seed to path, and returns its keys.
 func GenerateKeyFile(path string) (protocol.ValidatorKeys, error) {
-	file := keyFile{FormatVersion: keyFileFormatVersion}
-	rand.Read(file.Seed[:])
-	return protocol.DeriveValidatorKeys(file.Seed), configfile.WriteJSON(path, file, 0o600)
+	var seed [32]byte
+	rand.Read(seed[:])
+	return WriteKeyFile(path, seed)
+}
+
+// WriteKeyFile writes the validator seed to path, and returns its keys.
+func WriteKeyFile(path string, seed [32]byte) (protocol.ValidatorKeys, error) {
+	return protocol.DeriveValidatorKeys(seed), configfile.WriteJSON(path, keyFile{keyFileFormatVersion, seed}, 0o600)
 }
 
 // LoadKeyFile returns the keys in the file that GenerateKeyFile wrote. It refuses a file that

@@ -84,6 +84,15 @@ func LoadHistory(directory string) (*History, error) {
 	return &History{stored.Network, stored.UnspentOutputCount, payments, stored.tip}, nil
 }
 
+// OpenHistoryBlocks opens the blocks of the history in directory for reading.
+func OpenHistoryBlocks(directory string) (*blockfile.File, error) {
+	stored, err := openHistory(directory)
+	if err != nil {
+		return nil, err
+	}
+	return stored.blocks, nil
+}
+
 func readHistoryManifest(directory string) (historyManifest, error) {
 	var manifest historyManifest
 	path := filepath.Join(directory, historyManifestName)

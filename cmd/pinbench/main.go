@@ -1,0 +1,20 @@
+// Command pinbench runs load and fault scenarios against a Pinchain network, and checks its promises.
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/internal/process"
+)
+
+func main() {
+	root := &cobra.Command{
+		Use:   "pinbench",
+		Short: "Measure a Pinchain network under load and faults, and check its promises",
+	}
+	root.AddCommand(subcommands...)
+	process.RunCommand(root)
+}
+
+// subcommands is filled by the init function of each subcommand's file.
+var subcommands []*cobra.Command

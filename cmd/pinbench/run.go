@@ -1,0 +1,48 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/internal/bench"
+	"github.com/pinchain/pinchain/internal/bench/scenario"
+)
+
+func init() { subcommands = append(subcommands, newRunCommand(), newPrepareCommand()) }
+
+func newRunCommand() *cobra.Command {
+	c := newScenarioCommand("run", "Run a scenario on a network of processes on this machine", runScenario)
+	c.addRunFlags()
+	c.Flags().IntVar(&c.options.CoresPerValidator, "cores", 0, "cores reserved for each validator; the generator and the simulator get the rest")
+	return c.Command
+}
+
+func runScenario(c *scenarioCommand, s *scenario.Scenario) (err error) {
+	if c.options.Directory == "" {
+		if c.options.Profile {
+			return errors.New("--profile needs --dir")
+		}
+		if c.options.Directory, err = os.MkdirTemp("", "pinbench-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(c.options.Directory)) }()
+	}
+	result, err := bench.RunLocal(c.Context(), s, c.options)
+	if err != nil {
+		return err
+	}
+	return c.writeReport(result)
+}
+
+func newPrepareCommand() *cobra.Command {
+	var isDatasetOnly bool
+	c := newScenarioCommand("prepare", "Build a scenario's history, genesis and synchronized validator data in --dir",
+		func(c *scenarioCommand, s *scenario.Scenario) error {
+			return bench.Prepare(c.Context(), s, c.options, !isDatasetOnly)
+		})
+	c.Flags().BoolVar(&isDatasetOnly, "dataset-only", false, "omit the validator data, on a host that runs no validator")
+	c.MarkFlagsOneRequired("dir")
+	return c.Command
+}

@@ -1,0 +1,102 @@
+package dataset
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/btcsuite/btcd/blockchain"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/powsim"
+)
+
+const (
+	// maxSampleCount is the approximate limit of Dataset.UnspentSample. Its records lie on nearly every
+	// 4 KiB page of an index of 40 million outputs.
+	maxSampleCount = 4_000_000
+	outpointBytes  = chainhash.HashSize + 4
+)
+
+// OutpointList is a sequence of outpoints, each a txid and a big-endian index. Gob decodes it at
+// the speed of a copy, unlike a []wire.OutPoint.
+type OutpointList []byte
+
+// Len returns the number of outpoints.
+func (l OutpointList) Len() int { return len(l) / outpointBytes }
+
+// Get returns the outpoint at index.
+func (l OutpointList) Get(index int) wire.OutPoint {
+	entry := l[index*outpointBytes:]
+	return wire.OutPoint{Hash: chainhash.Hash(entry), Index: binary.BigEndian.Uint32(entry[chainhash.HashSize:])}
+}
+
+func (l *OutpointList) add(outpoint wire.OutPoint) {
+	*l = binary.BigEndian.AppendUint32(append(*l, outpoint.Hash[:]...), outpoint.Index)
+}
+
+// sampleOutputs sets UnspentSample and SpentSample, in random order. Whether an outpoint is sampled
+// depends on its bytes alone, so the blocks that create and spend it agree.
+func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) error {
+	blocks, err := powsim.OpenHistoryBlocks(d.directory.HistoryDirectory())
+	if err != nil {
+		return err
+	}
+	defer blocks.Close()
+	stride := uint64(history.UnspentOutputCount/maxSampleCount + 1)
+	isOmitted := func(outpoint wire.OutPoint) bool {
+		return (binary.LittleEndian.Uint64(outpoint.Hash[8:])+uint64(outpoint.Index))%stride != 0
+	}
+	blockCount := int(history.Tip().Height)
+	createdByBlock, spentByBlock := make([][]wire.OutPoint, blockCount), make([][]wire.OutPoint, blockCount)
+	if err := runParallel(ctx, blockCount, func(index int) error {
+		stored, err := blocks.ReadBlock(history.BlockAt(external.Height(index + 1)).Hash)
+		if err != nil {
+			return err
+		}
+		var block wire.MsgBlock
+		if err := block.Deserialize(bytes.NewReader(stored.Raw)); err != nil {
+			return err
+		}
+		created, spent := ListOutpoints(&block)
+		createdByBlock[index] = slices.Clone(slices.DeleteFunc(created, isOmitted))
+		spentByBlock[index] = slices.Clone(slices.DeleteFunc(spent, isOmitted))
+		return nil
+	}); err != nil {
+		return err
+	}
+	isSpent := make(map[wire.OutPoint]bool)
+	for _, outpoint := range slices.Concat(spentByBlock...) {
+		isSpent[outpoint] = true
+	}
+	created := slices.Concat(createdByBlock...)
+	for _, index := range rand.New(rand.NewPCG(d.Config.Seed, 1)).Perm(len(created)) {
+		if outpoint := created[index]; isSpent[outpoint] {
+			d.SpentSample.add(outpoint)
+		} else {
+			d.UnspentSample.add(outpoint)
+		}
+	}
+	return nil
+}
+
+// ListOutpoints returns the outputs that block creates, and those that it spends.
+func ListOutpoints(block *wire.MsgBlock) (created, spent []wire.OutPoint) {
+	for _, transaction := range block.Transactions {
+		txid := transaction.TxHash()
+		for index := range transaction.TxOut {
+			created = append(created, wire.OutPoint{Hash: txid, Index: uint32(index)})
+		}
+		if blockchain.IsCoinBaseTx(transaction) {
+			continue
+		}
+		for _, input := range transaction.TxIn {
+			spent = append(spent, input.PreviousOutPoint)
+		}
+	}
+	return created, spent
+}

@@ -1,0 +1,163 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/bench/load"
+	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/bench/report"
+	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/bench/template"
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/process"
+)
+
+const recordName = "record"
+
+// host is the part of a run that one pinbench process plays.
+type host struct {
+	Options
+	scenario *scenario.Scenario
+	dataset  *dataset.Dataset
+	template *template.Template
+	plan     *load.Plan
+	verifier *client.Verifier
+
+	// name identifies this process in the report.
+	name         string
+	runDirectory layout.Directory
+	topology     devnet.Topology
+	clock        load.Clock
+	record       *record.Writer
+	feed         load.Feed
+
+	// validators lists the local validators. simulator is nil except on the coordinator.
+	validators []*supervisor.Validator
+	simulator  *powsim.Cluster
+	// generatorCount is 0 unless this host is the generator at generatorIndex.
+	generatorIndex, generatorCount int
+
+	measurementMutex sync.Mutex
+	measurement      report.Measurement
+}
+
+func (h *host) joinPath(name string) string { return filepath.Join(string(h.runDirectory), name) }
+
+func (h *host) addMeasurement(measurement report.Measurement) {
+	h.measurementMutex.Lock()
+	defer h.measurementMutex.Unlock()
+	h.measurement.Merge(measurement)
+}
+
+func (h *host) addFailure(err error) {
+	h.addMeasurement(report.Measurement{Failures: []string{err.Error()}})
+}
+
+// lockRunDirectory excludes other runs of the same name.
+func (h *host) lockRunDirectory() (io.Closer, error) {
+	return process.LockDirectory(filepath.Join(string(h.dataset.Directory()), "locks", h.RunName))
+}
+
+// resetRunDirectory deletes the previous run of the same name.
+func (h *host) resetRunDirectory() error {
+	return errors.Join(os.RemoveAll(string(h.runDirectory)), os.MkdirAll(string(h.runDirectory), 0o700))
+}
+
+func (h *host) listURLs(scheme string) (urls []string) {
+	for _, address := range h.topology.RPCAddresses {
+		urls = append(urls, scheme+"://"+address)
+	}
+	return urls
+}
+
+// addValidator makes the validator at index a local one.
+func (h *host) addValidator(index int) (*supervisor.Validator, error) {
+	validator := supervisor.NewValidator(h.NodeExecutable, h.dataset, h.runDirectory, h.topology, index)
+	validator.Overrides = h.scenario.Node
+	h.validators = append(h.validators, validator)
+	if h.Profile && index == 0 {
+		addresses, err := process.ReserveAddresses(1)
+		if err != nil {
+			return nil, err
+		}
+		validator.Config.ProfileAddress = addresses[0]
+	}
+	return validator, nil
+}
+
+// forEachValidator runs action for all local validators at once.
+func (h *host) forEachValidator(ctx context.Context, action func(context.Context, *supervisor.Validator) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, validator := range h.validators {
+		group.Go(func() error { return action(ctx, validator) })
+	}
+	return group.Wait()
+}
+
+func (h *host) startFromTemplate(_ context.Context, validator *supervisor.Validator) error {
+	if err := h.template.CopyTo(validator.Config); err != nil {
+		return err
+	}
+	return validator.Start()
+}
+
+// waitUntilReady also waits for the pin to move, before which it is stale.
+func (h *host) waitUntilReady(ctx context.Context, validator *supervisor.Validator) error {
+	return validator.WaitForStatus(ctx, h.verifier, func(status pinapi.NodeStatus) error {
+		if status.Syncing || status.Pin.Height <= uint32(h.dataset.GenesisPinHeight) {
+			return fmt.Errorf("syncing is %t, and the pin is at height %d", status.Syncing, status.Pin.Height)
+		}
+		return nil
+	})
+}
+
+// playRoles does everything that the scenario schedules for this host. It returns after the
+// scenario's duration, once the local generator has drained.
+func (h *host) playRoles(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	loadContext, cancel := context.WithDeadline(ctx, h.clock.Start.Add(h.scenario.Duration.Duration))
+	defer cancel()
+	group.Go(func() error { h.measureProcesses(loadContext); return nil })
+	for _, validator := range h.validators {
+		group.Go(func() error { h.saveProfiles(ctx, validator); return nil })
+	}
+	if h.simulator != nil {
+		group.Go(func() error { return h.plan.ProduceFeed(loadContext, h.clock, h.simulator.Controller(), &h.feed) })
+	}
+	if h.generatorCount > 0 {
+		group.Go(func() error { return h.generateLoad(ctx) })
+	}
+	return group.Wait()
+}
+
+func (h *host) generateLoad(ctx context.Context) error {
+	result, err := load.Run(ctx, load.Config{
+		Plan: h.plan, Clock: h.clock, Drain: h.scenario.Drain.Duration, Index: h.generatorIndex, Count: h.generatorCount,
+		URLs: h.listURLs(h.scenario.Transport), Verifier: h.verifier, Feed: &h.feed, Recorder: h.record,
+	})
+	h.addMeasurement(report.Measurement{Result: result})
+	return err
+}
+
+// reportExits fails the run for each local validator whose process has ended.
+func (h *host) reportExits() {
+	for _, validator := range h.validators {
+		if !validator.IsRunning() {
+			h.addFailure(validator.Process().ExitError())
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package load
+
+import (
+	"context"
+	"time"
+)
+
+// Clock converts between times and the offsets of a scenario.
+type Clock struct {
+	// Start is the time at offset 0: the end of the warm-up.
+	Start time.Time
+}
+
+// GetOffset returns the offset of the current time.
+func (c Clock) GetOffset() time.Duration { return time.Since(c.Start) }
+
+// WaitUntil sleeps until offset. It returns false if ctx has ended.
+func (c Clock) WaitUntil(ctx context.Context, offset time.Duration) bool {
+	return sleep(ctx, offset-c.GetOffset())
+}
+
+// sleep returns false if ctx has ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,154 @@
+// Package load generates a scenario's open-loop traffic, and measures each request.
+//
+// Arrival times, operations and senders depend only on the seed. The generators of a run compute
+// the same schedule, and each sends for its own share of the accounts, so nonces need no
+// coordination. A transaction is signed once, and sent until it has a receipt or the run ends, so a
+// refusal never leaves a nonce gap.
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/external"
+)
+
+const (
+	// maxPendingRequests bounds the transactions, and the reads, that one generator waits for.
+	maxPendingRequests = 65536
+	// minConnectionCount spreads the decoding of replies, which is sequential on one connection.
+	minConnectionCount = 16
+)
+
+// Recorder receives every attempt. It must be safe for concurrent use.
+type Recorder interface {
+	Write(record.Entry)
+}
+
+// Config describes one generator.
+type Config struct {
+	Plan  *Plan
+	Clock Clock
+	// Drain is the time after the last arrival at which pending requests become Unanswered.
+	Drain time.Duration
+	// Index selects the share of this generator among Count.
+	Index, Count int
+	// URLs has the RPC endpoint of each validator.
+	URLs     []string
+	Verifier *client.Verifier
+	Feed     *Feed
+	Recorder Recorder
+}
+
+// Result is what a generator measured.
+type Result struct {
+	Samples []Sample
+	// ErrorCounts counts the failed attempts of valid requests by message, with numbers removed.
+	ErrorCounts map[string]int
+}
+
+type generator struct {
+	Config
+	supply  *supply
+	entries []*entry
+	// lastReceiptAt is the maximum of the entries' fields of that name.
+	lastReceiptAt atomic.Int64
+
+	mutex  sync.Mutex
+	result Result
+}
+
+// Run sends the requests of one generator. It returns once all are complete, config.Drain has
+// passed, or ctx ends.
+func Run(ctx context.Context, config Config) (Result, error) {
+	g := &generator{Config: config, result: Result{ErrorCounts: make(map[string]int)}}
+	g.supply = newSupply(g.Plan.dataset, g.Feed, g.isOwnAccount)
+	end := g.Plan.stages[len(g.Plan.stages)-1].To + g.Drain
+	runContext, cancel := context.WithDeadline(ctx, g.Clock.Start.Add(end))
+	var background sync.WaitGroup
+	for index, url := range g.URLs {
+		entry := newEntry(index, url, (minConnectionCount-1)/len(g.URLs)+1)
+		g.entries = append(g.entries, entry)
+		background.Go(func() { entry.maintainAvailability(runContext, g.Verifier) })
+		defer entry.closeConnections()
+	}
+	background.Go(func() { g.followPin(runContext) })
+
+	var streams errgroup.Group
+	streams.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listTransactions) })
+	streams.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listReads) })
+	err := streams.Wait()
+	cancel()
+	background.Wait()
+	return g.result, cmp.Or(ctx.Err(), err)
+}
+
+func (g *generator) isOwnAccount(index int) bool { return index%g.Count == g.Index }
+
+// dispatchRequests starts each of its own arrivals on time, however many are pending, and waits for them.
+func (g *generator) dispatchRequests(ctx context.Context, arrivals iter.Seq[arrival]) error {
+	var pending errgroup.Group
+	pending.SetLimit(maxPendingRequests)
+	nonces := map[int]uint64{g.Plan.dataset.OperatorIndex(): g.Plan.dataset.OperatorNonce}
+	for next := range arrivals {
+		if !g.isOwnAccount(next.sender) {
+			continue
+		}
+		isRunning, nonce := g.Clock.WaitUntil(ctx, next.offset), nonces[next.sender]
+		switch {
+		case errors.Is(ctx.Err(), context.Canceled):
+			return pending.Wait()
+		case !isRunning || !pending.TryGo(func() error { return g.runRequest(ctx, next, nonce) }):
+			g.addSample(Sample{Operation: next.operation, Outcome: Unsent, ScheduledAt: next.offset, SentAt: g.Clock.GetOffset()})
+		case next.operation < Read:
+			nonces[next.sender]++
+		}
+	}
+	return pending.Wait()
+}
+
+func (g *generator) runRequest(ctx context.Context, next arrival, nonce uint64) error {
+	r := &request{next, g.Plan, g.supply, rand.New(rand.NewPCG(next.seed, 0))}
+	sample := Sample{Operation: next.operation, ScheduledAt: next.offset}
+	if next.operation == Read {
+		g.sendRead(ctx, r, &sample)
+	} else if transaction, err := r.buildTransaction(nonce); err != nil {
+		return err
+	} else {
+		g.submitTransaction(ctx, r, transaction, &sample)
+	}
+	g.addSample(sample)
+	return nil
+}
+
+func (g *generator) addSample(sample Sample) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.result.Samples = append(g.result.Samples, sample)
+}
+
+// followPin polls the available validators in turn.
+func (g *generator) followPin(ctx context.Context) {
+	for index := 0; sleep(ctx, FeedInterval); index++ {
+		entry := g.entries[index%len(g.entries)]
+		connection, err := entry.selectConnection()
+		if err != nil || !entry.isAvailable.Load() {
+			continue
+		}
+		pollContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		if status, err := connection.GetStatus(pollContext); err == nil && !status.Syncing {
+			g.supply.updatePin(external.Height(status.Pin.Height))
+		}
+		cancel()
+	}
+}

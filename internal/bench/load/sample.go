@@ -1,0 +1,55 @@
+package load
+
+import "time"
+
+// Operation is the kind of a request. The transactions come first, in the order of scenario.Mix.
+type Operation uint8
+
+// The operations.
+const (
+	CheckCollateral Operation = iota
+	Borrow
+	Repay
+	Claim
+	Transfer
+	Audit
+	Liquidate
+	SetPrice
+	// Read is a read-only request.
+	Read
+	// Invalid is a submission that every validator must refuse.
+	Invalid
+)
+
+func (o Operation) String() string {
+	return [...]string{"check_collateral", "borrow", "repay", "claim", "transfer", "audit", "liquidate", "set_price", "read", "invalid"}[o]
+}
+
+// Outcome is the result of a request.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// Unanswered means that the run ended without a verified receipt, or without the result of a read.
+	Unanswered Outcome = iota
+	// Unsent means that the generator had reached maxPendingRequests.
+	Unsent
+	Succeeded
+	Reverted
+)
+
+// Sample is the measurement of one request. Its times are offsets from the start of the run.
+type Sample struct {
+	Operation Operation
+	Outcome   Outcome
+	// IsRefused means that a validator refused a transaction for overload, as invalid, or, with
+	// failover off, while syncing. The transaction is sent again, since later nonces need it.
+	IsRefused    bool
+	AttemptCount uint32
+	// ScheduledAt is the arrival time, SentAt the start of the first attempt, and AnsweredAt the end
+	// of the receipt's verification.
+	ScheduledAt, SentAt, AnsweredAt time.Duration
+}
+
+// IsAnswered reports whether AnsweredAt is set.
+func (s *Sample) IsAnswered() bool { return s.Outcome == Succeeded || s.Outcome == Reverted }

@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/bench/report"
+	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/devnet"
+)
+
+const (
+	// startTimeout bounds the time from copying the template until every validator is ready.
+	startTimeout = 10 * time.Minute
+	// connectDelay lets the generator connect before the warm-up.
+	connectDelay = 500 * time.Millisecond
+)
+
+// RunLocal plays every role of s on this machine.
+func RunLocal(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
+	cores, err := partitionCores(s.ValidatorCount, options.CoresPerValidator)
+	if err != nil {
+		return nil, err
+	}
+	h, err := prepareHost(ctx, s, options, true)
+	if err != nil {
+		return nil, err
+	}
+	h.name, h.generatorCount = "pinbench", 1
+	lock, err := h.lockRunDirectory()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if err := errors.Join(h.resetRunDirectory(), cores.remaining.ConfineSelf()); err != nil {
+		return nil, err
+	}
+	if err := h.startSimulator(ctx); err != nil {
+		return nil, err
+	}
+	defer h.simulator.Stop()
+	if h.record, err = record.Create(h.joinPath(recordName)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(h.runLocalNetwork(ctx, cores), h.record.Close(), cores.all.ConfineSelf()); err != nil {
+		return nil, err
+	}
+	return h.buildReport(ctx, h.joinPath(recordName))
+}
+
+func (h *host) runLocalNetwork(ctx context.Context, cores corePartition) error {
+	defer func() { supervisor.Stop(h.validators...) }()
+	if err := h.startLocalValidators(ctx, cores); err != nil {
+		return err
+	}
+	h.clock.Start = time.Now().Add(connectDelay + h.scenario.WarmUp.Duration)
+	h.Logger.Info("starting the load", "warm_up", h.scenario.WarmUp, "duration", h.scenario.Duration)
+	defer h.reportExits()
+	return h.observeRun(ctx, h.playRoles)
+}
+
+func (h *host) startLocalValidators(ctx context.Context, cores corePartition) (err error) {
+	h.Logger.Info("starting the validators", "directory", h.runDirectory)
+	if h.topology, err = devnet.ReserveTopology(h.scenario.ValidatorCount, h.simulator.PeerAddresses()); err != nil {
+		return err
+	}
+	if err := h.runDirectory.WriteRPCURLs(h.listURLs("http")); err != nil {
+		return err
+	}
+	for index := range h.scenario.ValidatorCount {
+		validator, err := h.addValidator(index)
+		if err != nil {
+			return err
+		}
+		validator.Cores = cores.all[index*h.CoresPerValidator:][:h.CoresPerValidator]
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := h.forEachValidator(ctx, h.startFromTemplate); err != nil {
+		return err
+	}
+	return h.forEachValidator(ctx, h.waitUntilReady)
+}
+
+// corePartition gives the validators the start of all, and the other processes the remaining cores.
+// Both sets are empty if nothing is confined.
+type corePartition struct {
+	all, remaining supervisor.CoreSet
+}
+
+func partitionCores(validatorCount, coresPerValidator int) (corePartition, error) {
+	if coresPerValidator == 0 {
+		return corePartition{}, nil
+	}
+	all, err := supervisor.GetAllowedCores()
+	if err != nil {
+		return corePartition{}, err
+	}
+	if err := scenario.CheckRange("--cores", coresPerValidator, 0, (len(all)-1)/validatorCount); err != nil {
+		return corePartition{}, fmt.Errorf("%w for %d validators and the generator on %d cores", err, validatorCount, len(all))
+	}
+	return corePartition{all, all[validatorCount*coresPerValidator:]}, nil
+}

@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/bench/report"
+	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
+)
+
+const usageInterval = 500 * time.Millisecond
+
+// measureProcesses samples the local validators and this process, from the warm-up until ctx ends.
+func (h *host) measureProcesses(ctx context.Context) {
+	self := report.Process{Name: h.name}
+	processes := make([]report.Process, len(h.validators))
+	for index, validator := range h.validators {
+		processes[index] = report.Process{Name: validator.Spec.Name, IsValidator: true, InitialDiskBytes: validator.MeasureDiskBytes()}
+	}
+	addSample := func(process *report.Process, pid int) {
+		if usage, err := supervisor.ReadUsage(pid); err == nil { // A stopped validator has no samples.
+			process.Samples = append(process.Samples, usage)
+		}
+	}
+	for offset := -h.scenario.WarmUp.Duration; h.clock.WaitUntil(ctx, offset); offset = h.clock.GetOffset() + usageInterval {
+		addSample(&self, os.Getpid())
+		for index, validator := range h.validators {
+			addSample(&processes[index], validator.Process().PID())
+		}
+	}
+	for index, validator := range h.validators {
+		processes[index].FinalDiskBytes = validator.MeasureDiskBytes()
+	}
+	h.addMeasurement(report.Measurement{Processes: append(processes, self)})
+}
+
+// saveProfiles profiles the windows in order, each from the end of the previous one at the earliest.
+func (h *host) saveProfiles(ctx context.Context, validator *supervisor.Validator) {
+	address := validator.Config.ProfileAddress
+	for _, window := range h.scenario.Windows {
+		if address == "" || !h.clock.WaitUntil(ctx, window.From.Duration) {
+			return
+		}
+		if err := h.saveProfile(ctx, address, window); err != nil {
+			h.Logger.Warn("no CPU profile", "window", window.Name, "error", err)
+		}
+	}
+}
+
+func (h *host) saveProfile(ctx context.Context, address string, window scenario.Window) error {
+	duration := (window.To.Duration - h.clock.GetOffset()).Round(time.Second)
+	if duration <= 0 {
+		return errors.New("the window ended during an earlier profile")
+	}
+	ctx, cancel := context.WithTimeout(ctx, duration+h.scenario.Drain.Duration)
+	defer cancel()
+	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", address, duration.Seconds())
+	return downloadFile(ctx, url, h.joinPath(window.Name+".pprof"))
+}
+
+// fetchURL passes the body of a successful GET to consume.
+func fetchURL(ctx context.Context, url string, consume func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	return consume(response.Body)
+}
+
+func downloadFile(ctx context.Context, url, path string) error {
+	return fetchURL(ctx, url, func(body io.Reader) error {
+		file, err := os.Create(path)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(file, body)
+		return errors.Join(err, file.Close())
+	})
+}

@@ -1,0 +1,86 @@
+// Package bench runs a scenario against real processes, and reports on it.
+//
+// A run has three kinds of role: validators, load generators, and one coordinator, which runs the
+// simulator and the monitor, checks the record and reports. A host plays any subset of the roles,
+// driven only by the scenario and the start time.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/bench/load"
+	"github.com/pinchain/pinchain/internal/bench/report"
+	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/bench/template"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+)
+
+// namePattern keeps a template or run inside the dataset's directory.
+var namePattern = regexp.MustCompile(`^\w[\w.-]*$`)
+
+// Options holds what a run needs beside its scenario.
+type Options struct {
+	// NodeExecutable and SimulatorExecutable are pinchain binaries.
+	NodeExecutable, SimulatorExecutable string
+	// Directory holds the dataset, and under it the templates and runs by name.
+	Directory             string
+	TemplateName, RunName string
+	// CoresPerValidator, unless 0, gives each local validator its own cores.
+	CoresPerValidator int
+	// Profile saves a CPU profile of validator 0 for each window.
+	Profile bool
+	Logger  *slog.Logger
+}
+
+func (o Options) validate() error {
+	for flag, name := range map[string]string{"--template": o.TemplateName, "--name": o.RunName} {
+		if !namePattern.MatchString(name) {
+			return fmt.Errorf("%s is %q, expected a match of %s", flag, name, namePattern)
+		}
+	}
+	for _, executable := range []string{o.NodeExecutable, o.SimulatorExecutable} {
+		if _, err := exec.LookPath(executable); err != nil {
+			return fmt.Errorf("find the pinchain binary: %w", err)
+		}
+	}
+	return nil
+}
+
+// Prepare builds the dataset of s, and with withTemplate also the template, unless they exist.
+func Prepare(ctx context.Context, s *scenario.Scenario, options Options, withTemplate bool) error {
+	_, err := prepareHost(ctx, s, options, withTemplate)
+	return err
+}
+
+func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, withTemplate bool) (_ *host, err error) {
+	if err := cmp.Or(options.validate(), report.CheckBoundNames(s)); err != nil {
+		return nil, err
+	}
+	h := &host{Options: options, scenario: s}
+	config := dataset.Config{Dataset: s.Dataset, ValidatorCount: s.ValidatorCount}
+	if h.dataset, err = dataset.Open(ctx, h.Directory, config, h.Logger); err != nil {
+		return nil, err
+	}
+	h.runDirectory = layout.Directory(filepath.Join(string(h.dataset.Directory()), "runs", h.RunName))
+	if h.plan, err = load.NewPlan(s, h.dataset); err != nil {
+		return nil, err
+	}
+	if h.verifier, err = client.LoadVerifier(h.dataset.Directory().GenesisPath()); err != nil {
+		return nil, err
+	}
+	h.Logger.Info("the dataset is ready", "genesis", h.verifier.GenesisHash())
+	if withTemplate {
+		h.template, err = template.Open(ctx, template.Config{
+			Dataset: h.dataset, Name: h.TemplateName, NodeExecutable: h.NodeExecutable, SimulatorExecutable: h.SimulatorExecutable, Logger: h.Logger,
+		})
+	}
+	return h, err
+}

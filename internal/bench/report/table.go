@@ -1,0 +1,40 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// maxPrintedFailures and maxPrintedFailureLength keep the summary short. The JSON report is complete.
+const (
+	maxPrintedFailures      = 3
+	maxPrintedFailureLength = 130
+)
+
+// WriteSummary writes a table with one row for each window, and the verdict.
+func (r *Report) WriteSummary(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', tabwriter.AlignRight)
+	fmt.Fprintf(table, "%d validators, %d unspent outputs, seed %d; times in ms\n", r.ValidatorCount, r.UnspentOutputCount, r.Seed)
+	fmt.Fprintln(table, "window\tp50\tp99\tmax\ttx/s\tfailed\tquery/s\tq/block\tgap\tpin\tsuper\tlag\tcores\tMiB\t")
+	for _, w := range r.Windows {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%.2f\t%s\t\n",
+			w.Name, w.P50Ms, w.P99Ms, w.MaxMs, w.TransactionsPerSecond, w.FailedCount, w.QueriesPerSecond, w.MeanQueriesPerBlock,
+			w.MaxBlockGapMs, w.PinDelayP99Ms, w.SuperfinalP99Blocks, w.SendLagP99Ms, w.MaxValidatorCores, w.MaxValidatorMemoryMiB)
+	}
+	verdicts := r.mergeVerdicts()
+	unchecked := slices.DeleteFunc(slices.Sorted(maps.Keys(verdicts)), func(name string) bool { return verdicts[name].CheckedCount > 0 })
+	if len(unchecked) > 0 {
+		fmt.Fprintln(table, "not exercised:", strings.Join(unchecked, ", "))
+	}
+	for _, failure := range r.Failures[:min(len(r.Failures), maxPrintedFailures)] {
+		fmt.Fprintf(table, "%.*s\n", maxPrintedFailureLength, failure)
+	}
+	if r.Passed {
+		fmt.Fprintln(table, "PASSED")
+	}
+	return table.Flush()
+}

@@ -1,0 +1,57 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// AllGroup is the predefined group of every validator.
+const AllGroup = "all"
+
+// Group is a range of the validators of the scenario file. It scales with the validator count.
+type Group struct {
+	From int `toml:"from"`
+	// To is the exclusive end. Groups that partition the validators still do so when scaled.
+	To int `toml:"to"`
+	// Count is the alternative to To. Scaling rounds it down, so fewer than a third stay fewer than a third.
+	Count int `toml:"count"`
+	// Shuffled takes the range from a permutation of the validators, which the seed determines.
+	Shuffled bool `toml:"shuffled"`
+}
+
+// ListMembers returns the indices of the validators in the named group, in ascending order.
+func (s *Scenario) ListMembers(groupName string) ([]int, error) {
+	group, exists := s.Groups[groupName]
+	if groupName == AllGroup {
+		group = Group{To: s.groupScale}
+	} else if !exists {
+		return nil, fmt.Errorf("unknown group %q, expected one of %q", groupName, append(slices.Sorted(maps.Keys(s.Groups)), AllGroup))
+	}
+	scale := func(value int) int { return value * s.ValidatorCount / s.groupScale }
+	order := rand.New(rand.NewPCG(s.Seed, 0)).Perm(s.ValidatorCount)
+	if !group.Shuffled {
+		slices.Sort(order)
+	}
+	members := order[scale(group.From):max(scale(group.To), scale(group.From)+scale(group.Count))]
+	if len(members) == 0 {
+		return nil, fmt.Errorf("group %q is empty with %d validators", groupName, s.ValidatorCount)
+	}
+	slices.Sort(members)
+	return members, nil
+}
+
+func (g Group) validate(validatorCount int) error {
+	if err := CheckRange("from", g.From, 0, validatorCount-1); err != nil {
+		return err
+	}
+	switch {
+	case (g.To == 0) == (g.Count == 0):
+		return errors.New("to or count is required, but not both")
+	case g.To != 0:
+		return CheckRange("to", g.To, g.From+1, validatorCount)
+	}
+	return CheckRange("count", g.Count, 1, validatorCount-g.From)
+}

@@ -1,0 +1,170 @@
+package scenario
+
+import (
+	"time"
+)
+
+// Load describes the clients' traffic. A Phase can change every field.
+type Load struct {
+	// Rate is the mean of the Poisson arrivals, in transactions a second.
+	Rate float64 `toml:"rate"`
+	// If Off is set, arrivals alternate between Rate for On and none for Off, from the start of the phase.
+	On  Duration `toml:"on"`
+	Off Duration `toml:"off"`
+	// BurstSize further transactions arrive at once every BurstInterval, from the start of the phase.
+	BurstSize     int      `toml:"burst_size"`
+	BurstInterval Duration `toml:"burst_interval"`
+
+	Mix        Mix        `toml:"mix"`
+	Clients    Clients    `toml:"clients"`
+	Operations Operations `toml:"operations"`
+	Queries    Queries    `toml:"queries"`
+}
+
+// Mix holds the relative weights of the operations.
+type Mix struct {
+	CheckCollateral float64 `toml:"check_collateral"`
+	Borrow          float64 `toml:"borrow"`
+	Repay           float64 `toml:"repay"`
+	Claim           float64 `toml:"claim"`
+	Transfer        float64 `toml:"transfer"`
+	Audit           float64 `toml:"audit"`
+	Liquidate       float64 `toml:"liquidate"`
+	SetPrice        float64 `toml:"set_price"`
+}
+
+// ListWeights returns the fields of m in order.
+func (m Mix) ListWeights() []float64 {
+	return []float64{m.CheckCollateral, m.Borrow, m.Repay, m.Claim, m.Transfer, m.Audit, m.Liquidate, m.SetPrice}
+}
+
+// Clients describes who sends, to which validator, and how. A skew is a Zipf exponent; 0 is uniform.
+type Clients struct {
+	AccountSkew float64 `toml:"account_skew"`
+	// Each account has one entry validator, drawn from EntryGroup with EntrySkew.
+	EntryGroup string  `toml:"entry_group"`
+	EntrySkew  float64 `toml:"entry_skew"`
+	// Failover moves a transaction to another validator after a failed attempt.
+	Failover bool `toml:"failover"`
+	// AttemptTimeout doubles with each attempt that reaches it.
+	AttemptTimeout Duration `toml:"attempt_timeout"`
+	// DuplicateShare is the fraction of transactions that are also sent to a second validator.
+	DuplicateShare float64 `toml:"duplicate_share"`
+	// InvalidShare is the number of invalid submissions for each transaction.
+	InvalidShare float64 `toml:"invalid_share"`
+	// ReadRate is the mean number of read-only requests a second.
+	ReadRate float64 `toml:"read_rate"`
+}
+
+// Operations varies claims and liquidations.
+type Operations struct {
+	// LiveClaimShare is the fraction of claims whose deposit the faucet pays during the run.
+	LiveClaimShare float64 `toml:"live_claim_share"`
+	// EarlyClaimShare is the fraction of claims that name a deposit with too few confirmations.
+	EarlyClaimShare float64 `toml:"early_claim_share"`
+	// DuplicateClaimShare is the fraction of claims that repeat the previous claim.
+	DuplicateClaimShare float64 `toml:"duplicate_claim_share"`
+	// PriceFactor scales the price that updates set.
+	PriceFactor float64 `toml:"price_factor"`
+	// LiquidatorCount accounts try to seize each deposit at the same time.
+	LiquidatorCount int `toml:"liquidators"`
+}
+
+// Queries describes the external queries of contracts.
+type Queries struct {
+	// PerTransaction is the mean over all transactions. Audits are sized to reach it.
+	PerTransaction float64 `toml:"per_transaction"`
+	// CalldataShare and SingleShare are the fractions of all queries that have their key in
+	// calldata, and that are not batched.
+	CalldataShare float64 `toml:"calldata_share"`
+	SingleShare   float64 `toml:"single_share"`
+	// Skew and WorkingSet apply to the positions that audits read, and to the unspent and spent keys
+	// in calldata. WorkingSet limits the size of each set; 0 is no limit.
+	Skew       float64 `toml:"skew"`
+	WorkingSet int     `toml:"working_set"`
+
+	// ConfirmationShare is the fraction of calldata queries that ask for confirmations, not an output.
+	ConfirmationShare float64 `toml:"confirmation_share"`
+	Keys              KeyMix  `toml:"keys"`
+	// MinAge and MaxAge bound the distance from the pin down to the block of a recent key. A block
+	// above the pin has a negative age.
+	MinAge int `toml:"min_age"`
+	MaxAge int `toml:"max_age"`
+}
+
+// KeyMix holds the relative weights of the sources of calldata keys.
+type KeyMix struct {
+	// Unspent and Spent are the states at the end of the prebuilt history.
+	Unspent float64 `toml:"unspent"`
+	Spent   float64 `toml:"spent"`
+	// Absent keys never existed.
+	Absent float64 `toml:"absent"`
+	// RecentlyCreated and RecentlySpent keys come from blocks that are mined during the run.
+	RecentlyCreated float64 `toml:"recently_created"`
+	RecentlySpent   float64 `toml:"recently_spent"`
+}
+
+// ListWeights returns the fields of m in order.
+func (m KeyMix) ListWeights() []float64 {
+	return []float64{m.Unspent, m.Spent, m.Absent, m.RecentlyCreated, m.RecentlySpent}
+}
+
+// Phase changes the load from At on.
+type Phase struct {
+	At Duration `toml:"at"`
+	// Ramp is the time over which the rate moves linearly from that of the previous phase.
+	Ramp Duration `toml:"ramp"`
+	// Changes holds the keys of Load that differ from the previous phase.
+	Changes map[string]any `toml:"load"`
+
+	load Load
+}
+
+// Stage is an interval with one Load.
+type Stage struct {
+	Load
+	From, To time.Duration
+
+	initialRate float64
+	ramp        time.Duration
+}
+
+// ListStages returns consecutive stages from the start of the warm-up to the end of the run.
+func (s *Scenario) ListStages() []Stage {
+	stages := []Stage{{Load: s.Load, From: -s.WarmUp.Duration, To: s.Duration.Duration}}
+	for _, phase := range s.Phases {
+		previous := &stages[len(stages)-1]
+		previous.To = phase.At.Duration
+		stages = append(stages, Stage{phase.load, phase.At.Duration, s.Duration.Duration, previous.Rate, phase.Ramp.Duration})
+	}
+	return stages
+}
+
+// GetRate returns the rate of Poisson arrivals at offset, which is in [From, To).
+func (s *Stage) GetRate(offset time.Duration) float64 {
+	elapsed := offset - s.From
+	switch {
+	case s.Off.Duration > 0 && elapsed%(s.On.Duration+s.Off.Duration) >= s.On.Duration:
+		return 0
+	case elapsed < s.ramp:
+		return s.initialRate + (s.Rate-s.initialRate)*float64(elapsed)/float64(s.ramp)
+	}
+	return s.Rate
+}
+
+// GetPeakRate returns an upper bound of GetRate.
+func (s *Stage) GetPeakRate() float64 { return max(s.Rate, s.initialRate) }
+
+// newDefaultLoad returns the mission's mix at 500 transactions and 10,500 queries a second.
+func newDefaultLoad() Load {
+	return Load{
+		Rate:       500,
+		Mix:        Mix{CheckCollateral: 30, Borrow: 25, Repay: 20, Claim: 10, Transfer: 10, Audit: 4, Liquidate: 0.8, SetPrice: 0.2},
+		Clients:    Clients{AccountSkew: 1, EntryGroup: AllGroup, Failover: true, AttemptTimeout: newDuration(1500 * time.Millisecond)},
+		Operations: Operations{LiveClaimShare: 0.3, PriceFactor: 1, LiquidatorCount: 1},
+		Queries: Queries{
+			PerTransaction: 21, CalldataShare: 0.1, SingleShare: 0.055, ConfirmationShare: 0.3, MinAge: -3, MaxAge: 12,
+			Keys: KeyMix{Unspent: 50, Spent: 20, Absent: 20, RecentlyCreated: 5, RecentlySpent: 5},
+		},
+	}
+}

@@ -1,0 +1,159 @@
+// Package supervisor runs and measures the validator processes on one benchmark host.
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync/atomic"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/process"
+)
+
+// Validator is a validator that can be started repeatedly. A change of its fields takes effect at
+// the next Start. Process and IsRunning are safe for concurrent use.
+type Validator struct {
+	Index  int
+	Config node.Config
+	// Overrides is merged into the configuration file. It may hold keys that only the node binary knows.
+	Overrides map[string]any
+	// ConfigPath is the file that Spec.Command names.
+	ConfigPath string
+	Spec       process.Spec
+	// Cores, unless empty, confines the process.
+	Cores CoreSet
+
+	child atomic.Pointer[process.Child]
+}
+
+// NewValidator returns the validator at index of data, with its files under directory.
+func NewValidator(executable string, data *dataset.Dataset, directory layout.Directory, topology devnet.Topology, index int) *Validator {
+	v := &Validator{Index: index, Config: topology.ConfigureValidator(index)}
+	v.Spec, v.ConfigPath = devnet.NewValidatorSpec(executable, directory, index)
+	v.Config.GenesisFile, v.Config.KeyFile = data.Directory().GenesisPath(), data.GetKeyPath(index)
+	v.Config.DataDirectory = filepath.Join(directory.ValidatorDirectory(index), v.Config.DataDirectory)
+	v.Config.DerivedDirectory = filepath.Join(directory.ValidatorDirectory(index), v.Config.DerivedDirectory)
+	return v
+}
+
+// Start writes the configuration file and launches the process.
+func (v *Validator) Start() error {
+	if v.IsRunning() {
+		return fmt.Errorf("%s is already running", v.Spec.Name)
+	}
+	if err := v.writeConfig(); err != nil {
+		return err
+	}
+	spec := v.Spec
+	spec.Command = v.Cores.confineCommand(spec.Command)
+	child, err := process.Start(spec)
+	if err == nil {
+		v.child.Store(child)
+	}
+	return err
+}
+
+// Process returns the process of the last Start, which may have exited, or nil before the first.
+func (v *Validator) Process() *process.Child { return v.child.Load() }
+
+// IsRunning reports whether the validator has a process that has not exited.
+func (v *Validator) IsRunning() bool {
+	child := v.Process()
+	if child == nil {
+		return false
+	}
+	select {
+	case <-child.Exited():
+		return false
+	default:
+		return true
+	}
+}
+
+// WaitForStatus polls the validator until checkStatus succeeds, its process exits or ctx ends.
+func (v *Validator) WaitForStatus(ctx context.Context, verifier *client.Verifier, checkStatus func(pinapi.NodeStatus) error) error {
+	return v.Process().WaitReady(ctx, func(ctx context.Context) error {
+		connection, err := client.DialWithVerifier(ctx, "http://"+v.Config.RPC.ListenAddress, verifier)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		status, err := connection.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return checkStatus(status)
+	})
+}
+
+// Stop ends the processes of validators, and waits for them.
+func Stop(validators ...*Validator) {
+	var children []*process.Child
+	for _, validator := range validators {
+		if validator.IsRunning() {
+			children = append(children, validator.Process())
+		}
+	}
+	process.Stop(children...)
+}
+
+// writeConfig omits the keys that have their default value. So a node binary of another version
+// runs on its own defaults, and sees no key that was added after it.
+func (v *Validator) writeConfig() error {
+	document, err := convertToDocument(v.Config)
+	if err != nil {
+		return err
+	}
+	defaults, err := convertToDocument(node.DefaultConfig())
+	if err != nil {
+		return err
+	}
+	removeEqualValues(document, defaults)
+	mergeTables(document, v.Overrides)
+	if err := os.MkdirAll(filepath.Dir(v.ConfigPath), 0o700); err != nil {
+		return err
+	}
+	return configfile.WriteTOML(v.ConfigPath, document, 0o644)
+}
+
+func convertToDocument(config node.Config) (document map[string]any, err error) {
+	text, err := toml.Marshal(config)
+	if err == nil {
+		err = toml.Unmarshal(text, &document)
+	}
+	return document, err
+}
+
+// removeEqualValues deletes the values that table shares with reference, and the tables that become empty.
+func removeEqualValues(table, reference map[string]any) {
+	for key, value := range table {
+		if reflect.DeepEqual(value, reference[key]) {
+			delete(table, key)
+		} else if child, isTable := value.(map[string]any); isTable {
+			referenceChild, _ := reference[key].(map[string]any)
+			removeEqualValues(child, referenceChild)
+		}
+	}
+}
+
+func mergeTables(target, source map[string]any) {
+	for key, value := range source {
+		targetChild, isTargetTable := target[key].(map[string]any)
+		if sourceChild, isSourceTable := value.(map[string]any); isTargetTable && isSourceTable {
+			mergeTables(targetChild, sourceChild)
+		} else {
+			target[key] = value
+		}
+	}
+}
