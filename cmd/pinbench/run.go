@@ -43,6 +43,6 @@ func newPrepareCommand() *cobra.Command {
 			return bench.Prepare(c.Context(), s, c.options, !isDatasetOnly)
 		})
 	c.Flags().BoolVar(&isDatasetOnly, "dataset-only", false, "omit the validator data, on a host that runs no validator")
-	c.MarkFlagsOneRequired("dir")
+	cobra.CheckErr(c.MarkFlagRequired("dir"))
 	return c.Command
 }

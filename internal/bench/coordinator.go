@@ -1,15 +1,13 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"math/big"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/check"
 	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/bench/hosts"
 	"github.com/pinchain/pinchain/internal/bench/monitor"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/report"
@@ -17,10 +15,10 @@ import (
 	"github.com/pinchain/pinchain/internal/powsim"
 )
 
-func (h *host) startSimulator(ctx context.Context) (err error) {
+func (h *host) startSimulator(ctx context.Context, peerAddresses []string) (err error) {
 	h.simulator, err = powsim.StartCluster(ctx, powsim.ClusterConfig{
 		Executable: h.SimulatorExecutable, Directory: h.runDirectory.SimulatorDirectory(), HistoryDirectory: h.dataset.Directory().HistoryDirectory(),
-		Seed: h.scenario.Seed, Settings: h.scenario.External.ConvertToSettings(),
+		Seed: h.scenario.Seed, Settings: h.scenario.External.ConvertToSettings(), NodeCount: hosts.SimulatorNodeCount, PeerAddresses: peerAddresses,
 	})
 	return err
 }
@@ -34,12 +32,7 @@ func (h *host) observeRun(ctx context.Context, runLoad func(context.Context) err
 		return err
 	}
 	defer observer.Close()
-	monitorContext, stopMonitor := context.WithCancel(ctx)
-	var monitoring errgroup.Group
-	monitoring.Go(func() error { return observer.Run(monitorContext) })
-	err = runLoad(ctx)
-	stopMonitor()
-	if err := cmp.Or(err, monitoring.Wait()); err != nil {
+	if err := runBeside(ctx, runLoad, observer.Run); err != nil {
 		return err
 	}
 	h.Logger.Info("collecting the finalized blocks")

@@ -161,3 +161,15 @@ func (h *host) reportExits() {
 		}
 	}
 }
+
+// runBeside runs runBackground until runForeground returns, and waits for both.
+func runBeside(ctx context.Context, runForeground, runBackground func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	backgroundContext, stopBackground := context.WithCancel(ctx)
+	group.Go(func() error { return runBackground(backgroundContext) })
+	group.Go(func() error {
+		defer stopBackground()
+		return runForeground(ctx)
+	})
+	return group.Wait()
+}

@@ -39,7 +39,7 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options Options) (*repo
 	if err := errors.Join(h.resetRunDirectory(), cores.remaining.ConfineSelf()); err != nil {
 		return nil, err
 	}
-	if err := h.startSimulator(ctx); err != nil {
+	if err := h.startSimulator(ctx, nil); err != nil {
 		return nil, err
 	}
 	defer h.simulator.Stop()

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"time"
 
@@ -62,32 +60,4 @@ func (h *host) saveProfile(ctx context.Context, address string, window scenario.
 	defer cancel()
 	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", address, duration.Seconds())
 	return downloadFile(ctx, url, h.joinPath(window.Name+".pprof"))
-}
-
-// fetchURL passes the body of a successful GET to consume.
-func fetchURL(ctx context.Context, url string, consume func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	return consume(response.Body)
-}
-
-func downloadFile(ctx context.Context, url, path string) error {
-	return fetchURL(ctx, url, func(body io.Reader) error {
-		file, err := os.Create(path)
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(file, body)
-		return errors.Join(err, file.Close())
-	})
 }

@@ -35,6 +35,8 @@ type ClusterConfig struct {
 	NodeCount int
 	Seed      uint64
 	Settings  Settings
+	// PeerAddresses, unless empty, has the address on which each node listens for peers.
+	PeerAddresses []string
 }
 
 // clusterManifest is written at each start, for the nodes and for OpenController.
@@ -56,7 +58,7 @@ type Cluster struct {
 	controller *Controller
 }
 
-// StartCluster starts the nodes on fresh loopback ports, and returns once all of them answer.
+// StartCluster starts the nodes on fresh loopback ports by default, and returns once all of them answer.
 // It resumes the chain in config.Directory, with config.Settings and without faults.
 // ctx bounds only the start.
 func StartCluster(ctx context.Context, config ClusterConfig) (*Cluster, error) {
@@ -143,6 +145,7 @@ func writeClusterManifest(config ClusterConfig) (clusterManifest, error) {
 	if err != nil {
 		return clusterManifest{}, err
 	}
+	copy(addresses[:nodeCount], config.PeerAddresses)
 	manifest := clusterManifest{
 		FormatVersion:    clusterFormatVersion,
 		HistoryDirectory: historyDirectory,

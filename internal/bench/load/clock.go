@@ -16,11 +16,11 @@ func (c Clock) GetOffset() time.Duration { return time.Since(c.Start) }
 
 // WaitUntil sleeps until offset. It returns false if ctx has ended.
 func (c Clock) WaitUntil(ctx context.Context, offset time.Duration) bool {
-	return sleep(ctx, offset-c.GetOffset())
+	return Sleep(ctx, offset-c.GetOffset())
 }
 
-// sleep returns false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
+// Sleep waits for duration. It returns false if ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
 	if duration > 0 {
 		select {
 		case <-time.After(duration):

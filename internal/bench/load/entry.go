@@ -41,7 +41,7 @@ func newEntry(index int, url string, connectionCount int) *entry {
 
 // maintainAvailability makes e available whenever it is not suspended and has passed a probe.
 func (e *entry) maintainAvailability(ctx context.Context, verifier *client.Verifier) {
-	for delay := time.Duration(0); sleep(ctx, delay); {
+	for delay := time.Duration(0); Sleep(ctx, delay); {
 		if delay = shortSuspension; !e.probeStatus(ctx, verifier) {
 			continue
 		}

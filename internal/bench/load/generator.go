@@ -139,7 +139,7 @@ func (g *generator) addSample(sample Sample) {
 
 // followPin polls the available validators in turn.
 func (g *generator) followPin(ctx context.Context) {
-	for index := 0; sleep(ctx, FeedInterval); index++ {
+	for index := 0; Sleep(ctx, FeedInterval); index++ {
 		entry := g.entries[index%len(g.entries)]
 		connection, err := entry.selectConnection()
 		if err != nil || !entry.isAvailable.Load() {

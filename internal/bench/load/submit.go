@@ -36,7 +36,7 @@ func (g *generator) submitTransaction(ctx context.Context, r *request, transacti
 		duplicate.Go(func() { _, _ = g.attemptSubmission(ctx, r, transaction, secondEntry, clients.AttemptTimeout.Duration) })
 	}
 	sample.SentAt = g.Clock.GetOffset()
-	for timeout, delay := clients.AttemptTimeout.Duration, time.Duration(0); sleep(ctx, delay); {
+	for timeout, delay := clients.AttemptTimeout.Duration, time.Duration(0); Sleep(ctx, delay); {
 		sample.AttemptCount++
 		receipt, err := g.attemptSubmission(ctx, r, transaction, entry, timeout)
 		if err == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/bench/check"
@@ -127,6 +128,7 @@ func Build(in *Input) *Report {
 	for _, process := range in.Processes {
 		r.Processes = append(r.Processes, in.summarizeUsage(process, interval{-s.WarmUp.Duration, s.Duration.Duration}))
 	}
+	slices.SortFunc(r.Processes, func(a, b Usage) int { return strings.Compare(a.Name, b.Name) })
 	r.Passed = len(r.Failures) == 0
 	return r
 }

@@ -110,5 +110,5 @@ func copyFile(sourcePath, targetPath string, mode fs.FileMode) error {
 		return err
 	}
 	_, err = io.Copy(target, source)
-	return errors.Join(err, target.Sync(), target.Close())
+	return errors.Join(err, target.Close())
 }

@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/bench/hosts"
+	"github.com/pinchain/pinchain/internal/bench/load"
+	"github.com/pinchain/pinchain/internal/bench/report"
+)
+
+const (
+	// finishTimeout is the time after the drain by which every role must have finished.
+	finishTimeout = 2 * time.Minute
+	// downloadTimeout bounds the transfer of one role's results.
+	downloadTimeout = 20 * time.Minute
+	// maxClockError bounds the difference between the clocks of a role and the coordinator.
+	maxClockError = 500 * time.Millisecond
+)
+
+func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
+	if err := r.startSimulator(ctx, r.role.Address.GetListenAddress().ListServiceAddresses(hosts.SimulatorNodeCount)); err != nil {
+		return nil, err
+	}
+	defer r.simulator.Stop()
+	if err := r.waitForRoles(ctx, stateReady, r.StartTime); err != nil {
+		return nil, fmt.Errorf("roles were not ready at --start (404 means another scenario, dataset, hosts file or start time):\n%w", err)
+	}
+	r.Logger.Info("every role is ready", "time_to_start", time.Until(r.StartTime))
+	r.state.Store(stateReady)
+	if err := r.observeRun(ctx, func(ctx context.Context) error {
+		if err := r.playRoles(ctx); err != nil {
+			return err
+		}
+		return r.waitForRoles(ctx, stateFinished, time.Now().Add(r.scenario.Drain.Duration+finishTimeout))
+	}); err != nil {
+		return nil, err
+	}
+	r.Logger.Info("downloading the results of the other roles")
+	if err := errors.Join(r.record.Close(), r.forEachOtherRole(func(role hosts.Role) error { return r.downloadResults(ctx, role) })); err != nil {
+		return nil, err
+	}
+	r.state.Store(stateFinished)
+	var recordPaths []string
+	for _, role := range r.Hosts.ListRoles() {
+		recordPaths = append(recordPaths, r.getRecordPath(role))
+	}
+	return r.buildReport(ctx, recordPaths...)
+}
+
+func (r *roleHost) getRecordPath(role hosts.Role) string {
+	if role == r.role {
+		return r.joinPath(recordName)
+	}
+	return r.joinPath(recordName + "-" + role.Name)
+}
+
+// forEachOtherRole runs action for all at once, and returns every error.
+func (r *roleHost) forEachOtherRole(action func(hosts.Role) error) error {
+	roles := r.Hosts.ListRoles()[1:]
+	failures := make([]error, len(roles))
+	var group sync.WaitGroup
+	for index, role := range roles {
+		group.Go(func() {
+			if err := action(role); err != nil {
+				failures[index] = fmt.Errorf("%s: %w", role.Name, err)
+			}
+		})
+	}
+	group.Wait()
+	return errors.Join(failures...)
+}
+
+func (r *roleHost) waitForRoles(ctx context.Context, expected roleState, deadline time.Time) error {
+	return r.forEachOtherRole(func(role hosts.Role) error {
+		for {
+			err := r.checkRole(ctx, role, expected)
+			if err == nil || time.Now().After(deadline) || !load.Sleep(ctx, pollInterval) {
+				return err
+			}
+		}
+	})
+}
+
+func (r *roleHost) checkRole(ctx context.Context, role hosts.Role, expected roleState) error {
+	requestTime := time.Now()
+	switch status, err := r.fetchStatus(ctx, role.Address); {
+	case err != nil:
+		return err
+	case status.State < expected:
+		return fmt.Errorf("it is %s, expected %s", status.State, expected)
+	case expected == stateReady && max(requestTime.Sub(status.Time), time.Until(status.Time)) > maxClockError:
+		return fmt.Errorf("its clock is off by %s, expected at most %s", time.Until(status.Time), maxClockError)
+	}
+	return nil
+}
+
+func (r *roleHost) downloadResults(ctx context.Context, role hosts.Role) error {
+	ctx, cancel := context.WithTimeout(ctx, downloadTimeout)
+	defer cancel()
+	measurement, err := fetchValue[report.Measurement](ctx, r.formatURL(role.Address, measurementResource), downloadTimeout)
+	if err != nil {
+		return err
+	}
+	r.addMeasurement(measurement)
+	return downloadFile(ctx, r.formatURL(role.Address, recordResource), r.getRecordPath(role))
+}

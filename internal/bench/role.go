@@ -1,0 +1,207 @@
+package bench
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/bench/hosts"
+	"github.com/pinchain/pinchain/internal/bench/load"
+	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/bench/report"
+	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+const (
+	// runIDName is the file that marks a validator's directories as complete, and as those of one run.
+	runIDName = "run-id"
+	// coordinatorTimeout is the time for which a finished role waits for an unreachable coordinator.
+	coordinatorTimeout = time.Minute
+	pollInterval       = 500 * time.Millisecond
+)
+
+// RoleOptions places a process in a run across machines.
+type RoleOptions struct {
+	Hosts    *hosts.File
+	RoleName string
+	// StartTime is the start of the warm-up.
+	StartTime time.Time
+	// DurableDirectory, if set, holds a validator's data directory.
+	DurableDirectory string
+}
+
+// roleHost is a host with one role. It takes no commands: it only reads from the other roles.
+type roleHost struct {
+	*host
+	RoleOptions
+	role hosts.Role
+	// runID is a hash of everything on which the roles must agree.
+	runID string
+	state watch.Value[roleState]
+}
+
+// RunRole plays one role of s. Only the coordinator returns a report. A validator's role resumes
+// if it is started again during the run.
+func RunRole(ctx context.Context, s *scenario.Scenario, options Options, roleOptions RoleOptions) (*report.Report, error) {
+	r, err := newRoleHost(ctx, s, options, roleOptions)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := r.lockRunDirectory()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if !r.isResumed() {
+		if time.Now().After(r.StartTime) {
+			return nil, fmt.Errorf("--start %s has passed, and only a validator that has taken part in this run can resume", r.StartTime.Format(time.RFC3339))
+		}
+		if err := r.resetRunDirectory(); err != nil {
+			return nil, err
+		}
+	}
+	server, err := r.startServer()
+	if err != nil {
+		return nil, err
+	}
+	defer server.Close()
+	if r.record, err = record.Create(r.joinPath(recordName)); err != nil {
+		return nil, err
+	}
+	r.Logger.Info("starting the role", "role", r.name, "run_id", r.runID, "directory", r.runDirectory)
+	switch r.role.Kind {
+	case hosts.Coordinator:
+		return r.runCoordinator(ctx)
+	case hosts.Generator:
+		return nil, r.runGenerator(ctx)
+	default:
+		return nil, r.runValidator(ctx)
+	}
+}
+
+func newRoleHost(ctx context.Context, s *scenario.Scenario, options Options, roleOptions RoleOptions) (_ *roleHost, err error) {
+	r := &roleHost{RoleOptions: roleOptions}
+	if count := len(r.Hosts.Validators); count != s.ValidatorCount {
+		return nil, fmt.Errorf("the hosts file has %d validators, but the scenario has %d: add --validators %d", count, s.ValidatorCount, count)
+	}
+	if r.role, err = r.Hosts.FindRole(r.RoleName); err != nil {
+		return nil, err
+	}
+	options.RunName += "-" + r.role.Name
+	if r.host, err = prepareHost(ctx, s, options, r.role.Kind == hosts.Validator); err != nil {
+		return nil, err
+	}
+	r.name, r.topology = r.role.Name, r.Hosts.BuildTopology(r.role)
+	// Adding to time.Now keeps the monotonic reading, so a step of the wall clock does not move the schedule.
+	r.clock.Start = time.Now().Add(time.Until(r.StartTime) + s.WarmUp.Duration)
+	identity, err := json.Marshal([]any{s, r.Hosts, r.StartTime.UnixMilli(), r.verifier.GenesisHash()})
+	r.runID = fmt.Sprintf("%.8x", sha256.Sum256(identity))
+	return r, err
+}
+
+func (r *roleHost) isResumed() bool {
+	storedID, err := os.ReadFile(r.joinPath(runIDName))
+	return err == nil && string(storedID) == r.runID
+}
+
+func (r *roleHost) runGenerator(ctx context.Context) error {
+	r.generatorIndex, r.generatorCount = r.role.Index, len(r.Hosts.Generators)
+	r.state.Store(stateReady)
+	return r.playAndPublish(ctx, r.mirrorFeed)
+}
+
+// mirrorFeed copies the coordinator's feed until ctx ends.
+func (r *roleHost) mirrorFeed(ctx context.Context) {
+	for load.Sleep(ctx, load.FeedInterval) {
+		url := r.formatURL(r.Hosts.Coordinator, feedResource+strconv.Itoa(len(r.feed.ListBlocks(0))))
+		if blocks, err := fetchValue[[]load.FeedBlock](ctx, url, requestTimeout); err == nil {
+			r.feed.AppendBlocks(blocks...)
+		}
+	}
+}
+
+func (r *roleHost) runValidator(ctx context.Context) error {
+	validator, err := r.addValidator(r.role.Index)
+	if err != nil {
+		return err
+	}
+	validator.Config.RPC.AllowedHosts = []string{r.role.Address.Host}
+	if r.DurableDirectory != "" {
+		if validator.Config.DataDirectory, err = filepath.Abs(filepath.Join(r.DurableDirectory, "pinbench-"+r.RunName)); err != nil {
+			return err
+		}
+	}
+	if !r.isResumed() {
+		if err := r.initializeValidator(validator); err != nil {
+			return err
+		}
+	}
+	if err := validator.Start(); err != nil {
+		return err
+	}
+	defer supervisor.Stop(validator)
+	return r.playAndPublish(ctx, func(ctx context.Context) {
+		if err := r.waitUntilReady(ctx, validator); err != nil {
+			r.Logger.Error("the validator is not ready", "error", err)
+			return
+		}
+		r.state.Store(stateReady)
+	})
+}
+
+func (r *roleHost) initializeValidator(validator *supervisor.Validator) error {
+	if err := os.RemoveAll(validator.Config.DataDirectory); err != nil {
+		return err
+	}
+	if err := r.template.CopyTo(validator.Config); err != nil {
+		return err
+	}
+	if r.DurableDirectory != "" {
+		syscall.Sync() // The node takes the files that it finds to be durable.
+	}
+	return configfile.Write(r.joinPath(runIDName), []byte(r.runID), 0o644)
+}
+
+// playAndPublish plays the role beside runBackground, and then serves its results for as long as
+// the coordinator needs them.
+func (r *roleHost) playAndPublish(ctx context.Context, runBackground func(context.Context)) error {
+	err := runBeside(ctx, r.playRoles, func(ctx context.Context) error { runBackground(ctx); return nil })
+	if err != nil {
+		r.addFailure(fmt.Errorf("%s: %w", r.name, err))
+	}
+	r.reportExits()
+	if closeErr := r.record.Close(); closeErr != nil {
+		return errors.Join(err, closeErr)
+	}
+	r.state.Store(stateFinished)
+	return errors.Join(err, r.waitForCoordinator(ctx))
+}
+
+// waitForCoordinator returns once the coordinator has finished or exited.
+func (r *roleHost) waitForCoordinator(ctx context.Context) error {
+	for lastContact := time.Now(); load.Sleep(ctx, pollInterval); {
+		switch status, err := r.fetchStatus(ctx, r.Hosts.Coordinator); {
+		case status.State == stateFinished || errors.Is(err, syscall.ECONNREFUSED):
+			return nil
+		case err == nil:
+			lastContact = time.Now()
+		case time.Since(lastContact) > coordinatorTimeout:
+			return fmt.Errorf("no contact with the coordinator for %s: %w", coordinatorTimeout, err)
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *roleHost) fetchStatus(ctx context.Context, address hosts.Address) (roleStatus, error) {
+	return fetchValue[roleStatus](ctx, r.formatURL(address, statusResource), requestTimeout)
+}
