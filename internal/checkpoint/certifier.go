@@ -23,8 +23,9 @@ type Vote struct {
 	Signature  quorum.Signature
 }
 
-// certifier is the deterministic state machine that compares votes with this node's results.
-type certifier struct {
+// Certifier is the deterministic state machine that compares votes with this node's results.
+// It is not safe for concurrent use.
+type Certifier struct {
 	set          *quorum.Set
 	getBlockHash func(protocol.Height) (common.Hash, error)
 	votes        *quorum.Pool[protocol.Checkpoint]
@@ -39,8 +40,9 @@ type certifier struct {
 	certified, quorumCertified protocol.CertifiedCheckpoint
 }
 
-func newCertifier(set *quorum.Set, getBlockHash func(protocol.Height) (common.Hash, error)) *certifier {
-	return &certifier{
+// NewCertifier returns a certifier that reads the hashes of executed blocks from getBlockHash.
+func NewCertifier(set *quorum.Set, getBlockHash func(protocol.Height) (common.Hash, error)) *Certifier {
+	return &Certifier{
 		set:          set,
 		getBlockHash: getBlockHash,
 		votes:        quorum.NewPool[protocol.Checkpoint](set, votesPerValidator),
@@ -49,13 +51,17 @@ func newCertifier(set *quorum.Set, getBlockHash func(protocol.Height) (common.Ha
 }
 
 // getNetworkHeight returns a height that at least one honest validator has executed.
-func (c *certifier) getNetworkHeight() protocol.Height {
+func (c *Certifier) getNetworkHeight() protocol.Height {
 	heights := slices.Clone(c.votedHeights)
 	slices.Sort(heights)
 	return heights[len(heights)-c.set.WeakQuorum()]
 }
 
-func (c *certifier) addVote(signer quorum.ValidatorIndex, vote Vote) error {
+// Certified returns the highest checkpoint with f+1 votes that match this node's result.
+func (c *Certifier) Certified() protocol.CertifiedCheckpoint { return c.certified }
+
+// AddVote counts a vote. The error wraps errkind.ErrCorrupt if f+1 validators contradict this node.
+func (c *Certifier) AddVote(signer quorum.ValidatorIndex, vote Vote) error {
 	checkpoint := vote.Checkpoint
 	c.votedHeights[signer] = max(c.votedHeights[signer], checkpoint.Height)
 	if checkpoint.Height <= c.quorumCertified.Height || !c.votes.AddVote(checkpoint, signer, vote.Signature) ||
@@ -72,7 +78,8 @@ func (c *certifier) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 	return nil
 }
 
-func (c *certifier) setExecutedHeight(height protocol.Height) error {
+// SetExecutedHeight counts the votes that waited for execution to reach height. It fails as AddVote does.
+func (c *Certifier) SetExecutedHeight(height protocol.Height) error {
 	c.executedHeight = height
 	isExecuted := func(checkpoint protocol.Checkpoint) bool { return checkpoint.Height <= height }
 	for _, checkpoint := range c.ahead {
@@ -88,14 +95,14 @@ func (c *certifier) setExecutedHeight(height protocol.Height) error {
 }
 
 // certify advances both certified checkpoints to an executed height, as far as the votes allow.
-func (c *certifier) certify(checkpoint protocol.Checkpoint) error {
+func (c *Certifier) certify(checkpoint protocol.Checkpoint) error {
 	if err := c.advance(&c.certified, checkpoint, c.set.WeakQuorum()); err != nil {
 		return err
 	}
 	return c.advance(&c.quorumCertified, checkpoint, c.set.Quorum())
 }
 
-func (c *certifier) advance(highest *protocol.CertifiedCheckpoint, checkpoint protocol.Checkpoint, threshold int) error {
+func (c *Certifier) advance(highest *protocol.CertifiedCheckpoint, checkpoint protocol.Checkpoint, threshold int) error {
 	if checkpoint.Height <= highest.Height {
 		return nil
 	}

@@ -67,7 +67,7 @@ type Tracker struct {
 	stopped            chan struct{}
 
 	// certifier belongs to the goroutine of Run.
-	certifier *certifier
+	certifier *Certifier
 
 	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
 	latestOwnVote              atomic.Pointer[[]byte]
@@ -83,7 +83,7 @@ func Open(config Config) (*Tracker, error) {
 		return nil, err
 	}
 	t := &Tracker{config: config, store: store{db}, receivedVotes: make(chan receivedVote, voteQueueLength), stopped: make(chan struct{})}
-	t.certifier = newCertifier(config.Network.ValidatorSet, t.getBlockHash)
+	t.certifier = NewCertifier(config.Network.ValidatorSet, t.getBlockHash)
 	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveVote,
 	})
@@ -156,7 +156,7 @@ func (t *Tracker) receiveVote(signer quorum.ValidatorIndex, message []byte) {
 
 // voteForBlocks handles the newly executed blocks from first to last.
 func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
-	if err := t.certifier.setExecutedHeight(last); err != nil {
+	if err := t.certifier.SetExecutedHeight(last); err != nil {
 		return err
 	}
 	for height := max(first, t.getLowestCurrentHeight()); height <= last; height++ {
@@ -177,7 +177,7 @@ func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
 }
 
 func (t *Tracker) addVote(signer quorum.ValidatorIndex, vote Vote) error {
-	if err := t.certifier.addVote(signer, vote); err != nil {
+	if err := t.certifier.AddVote(signer, vote); err != nil {
 		return err
 	}
 	return t.publishCertificates()

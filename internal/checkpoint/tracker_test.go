@@ -155,12 +155,12 @@ func TestFindCertificateFetchesMissedCertificates(t *testing.T) {
 
 func TestLiarsNeitherRaiseTheNetworkHeightNorStopANode(t *testing.T) {
 	fixture := protocoltest.NewFixture(t, 7)
-	certifier := newCertifier(fixture.Network.ValidatorSet, func(protocol.Height) (common.Hash, error) { return common.Hash{}, nil })
-	require.NoError(t, certifier.setExecutedHeight(1))
+	certifier := NewCertifier(fixture.Network.ValidatorSet, func(protocol.Height) (common.Hash, error) { return common.Hash{}, nil })
+	require.NoError(t, certifier.SetExecutedHeight(1))
 	for _, liar := range fixture.Signers[:2] {
 		for _, height := range []protocol.Height{1, math.MaxUint64} {
 			checkpoint := protocol.Checkpoint{Height: height, BlockHash: common.Hash{1}}
-			require.NoError(t, certifier.addVote(liar.Index(), Vote{checkpoint, liar.Sign(checkpoint.Statement())}))
+			require.NoError(t, certifier.AddVote(liar.Index(), Vote{checkpoint, liar.Sign(checkpoint.Statement())}))
 		}
 	}
 	require.Zero(t, certifier.getNetworkHeight())

@@ -2,7 +2,6 @@ package quorum
 
 import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 )
@@ -41,8 +40,7 @@ func (s *Set) VerifyCertificate(statement Statement, certificate Certificate, th
 	if last := signers[len(signers)-1]; int(last) >= s.Size() {
 		return errkind.Invalidf("signer index %d is outside the set of %d validators", last, s.Size())
 	}
-	signature := new(blst.P1Affine).Uncompress(certificate.Signature[:])
-	if signature == nil || !s.verifyAggregate(s.encodeMessage(statement), signature, signers) {
+	if !s.scheme.Verify(s.encodeMessage(statement), certificate.Signature, signers) {
 		return errkind.Invalidf("aggregate signature does not match the %s statement", statement.Domain)
 	}
 	return nil

@@ -9,8 +9,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-
-	blst "github.com/supranational/blst/bindings/go"
 )
 
 // MaxValidators bounds the set, and with it the signer bitmap of a certificate.
@@ -33,7 +31,8 @@ type Statement struct {
 type Set struct {
 	genesisHash [32]byte
 	epoch       Epoch
-	keys        []*blst.P2Affine
+	size        int
+	scheme      Scheme
 	indexByKey  map[PublicKey]ValidatorIndex
 	hash        [32]byte
 }
@@ -43,7 +42,8 @@ func NewSet(genesisHash [32]byte, epoch Epoch, members []Member) (*Set, error) {
 	if len(members) == 0 || len(members) > MaxValidators {
 		return nil, fmt.Errorf("validator count %d is outside 1..%d", len(members), MaxValidators)
 	}
-	set := &Set{genesisHash: genesisHash, epoch: epoch, indexByKey: make(map[PublicKey]ValidatorIndex)}
+	set := &Set{genesisHash: genesisHash, epoch: epoch, size: len(members), indexByKey: make(map[PublicKey]ValidatorIndex)}
+	var keys blsScheme
 	hasher := sha256.New()
 	for index, member := range members {
 		key, err := member.decodeVerifiedKey()
@@ -54,15 +54,27 @@ func NewSet(genesisHash [32]byte, epoch Epoch, members []Member) (*Set, error) {
 			return nil, fmt.Errorf("validators %d and %d have the same bls_public_key", first, index)
 		}
 		set.indexByKey[member.PublicKey] = ValidatorIndex(index)
-		set.keys = append(set.keys, key)
+		keys = append(keys, key)
 		hasher.Write(member.PublicKey[:])
 	}
 	hasher.Sum(set.hash[:0])
+	set.scheme = keys
 	return set, nil
 }
 
+// NewSetWithScheme returns a set of size validators at epoch 0 that uses scheme instead of BLS, and
+// the signer of each, which calls sign.
+func NewSetWithScheme(size int, scheme Scheme, sign func(signer ValidatorIndex, message []byte) Signature) (*Set, []*Signer) {
+	set := &Set{size: size, scheme: scheme}
+	var signers []*Signer
+	for index := range ValidatorIndex(size) {
+		signers = append(signers, &Signer{set: set, index: index, signMessage: func(message []byte) Signature { return sign(index, message) }})
+	}
+	return set, signers
+}
+
 // Size returns n, the number of validators.
-func (s *Set) Size() int { return len(s.keys) }
+func (s *Set) Size() int { return s.size }
 
 // Epoch returns the epoch of the set.
 func (s *Set) Epoch() Epoch { return s.epoch }
@@ -90,20 +102,20 @@ func (s *Set) encodeMessage(statement Statement) []byte {
 	return append(message, statement.Body...)
 }
 
-// verifyAggregate includes the subgroup check of signature.
-func (s *Set) verifyAggregate(message []byte, signature *blst.P1Affine, signers []ValidatorIndex) bool {
-	keys := make([]*blst.P2Affine, len(signers))
-	for position, signer := range signers {
-		keys[position] = s.keys[signer]
-	}
-	return signature.FastAggregateVerify(true, keys, message, signatureSuite)
+// VerifyVote reports whether signer, a member of s, signed statement. It costs one pairing check.
+func (s *Set) VerifyVote(statement Statement, signer ValidatorIndex, signature Signature) bool {
+	return s.scheme.IsWellFormed(&signature) && s.verifySignature(s.encodeMessage(statement), signer, &signature)
+}
+
+func (s *Set) verifySignature(message []byte, signer ValidatorIndex, signature *Signature) bool {
+	return s.scheme.Verify(message, s.scheme.Aggregate([]*Signature{signature}), []ValidatorIndex{signer})
 }
 
 // Signer signs statements as one member of a set.
 type Signer struct {
-	set   *Set
-	index ValidatorIndex
-	key   SecretKey
+	set         *Set
+	index       ValidatorIndex
+	signMessage func(message []byte) Signature
 }
 
 // NewSigner returns the signer for key, which must belong to a member of s.
@@ -112,7 +124,7 @@ func (s *Set) NewSigner(key SecretKey) (*Signer, error) {
 	if !isMember {
 		return nil, errors.New("the validator key is not in the genesis validator set")
 	}
-	return &Signer{set: s, index: index, key: key}, nil
+	return &Signer{set: s, index: index, signMessage: key.signMessage}, nil
 }
 
 // Index returns the signer's position in the set.
@@ -120,6 +132,5 @@ func (s *Signer) Index() ValidatorIndex { return s.index }
 
 // Sign returns the signer's vote for statement.
 func (s *Signer) Sign(statement Statement) Signature {
-	point := new(blst.P1Affine).Sign(s.key.scalar, s.set.encodeMessage(statement), signatureSuite)
-	return Signature(point.Serialize())
+	return s.signMessage(s.set.encodeMessage(statement))
 }

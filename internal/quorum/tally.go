@@ -3,8 +3,6 @@ package quorum
 import (
 	"maps"
 	"slices"
-
-	blst "github.com/supranational/blst/bindings/go"
 )
 
 // Aggregator creates tallies that share a record of which validators have sent a bad signature.
@@ -26,7 +24,7 @@ func NewAggregator(set *Set) *Aggregator {
 type Tally struct {
 	aggregator *Aggregator
 	message    []byte
-	votes      map[ValidatorIndex]*blst.P1Affine
+	votes      map[ValidatorIndex]*Signature
 
 	certificate    Certificate
 	certifiedCount int
@@ -34,7 +32,7 @@ type Tally struct {
 
 // NewTally returns an empty tally for statement.
 func (a *Aggregator) NewTally(statement Statement) *Tally {
-	return &Tally{aggregator: a, message: a.set.encodeMessage(statement), votes: make(map[ValidatorIndex]*blst.P1Affine)}
+	return &Tally{aggregator: a, message: a.set.encodeMessage(statement), votes: make(map[ValidatorIndex]*Signature)}
 }
 
 // AddVote records the first vote of signer, and reports whether it did. The transport must have
@@ -44,14 +42,13 @@ func (t *Tally) AddVote(signer ValidatorIndex, signature Signature) bool {
 	if int(signer) >= set.Size() || t.votes[signer] != nil {
 		return false
 	}
-	point := new(blst.P1Affine).Deserialize(signature[:])
-	if point == nil {
+	if !set.scheme.IsWellFormed(&signature) {
 		return false
 	}
-	if t.aggregator.isSuspect[signer] && !set.verifyAggregate(t.message, point, []ValidatorIndex{signer}) {
+	if t.aggregator.isSuspect[signer] && !set.verifySignature(t.message, signer, &signature) {
 		return false
 	}
-	t.votes[signer] = point
+	t.votes[signer] = &signature
 	return true
 }
 
@@ -76,7 +73,7 @@ func (t *Tally) Certify(threshold int) (Certificate, bool) {
 		for _, signer := range signers {
 			bitmap[signer/8] |= 1 << (signer % 8)
 		}
-		t.certificate = Certificate{Signers: bitmap, Signature: CompressedSignature(aggregate.Compress())}
+		t.certificate = Certificate{Signers: bitmap, Signature: *aggregate}
 		t.certifiedCount = len(signers)
 	}
 	return t.certificate, true
@@ -84,13 +81,14 @@ func (t *Tally) Certify(threshold int) (Certificate, bool) {
 
 // aggregateOrEvict returns the verified aggregate of the votes of signers. If the aggregate is
 // invalid it evicts at least one bad vote and returns nil.
-func (t *Tally) aggregateOrEvict(signers []ValidatorIndex) *blst.P1Affine {
-	var sum blst.P1Aggregate
-	for _, signer := range signers {
-		sum.Add(t.votes[signer], false)
+func (t *Tally) aggregateOrEvict(signers []ValidatorIndex) *CompressedSignature {
+	signatures := make([]*Signature, len(signers))
+	for position, signer := range signers {
+		signatures[position] = t.votes[signer]
 	}
-	if aggregate := sum.ToAffine(); t.aggregator.set.verifyAggregate(t.message, aggregate, signers) {
-		return aggregate
+	scheme := t.aggregator.set.scheme
+	if aggregate := scheme.Aggregate(signatures); scheme.Verify(t.message, aggregate, signers) {
+		return &aggregate
 	}
 	if len(signers) == 1 {
 		delete(t.votes, signers[0])
