@@ -10,7 +10,8 @@ import (
 )
 
 // Application builds, verifies and stores payloads. In every method, parent is the encoding of
-// the preceding payload, or nil at height 1; it need not be finalized or executed.
+// the preceding payload, or nil at height 1; it need not be finalized or executed. Calls of
+// BuildPayload and VerifyPayload are sequential, as are those of DeliverPayload; all others may overlap.
 type Application interface {
 	// BuildPayload returns a valid child of parent. It does not wait: the engine paces blocks.
 	BuildPayload(ctx context.Context, parent []byte) ([]byte, error)
@@ -22,6 +23,9 @@ type Application interface {
 	DeliverPayload(ctx context.Context, payload []byte) error
 	// LastDelivered returns the height and encoding of the last durable payload, or 0 and nil.
 	LastDelivered() (protocol.Height, []byte)
+	// ReadPayload returns the delivered payload at height, so that an engine can serve it without
+	// a copy of its own. The error wraps errkind.ErrUnavailable if the payload is not stored.
+	ReadPayload(height protocol.Height) ([]byte, error)
 }
 
 // Engine orders the payloads of one Application.

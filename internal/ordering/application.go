@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/payloadlog"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -108,6 +109,18 @@ func (a *Application) DeliverPayload(_ context.Context, encoding []byte) error {
 func (a *Application) LastDelivered() (protocol.Height, []byte) {
 	last := a.Log.Last().Load()
 	return last.Height, last.Encoding
+}
+
+// ReadPayload implements consensus.Application.
+func (a *Application) ReadPayload(height protocol.Height) ([]byte, error) {
+	if last := a.Log.Last().Load().Height; height == 0 || height > last {
+		return nil, errkind.Unavailablef("payload %d is outside the delivered heights 1..%d", height, last)
+	}
+	payload, err := a.Log.WaitPayload(context.Background(), height)
+	if err != nil {
+		return nil, err
+	}
+	return payload.Encoding, nil
 }
 
 func (a *Application) announceProposal(payload *protocol.SealedPayload) {

@@ -29,11 +29,15 @@ type fakeServices struct {
 func (*fakeServices) SelectPin(parent protocol.PayloadHeader) (protocol.Pin, *protocol.PinProof) {
 	return parent.Pin, nil
 }
+
 func (f *fakeServices) VerifyPin(protocol.PayloadHeader, *protocol.Payload) error { return f.pinErr }
-func (f *fakeServices) StorePin(*protocol.Payload) error                          { return f.pinErr }
+
+func (f *fakeServices) StorePin(*protocol.Payload) error { return f.pinErr }
+
 func (*fakeServices) SelectClaim(*protocol.SealedPayload, external.BlockRef) *protocol.AnchorClaim {
 	return nil
 }
+
 func (f *fakeServices) SelectTransactions(*protocol.SealedPayload) [][]byte { return f.transactions }
 func (*fakeServices) ObservePayload(*protocol.SealedPayload)                {}
 func (f *fakeServices) FinalizePayload(payload *protocol.SealedPayload) {

@@ -82,6 +82,10 @@ func (a *chainApplication) LastDelivered() (protocol.Height, []byte) {
 	return protocol.Height(len(payloads)), payloads[len(payloads)-1]
 }
 
+func (a *chainApplication) ReadPayload(height protocol.Height) ([]byte, error) {
+	return a.delivered.Load()[height-1], nil
+}
+
 // testValidator keeps its application and directory across restarts.
 type testValidator struct {
 	*chainApplication
