@@ -19,6 +19,9 @@ const (
 	ChannelExternalBlock         ChannelID = 4
 	ChannelAnchor                ChannelID = 5
 	ChannelCheckpointCertificate ChannelID = 6
+	ChannelConsensusVote         ChannelID = 16
+	ChannelConsensusBlock        ChannelID = 17
+	ChannelConsensusSync         ChannelID = 18
 )
 
 // maxReceiveQueueBytes bounds one peer's messages that wait for the handler of one bulk channel.

@@ -1,0 +1,109 @@
+package simplex
+
+import (
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+// Event is an input of a Machine.
+type Event interface{ isEvent() }
+
+// Tick reports that the time of Machine.GetDeadline has come.
+type Tick struct{}
+
+// Received carries a message from a Decoder. The transport has authenticated From, another validator.
+type Received struct {
+	From    quorum.ValidatorIndex
+	Message Message
+}
+
+// Connected reports a new link, before which messages to Peer may have been lost.
+type Connected struct{ Peer quorum.ValidatorIndex }
+
+// LogSynced completes a WriteLog.
+type LogSynced struct{}
+
+// PayloadBuilt completes a BuildPayload.
+type PayloadBuilt struct {
+	View    View
+	Parent  BlockRef
+	Payload []byte
+}
+
+// PayloadVerified completes a VerifyPayload. Err is nil, or wraps errkind.ErrInvalid or errkind.ErrUnavailable.
+type PayloadVerified struct {
+	Ref BlockRef
+	Err error
+}
+
+// Delivered completes a Deliver whose last payload is at Height.
+type Delivered struct{ Height protocol.Height }
+
+func (Tick) isEvent()            {}
+func (Received) isEvent()        {}
+func (Connected) isEvent()       {}
+func (LogSynced) isEvent()       {}
+func (PayloadBuilt) isEvent()    {}
+func (PayloadVerified) isEvent() {}
+func (Delivered) isEvent()       {}
+
+// Effect is an output of a Machine.
+type Effect interface{ isEffect() }
+
+// Send transmits a message to another validator. It may be lost.
+type Send struct {
+	To      quorum.ValidatorIndex
+	Message Message
+}
+
+// Broadcast is a Send to every other validator.
+type Broadcast struct{ Message Message }
+
+// WriteLog atomically adds Records to the log and deletes those with a view below PruneBelow, and
+// then syncs. At most one is incomplete.
+type WriteLog struct {
+	Records    []Record
+	PruneBelow View
+}
+
+// BuildPayload asks the application for the payload to propose in View.
+type BuildPayload struct {
+	View          View
+	Parent        BlockRef
+	ParentPayload []byte
+}
+
+// VerifyPayload asks the application for its verdict. Together with BuildPayload, at most
+// maxApplicationCalls are incomplete.
+type VerifyPayload struct {
+	Ref                    BlockRef
+	ParentPayload, Payload []byte
+}
+
+// Deliver syncs the headers and the finalization of Segment to the archive, and then delivers its
+// payloads. At most maxDeliveries are incomplete, and they complete in order.
+type Deliver struct{ Segment *Segment }
+
+// ReportEvidence publishes the first equivocation of a validator since the start.
+type ReportEvidence struct{ Evidence Evidence }
+
+// ReportLeaders publishes the distinct validators that are expected to propose next, soonest first.
+type ReportLeaders struct{ Leaders []quorum.ValidatorIndex }
+
+// ReportRecovery announces that this validator votes from View on.
+type ReportRecovery struct {
+	View View
+	// IsStalled is set if the network could not advance without this validator, which therefore
+	// relies on its log and the adopted votes.
+	IsStalled bool
+}
+
+func (Send) isEffect()           {}
+func (Broadcast) isEffect()      {}
+func (WriteLog) isEffect()       {}
+func (BuildPayload) isEffect()   {}
+func (VerifyPayload) isEffect()  {}
+func (Deliver) isEffect()        {}
+func (ReportEvidence) isEffect() {}
+func (ReportLeaders) isEffect()  {}
+func (ReportRecovery) isEffect() {}

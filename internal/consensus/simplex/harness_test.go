@@ -1,0 +1,208 @@
+package simplex
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/quorum/quorumtest"
+)
+
+// initialTimeout is the view timeout of a machine that has measured nothing.
+const initialTimeout = 2 * (initialViewDuration + jitterMargin)
+
+// harness scripts the peers of one machine, whose validator leads the views that are multiples of n.
+type harness struct {
+	t       testing.TB
+	network *protocol.Network
+	signers []*quorum.Signer
+	decoder *Decoder
+	self    quorum.ValidatorIndex
+	// peers holds the leaders of the views from 1 to n-1.
+	peers []quorum.ValidatorIndex
+
+	machine *Machine
+	now     time.Duration
+	log     []Record
+	// effects holds all effects since the last restart.
+	effects []Effect
+	// isDiskStalled leaves every WriteLog incomplete.
+	isDiskStalled bool
+	verdict       error
+}
+
+// newHarness returns a harness whose machine votes in view 1.
+func newHarness(t testing.TB, validatorCount int) *harness {
+	set, signers := quorumtest.NewSet(validatorCount)
+	network := &protocol.Network{ValidatorSet: set}
+	order := ComputeLeaderOrder(network)
+	h := &harness{t: t, network: network, signers: signers, decoder: NewDecoder(network), self: order[0], peers: order[1:]}
+	h.restartAndRecover()
+	return h
+}
+
+func (h *harness) restartMachine() {
+	h.effects = nil
+	h.machine = NewMachine(MachineConfig{
+		Network: h.network, Signer: h.signers[h.self], Codec: h.decoder.codec, MaxDirectBytes: 1 << 20, Seed: uint64(h.now), Records: h.log,
+	}, h.now)
+	h.stepMachine(Tick{})
+}
+
+// restartAndRecover restarts as if all validators had.
+func (h *harness) restartAndRecover() {
+	h.restartMachine()
+	h.answerPoll(RecoveryReply{IsRecovering: true})
+}
+
+func (h *harness) answerPoll(reply RecoveryReply) {
+	reply.Nonce = h.machine.recovery.poll.nonce
+	for _, peer := range h.peers {
+		h.receiveMessage(peer, &reply)
+	}
+}
+
+// stepMachine completes each request of the machine at once.
+func (h *harness) stepMachine(event Event) {
+	effects := slices.Clone(h.machine.Step(h.now, event))
+	h.effects = append(h.effects, effects...)
+	for _, effect := range effects {
+		switch effect := effect.(type) {
+		case WriteLog:
+			if !h.isDiskStalled {
+				h.log = slices.DeleteFunc(append(h.log, effect.Records...), func(r Record) bool { return r.View() < effect.PruneBelow })
+				h.stepMachine(LogSynced{})
+			}
+		case BuildPayload:
+			h.stepMachine(PayloadBuilt{View: effect.View, Parent: effect.Parent, Payload: fmt.Append(nil, "built at ", h.now)})
+		case VerifyPayload:
+			h.stepMachine(PayloadVerified{Ref: effect.Ref, Err: h.verdict})
+		case Deliver:
+			h.stepMachine(Delivered{effect.Segment.LastHeight()})
+		}
+	}
+}
+
+func (h *harness) advanceClock(duration time.Duration) {
+	end := h.now + duration
+	for h.machine.GetDeadline() <= end {
+		h.now = h.machine.GetDeadline()
+		h.stepMachine(Tick{})
+	}
+	h.now = end
+}
+
+func (h *harness) receiveMessage(from quorum.ValidatorIndex, message Message) {
+	decoded, err := h.decoder.DecodeMessage(EncodeMessage(message))
+	require.NoError(h.t, err)
+	h.stepMachine(Received{from, decoded})
+}
+
+func (h *harness) signVote(signer quorum.ValidatorIndex, ballot Ballot) *Vote {
+	return &Vote{ballot, h.signers[signer].Sign(ballot.Statement())}
+}
+
+func (h *harness) receiveVotes(ballot Ballot, signers ...quorum.ValidatorIndex) {
+	for _, signer := range signers {
+		h.receiveMessage(signer, &Update{View: ballot.View, Votes: []*Vote{h.signVote(signer, ballot)}})
+	}
+}
+
+func (h *harness) signCertificate(ballot Ballot) *Certificate {
+	tally := quorum.NewAggregator(h.network.ValidatorSet).NewTally(ballot.Statement())
+	for _, peer := range h.peers {
+		tally.AddVote(peer, h.signVote(peer, ballot).Signature)
+	}
+	votes, _ := tally.Certify(len(h.peers))
+	return &Certificate{ballot, votes}
+}
+
+func (h *harness) receiveCertificate(ballot Ballot) {
+	h.receiveMessage(h.peers[0], &Update{View: ballot.View + 1, Certificates: []*Certificate{h.signCertificate(ballot)}})
+}
+
+func (h *harness) nullifyViews(first, last View) {
+	for view := first; view <= last; view++ {
+		h.receiveCertificate(NewNullifyBallot(view))
+	}
+}
+
+func newBlock(view View, parent BlockRef, payload string) (*Block, BlockRef) {
+	block := &Block{Header{View: view, Parent: parent, Payload: dispersal.CommitDirect([]byte(payload))}, []byte(payload)}
+	return block, block.Header.ComputeRef()
+}
+
+func (h *harness) signHeader(header Header) SignedHeader {
+	return SignedHeader{header, h.signVote(h.machine.leaders.getLeader(header.View), Ballot{Notarize, header.ComputeRef()}).Signature}
+}
+
+func (h *harness) receiveProposal(view View, parent BlockRef, payload string) BlockRef {
+	block, ref := newBlock(view, parent, payload)
+	h.receiveMessage(h.machine.leaders.getLeader(view), &Proposal{h.signHeader(block.Header), block.Payload})
+	return ref
+}
+
+// buildSegment returns a finalized chain with one block in each view from 1 to blockCount.
+func (h *harness) buildSegment(blockCount int) *Segment {
+	segment, last := &Segment{}, BlockRef{}
+	for view := range View(blockCount) {
+		var block *Block
+		block, last = newBlock(view+1, last, fmt.Sprint("payload ", view+1))
+		segment.Headers, segment.Payloads = append(segment.Headers, block.Header), append(segment.Payloads, block.Payload)
+	}
+	segment.Finalization = h.signCertificate(Ballot{Finalize, last})
+	return segment
+}
+
+func listEffects[T Effect](h *harness) (matches []T) {
+	for _, effect := range h.effects {
+		if match, isMatch := effect.(T); isMatch {
+			matches = append(matches, match)
+		}
+	}
+	return matches
+}
+
+// listSent returns the sent and the broadcast messages of one type.
+func listSent[T Message](h *harness) (matches []T) {
+	for _, effect := range h.effects {
+		var message Message
+		switch effect := effect.(type) {
+		case Send:
+			message = effect.Message
+		case Broadcast:
+			message = effect.Message
+		}
+		if match, isMatch := message.(T); isMatch {
+			matches = append(matches, match)
+		}
+	}
+	return matches
+}
+
+// listSentBallots returns the distinct ballots of view for which the machine sent a vote.
+func (h *harness) listSentBallots(view View) (ballots []Ballot) {
+	for _, update := range listSent[*Update](h) {
+		for _, vote := range update.Votes {
+			if vote.View == view && !slices.Contains(ballots, vote.Ballot) {
+				ballots = append(ballots, vote.Ballot)
+			}
+		}
+	}
+	return ballots
+}
+
+func (h *harness) listDelivered() (payloads []string) {
+	for _, deliver := range listEffects[Deliver](h) {
+		for _, payload := range deliver.Segment.Payloads {
+			payloads = append(payloads, string(payload))
+		}
+	}
+	return payloads
+}

@@ -1,0 +1,208 @@
+package simplex
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/quorum/quorumtest"
+)
+
+func TestStuckValidatorResendsNullifyAndEntryCertificate(t *testing.T) {
+	h := newHarness(t, 4)
+	h.nullifyViews(1, 1)
+	h.advanceClock(initialTimeout)
+	for _, interrupt := range []func(){func() { h.effects = nil }, h.restartMachine} {
+		interrupt()
+		h.advanceClock(initialTimeout)
+		require.Equal(t, []Ballot{NewNullifyBallot(2)}, h.listSentBallots(2))
+		updates := listSent[*Update](h)
+		require.Contains(t, updates[len(updates)-1].Certificates, h.signCertificate(NewNullifyBallot(1)))
+	}
+}
+
+func TestViewBothNotarizedAndNullifiedFetchesTheOtherCertificate(t *testing.T) {
+	_, first := newBlock(1, genesisRef, "a")
+	for _, test := range []struct {
+		held, missing Ballot
+		parent        BlockRef
+	}{
+		{Ballot{Notarize, first}, NewNullifyBallot(1), genesisRef},
+		{NewNullifyBallot(1), Ballot{Notarize, first}, first},
+	} {
+		h := newHarness(t, 4)
+		h.receiveProposal(1, genesisRef, "a")
+		h.receiveCertificate(test.held)
+		ref := h.receiveProposal(2, test.parent, "b")
+		h.advanceClock(fetchDelay)
+		require.Empty(t, h.listSentBallots(2))
+		require.Contains(t, h.effects, Send{h.peers[1], &CertificateRequest{1}})
+		h.receiveCertificate(test.missing)
+		require.Equal(t, []Ballot{{Notarize, ref}}, h.listSentBallots(2))
+
+		h.effects = nil
+		h.receiveMessage(h.peers[2], &CertificateRequest{1})
+		require.Subset(t, listSent[*Update](h)[0].Certificates, []*Certificate{h.signCertificate(test.held), h.signCertificate(test.missing)})
+	}
+}
+
+func TestLateNotarizationDoesNotRestartTheView(t *testing.T) {
+	h := newHarness(t, 4)
+	ref := h.receiveProposal(1, genesisRef, "a")
+	h.nullifyViews(1, 1)
+	h.receiveProposal(2, genesisRef, "b")
+	h.advanceClock(initialTimeout + payloadByteTime - time.Millisecond)
+	h.receiveCertificate(Ballot{Notarize, ref})
+	require.Contains(t, h.listSentBallots(1), Ballot{Finalize, ref})
+	require.NotContains(t, h.listSentBallots(2), NewNullifyBallot(2))
+	h.advanceClock(time.Millisecond)
+	require.Contains(t, h.listSentBallots(2), NewNullifyBallot(2))
+}
+
+func TestProposingNeedsNoFinalizedOrDeliveredParent(t *testing.T) {
+	h := newHarness(t, 4)
+	parent, ref := newBlock(999, BlockRef{View: 998, Height: 500}, "parent")
+	h.receiveCertificate(Ballot{Notarize, ref})
+	h.receiveMessage(h.peers[0], parent)
+	require.Equal(t, []BuildPayload{{View: 1000, Parent: ref, ParentPayload: parent.Payload}}, listEffects[BuildPayload](h))
+	require.Len(t, listSent[*Proposal](h), 1)
+	require.Empty(t, h.listDelivered())
+}
+
+func TestFastSkipsAreBoundedDuringAStall(t *testing.T) {
+	h := newHarness(t, 4)
+	h.machine.leaders.recordFailure(2)
+	for view := View(1); view < 40; view++ {
+		h.nullifyViews(view, view)
+		isSkipped := view%4 == 2 && view <= h.machine.leaders.skipHorizon
+		require.Equal(t, isSkipped, slices.Contains(h.listSentBallots(view), NewNullifyBallot(view)), "view %d", view)
+	}
+}
+
+func checkSilenceAfterVotes(tracker *leaderTracker, voterCount int) {
+	tracker.scheduleSilenceCheck(time.Second, time.Millisecond)
+	for _, validator := range tracker.order[:voterCount] {
+		tracker.recordVote(validator, time.Second)
+	}
+	tracker.checkSilence()
+}
+
+func TestSuspicionExpires(t *testing.T) {
+	tracker := newHarness(t, 4).machine.leaders
+	tracker.recordFailure(1)
+	require.Len(t, tracker.listExcluded(baseExclusionViews), 1)
+	require.Empty(t, tracker.listExcluded(baseExclusionViews+1))
+
+	checkSilenceAfterVotes(tracker, 2)
+	require.Empty(t, tracker.listExcluded(unknownView), "fewer than a quorum voted")
+	checkSilenceAfterVotes(tracker, 3)
+	require.Equal(t, tracker.order[3:], tracker.listExcluded(unknownView))
+	tracker.recordVote(tracker.order[3], 2*time.Second)
+	require.Empty(t, tracker.listExcluded(unknownView))
+}
+
+func TestAtMostFLeadersAreExcluded(t *testing.T) {
+	tracker := newHarness(t, 150).machine.leaders
+	for view := range View(150) {
+		tracker.recordFailure(view)
+	}
+	require.Len(t, tracker.listExcluded(150), 49)
+	checkSilenceAfterVotes(tracker, 100)
+	require.Len(t, tracker.listExcluded(150), 49)
+}
+
+func TestReportedLeadersOmitSkippedViewsAndSeenProposals(t *testing.T) {
+	h := newHarness(t, 7)
+	h.machine.leaders.recordFailure(2)
+	h.nullifyViews(4, 4)
+	h.receiveProposal(1, genesisRef, "a")
+	reports := listEffects[ReportLeaders](h)
+	require.Equal(t, []quorum.ValidatorIndex{h.peers[2], h.peers[4], h.peers[5], h.self, h.peers[0]}, reports[len(reports)-1].Leaders)
+}
+
+func TestFarFutureViewAllocatesNothing(t *testing.T) {
+	h := newHarness(t, 4)
+	roundCount := len(h.machine.rounds)
+	for _, view := range []View{1001, math.MaxUint64} {
+		h.receiveVotes(NewNullifyBallot(view), h.peers[0])
+		h.receiveMessage(h.peers[0], &BlockRequest{h.receiveProposal(view, genesisRef, "a")})
+		h.receiveMessage(h.peers[0], &CertificateRequest{view})
+	}
+	h.receiveMessage(h.peers[0], &Update{Certificates: []*Certificate{{Ballot: NewNullifyBallot(1001)}}})
+	require.Len(t, h.machine.rounds, roundCount)
+	require.Empty(t, h.machine.blocks)
+}
+
+func TestWithheldBlockAndCertificateAreRequestedFromOtherPeers(t *testing.T) {
+	h := newHarness(t, 4)
+	h.advanceClock(10 * time.Second)
+	_, ref := newBlock(1, genesisRef, "withheld")
+	h.receiveCertificate(Ballot{Notarize, ref})
+	h.advanceClock(10 * time.Second)
+	for _, peer := range h.peers {
+		require.Contains(t, h.effects, Send{peer, &CertificateRequest{1}})
+		require.Contains(t, h.effects, Send{peer, &BlockRequest{ref}})
+	}
+}
+
+// countingScheme counts the checks that would each be a pairing.
+type countingScheme struct {
+	quorumtest.Scheme
+	checkCount int
+}
+
+func (s *countingScheme) Verify(message []byte, aggregate quorum.CompressedSignature, signers []quorum.ValidatorIndex) bool {
+	s.checkCount++
+	return s.Scheme.Verify(message, aggregate, signers)
+}
+
+func TestForgedVotesDoNotForceSingleChecks(t *testing.T) {
+	h, scheme := newHarness(t, 150), &countingScheme{}
+	h.network.ValidatorSet, h.signers = quorum.NewSetWithScheme(150, scheme, scheme.Sign)
+	h.restartAndRecover()
+	for view := View(1); view <= 5; view++ {
+		scheme.checkCount = 0
+		for _, liar := range h.peers[:49] {
+			h.receiveMessage(liar, &Update{Votes: []*Vote{{Ballot: NewNullifyBallot(view)}}})
+		}
+		h.receiveVotes(NewNullifyBallot(view), h.peers[49:]...)
+		require.Equal(t, view+1, h.machine.view)
+		if view > 2 {
+			require.Equal(t, 1, scheme.checkCount)
+		}
+	}
+}
+
+func TestRelayedShardCarriesOnlyAVerifiedSignature(t *testing.T) {
+	h := newHarness(t, 7)
+	commitment, shards := h.decoder.codec.EncodePayload([]byte("a"))
+	signed := h.signHeader(Header{View: 1, Payload: commitment})
+	h.receiveMessage(h.peers[1], &ProposalShard{signed, shards[h.peers[1]]})
+	h.receiveMessage(h.peers[0], &ProposalShard{SignedHeader{Header: signed.Header}, shards[h.self]})
+	require.Equal(t, []*ProposalShard{{signed, shards[h.self]}}, listSent[*ProposalShard](h))
+}
+
+func TestUnavailablePayloadIsVerifiedAgain(t *testing.T) {
+	h := newHarness(t, 4)
+	h.verdict = errkind.ErrUnavailable
+	ref := h.receiveProposal(1, genesisRef, "a")
+	require.Empty(t, h.listSentBallots(1))
+	h.verdict = nil
+	h.advanceClock(verifyRetryInterval)
+	require.Equal(t, []Ballot{{Notarize, ref}}, h.listSentBallots(1))
+}
+
+func TestRepliesToOnePeerAreRateLimited(t *testing.T) {
+	h := newHarness(t, 150)
+	request := &BlockRequest{h.receiveProposal(1, genesisRef, string(make([]byte, 1<<20)))}
+	for range 100 {
+		h.receiveMessage(h.peers[1], request)
+	}
+	h.receiveMessage(h.peers[2], request)
+	require.Len(t, listSent[*Block](h), 2)
+}

@@ -1,0 +1,58 @@
+package simplex
+
+import (
+	"time"
+
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	// banDuration is how long the sender of a bad signature is ignored. It bounds the pairing
+	// checks that a liar can waste.
+	banDuration = time.Minute
+	// replyBytesPerSecond bounds the machine's replies. Each peer has an equal share, and may be
+	// replyBurst ahead of it.
+	replyBytesPerSecond = 64 << 20
+	replyBurst          = time.Second
+	// minReplyBytes is the least that a reply is charged.
+	minReplyBytes = maxMessageCertificates * maxItemBytes
+)
+
+type peerState struct {
+	// view is what the peer last claimed.
+	view        View
+	bannedUntil time.Duration
+	// repliesPaidAt is when the peer's share will have covered the replies so far.
+	repliesPaidAt  time.Duration
+	hasEquivocated bool
+}
+
+func (m *Machine) banPeer(peer quorum.ValidatorIndex) {
+	m.peers[peer].bannedUntil = m.now + banDuration
+}
+
+func (m *Machine) isBanned(peer quorum.ValidatorIndex) bool { return m.now < m.peers[peer].bannedUntil }
+
+// reserveReply reports whether the share of peer allows a reply with payloadBytes, and charges it.
+func (m *Machine) reserveReply(peer quorum.ValidatorIndex, payloadBytes int) bool {
+	state := &m.peers[peer]
+	if state.repliesPaidAt > m.now+replyBurst {
+		return false
+	}
+	cost := time.Duration(minReplyBytes+payloadBytes) * time.Second / time.Duration(replyBytesPerSecond/len(m.peers))
+	state.repliesPaidAt = max(state.repliesPaidAt, m.now) + cost
+	return true
+}
+
+// sendToRandomPeer sends message to one peer for which isEligible holds, if there is any.
+func (m *Machine) sendToRandomPeer(message Message, isEligible func(quorum.ValidatorIndex) bool) {
+	var eligible []quorum.ValidatorIndex
+	for peer := range quorum.ValidatorIndex(len(m.peers)) {
+		if peer != m.self && !m.isBanned(peer) && isEligible(peer) {
+			eligible = append(eligible, peer)
+		}
+	}
+	if len(eligible) > 0 {
+		m.emit(Send{eligible[m.random.IntN(len(eligible))], message})
+	}
+}

@@ -1,0 +1,119 @@
+package simplex
+
+import (
+	"math"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	unknownView = View(math.MaxUint64)
+	// stallTimeoutCount is how many view timeouts without a new certificate suggest a stall.
+	stallTimeoutCount = 2
+)
+
+// recovery keeps a validator from voting after a start, because its disk may be old or empty.
+// A first poll of a quorum bounds the views in which a lost vote can exist. The validator waits
+// until the network has passed them, unless a further poll shows that it does not advance.
+type recovery struct {
+	isActive bool
+	// firstSafeView is the lowest view in which to vote. It is unknownView until the first poll ends.
+	firstSafeView View
+	// resumedView is the view in which recovery ended.
+	resumedView View
+	// poll is nil between polls. pollAt is when to start the next, or to repeat the requests.
+	poll   *poll
+	pollAt time.Duration
+}
+
+// poll counts this validator among those that replied and are recovering.
+type poll struct {
+	nonce           uint64
+	hasReplied      map[quorum.ValidatorIndex]bool
+	recoveringCount int
+}
+
+func (m *Machine) advanceRecovery() {
+	r := &m.recovery
+	switch {
+	case !r.isActive:
+	case m.view >= r.firstSafeView:
+		m.finishRecovery(false)
+	case r.poll != nil && len(r.poll.hasReplied) >= m.set.Quorum():
+		m.finishPoll()
+	case m.isDue(r.pollAt):
+		if r.poll == nil {
+			r.poll = &poll{nonce: m.random.Uint64(), hasReplied: map[quorum.ValidatorIndex]bool{m.self: true}, recoveringCount: 1}
+		}
+		for peer := range quorum.ValidatorIndex(len(m.peers)) {
+			m.sendRecoveryRequest(peer)
+		}
+		r.pollAt = m.now + m.timing.getRetryInterval()
+		m.scheduleRules()
+	}
+}
+
+func (m *Machine) finishPoll() {
+	r := &m.recovery
+	if r.firstSafeView != unknownView || r.poll.recoveringCount > m.set.Size()-m.set.Quorum() {
+		r.firstSafeView = 0
+		m.finishRecovery(true)
+		return
+	}
+	// A lost vote is at most one view above a certificate, or one horizon above a finalization. An
+	// honest signer of that certificate has replied. It signed either in its current view, which
+	// is at most highestCertifiedView+1, or at most one horizon above its finalized view.
+	r.firstSafeView = m.highestCertifiedView + m.leaders.skipHorizon + 2
+	m.postponeStallPoll()
+	m.scheduleRules()
+}
+
+// postponeStallPoll cancels any poll but the first, because the network has advanced.
+func (m *Machine) postponeStallPoll() {
+	if r := &m.recovery; r.isActive && r.firstSafeView != unknownView {
+		r.poll, r.pollAt = nil, m.now+stallTimeoutCount*m.timing.getViewTimeout()
+	}
+}
+
+func (m *Machine) finishRecovery(isStalled bool) {
+	m.recovery.isActive, m.recovery.poll, m.recovery.resumedView = false, nil, m.view
+	m.emit(ReportRecovery{View: m.view, IsStalled: isStalled})
+}
+
+func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {
+	if p := m.recovery.poll; p != nil && !p.hasReplied[peer] {
+		m.emit(Send{peer, &RecoveryRequest{p.nonce}})
+	}
+}
+
+func (m *Machine) serveRecovery(from quorum.ValidatorIndex, request *RecoveryRequest) {
+	if m.reserveReply(from, 0) {
+		m.emit(Send{from, &RecoveryReply{
+			Nonce: request.Nonce, IsRecovering: m.recovery.isActive, Certificates: m.listLatestCertificates(), Votes: m.listRecentVotes(from),
+		}})
+	}
+}
+
+func (m *Machine) handleRecoveryReply(from quorum.ValidatorIndex, reply *RecoveryReply) {
+	p := m.recovery.poll
+	if p == nil || p.nonce != reply.Nonce || p.hasReplied[from] {
+		return
+	}
+	m.receiveCertificates(from, reply.Certificates)
+	for _, vote := range reply.Votes {
+		if r := m.rounds[vote.View]; vote.View <= m.finalized.View || (r != nil && r.ownVotes[vote.Kind] != nil) {
+			continue
+		}
+		if !m.verifyVote(m.self, vote) {
+			m.banPeer(from)
+			return
+		}
+		m.logOwnVote(vote)
+	}
+	p.hasReplied[from] = true
+	if reply.IsRecovering {
+		p.recoveringCount++
+	}
+	m.scheduleRules()
+}

@@ -1,0 +1,98 @@
+package simplex
+
+import (
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	// controlQueueLength and payloadQueueLength bound the messages that wait for the machine.
+	// A full queue blocks the sender's link.
+	controlQueueLength = 1024
+	payloadQueueLength = 64
+)
+
+// transport carries decoded messages between the mesh and the runtime.
+type transport struct {
+	decoder *Decoder
+	logger  *slog.Logger
+	// Segments have a channel of their own, so that catch-up never fills the queue of the shards.
+	voteChannel, blockChannel, syncChannel *p2p.Channel
+
+	controlEvents, payloadEvents, segmentRequests chan Event
+	// isStarted is unset before Run. Messages are dropped then, so that they do not block the links.
+	isStarted atomic.Bool
+	stopped   chan struct{}
+}
+
+func newTransport(config Config) *transport {
+	t := &transport{
+		decoder: NewDecoder(config.Network), logger: config.Logger, stopped: make(chan struct{}),
+		controlEvents: make(chan Event, controlQueueLength), payloadEvents: make(chan Event, payloadQueueLength),
+		segmentRequests: make(chan Event),
+	}
+	openChannel := func(id p2p.ChannelID, maxMessageBytes int) (channel *p2p.Channel) {
+		return config.Mesh.OpenChannel(p2p.ChannelConfig{
+			ID: id, MaxMessageBytes: maxMessageBytes, Bulk: id != p2p.ChannelConsensusVote,
+			Handle: func(from quorum.ValidatorIndex, encoding []byte) { t.receiveMessage(channel, from, encoding) },
+		})
+	}
+	maxBlockBytes := config.Network.MaxPayloadBytes() + maxControlMessageBytes
+	t.voteChannel = openChannel(p2p.ChannelConsensusVote, maxControlMessageBytes)
+	t.blockChannel = openChannel(p2p.ChannelConsensusBlock, maxBlockBytes)
+	t.syncChannel = openChannel(p2p.ChannelConsensusSync, maxBlockBytes+targetSegmentBytes+maxSegmentHeaders*maxItemBytes)
+	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
+		select {
+		case t.controlEvents <- Connected{peer}:
+		default: // The handler must not block. The periodic rebroadcast covers the loss.
+		}
+	})
+	return t
+}
+
+// getRoute returns the channel that carries message, and the queue in which it waits on arrival.
+func (t *transport) getRoute(message Message) (*p2p.Channel, chan<- Event) {
+	switch message.(type) {
+	case *Proposal, *ProposalShard, *Block:
+		return t.blockChannel, t.payloadEvents
+	case *Segment:
+		return t.syncChannel, t.payloadEvents
+	case *SegmentRequest:
+		return t.syncChannel, t.segmentRequests
+	default:
+		return t.voteChannel, t.controlEvents
+	}
+}
+
+func (t *transport) receiveMessage(channel *p2p.Channel, from quorum.ValidatorIndex, encoding []byte) {
+	if !t.isStarted.Load() {
+		return
+	}
+	message, err := t.decoder.DecodeMessage(encoding)
+	if err != nil {
+		t.logger.Debug("dropped a malformed consensus message", "peer", from, "error", err)
+		return
+	}
+	if expected, queue := t.getRoute(message); channel == expected {
+		select {
+		case queue <- Received{from, message}:
+		case <-t.stopped:
+		}
+	}
+}
+
+// sendMessage returns the size of the encoding.
+func (t *transport) sendMessage(to quorum.ValidatorIndex, message Message) int {
+	channel, _ := t.getRoute(message)
+	encoding := EncodeMessage(message)
+	channel.Send(to, encoding)
+	return len(encoding)
+}
+
+func (t *transport) broadcastMessage(message Message) {
+	channel, _ := t.getRoute(message)
+	channel.Broadcast(EncodeMessage(message))
+}
