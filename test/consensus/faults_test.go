@@ -1,0 +1,35 @@
+// Package consensus holds the long runs of the deterministic consensus simulation. They use one
+// thread each, so they run without the race detector.
+package consensus
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/consensus/simplex/simulation"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 200, "number of seeds of TestRandomFaults")
+	isTracing = flag.Bool("effects", false, "print every effect and fault of TestRandomFaults")
+)
+
+func TestRandomFaults(t *testing.T) {
+	var trace io.Writer
+	if *isTracing {
+		trace = os.Stdout
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, simulation.RunSeed(seed, trace),
+				"replay: go test ./test/consensus -run TestRandomFaults -seed %d -seeds 1 -effects", seed)
+		})
+	}
+}

@@ -1,0 +1,142 @@
+package consensus
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/consensus/simplex/simulation"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	validatorCount = 150
+	faultyCount    = 49
+)
+
+var (
+	isMeasuring    = flag.Bool("measure", false, "run TestMeasureLatency and TestCompareDesigns, which print simulated figures")
+	blockInterval  = flag.Duration("interval", 200*time.Millisecond, "block interval of the simulated regions")
+	maxDirectBytes = flag.Int("direct-bytes", 3<<20, "largest total upload of a leader that is not coded")
+)
+
+// startRegions returns a healthy network of 150 validators in three regions, after a warm-up. A
+// 200 ms block has 0.5 MB and executes in 100 ms.
+func startRegions(t *testing.T) *simulation.Simulation {
+	roundTripMilliseconds := [3][3]time.Duration{{1, 40, 150}, {40, 1, 110}, {150, 110, 1}}
+	getRegion := func(index quorum.ValidatorIndex) int { return min(int(index)/64, 1) + int(index)/(64+49) }
+	s := simulation.New(simulation.Config{
+		Seed: *firstSeed, ValidatorCount: validatorCount, BlockInterval: *blockInterval, MaxDirectBytes: *maxDirectBytes,
+		GetDelay: func(from, to quorum.ValidatorIndex) time.Duration {
+			return roundTripMilliseconds[getRegion(from)][getRegion(to)] * time.Millisecond / 2
+		},
+		Jitter: 5 * time.Millisecond, TransactionBytesPerSecond: 2_500_000,
+		SyncTime: 3 * time.Millisecond, PayloadTime: 10 * time.Millisecond, ExecutionTimePerByte: 200 * time.Nanosecond,
+	})
+	// Distant validators find the network running at their start, and so skip one horizon of views.
+	require.NoError(t, s.RunFor(12*time.Second))
+	return s
+}
+
+func listRandomValidators() (indexes []quorum.ValidatorIndex) {
+	for _, index := range rand.New(rand.NewPCG(*firstSeed, 0)).Perm(validatorCount)[:faultyCount] {
+		indexes = append(indexes, quorum.ValidatorIndex(index))
+	}
+	return indexes
+}
+
+func crashValidators(s *simulation.Simulation, indexes []quorum.ValidatorIndex) {
+	for _, index := range indexes {
+		s.CrashValidator(index)
+	}
+}
+
+func measureWindow(t *testing.T, s *simulation.Simulation, name string, duration time.Duration) simulation.Measurement {
+	m, err := s.MeasureWindow(duration)
+	require.NoError(t, err)
+	t.Logf("simulated %s, %s: p50 %d ms, p99 %d ms, longest gap %d ms, %d blocks in %s",
+		t.Name(), name, m.P50.Milliseconds(), m.P99.Milliseconds(), m.MaxBlockGap.Milliseconds(), m.BlockCount, duration)
+	return m
+}
+
+// The limits are in simulated time, so the speed of the machine does not matter.
+func TestAdjacentLeadersFailAtOnce(t *testing.T) {
+	s := startRegions(t)
+	require.Less(t, measureWindow(t, s, "healthy", 3*time.Second).P99, time.Second)
+	crashValidators(s, s.ListLeaders()[:faultyCount])
+	require.Less(t, measureWindow(t, s, "onset", 3*time.Second).MaxBlockGap, 1500*time.Millisecond)
+	require.Less(t, measureWindow(t, s, "steady", 5*time.Second).P99, 800*time.Millisecond)
+}
+
+func TestMeasureLatency(t *testing.T) {
+	if !*isMeasuring {
+		t.Skip("needs -measure")
+	}
+	setLies := func(lie simulation.Lie) func(*simulation.Simulation) {
+		return func(s *simulation.Simulation) {
+			for _, index := range listRandomValidators() {
+				s.SetLie(index, lie)
+			}
+		}
+	}
+	for name, injectFault := range map[string]func(*simulation.Simulation){
+		"healthy":       func(*simulation.Simulation) {},
+		"random down":   func(s *simulation.Simulation) { crashValidators(s, listRandomValidators()) },
+		"adjacent down": func(s *simulation.Simulation) { crashValidators(s, s.ListLeaders()[:faultyCount]) },
+		"region down": func(s *simulation.Simulation) {
+			for offset := range quorum.ValidatorIndex(faultyCount) {
+				s.CrashValidator(64 + offset)
+			}
+		},
+		"lie never propose": setLies(simulation.NeverPropose),
+		"lie propose late":  setLies(simulation.ProposeLate),
+		"lie equivocate":    setLies(simulation.Equivocate),
+		"lie withhold":      setLies(simulation.Withhold),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startRegions(t)
+			injectFault(s)
+			measureWindow(t, s, "0-10 s", 10*time.Second)
+			measureWindow(t, s, "10-40 s", 30*time.Second)
+			if strings.HasPrefix(name, "lie") { // A liar is excluded only after its first turn.
+				measureWindow(t, s, "40-60 s", 20*time.Second)
+				measureWindow(t, s, "60-90 s", 30*time.Second)
+			}
+		})
+	}
+}
+
+// TestCompareDesigns runs TestMeasureLatency with other parameters, and with the other ways to skip
+// failed leaders as mutations.
+func TestCompareDesigns(t *testing.T) {
+	if !*isMeasuring {
+		t.Skip("needs -measure")
+	}
+	const skipCondition = "len(upcoming) < skipLeadCount"
+	for name, design := range map[string]struct {
+		skipCondition, faults, argument string
+	}{
+		"timeouts only":    {"false", "random|adjacent", "-v"},
+		"nullify on entry": {"view == m.view", "random|adjacent", "-v"},
+		"direct dispersal": {skipCondition, "healthy|random", fmt.Sprint("-direct-bytes=", math.MaxInt32)},
+		"interval 50 ms":   {skipCondition, "healthy|random", "-interval=50ms"},
+		"interval 150 ms":  {skipCondition, "healthy|random", "-interval=150ms"},
+		"interval 300 ms":  {skipCondition, "healthy|random", "-interval=300ms"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			output, err := runMutated(t, mutation{"consensus/simplex/leaders.go", skipCondition, design.skipCondition},
+				"-v", "-run", "TestMeasureLatency/("+design.faults+")", "-measure", design.argument)
+			require.NoError(t, err, output)
+			t.Log("\n" + strings.Join(regexp.MustCompile("simulated .*").FindAllString(output, -1), "\n"))
+		})
+	}
+}
