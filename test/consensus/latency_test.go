@@ -97,7 +97,7 @@ func TestMeasureLatency(t *testing.T) {
 		},
 		"lie never propose": setLies(simulation.NeverPropose),
 		"lie propose late":  setLies(simulation.ProposeLate),
-		"lie equivocate":    setLies(simulation.Equivocate),
+		"lie propose twice": setLies(simulation.ProposeTwice),
 		"lie withhold":      setLies(simulation.Withhold),
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -78,8 +78,10 @@ func (t *leaderTracker) recordVote(signer quorum.ValidatorIndex, now time.Durati
 	t.records[signer].lastVoteAt, t.records[signer].isSilent = now, false
 }
 
-func (t *leaderTracker) recordFailure(view View) {
-	record := &t.records[t.getLeader(view)]
+func (t *leaderTracker) recordFailure(view View) { t.excludeLeader(t.getLeader(view), view) }
+
+func (t *leaderTracker) excludeLeader(leader quorum.ValidatorIndex, view View) {
+	record := &t.records[leader]
 	record.failureCount = min(record.failureCount+1, maxFailureCount)
 	record.excludedUntil = view + baseExclusionViews<<(3*(record.failureCount-1))
 }

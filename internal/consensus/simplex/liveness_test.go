@@ -187,6 +187,26 @@ func TestRelayedShardCarriesOnlyAVerifiedSignature(t *testing.T) {
 	require.Equal(t, []*ProposalShard{{signed, shards[h.self]}}, listSent[*ProposalShard](h))
 }
 
+func TestVotesForASecondProposalNullifyTheViewAtOnce(t *testing.T) {
+	h := newHarness(t, 7)
+	h.receiveProposal(1, genesisRef, "a")
+	_, second := newBlock(1, genesisRef, "b")
+	h.receiveVotes(Ballot{Notarize, second}, h.peers[1:3]...)
+	require.NotContains(t, h.listSentBallots(1), NewNullifyBallot(1))
+	h.receiveVotes(Ballot{Notarize, second}, h.peers[3])
+	require.Contains(t, h.listSentBallots(1), NewNullifyBallot(1))
+}
+
+func TestFaultyLeadersAtMostDoubleTheTimeout(t *testing.T) {
+	h := newHarness(t, 150)
+	for view := View(1); view <= 49; view++ {
+		h.receiveProposal(view, genesisRef, "")
+		h.advanceClock(2 * initialTimeout)
+		require.Contains(t, h.listSentBallots(view), NewNullifyBallot(view))
+		h.nullifyViews(view, view)
+	}
+}
+
 func TestUnavailablePayloadIsVerifiedAgain(t *testing.T) {
 	h := newHarness(t, 4)
 	h.verdict = errkind.ErrUnavailable

@@ -210,10 +210,16 @@ func (m *Machine) assessLeader() {
 		m.leaders.recordSuccess(m.view)
 	}
 	if m.notarized.View == m.view {
-		m.timing.reduceBackoff(duration, m.notarized.Height <= m.finalized.Height+maxFinalizationLag)
+		// While notarized blocks are not finalized, some validator is still timing out.
+		if m.notarized.Height <= m.finalized.Height+maxFinalizationLag {
+			m.timing.reduceBackoff(duration)
+		}
 		m.timing.recordViewDuration(m.leaders.getLeader(m.view), duration)
 	}
 }
+
+// isStalled reports whether more views have passed without a finalization than faulty leaders explain.
+func (m *Machine) isStalled() bool { return m.view > m.finalized.View+m.leaders.skipHorizon }
 
 // checkTimeout gives up on the current view, and then repeats what peers need to leave it.
 func (m *Machine) checkTimeout() {
@@ -227,9 +233,9 @@ func (m *Machine) checkTimeout() {
 	if !r.hasTimedOut {
 		r.hasTimedOut = true
 		m.leaders.scheduleSilenceCheck(m.now, m.timing.getVoteSpread())
-		// Without a proposal the leader is the likely cause, unless more views failed than leaders can.
-		if r.hasProposal() || m.view > m.notarized.View+m.leaders.skipHorizon {
-			m.timing.increaseBackoff()
+		// Without a proposal the leader is the likely cause.
+		if r.hasProposal() || m.isStalled() {
+			m.timing.increaseBackoff(m.isStalled())
 		}
 	}
 	m.timeoutAt = m.now + m.timing.getRetryInterval()

@@ -118,7 +118,7 @@ func (m *Machine) admitCandidate(from quorum.ValidatorIndex, signed SignedHeader
 	if len(r.candidates) > 0 {
 		r.isLeaderFaulty = true
 	} else if r.hasTimedOut {
-		m.timing.increaseBackoff()
+		m.timing.increaseBackoff(m.isStalled())
 	}
 	c := &candidate{SignedHeader: signed, ref: vote.BlockRef, assembler: m.codec.NewAssembler(header.Payload), receivedAt: m.now}
 	r.candidates, r.payloadBytes = append(r.candidates, c), header.Payload.PayloadBytes

@@ -15,9 +15,9 @@ const (
 	jitterMargin = 100 * time.Millisecond
 	// payloadByteTime is the time to upload three times a payload's size, twice, at 1 Gbit/s.
 	payloadByteTime = 48 * time.Nanosecond
-	// The view timeout doubles with every second step of backoff, up to maxBackoff steps.
-	maxBackoff          = 10
-	fastViewsPerHalving = 4
+	// The view timeout doubles after backoffPerDoubling timeouts, up to maxDoublings times.
+	backoffPerDoubling = 3
+	maxDoublings       = 5
 	// maxFinalizationLag is how many notarized blocks await finalization in normal operation.
 	maxFinalizationLag = 2
 	// maxRetryInterval bounds the time between rebroadcasts, and so the recovery after a partition.
@@ -38,8 +38,8 @@ type timing struct {
 	// each leader, f slow leaders cannot move the median beyond an honest leader's sample.
 	viewDurations []time.Duration
 	// typicalDuration is the median of viewDurations, and at least blockInterval.
-	typicalDuration        time.Duration
-	backoff, fastViewCount int
+	typicalDuration time.Duration
+	backoff         int
 	// proposals is indexed by height modulo pacingDepth.
 	proposals [pacingDepth]proposalTime
 }
@@ -61,19 +61,24 @@ func (t *timing) getVoteSpread() time.Duration { return t.getSlowThreshold() / 2
 
 func (t *timing) getBaseTimeout() time.Duration { return 2 * (t.typicalDuration + jitterMargin) }
 
-func (t *timing) getViewTimeout() time.Duration { return t.getBaseTimeout() << (t.backoff / 2) }
+func (t *timing) getViewTimeout() time.Duration {
+	return t.getBaseTimeout() << (t.backoff / backoffPerDoubling)
+}
 
 func (t *timing) getRetryInterval() time.Duration { return min(t.getBaseTimeout(), maxRetryInterval) }
 
-func (t *timing) increaseBackoff() { t.backoff, t.fastViewCount = min(t.backoff+1, maxBackoff), 0 }
+// increaseBackoff doubles the timeout more than once only if isStalled: until more than f views
+// have failed, faulty leaders alone may be the cause.
+func (t *timing) increaseBackoff(isStalled bool) {
+	if t.backoff < backoffPerDoubling || (isStalled && t.backoff < maxDoublings*backoffPerDoubling) {
+		t.backoff++
+	}
+}
 
-// reduceBackoff halves the timeout after a run of views for which that would have left a fifth to
-// spare. While no block is finalized, some validator is still timing out, so no view counts.
-func (t *timing) reduceBackoff(duration time.Duration, isFinalizing bool) {
-	if !isFinalizing || duration >= t.getViewTimeout()*2/5 {
-		t.fastViewCount = 0
-	} else if t.fastViewCount++; t.fastViewCount == fastViewsPerHalving {
-		t.backoff, t.fastViewCount = max(t.backoff-2, 0), 0
+// reduceBackoff halves the timeout if a view of duration would then have had a fifth to spare.
+func (t *timing) reduceBackoff(duration time.Duration) {
+	if duration < t.getViewTimeout()*2/5 {
+		t.backoff = max(t.backoff-backoffPerDoubling, 0)
 	}
 }
 

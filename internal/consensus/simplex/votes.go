@@ -49,6 +49,12 @@ func (m *Machine) addVote(signer quorum.ValidatorIndex, vote *Vote) {
 	} else if votes, isCertified := tally.Certify(m.set.Quorum()); isCertified {
 		m.addCertificate(&Certificate{Ballot: vote.Ballot, Votes: votes})
 	}
+	// One of f+1 signers is honest, and so has seen a second proposal of the leader.
+	if vote.Kind == Notarize && tally.VoteCount() >= m.set.WeakQuorum() && !r.isLeaderFaulty &&
+		len(r.candidates) > 0 && r.candidates[0].ref != vote.BlockRef {
+		r.isLeaderFaulty = true
+		m.scheduleRules()
+	}
 }
 
 func (m *Machine) reportEquivocation(evidence Evidence) {
@@ -56,6 +62,7 @@ func (m *Machine) reportEquivocation(evidence Evidence) {
 	case m.peers[signer].hasEquivocated:
 	case m.verifyVote(signer, &evidence.First) && m.verifyVote(signer, &evidence.Second):
 		m.peers[signer].hasEquivocated = true
+		m.leaders.excludeLeader(signer, m.view)
 		m.emit(ReportEvidence{evidence})
 	default:
 		m.banPeer(signer)

@@ -17,8 +17,9 @@ type Lie int
 const (
 	// NoLie is an honest validator.
 	NoLie Lie = iota
-	// Equivocate sends two proposals to different peers, casts every kind of vote in each view, and
-	// signs false checkpoints.
+	// ProposeTwice sends two proposals to different peers.
+	ProposeTwice
+	// Equivocate is ProposeTwice, and also casts every kind of vote in each view and signs false checkpoints.
 	Equivocate
 	// RunTwin runs a second host with the same key.
 	RunTwin
@@ -71,7 +72,7 @@ func (p *process) proposePayload(request simplex.BuildPayload) {
 func (p *process) sendFalseProposal(request simplex.BuildPayload, payload []byte) bool {
 	header := simplex.Header{View: request.View, Parent: request.Parent}
 	switch p.host.lie {
-	case Equivocate:
+	case ProposeTwice, Equivocate:
 		p.sendProposals(header, payload, p.buildPayload(request.ParentPayload))
 	case SkipParent:
 		if request.Parent.Height == 0 {

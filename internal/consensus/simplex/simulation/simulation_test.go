@@ -44,7 +44,7 @@ func TestSeedDeterminesRun(t *testing.T) {
 }
 
 func TestLiarsCostNothingInSteadyState(t *testing.T) {
-	for _, lie := range []Lie{NeverPropose, ProposeLate, ProposeInvalidPayload, ProposeBadShards, SkipParent, ForgeSignatures} {
+	for _, lie := range []Lie{NeverPropose, ProposeLate, ProposeInvalidPayload, ProposeBadShards, SkipParent, Equivocate, ForgeSignatures} {
 		t.Run(fmt.Sprint(lie), func(t *testing.T) {
 			s := startUniform(t, 1, 7)
 			s.SetLie(1, lie)
