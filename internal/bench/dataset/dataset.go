@@ -92,7 +92,7 @@ type Dataset struct {
 	GenesisPinHeight   external.Height
 	UnspentOutputCount int
 	// UnspentSample and SpentSample are uniform samples of the outputs of the whole history, by
-	// their state at its tip.
+	// their state at its tip. The former includes unspendable outputs.
 	UnspentSample, SpentSample OutpointList
 
 	directory layout.Directory
