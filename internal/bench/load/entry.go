@@ -12,10 +12,11 @@ import (
 
 const (
 	probeTimeout = 2 * time.Second
-	// A validator gets no new requests for shortSuspension after it was unreachable or syncing, and
-	// for longSuspension after a fault that a status probe would not reveal.
-	shortSuspension = 500 * time.Millisecond
-	longSuspension  = 20 * time.Second
+	// A suspended validator gets no new requests. Its suspension grows by suspensionFactor each time
+	// that it passes a probe and then delivers no receipt.
+	minSuspension    = 500 * time.Millisecond
+	maxSuspension    = time.Minute
+	suspensionFactor = 16
 	// maxSelectionDraws bounds the search for an available validator.
 	maxSelectionDraws = 64
 )
@@ -41,15 +42,20 @@ func newEntry(index int, url string, connectionCount int) *entry {
 
 // maintainAvailability makes e available whenever it is not suspended and has passed a probe.
 func (e *entry) maintainAvailability(ctx context.Context, verifier *client.Verifier) {
-	for delay := time.Duration(0); Sleep(ctx, delay); {
-		if delay = shortSuspension; !e.probeStatus(ctx, verifier) {
+	for delay, suspension := time.Duration(0), time.Duration(0); Sleep(ctx, delay); {
+		if delay = minSuspension; !e.probeStatus(ctx, verifier) {
 			continue
 		}
+		previousReceiptAt := e.lastReceiptAt.Load()
 		e.isAvailable.Store(true)
 		select {
 		case delay = <-e.suspensions:
 		case <-ctx.Done():
 		}
+		if e.lastReceiptAt.Load() == previousReceiptAt {
+			delay = min(max(delay, suspensionFactor*suspension), maxSuspension)
+		}
+		suspension = delay
 	}
 }
 
@@ -109,5 +115,8 @@ func (g *generator) selectEntry(a arrival, excluded *entry) *entry {
 		}
 		candidate = g.entries[group[random.IntN(len(group))]]
 	}
-	return home
+	if excluded == nil {
+		return home
+	}
+	return g.entries[group[rand.IntN(len(group))]]
 }

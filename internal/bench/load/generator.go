@@ -2,8 +2,8 @@
 //
 // Arrival times, operations and senders depend only on the seed. The generators of a run compute
 // the same schedule, and each sends for its own share of the accounts, so nonces need no
-// coordination. A transaction is signed once, and sent until it has a receipt or the run ends, so a
-// refusal never leaves a nonce gap.
+// coordination. A transaction is signed once, and sent until it has a receipt, the run ends, or it
+// gives its nonce back. So a refusal never leaves a nonce gap.
 package load
 
 import (
@@ -60,6 +60,7 @@ type Result struct {
 type generator struct {
 	Config
 	supply  *supply
+	nonces  nonceTable
 	entries []*entry
 	// lastReceiptAt is the maximum of the entries' fields of that name.
 	lastReceiptAt atomic.Int64
@@ -73,6 +74,7 @@ type generator struct {
 func Run(ctx context.Context, config Config) (Result, error) {
 	g := &generator{Config: config, result: Result{ErrorCounts: make(map[string]int)}}
 	g.supply = newSupply(g.Plan.dataset, g.Feed, g.isOwnAccount)
+	g.nonces.next = map[int]uint64{g.Plan.dataset.OperatorIndex(): g.Plan.dataset.OperatorNonce}
 	end := g.Plan.stages[len(g.Plan.stages)-1].To + g.Drain
 	runContext, cancel := context.WithDeadline(ctx, g.Clock.Start.Add(end))
 	var background sync.WaitGroup
@@ -99,22 +101,32 @@ func (g *generator) isOwnAccount(index int) bool { return index%g.Count == g.Ind
 func (g *generator) dispatchRequests(ctx context.Context, arrivals iter.Seq[arrival]) error {
 	var pending errgroup.Group
 	pending.SetLimit(maxPendingRequests)
-	nonces := map[int]uint64{g.Plan.dataset.OperatorIndex(): g.Plan.dataset.OperatorNonce}
 	for next := range arrivals {
 		if !g.isOwnAccount(next.sender) {
 			continue
 		}
-		isRunning, nonce := g.Clock.WaitUntil(ctx, next.offset), nonces[next.sender]
-		switch {
-		case errors.Is(ctx.Err(), context.Canceled):
-			return pending.Wait()
-		case !isRunning || !pending.TryGo(func() error { return g.runRequest(ctx, next, nonce) }):
+		isRunning := g.Clock.WaitUntil(ctx, next.offset)
+		if errors.Is(ctx.Err(), context.Canceled) {
+			break
+		}
+		if !isRunning || !g.startRequest(ctx, next, &pending) {
 			g.addSample(Sample{Operation: next.operation, Outcome: Unsent, ScheduledAt: next.offset, SentAt: g.Clock.GetOffset()})
-		case next.operation < Read:
-			nonces[next.sender]++
 		}
 	}
 	return pending.Wait()
+}
+
+// startRequest assigns nonces in the order of arrival. It returns false if pending is full.
+func (g *generator) startRequest(ctx context.Context, next arrival, pending *errgroup.Group) bool {
+	if !next.operation.IsTransaction() {
+		return pending.TryGo(func() error { return g.runRequest(ctx, next, g.nonces.peekNonce(next.sender)) })
+	}
+	nonce := g.nonces.takeNonce(next.sender)
+	isStarted := pending.TryGo(func() error { return g.runRequest(ctx, next, nonce) })
+	if !isStarted {
+		g.nonces.releaseNonce(next.sender, nonce)
+	}
+	return isStarted
 }
 
 func (g *generator) runRequest(ctx context.Context, next arrival, nonce uint64) error {

@@ -1,11 +1,14 @@
 package load
 
 import (
-	"cmp"
+	"context"
+	"fmt"
+	"maps"
 	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -45,9 +48,16 @@ func (r *memoryRecorder) Write(entry record.Entry) {
 	r.submissions = append(r.submissions, entry.(*record.Submission))
 }
 
-func TestRefusalsNeitherSlowArrivalsNorLeaveNonceGaps(t *testing.T) {
+type nonceKey struct {
+	sender common.Address
+	nonce  uint64
+}
+
+// runRefusedLoad checks that two generators attempt every arrival without a nonce gap. It returns the
+// number of arrivals, and the number of distinct transactions that used each nonce.
+func runRefusedLoad(t *testing.T, retryRefused bool) (arrivalCount int, useCounts map[nonceKey]int) {
 	const generatorCount = 2
-	plan := newTestPlan(t, "validators=2", "duration=1s", "load.rate=50")
+	plan := newTestPlan(t, "validators=2", "duration=1s", "load.rate=50", fmt.Sprintf("load.clients.retry_refused=%t", retryRefused))
 	verifier, err := client.LoadVerifier(plan.dataset.Directory().GenesisPath())
 	require.NoError(t, err)
 	methods := rpc.NewServer()
@@ -75,29 +85,57 @@ func TestRefusalsNeitherSlowArrivalsNorLeaveNonceGaps(t *testing.T) {
 		require.True(t, sample.IsRefused)
 		require.Equal(t, Unanswered, sample.Outcome)
 	}
-	require.Greater(t, len(recorder.submissions), len(samples))
 	require.Contains(t, results[0].ErrorCounts, "queue of N is full")
 
-	type nonceKey struct {
-		sender common.Address
-		nonce  uint64
-	}
-	operator := plan.dataset.Addresses[plan.dataset.OperatorIndex()]
-	hashes := make(map[nonceKey]common.Hash)
+	useCounts, isSeen := make(map[nonceKey]int), make(map[common.Hash]bool)
 	for _, submission := range recorder.submissions {
 		var transaction types.Transaction
 		require.NoError(t, transaction.UnmarshalBinary(submission.Transaction))
 		sender, err := verifier.Signer().Sender(&transaction)
 		require.NoError(t, err)
 		require.Equal(t, submission.Sender, sender)
-		key := nonceKey{sender, transaction.Nonce()}
-		hashes[key] = cmp.Or(hashes[key], transaction.Hash())
-		require.Equal(t, hashes[key], transaction.Hash())
-	}
-	require.Len(t, hashes, len(samples))
-	for key := range hashes {
-		if key.nonce > 0 && key != (nonceKey{operator, plan.dataset.OperatorNonce}) {
-			require.Contains(t, hashes, nonceKey{key.sender, key.nonce - 1})
+		if !isSeen[transaction.Hash()] {
+			isSeen[transaction.Hash()] = true
+			useCounts[nonceKey{sender, transaction.Nonce()}]++
 		}
 	}
+	operator := plan.dataset.Addresses[plan.dataset.OperatorIndex()]
+	for key := range useCounts {
+		if key.nonce > 0 && key != (nonceKey{operator, plan.dataset.OperatorNonce}) {
+			require.Contains(t, useCounts, nonceKey{key.sender, key.nonce - 1})
+		}
+	}
+	return len(samples), useCounts
+}
+
+func TestRetriedTransactionsKeepTheirNonces(t *testing.T) {
+	t.Parallel()
+	arrivalCount, useCounts := runRefusedLoad(t, true)
+	require.Equal(t, slices.Repeat([]int{1}, arrivalCount), slices.Collect(maps.Values(useCounts)))
+}
+
+func TestAbandonedTransactionsLeaveNoNonceGap(t *testing.T) {
+	t.Parallel()
+	runRefusedLoad(t, false)
+}
+
+func TestOnlyTheLastNonceCanBeReleased(t *testing.T) {
+	nonces := nonceTable{next: make(map[int]uint64)}
+	first, second := nonces.takeNonce(7), nonces.takeNonce(7)
+	require.False(t, nonces.releaseNonce(7, first))
+	require.True(t, nonces.releaseNonce(7, second))
+	require.Equal(t, second, nonces.takeNonce(7))
+}
+
+func TestStallNeedsReceiptsFromAnotherValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := new(generator)
+		ctx, stop := g.watchForStall(t.Context(), new(entry), time.Second)
+		defer stop()
+		time.Sleep(time.Minute)
+		require.NoError(t, ctx.Err())
+		g.lastReceiptAt.Store(time.Now().UnixNano())
+		time.Sleep(time.Second)
+		require.ErrorIs(t, context.Cause(ctx), errStalled)
+	})
 }

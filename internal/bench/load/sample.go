@@ -25,12 +25,15 @@ func (o Operation) String() string {
 	return [...]string{"check_collateral", "borrow", "repay", "claim", "transfer", "audit", "liquidate", "set_price", "read", "invalid"}[o]
 }
 
+// IsTransaction reports whether o is a valid transaction.
+func (o Operation) IsTransaction() bool { return o < Read }
+
 // Outcome is the result of a request.
 type Outcome uint8
 
 // The outcomes.
 const (
-	// Unanswered means that the run ended without a verified receipt, or without the result of a read.
+	// Unanswered means that there was no verified receipt, or no result of a read.
 	Unanswered Outcome = iota
 	// Unsent means that the generator had reached maxPendingRequests.
 	Unsent
@@ -42,8 +45,8 @@ const (
 type Sample struct {
 	Operation Operation
 	Outcome   Outcome
-	// IsRefused means that a validator refused a transaction for overload, as invalid, or, with
-	// failover off, while syncing. The transaction is sent again, since later nonces need it.
+	// IsRefused means that a validator refused a transaction as invalid or for overload, or that
+	// neither its entry validator nor a second one was current. It may still get a receipt later.
 	IsRefused    bool
 	AttemptCount uint32
 	// ScheduledAt is the arrival time, SentAt the start of the first attempt, and AnsweredAt the end

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"sync"
 	"time"
@@ -15,17 +16,20 @@ import (
 
 const (
 	// The delay before a retry doubles between these bounds. The first failover has no delay.
-	minRetryDelay = 100 * time.Millisecond
-	maxRetryDelay = 3 * time.Second
+	minRetryDelay     = 100 * time.Millisecond
+	maxRetryDelay     = 3 * time.Second
+	maxAttemptTimeout = time.Minute
 	// maxErrorKinds and maxErrorBytes bound Result.ErrorCounts.
 	maxErrorKinds = 32
 	maxErrorBytes = 160
 )
 
-var numberPattern = regexp.MustCompile(`0x[0-9a-fA-F]+|[0-9]+`)
+var (
+	numberPattern = regexp.MustCompile(`0x[0-9a-fA-F]+|[0-9]+`)
+	errStalled    = fmt.Errorf("the validator has stopped delivering receipts: %w", context.DeadlineExceeded)
+)
 
-// submitTransaction sends transaction until it has a verified receipt or ctx ends. An Invalid
-// operation has one attempt.
+// submitTransaction sends transaction, and possibly a duplicate, and stores the outcome in sample.
 func (g *generator) submitTransaction(ctx context.Context, r *request, transaction *types.Transaction, sample *Sample) {
 	clients, entry := r.stage.Clients, g.selectEntry(r.arrival, nil)
 	if r.random.Float64() < clients.DuplicateShare {
@@ -36,31 +40,45 @@ func (g *generator) submitTransaction(ctx context.Context, r *request, transacti
 		duplicate.Go(func() { _, _ = g.attemptSubmission(ctx, r, transaction, secondEntry, clients.AttemptTimeout.Duration) })
 	}
 	sample.SentAt = g.Clock.GetOffset()
-	for timeout, delay := clients.AttemptTimeout.Duration, time.Duration(0); Sleep(ctx, delay); {
-		sample.AttemptCount++
-		receipt, err := g.attemptSubmission(ctx, r, transaction, entry, timeout)
-		if err == nil {
-			sample.AnsweredAt, sample.Outcome = g.Clock.GetOffset(), Reverted
-			if receipt.Status == types.ReceiptStatusSuccessful {
-				sample.Outcome = Succeeded
-			}
-			return
+	if receipt := g.obtainReceipt(ctx, r, transaction, entry, sample); receipt != nil {
+		sample.AnsweredAt, sample.Outcome = g.Clock.GetOffset(), Reverted
+		if receipt.Status == types.ReceiptStatusSuccessful {
+			sample.Outcome = Succeeded
 		}
-		sample.IsRefused = sample.IsRefused || client.IsOverloaded(err) || isFinalRefusal(err) || !clients.Failover && client.IsSyncing(err)
-		if r.operation == Invalid {
-			return
-		}
-		if errors.Is(err, context.DeadlineExceeded) {
-			timeout *= 2
-		} else if sample.IsRefused || sample.AttemptCount > 1 || !clients.Failover {
-			delay = min(max(2*delay, minRetryDelay), maxRetryDelay)
-		}
-		entry = g.selectEntry(r.arrival, entry)
 	}
 }
 
-func isFinalRefusal(err error) bool {
-	return !client.IsRetryable(err) && !errors.Is(err, errNotConnected)
+// obtainReceipt repeats attempts until one succeeds. It returns nil if ctx ends, if the transaction
+// is invalid by design, or if no validator has accepted it and its nonce can be used again.
+func (g *generator) obtainReceipt(ctx context.Context, r *request, transaction *types.Transaction, entry *entry, sample *Sample) *types.Receipt {
+	clients, mayBeAccepted := r.stage.Clients, false
+	for timeout, delay := clients.AttemptTimeout.Duration, time.Duration(0); Sleep(ctx, delay); {
+		if sample.AttemptCount++; sample.AttemptCount > 1 {
+			entry = g.selectEntry(r.arrival, entry)
+		}
+		receipt, err := g.attemptSubmission(ctx, r, transaction, entry, timeout)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return receipt
+		case client.IsOverloaded(err):
+			sample.IsRefused = true
+		case client.IsSyncing(err):
+			sample.IsRefused = sample.IsRefused || !mayBeAccepted && sample.AttemptCount > 1
+		default:
+			sample.IsRefused = sample.IsRefused || !client.IsRetryable(err) && !errors.Is(err, errNotConnected)
+			mayBeAccepted = true
+		}
+		isAbandonable := sample.IsRefused && !mayBeAccepted && !clients.RetryRefused
+		if r.operation == Invalid || isAbandonable && g.nonces.releaseNonce(r.sender, transaction.Nonce()) {
+			return nil
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeout = min(2*timeout, maxAttemptTimeout)
+		} else if sample.IsRefused || sample.AttemptCount > 1 {
+			delay = min(max(2*delay, minRetryDelay), maxRetryDelay)
+		}
+	}
+	return nil
 }
 
 // attemptSubmission makes and records one attempt.
@@ -70,7 +88,11 @@ func (g *generator) attemptSubmission(ctx context.Context, r *request, transacti
 		return nil, err
 	}
 	err = g.callEntry(ctx, r, entry, timeout, func(ctx context.Context, connection *client.Client) (err error) {
-		receipt, err = connection.SendTransactionVerified(ctx, transaction)
+		ctx, stopWatching := g.watchForStall(ctx, entry, r.stage.Clients.StallTimeout.Duration)
+		defer stopWatching()
+		if receipt, err = connection.SendTransactionVerified(ctx, transaction); errors.Is(err, context.Canceled) {
+			return context.Cause(ctx)
+		}
 		return err
 	})
 	now := time.Now()
@@ -86,6 +108,21 @@ func (g *generator) attemptSubmission(ctx context.Context, r *request, transacti
 	return receipt, err
 }
 
+// watchForStall returns a context that ends with errStalled if, after timeout, entry has stopped
+// delivering receipts while other validators have not. A slow network thus causes no resubmissions.
+func (g *generator) watchForStall(ctx context.Context, entry *entry, timeout time.Duration) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() {
+		for time.Duration(g.lastReceiptAt.Load()-entry.lastReceiptAt.Load()) < timeout/2 {
+			if !Sleep(ctx, timeout/4) {
+				return
+			}
+		}
+		cancel(errStalled)
+	})
+	return ctx, func() { timer.Stop(); cancel(nil) }
+}
+
 // callEntry runs call on a connection to entry. It suspends entry if the error shows it to be faulty.
 func (g *generator) callEntry(ctx context.Context, r *request, entry *entry, timeout time.Duration, call func(context.Context, *client.Client) error) error {
 	connection, err := entry.selectConnection()
@@ -99,15 +136,10 @@ func (g *generator) callEntry(ctx context.Context, r *request, entry *entry, tim
 	}
 	g.countError(err)
 	switch {
-	case errors.Is(err, context.DeadlineExceeded):
-		// A stall of the whole network is not the fault of entry.
-		if time.Duration(g.lastReceiptAt.Load()-entry.lastReceiptAt.Load()) > timeout {
-			entry.suspend(longSuspension)
-		}
 	case errors.Is(err, client.ErrInvalidProof):
-		entry.suspend(longSuspension)
-	case client.IsRetryable(err) && !client.IsOverloaded(err):
-		entry.suspend(shortSuspension)
+		entry.suspend(maxSuspension)
+	case errors.Is(err, errStalled), client.IsRetryable(err) && !client.IsOverloaded(err) && !errors.Is(err, context.DeadlineExceeded):
+		entry.suspend(minSuspension)
 	}
 	return err
 }

@@ -173,7 +173,7 @@ func (in *Input) countOutcomes() map[string]*Outcomes {
 func (in *Input) computeTimeline() []Second {
 	latencies := make([][]Figure, (in.Scenario.Duration.Duration+time.Second-1)/time.Second)
 	for index := range in.Samples {
-		if sample := &in.Samples[index]; sample.Operation < load.Read && sample.ScheduledAt >= 0 {
+		if sample := &in.Samples[index]; sample.Operation.IsTransaction() && sample.ScheduledAt >= 0 {
 			second := sample.ScheduledAt / time.Second
 			latencies[second] = append(latencies[second], computeLatency(sample))
 		}

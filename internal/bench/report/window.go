@@ -86,7 +86,7 @@ func (in *Input) addRequestFigures(span interval, figures *Figures) {
 	var receiptCount uint64
 	for index := range in.Samples {
 		sample := &in.Samples[index]
-		if sample.Operation < load.Read && sample.IsAnswered() && span.contains(sample.AnsweredAt) {
+		if sample.Operation.IsTransaction() && sample.IsAnswered() && span.contains(sample.AnsweredAt) {
 			receiptCount++
 		}
 		switch {

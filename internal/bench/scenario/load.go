@@ -46,7 +46,11 @@ type Clients struct {
 	EntrySkew  float64 `toml:"entry_skew"`
 	// Failover moves a transaction to another validator after a failed attempt.
 	Failover bool `toml:"failover"`
-	// AttemptTimeout doubles with each attempt that reaches it.
+	// RetryRefused resends every refused transaction, not only those that a later nonce waits for.
+	RetryRefused bool `toml:"retry_refused"`
+	// StallTimeout ends an attempt at a validator that delivers no receipts while others do.
+	StallTimeout Duration `toml:"stall_timeout"`
+	// AttemptTimeout ends any attempt. It doubles with each attempt that times out.
 	AttemptTimeout Duration `toml:"attempt_timeout"`
 	// DuplicateShare is the fraction of transactions that are also sent to a second validator.
 	DuplicateShare float64 `toml:"duplicate_share"`
@@ -158,9 +162,11 @@ func (s *Stage) GetPeakRate() float64 { return max(s.Rate, s.initialRate) }
 // newDefaultLoad returns the mission's mix at 500 transactions and 10,500 queries a second.
 func newDefaultLoad() Load {
 	return Load{
-		Rate:       500,
-		Mix:        Mix{CheckCollateral: 30, Borrow: 25, Repay: 20, Claim: 10, Transfer: 10, Audit: 4, Liquidate: 0.8, SetPrice: 0.2},
-		Clients:    Clients{AccountSkew: 1, EntryGroup: AllGroup, Failover: true, AttemptTimeout: newDuration(1500 * time.Millisecond)},
+		Rate: 500,
+		Mix:  Mix{CheckCollateral: 30, Borrow: 25, Repay: 20, Claim: 10, Transfer: 10, Audit: 4, Liquidate: 0.8, SetPrice: 0.2},
+		Clients: Clients{
+			AccountSkew: 1, EntryGroup: AllGroup, Failover: true, StallTimeout: newDuration(1500 * time.Millisecond), AttemptTimeout: newDuration(10 * time.Second),
+		},
 		Operations: Operations{LiveClaimShare: 0.3, PriceFactor: 1, LiquidatorCount: 1},
 		Queries: Queries{
 			PerTransaction: 21, CalldataShare: 0.1, SingleShare: 0.055, ConfirmationShare: 0.3, MinAge: -3, MaxAge: 12,
