@@ -30,7 +30,7 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options Options) (*repo
 	if err != nil {
 		return nil, err
 	}
-	h.name, h.generatorCount = "pinbench", 1
+	h.name, h.generatorCount = "local", 1
 	lock, err := h.lockRunDirectory()
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ const usageInterval = 500 * time.Millisecond
 
 // measureProcesses samples the local validators and this process, from the warm-up until ctx ends.
 func (h *host) measureProcesses(ctx context.Context) {
-	self := report.Process{Name: h.name}
+	self := report.Process{Name: "pinbench/" + h.name}
 	processes := make([]report.Process, len(h.validators))
 	for index, validator := range h.validators {
 		processes[index] = report.Process{Name: validator.Spec.Name, IsValidator: true, InitialDiskBytes: validator.MeasureDiskBytes()}
