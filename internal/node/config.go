@@ -105,7 +105,3 @@ func (c Config) validate() error {
 	}
 	return c.Anchor.Validate()
 }
-
-func (c Config) getIndexDirectory() string { return filepath.Join(c.DerivedDirectory, "index") }
-
-func (c Config) getChainDirectory() string { return filepath.Join(c.DerivedDirectory, "chain") }

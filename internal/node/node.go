@@ -20,12 +20,20 @@ const Version = "0.1.0"
 // If its data proves corrupt, or its results differ from the certified ones, it discards the
 // derived data and recomputes it from the payload log, once.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	return RunWithHooks(ctx, config, logger, Hooks{})
+}
+
+// RunWithHooks is Run with some parts replaced.
+func RunWithHooks(ctx context.Context, config Config, logger *slog.Logger, hooks Hooks) error {
+	if hooks.NewEngine == nil {
+		hooks.NewEngine = NewEngine
+	}
 	lock, err := process.LockDirectory(config.DataDirectory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	err = runValidator(ctx, config, logger)
+	err = runValidator(ctx, config, logger, hooks)
 	if !errors.Is(err, errkind.ErrCorrupt) {
 		return err
 	}
@@ -33,11 +41,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := errors.Join(discardDirectory(config.getChainDirectory()), discardDirectory(config.getIndexDirectory())); err != nil {
 		return fmt.Errorf("discard derived data: %w", err)
 	}
-	return runValidator(ctx, config, logger)
+	return runValidator(ctx, config, logger, hooks)
 }
 
-func runValidator(ctx context.Context, config Config, logger *slog.Logger) (err error) {
-	v := &validator{config: config, logger: logger}
+func runValidator(ctx context.Context, config Config, logger *slog.Logger, hooks Hooks) (err error) {
+	v := &validator{config: config, logger: logger, hooks: hooks}
 	defer func() { err = errors.Join(err, v.closeStores()) }()
 	for _, step := range []func() error{v.loadIdentity, v.openStores, v.wireServices} {
 		if err := step(); err != nil {

@@ -35,6 +35,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		"rpc":        v.server.Run,
 		"progress":   v.logProgress,
 		"profiler":   v.serveProfiles,
+		"hook":       v.runHookService,
 	} {
 		group.Go(func() error {
 			if err := run(ctx); err != nil && !errors.Is(err, ctx.Err()) {

@@ -1,10 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -16,7 +16,6 @@ import (
 	"github.com/pinchain/pinchain/internal/bodyexchange"
 	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/consensus"
-	"github.com/pinchain/pinchain/internal/consensus/cometbft"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/mempool"
@@ -32,6 +31,7 @@ import (
 // validator holds the parts of one node, in the order in which data flows through them.
 type validator struct {
 	config  Config
+	hooks   Hooks
 	logger  *slog.Logger
 	network *protocol.Network
 	keys    protocol.ValidatorKeys
@@ -42,6 +42,7 @@ type validator struct {
 	pins         *pin.Service
 	transactions *execution.TransactionCache
 	pool         *mempool.Pool
+	application  consensus.Application
 	engine       consensus.Engine
 	payloads     *payloadlog.Log
 	chain        *execution.Chain
@@ -56,10 +57,6 @@ func (v *validator) getLogger(component string) *slog.Logger {
 	return v.logger.With("component", component)
 }
 
-func (v *validator) getDataDirectory(name string) string {
-	return filepath.Join(v.config.DataDirectory, name)
-}
-
 func (v *validator) loadIdentity() (err error) {
 	if v.network, err = protocol.LoadNetwork(v.config.GenesisFile); err != nil {
 		return err
@@ -72,35 +69,30 @@ func (v *validator) loadIdentity() (err error) {
 	}
 	v.mesh, err = p2p.New(p2p.Config{
 		Network: v.network, Self: v.signer.Index(), Identity: v.keys.Identity, Logger: v.getLogger("p2p"),
-		ListenAddress: v.config.Validators.ListenAddress, PeerAddresses: v.config.Validators.PeerAddresses,
+		ListenAddress: v.config.Validators.ListenAddress, PeerAddresses: v.config.Validators.PeerAddresses, Hooks: v.hooks.Mesh,
 	})
 	return err
 }
 
 func (v *validator) openStores() (err error) {
 	// The payload log comes first: it refuses another network's data before anything is written.
-	if v.payloads, err = payloadlog.Open(vfs.Default, v.getDataDirectory("payloads"), v.network, v.getLogger("payloads")); err != nil {
+	if v.payloads, err = payloadlog.Open(vfs.Default, v.config.GetPayloadDirectory(), v.network, v.getLogger("payloads")); err != nil {
 		return err
 	}
 	v.openedStores = append(v.openedStores, v.payloads)
 
 	bodies := bodyexchange.New(v.mesh, func(hash chainhash.Hash) ([]byte, error) { return v.observer.GetRawBlock(hash) })
-	v.observer, err = observer.Open(observer.Config{
-		Params: v.network.ExternalParams, SpentWindow: v.network.External.SpentWindow, GenesisPin: v.network.External.Pin(),
-		Directory: v.getDataDirectory("external"), Archive: v.config.External.Archive,
-		IndexDirectory: v.config.getIndexDirectory(), IndexCacheBytes: int64(v.config.Cache.IndexMiB) << 20,
-		Peers: v.config.External.Peers, Name: v.config.Name, FetchFromValidators: bodies.FetchBlock, Logger: v.getLogger("observer"),
-	})
+	observerConfig := v.config.BuildObserverConfig(v.network, v.getLogger("observer"))
+	observerConfig.FetchFromValidators = bodies.FetchBlock
+	v.observer, err = observer.Open(observerConfig)
 	if err != nil {
 		return err
 	}
 	v.openedStores = append(v.openedStores, v.observer)
 
-	v.transactions = execution.NewTransactionCache(v.network)
-	v.chain, err = execution.Open(execution.Config{
-		Network: v.network, Directory: v.config.getChainDirectory(), CacheBytes: int64(v.config.Cache.StateMiB) << 20,
-		Transactions: v.transactions, Views: v.observer, Logger: v.getLogger("execution"),
-	})
+	executionConfig := v.config.BuildExecutionConfig(v.network, v.observer, v.getLogger("execution"))
+	v.transactions = executionConfig.Transactions
+	v.chain, err = execution.Open(executionConfig)
 	if err != nil {
 		return err
 	}
@@ -108,7 +100,7 @@ func (v *validator) openStores() (err error) {
 	v.observer.SetExecutedPin(v.chain.DurablePin())
 
 	v.checkpoints, err = checkpoint.Open(checkpoint.Config{
-		Network: v.network, Signer: v.signer, Mesh: v.mesh, Directory: v.getDataDirectory("checkpoints"),
+		Network: v.network, Signer: v.signer, Mesh: v.mesh, Directory: v.config.GetCheckpointDirectory(),
 		Finalized: v.payloads.Last(), WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		Now: time.Now, Logger: v.getLogger("checkpoint"),
 	})
@@ -136,20 +128,17 @@ func (v *validator) wireServices() (err error) {
 		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) },
 	})
 	v.anchors, err = anchoring.New(anchoring.Config{
-		Network: v.network, Self: self, Key: v.keys.Anchor, Settings: v.config.Anchor, FS: vfs.Default, Directory: v.getDataDirectory("anchor"),
-		Observer: v.observer, Mesh: v.mesh, Chain: v.chain, Checkpoints: v.checkpoints.QuorumCertified(), Logger: v.getLogger("anchor"),
+		Network: v.network, Self: self, Key: v.keys.Anchor, Settings: v.config.Anchor, FS: vfs.Default, Directory: v.config.JoinDataDirectory("anchor"),
+		Observer: v.observer, Mesh: v.mesh, Chain: v.chain, Logger: v.getLogger("anchor"),
+		Checkpoints: cmp.Or(v.hooks.AnchorCheckpoints, v.checkpoints.QuorumCertified()),
 	})
 	if err != nil {
 		return err
 	}
-	v.engine, err = cometbft.New(cometbft.Config{
-		Network: v.network, Self: self, Identity: v.keys.Identity, Directory: v.getDataDirectory("cometbft"),
-		ListenAddress: v.config.Consensus.ListenAddress, PeerAddresses: v.config.Consensus.PeerAddresses,
-		BlockInterval: v.config.Consensus.BlockInterval.Duration, Logger: v.getLogger("consensus"),
-		Application: &ordering.Application{
-			Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: v.chain, Now: time.Now,
-		},
-	})
+	v.application = &ordering.Application{
+		Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: v.chain, Now: time.Now,
+	}
+	v.engine, err = v.hooks.NewEngine(v.getParts())
 	if err != nil {
 		return err
 	}

@@ -47,6 +47,7 @@ type Channel struct {
 	mesh   *Mesh
 	config ChannelConfig
 	lane   lane
+	send   SendFunc
 	// receiveQueues is indexed by validator. Only a bulk channel has them.
 	receiveQueues []*frameQueue
 }
@@ -57,6 +58,10 @@ func (m *Mesh) OpenChannel(config ChannelConfig) *Channel {
 		panic(fmt.Sprintf("channel %d is already open", config.ID))
 	}
 	channel := &Channel{mesh: m, config: config, lane: lanePriority}
+	channel.send = channel.queueMessage
+	if wrap := m.config.Hooks.WrapChannel; wrap != nil {
+		channel.send = wrap(&channel.config, channel.send)
+	}
 	m.channels[config.ID] = channel
 	if !config.Bulk {
 		return channel
@@ -65,7 +70,7 @@ func (m *Mesh) OpenChannel(config ChannelConfig) *Channel {
 	for index := range m.peers {
 		channel.receiveQueues = append(channel.receiveQueues, &frameQueue{maxBytes: maxReceiveQueueBytes, consume: func(frames []frame) {
 			for _, f := range frames {
-				config.Handle(quorum.ValidatorIndex(index), f.body)
+				channel.config.Handle(quorum.ValidatorIndex(index), f.body)
 			}
 		}})
 	}
@@ -75,7 +80,9 @@ func (m *Mesh) OpenChannel(config ChannelConfig) *Channel {
 // Send queues message without blocking or copying, so the caller must not modify it afterward.
 // It returns false if to is this validator or is not connected, or if its queue is full.
 // It panics if message exceeds MaxMessageBytes.
-func (c *Channel) Send(to quorum.ValidatorIndex, message []byte) bool {
+func (c *Channel) Send(to quorum.ValidatorIndex, message []byte) bool { return c.send(to, message) }
+
+func (c *Channel) queueMessage(to quorum.ValidatorIndex, message []byte) bool {
 	if len(message) > c.config.MaxMessageBytes {
 		panic(fmt.Sprintf("message on channel %d has %d bytes, expected at most %d", c.config.ID, len(message), c.config.MaxMessageBytes))
 	}

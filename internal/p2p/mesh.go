@@ -36,6 +36,7 @@ type Config struct {
 	// PeerAddresses holds a host:port for each validator index. The entry of Self is ignored.
 	PeerAddresses []string
 	Logger        *slog.Logger
+	Hooks         Hooks
 }
 
 // Validate checks that the key and the addresses fit the validator set.
@@ -129,6 +130,9 @@ func (m *Mesh) Run(ctx context.Context) error {
 	}
 	m.goroutines.Go(func() { m.acceptLinks(ctx, listener) })
 	for _, peer := range m.peers[m.config.Self+1:] {
+		if m.isExcluded(peer.index) {
+			continue
+		}
 		for lane := range laneCount {
 			m.goroutines.Go(func() { m.maintainLink(ctx, peer, lane) })
 		}

@@ -46,6 +46,9 @@ func (m *Mesh) OpenService(config ServiceConfig) *Service {
 	if m.services[config.ID] != nil {
 		panic(fmt.Sprintf("service %d is already open", config.ID))
 	}
+	if wrap := m.config.Hooks.WrapService; wrap != nil {
+		wrap(&config)
+	}
 	m.services[config.ID] = &Service{mesh: m, config: config, serveSlots: semaphore.NewWeighted(maxConcurrentServes)}
 	return m.services[config.ID]
 }

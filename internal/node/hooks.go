@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/pinchain/pinchain/internal/checkpoint"
+	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/consensus/cometbft"
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/external/observer"
+	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/rpc"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+// Hooks lets another program run a validator with some parts replaced. Every field is optional,
+// and the node binary sets none.
+type Hooks struct {
+	Mesh p2p.Hooks
+	// NewEngine replaces the function NewEngine. It runs before any service.
+	NewEngine func(Parts) (consensus.Engine, error)
+	// AnchorCheckpoints replaces the source of the checkpoints that the anchor publisher publishes.
+	AnchorCheckpoints *watch.Value[protocol.CertifiedCheckpoint]
+	// RunService runs beside the node's services. An error stops the node.
+	RunService func(context.Context, Parts) error
+}
+
+// Parts gives hooks access to a wired validator.
+type Parts struct {
+	Config      Config
+	Network     *protocol.Network
+	Keys        protocol.ValidatorKeys
+	Signer      *quorum.Signer
+	Mesh        *p2p.Mesh
+	Observer    *observer.Observer
+	Application consensus.Application
+	Chain       *execution.Chain
+	Checkpoints *checkpoint.Tracker
+	// Server is nil in Hooks.NewEngine.
+	Server *rpc.Server
+	Logger *slog.Logger
+}
+
+// NewEngine returns the node's consensus engine, which orders the payloads of parts.Application.
+func NewEngine(parts Parts) (consensus.Engine, error) {
+	settings := parts.Config.Consensus
+	return cometbft.New(cometbft.Config{
+		Network: parts.Network, Self: parts.Signer.Index(), Identity: parts.Keys.Identity, Directory: parts.Config.JoinDataDirectory("cometbft"),
+		ListenAddress: settings.ListenAddress, PeerAddresses: settings.PeerAddresses, BlockInterval: settings.BlockInterval.Duration,
+		Application: parts.Application, Logger: parts.Logger.With("component", "consensus"),
+	})
+}
+
+func (v *validator) getParts() Parts {
+	return Parts{
+		Config: v.config, Network: v.network, Keys: v.keys, Signer: v.signer, Mesh: v.mesh, Observer: v.observer,
+		Application: v.application, Chain: v.chain, Checkpoints: v.checkpoints, Server: v.server, Logger: v.logger,
+	}
+}
+
+func (v *validator) runHookService(ctx context.Context) error {
+	if v.hooks.RunService == nil {
+		return nil
+	}
+	return v.hooks.RunService(ctx, v.getParts())
+}

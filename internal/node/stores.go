@@ -1,0 +1,44 @@
+package node
+
+import (
+	"log/slog"
+	"path/filepath"
+
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/external/observer"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// JoinDataDirectory returns the path of name in the data directory.
+func (c Config) JoinDataDirectory(name string) string { return filepath.Join(c.DataDirectory, name) }
+
+// GetPayloadDirectory returns the directory of the payload log.
+func (c Config) GetPayloadDirectory() string { return c.JoinDataDirectory("payloads") }
+
+// GetCheckpointDirectory returns the directory of the checkpoint certificates.
+func (c Config) GetCheckpointDirectory() string { return c.JoinDataDirectory("checkpoints") }
+
+// GetExternalDirectory returns the directory of the external headers and bodies.
+func (c Config) GetExternalDirectory() string { return c.JoinDataDirectory("external") }
+
+func (c Config) getIndexDirectory() string { return filepath.Join(c.DerivedDirectory, "index") }
+
+func (c Config) getChainDirectory() string { return filepath.Join(c.DerivedDirectory, "chain") }
+
+// BuildObserverConfig returns the observer's configuration, without FetchFromValidators.
+func (c Config) BuildObserverConfig(network *protocol.Network, logger *slog.Logger) observer.Config {
+	return observer.Config{
+		Params: network.ExternalParams, SpentWindow: network.External.SpentWindow, GenesisPin: network.External.Pin(),
+		Directory: c.GetExternalDirectory(), Archive: c.External.Archive,
+		IndexDirectory: c.getIndexDirectory(), IndexCacheBytes: int64(c.Cache.IndexMiB) << 20,
+		Peers: c.External.Peers, Name: c.Name, Logger: logger,
+	}
+}
+
+// BuildExecutionConfig returns the executed chain's configuration, with a new transaction cache.
+func (c Config) BuildExecutionConfig(network *protocol.Network, views execution.Views, logger *slog.Logger) execution.Config {
+	return execution.Config{
+		Network: network, Directory: c.getChainDirectory(), CacheBytes: int64(c.Cache.StateMiB) << 20,
+		Transactions: execution.NewTransactionCache(network), Views: views, Logger: logger,
+	}
+}

@@ -1,0 +1,25 @@
+package p2p
+
+import (
+	"slices"
+
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+// SendFunc has the contract of Channel.Send.
+type SendFunc func(to quorum.ValidatorIndex, message []byte) bool
+
+// Hooks lets a test program intercept the traffic of its own mesh. The zero value changes nothing.
+type Hooks struct {
+	// WrapChannel runs in OpenChannel. It may replace config.Handle, and returns the function that
+	// Channel.Send calls in place of send.
+	WrapChannel func(config *ChannelConfig, send SendFunc) SendFunc
+	// WrapService runs in OpenService. It may replace config.Serve.
+	WrapService func(config *ServiceConfig)
+	// ExcludedPeers are neither dialed nor accepted.
+	ExcludedPeers []quorum.ValidatorIndex
+}
+
+func (m *Mesh) isExcluded(peer quorum.ValidatorIndex) bool {
+	return slices.Contains(m.config.Hooks.ExcludedPeers, peer)
+}
