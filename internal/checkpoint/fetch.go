@@ -23,7 +23,7 @@ const (
 // FindCertificate returns the lowest known certified checkpoint at or above height. A node has no
 // certificates for the blocks that it caught up on, so it fetches those from peers on demand.
 func (t *Tracker) FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error) {
-	nearest, err := t.store.findAtOrAbove(height)
+	nearest, err := t.store.FindAtOrAbove(height)
 	if err != nil || nearest.Height-height <= maxCertificateDistance {
 		return nearest, err
 	}
@@ -31,7 +31,7 @@ func (t *Tracker) FindCertificate(height protocol.Height) (protocol.CertifiedChe
 	for _, position := range rand.Perm(len(peers))[:min(len(peers), maxFetchAttempts)] {
 		fetched, err := t.fetchCertificate(peers[position], height)
 		if err == nil {
-			return fetched, t.store.put(fetched)
+			return fetched, t.store.Put(fetched)
 		}
 		t.config.Logger.Debug("certificate fetch failed", "peer", peers[position], "height", height, "error", err)
 	}
@@ -63,7 +63,7 @@ func (t *Tracker) serveCertificate(_ quorum.ValidatorIndex, request []byte) ([]b
 	if err := rlp.DecodeBytes(request, &height); err != nil {
 		return nil, errkind.Invalidf("decode height: %w", err)
 	}
-	certified, err := t.store.findAtOrAbove(height)
+	certified, err := t.store.FindAtOrAbove(height)
 	if err != nil {
 		return nil, err
 	}

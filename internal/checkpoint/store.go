@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"encoding/binary"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -13,22 +14,33 @@ import (
 
 const storeFormatVersion = 1
 
-// store keeps f+1 certificates under the key | 'c' | height, 8 big-endian |, in RLP. Writes are
+// Store keeps f+1 certificates under the key | 'c' | height, 8 big-endian |, in RLP. Writes are
 // not synced: any later certificate replaces a lost one.
-type store struct {
+type Store struct {
 	db *pebble.DB
 }
+
+// OpenStore opens the store in directory, as kvstore.Open does.
+func OpenStore(directory string, network *protocol.Network, options *pebble.Options, logger *slog.Logger) (Store, error) {
+	identity := kvstore.Identity{FormatVersion: storeFormatVersion, NetworkHash: network.GenesisHash}
+	db, err := kvstore.Open(directory, identity, options, logger)
+	return Store{db}, err
+}
+
+// Close closes the store.
+func (s Store) Close() error { return s.db.Close() }
 
 func encodeKey(height protocol.Height) []byte {
 	return binary.BigEndian.AppendUint64([]byte{'c'}, uint64(height))
 }
 
-func (s store) put(certified protocol.CertifiedCheckpoint) error {
+// Put stores certified without syncing it.
+func (s Store) Put(certified protocol.CertifiedCheckpoint) error {
 	return s.db.Set(encodeKey(certified.Height), protocol.MustEncodeRLP(&certified), pebble.NoSync)
 }
 
-// findAtOrAbove returns the lowest stored certificate that covers height.
-func (s store) findAtOrAbove(height protocol.Height) (certified protocol.CertifiedCheckpoint, err error) {
+// FindAtOrAbove returns the lowest stored certificate that covers height.
+func (s Store) FindAtOrAbove(height protocol.Height) (certified protocol.CertifiedCheckpoint, err error) {
 	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: encodeKey(height)})
 	if err != nil {
 		return certified, err

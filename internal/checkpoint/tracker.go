@@ -17,7 +17,6 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/kvstore"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
@@ -60,7 +59,7 @@ type receivedVote struct {
 // Tracker exchanges checkpoint votes and publishes the certified heights.
 type Tracker struct {
 	config             Config
-	store              store
+	store              Store
 	voteChannel        *p2p.Channel
 	certificateService *p2p.Service
 	receivedVotes      chan receivedVote
@@ -77,12 +76,11 @@ type Tracker struct {
 
 // Open opens the certificate store and registers with config.Mesh, which must not run yet.
 func Open(config Config) (*Tracker, error) {
-	identity := kvstore.Identity{FormatVersion: storeFormatVersion, NetworkHash: config.Network.GenesisHash}
-	db, err := kvstore.Open(config.Directory, identity, &pebble.Options{}, config.Logger)
+	store, err := OpenStore(config.Directory, config.Network, &pebble.Options{}, config.Logger)
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracker{config: config, store: store{db}, receivedVotes: make(chan receivedVote, voteQueueLength), stopped: make(chan struct{})}
+	t := &Tracker{config: config, store: store, receivedVotes: make(chan receivedVote, voteQueueLength), stopped: make(chan struct{})}
 	t.certifier = NewCertifier(config.Network.ValidatorSet, t.getBlockHash)
 	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveVote,
@@ -99,7 +97,7 @@ func Open(config Config) (*Tracker, error) {
 }
 
 // Close closes the store, after Run and all readers have finished.
-func (t *Tracker) Close() error { return t.store.db.Close() }
+func (t *Tracker) Close() error { return t.store.Close() }
 
 // Certified returns the highest block with f+1 votes that match this node's result. Nothing above
 // it may be shown. It is the zero value until the first certificate after a start.
@@ -190,7 +188,7 @@ func (t *Tracker) publishCertificates() error {
 			return err
 		}
 		// A reader that sees the new height must find its certificate.
-		if err := t.store.put(certified); err != nil {
+		if err := t.store.Put(certified); err != nil {
 			return err
 		}
 		t.certified.Store(certified)

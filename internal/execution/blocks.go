@@ -2,6 +2,7 @@ package execution
 
 import (
 	"context"
+	"os"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -36,6 +37,30 @@ type (
 
 // ErrTooManyLogs reports that the matching logs exceed LogFilter.MaxLogs or 32 MiB of data.
 var ErrTooManyLogs = chainstore.ErrTooManyLogs
+
+// HeaderReader reads the stored headers of a chain that is not open.
+type HeaderReader interface {
+	// GetLastHeight returns false if no block is stored.
+	GetLastHeight() (protocol.Height, bool, error)
+	// GetHeader returns the header at height, which must not exceed the last height.
+	GetHeader(height protocol.Height) (*Header, error)
+	Close() error
+}
+
+// OpenHeaderReader opens the blocks in config.Directory, and modifies no file. It returns an error
+// that wraps fs.ErrNotExist if there is no block store.
+func OpenHeaderReader(config Config) (HeaderReader, error) {
+	storeConfig := config.buildBlockStoreConfig()
+	storeConfig.ReadOnly = true
+	if _, err := os.Stat(storeConfig.Directory); err != nil {
+		return nil, err
+	}
+	store, err := chainstore.Open(storeConfig)
+	if err != nil {
+		return nil, err
+	}
+	return store, nil
+}
 
 // GetBlock returns the block at height, or errkind.ErrUnavailable above the head.
 func (c *Chain) GetBlock(height protocol.Height) (*Block, error) {

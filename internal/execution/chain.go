@@ -19,6 +19,7 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 
 	"github.com/pinchain/pinchain/internal/execution/chainstore"
+	"github.com/pinchain/pinchain/internal/execution/precompile"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -45,6 +46,19 @@ type Config struct {
 	Transactions *TransactionCache
 	Views        Views
 	Logger       *slog.Logger
+	// TraceQuery, if set, receives each precompile call that a block's query digest covers, in call
+	// order. It must not retain the slices of call. Do not combine it with Speculate.
+	TraceQuery func(transactionHash common.Hash, call precompile.Call)
+}
+
+func (c Config) buildBlockStoreConfig() chainstore.Config {
+	return chainstore.Config{
+		Directory:   filepath.Join(c.Directory, "blocks"),
+		GenesisHash: c.Network.GenesisHash,
+		ChainConfig: NewChainConfig(c.Network),
+		CacheBytes:  c.CacheBytes / blockCacheDivisor,
+		Logger:      c.Logger,
+	}
 }
 
 // Chain is the executed chain. Calls of Execute and Close must not overlap; every other method is
@@ -73,6 +87,7 @@ func Open(config Config) (*Chain, error) {
 			views:        config.Views,
 			states:       stores.states,
 			jumpDests:    core.NewJumpDestCache(),
+			traceQuery:   config.TraceQuery,
 		},
 		stores:       stores,
 		recentBlocks: newSizedCache[protocol.Height](recentBlockBytes, estimateBlockBytes),
@@ -90,13 +105,7 @@ func Open(config Config) (*Chain, error) {
 
 func openStores(config Config) (*stores, *Block, error) {
 	// The block store is opened first: it locks the directory and checks the network.
-	blocks, err := chainstore.Open(chainstore.Config{
-		Directory:   filepath.Join(config.Directory, "blocks"),
-		GenesisHash: config.Network.GenesisHash,
-		ChainConfig: NewChainConfig(config.Network),
-		CacheBytes:  config.CacheBytes / blockCacheDivisor,
-		Logger:      config.Logger,
-	})
+	blocks, err := chainstore.Open(config.buildBlockStoreConfig())
 	if err != nil {
 		return nil, nil, err
 	}

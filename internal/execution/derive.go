@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/trie"
 
+	"github.com/pinchain/pinchain/internal/execution/precompile"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/execution/system"
 	"github.com/pinchain/pinchain/internal/external"
@@ -27,6 +28,7 @@ type processor struct {
 	views        Views
 	states       *state.Database
 	jumpDests    vm.JumpDestCache
+	traceQuery   func(common.Hash, precompile.Call)
 }
 
 func (p *processor) newEnvironment(header *types.Header, view external.View) environment {
@@ -78,6 +80,9 @@ func (p *processor) deriveBlock(ctx context.Context, parent *Block, payload *pro
 		block:       &Block{Payload: payload.PayloadHeader, Skipped: undecodable},
 	}
 	defer builder.machine.releaseResources()
+	if p.traceQuery != nil {
+		builder.machine.queries.Trace = func(call precompile.Call) { p.traceQuery(builder.executing.Hash(), call) }
+	}
 	if err := builder.applySystemStep(p.network, parent.Payload.Pin, payload); err != nil {
 		return nil, err
 	}
@@ -95,8 +100,9 @@ type blockBuilder struct {
 	machine    *machine
 	gasPool    *core.GasPool
 
-	included []*types.Transaction
-	block    *Block
+	executing *Transaction
+	included  []*types.Transaction
+	block     *Block
 }
 
 func (b *blockBuilder) applySystemStep(network *protocol.Network, parentPin protocol.Pin, payload *protocol.SealedPayload) error {
@@ -134,6 +140,7 @@ func (b *blockBuilder) applyTransaction(transaction *Transaction) error {
 	if err != nil {
 		return err
 	}
+	b.executing = transaction
 	stateDB, index := b.machine.StateDB, len(b.included)
 	stateDB.SetTxContext(transaction.Hash(), index, uint32(index+1))
 	stateSnapshot, gasSnapshot := stateDB.Snapshot(), b.gasPool.Snapshot()

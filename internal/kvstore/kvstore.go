@@ -2,14 +2,17 @@
 package kvstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 )
@@ -26,7 +29,8 @@ type Identity struct {
 }
 
 // Open opens or creates the database in directory, and refuses one with another identity.
-// It sets the logger and the corruption listener of options.
+// It sets the logger and the corruption listener of options. With options.ReadOnly it modifies no
+// file and takes no lock, so the caller must exclude writers.
 func Open(directory string, identity Identity, options *pebble.Options, logger *slog.Logger) (*pebble.DB, error) {
 	logger = logger.With("directory", directory)
 	options.Logger = pebbleLogger{logger}
@@ -37,6 +41,9 @@ func Open(directory string, identity Identity, options *pebble.Options, logger *
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
 		logger.Error("database file is corrupt", "path", info.Path, "error", info.Details)
 	}
+	if options.ReadOnly {
+		options.FS = unlockedFS{cmp.Or(options.FS, vfs.Default)}
+	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, ClassifyError(err))
@@ -46,6 +53,11 @@ func Open(directory string, identity Identity, options *pebble.Options, logger *
 	}
 	return db, nil
 }
+
+// unlockedFS omits Pebble's lock file, which Pebble truncates even in read-only mode.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func checkIdentity(db *pebble.DB, expected Identity) error {
 	value, found, err := Get(db, identityKey)

@@ -35,8 +35,17 @@ type Log struct {
 
 // Open opens or creates the log in directory.
 func Open(filesystem vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) (*Log, error) {
+	return openWithOptions(directory, network, &pebble.Options{FS: filesystem, MemTableSize: memTableBytes}, logger)
+}
+
+// OpenReadOnly opens the log of a stopped node, and modifies no file.
+func OpenReadOnly(directory string, network *protocol.Network, logger *slog.Logger) (*Log, error) {
+	return openWithOptions(directory, network, &pebble.Options{ReadOnly: true}, logger)
+}
+
+func openWithOptions(directory string, network *protocol.Network, options *pebble.Options, logger *slog.Logger) (*Log, error) {
 	identity := kvstore.Identity{FormatVersion: formatVersion, NetworkHash: network.GenesisHash}
-	db, err := kvstore.Open(directory, identity, &pebble.Options{FS: filesystem, MemTableSize: memTableBytes}, logger)
+	db, err := kvstore.Open(directory, identity, options, logger)
 	if err != nil {
 		return nil, err
 	}

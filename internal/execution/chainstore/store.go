@@ -33,7 +33,9 @@ type Config struct {
 	ChainConfig *params.ChainConfig
 	// CacheBytes is the size of Pebble's block cache.
 	CacheBytes int64
-	Logger     *slog.Logger
+	// ReadOnly opens an existing store that has no writer, and modifies no file.
+	ReadOnly bool
+	Logger   *slog.Logger
 }
 
 // Store is safe for one writer and any number of concurrent readers.
@@ -52,6 +54,7 @@ func Open(config Config) (*Store, error) {
 		MemTableSize:       memTableBytes,
 		WALBytesPerSync:    walWritebackBytes,
 		FormatMajorVersion: pebble.FormatNewest,
+		ReadOnly:           config.ReadOnly,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // deeper levels inherit it
 	identity := kvstore.Identity{FormatVersion: formatVersion, NetworkHash: config.GenesisHash}

@@ -21,8 +21,17 @@ import (
 	"github.com/pinchain/pinchain/internal/external"
 )
 
+// Call is one query with its answer, both in the ABI encoding.
+type Call struct {
+	Input, Output []byte
+	IsReverted    bool
+}
+
 // Contract is the precompile of one EVM. It is not safe for concurrent use.
 type Contract struct {
+	// Trace, if set, receives each call that Digest covers. It must not retain the slices.
+	Trace func(Call)
+
 	evm     *vm.EVM
 	view    external.View
 	records system.Records
@@ -84,6 +93,9 @@ func (c *Contract) Run(input []byte) ([]byte, error) {
 		return nil, c.failure
 	}
 	c.updateDigest(input, output, err != nil)
+	if c.Trace != nil {
+		c.Trace(Call{Input: input, Output: output, IsReverted: err != nil})
+	}
 	return output, err
 }
 

@@ -74,9 +74,14 @@ func (s *Store) ReadHeaders() (headers []wire.BlockHeader, damagedCount int, err
 	log := s.headers
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	reader := bufio.NewReader(io.NewSectionReader(log.file, 0, log.size))
+	return readHeaderFrames(log.file, log.size)
+}
+
+// readHeaderFrames decodes the complete frames in the first size bytes of file.
+func readHeaderFrames(file io.ReaderAt, size int64) (headers []wire.BlockHeader, damagedCount int, err error) {
+	reader := bufio.NewReader(io.NewSectionReader(file, 0, size))
 	frame := make([]byte, headerFrameBytes)
-	for index := range log.size / headerFrameBytes {
+	for index := range size / headerFrameBytes {
 		header, err := readHeader(reader, frame)
 		switch {
 		case errors.Is(err, errkind.ErrCorrupt):

@@ -63,7 +63,6 @@ func Open(filesystem vfs.FS, path string, genesisHash chainhash.Hash) (*Store, e
 		lock:          lock,
 		rootDirectory: &directory{filesystem: filesystem, path: path},
 		bodyDirectory: &directory{filesystem: filesystem, path: bodyPath},
-		bodyHashes:    make(map[chainhash.Hash]struct{}),
 	}
 	if err := store.load(genesisHash); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", path, err), lock.Close())
@@ -86,13 +85,19 @@ func (s *Store) load(genesisHash chainhash.Hash) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if hash, err := chainhash.NewHashFromStr(name); err == nil && hash.String() == name {
-			s.bodyHashes[*hash] = struct{}{}
-		}
-	}
+	s.bodyHashes = parseBodyNames(names)
 	s.headers, err = openHeaderLog(s.rootDirectory.filesystem, s.rootDirectory.joinPath(headerFileName))
 	return err
+}
+
+func parseBodyNames(names []string) map[chainhash.Hash]struct{} {
+	hashes := make(map[chainhash.Hash]struct{})
+	for _, name := range names {
+		if hash, err := chainhash.NewHashFromStr(name); err == nil && hash.String() == name {
+			hashes[*hash] = struct{}{}
+		}
+	}
+	return hashes
 }
 
 func (s *Store) checkIdentity(genesisHash chainhash.Hash) error {

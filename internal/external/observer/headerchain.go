@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/blockstore"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 )
 
@@ -17,7 +16,7 @@ import (
 // is in the tree, so a Sync of the store covers every node that the caller has seen.
 type headerChain struct {
 	tree   *headertree.Tree
-	store  *blockstore.Store
+	store  blockStore
 	height atomic.Uint32
 	// mutex makes add atomic, so that the log has every parent before its children.
 	mutex sync.Mutex
@@ -25,7 +24,7 @@ type headerChain struct {
 
 // loadHeaderChain leaves out damaged headers and their descendants. They are appended again when
 // they are next received.
-func loadHeaderChain(store *blockstore.Store, config Config) (*headerChain, error) {
+func loadHeaderChain(store blockStore, config Config) (*headerChain, error) {
 	headers, damagedCount, err := store.ReadHeaders()
 	if err != nil {
 		return nil, err

@@ -109,6 +109,11 @@ func (x *indexer) prepareBlock(task indexTask) preparedBlock {
 	for _, tx := range block.Transactions() {
 		tx.Hash() // caches the txid
 	}
+	if x.config.ReplayDirectory != "" {
+		if err := checkCommitment(block); err != nil {
+			return preparedBlock{err: errkind.Corruptf("the stored body does not match its header: %s", err.Error())}
+		}
+	}
 	if task.mode == outputindex.Validate {
 		err = checkStructure(block, x.config.Params)
 	}

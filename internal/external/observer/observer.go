@@ -30,7 +30,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/blockstore"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 	"github.com/pinchain/pinchain/internal/watch"
@@ -44,6 +43,9 @@ type Config struct {
 	Directory string
 	// Filesystem contains Directory. Nil selects that of the operating system.
 	Filesystem vfs.FS
+	// ReplayDirectory, if set, is the Directory of a stopped observer. This observer reads its
+	// headers and bodies in place, verifies them again, and indexes only the chains of pins.
+	ReplayDirectory string
 	// IndexDirectory holds the output index, which can be recomputed.
 	IndexDirectory  string
 	IndexCacheBytes int64
@@ -73,7 +75,7 @@ type Status struct {
 // Observer is one validator's view of the external chain. It is safe for concurrent use.
 type Observer struct {
 	config  Config
-	store   *blockstore.Store
+	store   blockStore
 	headers *headerChain
 	index   *outputindex.Index
 	peers   []*peer
@@ -101,7 +103,7 @@ func Open(config Config) (*Observer, error) {
 	if config.Filesystem == nil {
 		config.Filesystem = vfs.Default
 	}
-	store, err := blockstore.Open(config.Filesystem, config.Directory, *config.Params.GenesisHash)
+	store, err := openBlockStore(config)
 	if err != nil {
 		return nil, err
 	}
@@ -142,6 +144,7 @@ func (o *Observer) load() error {
 		return fmt.Errorf("open output index: %w", err)
 	}
 	o.scheduler = newScheduler(o.Headers(), o.store, o.index, len(o.peers), o.config.GenesisPin)
+	o.scheduler.ignoresAnnouncedTips = o.config.ReplayDirectory != ""
 	if executedPin != nil {
 		o.scheduler.setExecutedPin(*executedPin)
 	}

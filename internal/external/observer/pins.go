@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/headertree"
 )
 
 // AddCertifiedHeaders durably adds the headers of a pin proof. They do not enter the fork choice.
@@ -65,6 +66,12 @@ func (o *Observer) GetView(pinHash chainhash.Hash) (external.View, error) {
 		return nil, errkind.Unavailablef("header of pin %s is unknown", pinHash)
 	}
 	return o.index.GetView(node)
+}
+
+// FindIndexedAncestor returns the block after which indexing the chain of node continues, or node
+// itself if it is indexed.
+func (o *Observer) FindIndexedAncestor(node *headertree.Node) *headertree.Node {
+	return o.index.FindConnectedAncestor(node)
 }
 
 // SetExecutedPin names the oldest pin that execution may need after a restart. All pruning counts

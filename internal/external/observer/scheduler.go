@@ -64,6 +64,8 @@ type scheduler struct {
 	headers *headertree.Tree
 	bodies  bodySet
 	index   connectedSet
+	// ignoresAnnouncedTips disables the fork choice: peers are only sources of bodies.
+	ignoresAnnouncedTips bool
 
 	peers []peerState
 	// branches is sorted by kind, then from the least recently requested.
@@ -134,6 +136,9 @@ func (s *scheduler) getLocatorStart(peer sourceID) *headertree.Node {
 // recordAnnouncement enters the valid prefix of the chain that ends at tip into the fork choice.
 func (s *scheduler) recordAnnouncement(peer sourceID, tip *headertree.Node) {
 	s.peers[peer].lastHeader = tip
+	if s.ignoresAnnouncedTips {
+		return
+	}
 	for _, invalid := range s.invalidBlocks {
 		if tip.Contains(invalid) {
 			tip = invalid.Parent()
