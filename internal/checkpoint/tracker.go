@@ -65,6 +65,10 @@ type Tracker struct {
 	receivedVotes      chan receivedVote
 	stopped            chan struct{}
 
+	// startHeight is the finalized height at Open. The node may have shown every block up to it
+	// before a restart, and its peers may vote for lower ones again after theirs.
+	startHeight protocol.Height
+
 	// certifier belongs to the goroutine of Run.
 	certifier *Certifier
 
@@ -81,6 +85,7 @@ func Open(config Config) (*Tracker, error) {
 		return nil, err
 	}
 	t := &Tracker{config: config, store: store, receivedVotes: make(chan receivedVote, voteQueueLength), stopped: make(chan struct{})}
+	t.startHeight = config.Finalized.Load().Height
 	t.certifier = NewCertifier(config.Network.ValidatorSet, t.getBlockHash)
 	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveVote,
@@ -192,7 +197,8 @@ func (t *Tracker) publishCertificates() error {
 			return err
 		}
 		t.certified.Store(certified)
-		if certified.Height >= t.getLowestCurrentHeight() && t.config.Now().Sub(time.Unix(int64(header.Time), 0)) < maxBlockAge {
+		isRecent := certified.Height > t.startHeight && certified.Height >= t.getLowestCurrentHeight()
+		if isRecent && t.config.Now().Sub(time.Unix(int64(header.Time), 0)) < maxBlockAge {
 			t.currentUntil.Store(new(t.config.Now().Add(maxCertificateAge)))
 		}
 	}

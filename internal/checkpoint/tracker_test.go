@@ -47,6 +47,10 @@ func waitForHeight(t *testing.T, value *watch.Value[protocol.CertifiedCheckpoint
 
 // startValidators runs four trackers on meshes that are not connected yet.
 func startValidators(t *testing.T) (*protocoltest.Fixture, *p2ptest.Cluster, []*validator) {
+	return startValidatorsAt(t, 0)
+}
+
+func startValidatorsAt(t *testing.T, finalizedHeight protocol.Height) (*protocoltest.Fixture, *p2ptest.Cluster, []*validator) {
 	fixture := protocoltest.NewFixture(t, 4)
 	var validators []*validator
 	var running sync.WaitGroup
@@ -59,7 +63,9 @@ func startValidators(t *testing.T) (*protocoltest.Fixture, *p2ptest.Cluster, []*
 	})
 	cluster := p2ptest.NewCluster(t, fixture)
 	var finalized watch.Value[*protocol.SealedPayload]
-	finalized.Store(fixture.Network.GenesisPayload())
+	last := fixture.Network.GenesisPayload()
+	last.Height = finalizedHeight
+	finalized.Store(last)
 	for index, signer := range fixture.Signers {
 		v := &validator{runResult: make(chan error, 1)}
 		var err error
@@ -111,6 +117,19 @@ func TestNodeWithoutFreshCertificatesIsNotCurrent(t *testing.T) {
 	validators[0].elapsed.Store(maxBlockAge)
 	certifyBlock(3)
 	require.ErrorIs(t, validators[0].CheckCurrent(), errkind.ErrUnavailable, "new certificate for an old block")
+}
+
+func TestRestartedNodeIsNotCurrentUntilANewBlockIsCertified(t *testing.T) {
+	const finalizedHeight = 5
+	_, cluster, validators := startValidatorsAt(t, finalizedHeight)
+	cluster.Start()
+	for _, height := range []protocol.Height{finalizedHeight - 1, finalizedHeight + 1} {
+		for _, v := range validators {
+			v.executed.Store(height)
+		}
+		waitForHeight(t, validators[0].QuorumCertified(), height)
+		require.Equal(t, height > finalizedHeight, validators[0].CheckCurrent() == nil, "height %d", height)
+	}
 }
 
 func TestDivergentNodeStops(t *testing.T) {
