@@ -8,8 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
-
-	"github.com/pinchain/pinchain/internal/execution"
 )
 
 const (
@@ -21,10 +19,9 @@ const (
 	acceptedTypes = 1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType
 )
 
-// admitTransaction adds transaction on behalf of origin, or renews it. It returns a submission if
-// origin is local.
-func (p *Pool) admitTransaction(transaction *execution.Transaction, origin *origin) (submission *Submission, err error) {
-	head, err := p.syncHead()
+// newCandidate applies the checks that need no account state. It may recover the sender.
+func (p *Pool) newCandidate(raw []byte, head *chainHead) (*entry, error) {
+	transaction, err := p.config.Transactions.Decode(raw)
 	if err != nil {
 		return nil, err
 	}
@@ -32,19 +29,15 @@ func (p *Pool) admitTransaction(transaction *execution.Transaction, origin *orig
 	if err := txpool.ValidateTransaction(transaction.Transaction, head.header, p.signer, options); err != nil {
 		return nil, err
 	}
-	candidate := &entry{Transaction: transaction, hash: transaction.Hash(), cost: transaction.Cost(), fingerprint: p.payloads.computeFingerprint(transaction.Raw)}
-	err = p.accessSender(transaction.Sender, func(sender senderState) (err error) {
-		if known := p.table.entryByHash[candidate.hash]; known != nil {
-			candidate, err = known, p.renewEntry(known, origin)
-		} else {
-			err = p.insertEntry(candidate, origin, sender)
-		}
-		if err == nil && origin.isLocal {
-			submission = p.trackSubmission(candidate)
-		}
-		return err
-	})
-	return submission, err
+	return &entry{Transaction: transaction, hash: transaction.Hash(), cost: transaction.Cost(), fingerprint: p.payloads.computeFingerprint(raw)}, nil
+}
+
+// admitCandidate adds candidate on behalf of origin, or renews the entry that equals it.
+func (p *Pool) admitCandidate(candidate *entry, origin *origin, sender senderState) (*entry, error) {
+	if known := p.table.entryByHash[candidate.hash]; known != nil {
+		return known, p.renewEntry(known, origin)
+	}
+	return candidate, p.insertEntry(candidate, origin, sender)
 }
 
 // renewEntry restarts the lifetime of known if it came from origin before. A client's submission
@@ -108,13 +101,4 @@ func (p *Pool) checkReplacement(replaced, candidate *entry) error {
 func isFeeBumped(oldFee, newFee *big.Int) bool {
 	threshold := new(big.Int).Mul(oldFee, big.NewInt(100+replacementBumpPercent))
 	return newFee.Cmp(oldFee) > 0 && newFee.Cmp(threshold.Div(threshold, big.NewInt(100))) >= 0
-}
-
-func (p *Pool) trackSubmission(entry *entry) *Submission {
-	if entry.submission == nil {
-		entry.submission = newSubmission(entry.hash)
-		entry.forwardElement = p.table.unsent.PushBack(entry)
-		signalEvent(p.hasUnsent)
-	}
-	return entry.submission
 }

@@ -81,16 +81,22 @@ func TestExecutionDecidesTheOutcome(t *testing.T) {
 
 func TestAuthorizationThatAdvancesANonceClosesTheGap(t *testing.T) {
 	node := newTestNode(t)
-	waiting := node.signTransfer(0, 1)
-	node.submitTransaction(waiting)
+	local, forwarded := node.signTransfer(0, 1), node.signTransfer(1, 1)
+	node.submitTransaction(local)
 	node.pool.takeUnsent()
-	authorization, err := types.SignSetCode(node.Accounts[0].Key, types.SetCodeAuthorization{})
-	require.NoError(t, err)
-	node.ExecuteBlock(nil, node.SignTransaction(node.Accounts[1], &types.SetCodeTx{
-		Gas: 100_000, GasFeeCap: uint256.NewInt(executiontest.GasFeeCap), AuthList: []types.SetCodeAuthorization{authorization},
+	node.forwardTransactions(1, forwarded)
+	var authorizations []types.SetCodeAuthorization
+	for _, account := range node.Accounts[:2] {
+		authorization, err := types.SignSetCode(account.Key, types.SetCodeAuthorization{})
+		require.NoError(t, err)
+		authorizations = append(authorizations, authorization)
+	}
+	node.ExecuteBlock(nil, node.SignTransaction(node.Accounts[2], &types.SetCodeTx{
+		Gas: 100_000, GasFeeCap: uint256.NewInt(executiontest.GasFeeCap), AuthList: authorizations,
 	}))
 	node.advanceTime(retryTimeout)
-	require.Equal(t, [][]byte{waiting}, node.pool.SelectTransactions(node.GetHeadPayload()))
+	node.forwardTransactions(1, forwarded)
+	require.Equal(t, [][]byte{local, forwarded}, node.pool.SelectTransactions(node.GetHeadPayload()))
 }
 
 func TestOnlyUnorderedTransactionsExpire(t *testing.T) {
@@ -131,6 +137,17 @@ func TestHotSenderLeavesCapacityForOthers(t *testing.T) {
 	node.advanceTime(minEvictionAge)
 	node.submitTransaction(node.signTransfer(9, 0))
 	requireOutcome(t, oldest, ErrOverloaded)
+}
+
+func TestEvictionSparesASenderWhoseNonceAdvances(t *testing.T) {
+	node := newTestNode(t)
+	node.pool.table.originLimit.entryCount = 2
+	advancing, stalled := node.submitTransaction(node.signTransfer(0, 5)), node.submitTransaction(node.signTransfer(1, 5))
+	node.ExecuteBlock(nil, node.signTransfer(0, 0))
+	node.advanceTime(minEvictionAge)
+	node.submitTransaction(node.signTransfer(2, 0))
+	requireOutcome(t, stalled, ErrOverloaded)
+	require.False(t, isDone(advancing))
 }
 
 func TestSenderBytesAreLimited(t *testing.T) {

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-
-	"github.com/pinchain/pinchain/internal/quorum"
 )
 
 const (
@@ -16,7 +14,7 @@ const (
 	// leaderLookahead bounds the search for connected leaders.
 	leaderLookahead = 16
 	// minBatchInterval is the most that batching delays a transaction.
-	minBatchInterval = 2 * time.Millisecond
+	minBatchInterval = 5 * time.Millisecond
 
 	// A transaction is forwarded again when only the last of its leaders has yet to propose, or
 	// after retryTimeout.
@@ -56,21 +54,18 @@ func (p *Pool) takeUnsent() (transactions [][]byte) {
 func (p *Pool) retrySubmissions() error {
 	transactions, senders := p.takeOverdue()
 	p.sendToLeaders(transactions)
-	for sender := range senders {
-		if err := p.accessSender(sender, func(senderState) error { return nil }); err != nil && !errors.Is(err, ErrOverloaded) {
-			return err
-		}
+	if err := p.accessSenders(senders, func(map[common.Address]senderState) error { return nil }); !errors.Is(err, ErrOverloaded) {
+		return err
 	}
 	return nil
 }
 
-func (p *Pool) takeOverdue() (transactions [][]byte, senders map[common.Address]struct{}) {
+func (p *Pool) takeOverdue() (transactions [][]byte, senders []common.Address) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.payloads.isExecutionBehind() {
+	if p.payloads.isExecutionBehind.Load() {
 		return nil, nil // Leaders would not order them now.
 	}
-	senders = make(map[common.Address]struct{})
 	now, height := p.getTime(), p.payloads.proposedHeight
 	for p.table.sent.Len() > 0 {
 		entry := getFirstEntry(&p.table.sent)
@@ -81,7 +76,7 @@ func (p *Pool) takeOverdue() (transactions [][]byte, senders map[common.Address]
 			if !p.retryLimiter.AllowN(now, len(entry.Raw)) {
 				break
 			}
-			transactions, senders[entry.Sender] = append(transactions, entry.Raw), struct{}{}
+			transactions, senders = append(transactions, entry.Raw), append(senders, entry.Sender)
 		}
 		p.table.markSent(entry, now, height)
 	}
@@ -97,24 +92,5 @@ func (p *Pool) sendToLeaders(transactions [][]byte) {
 				recipientCount++
 			}
 		}
-	}
-}
-
-// receiveBatch gives no reply: the entry node retries a transaction that this pool refuses.
-func (p *Pool) receiveBatch(from quorum.ValidatorIndex, message []byte) {
-	transactions, lastErr := decodeBatch(message)
-	for _, raw := range transactions {
-		p.recoverySlots <- struct{}{}
-		transaction, err := p.config.Transactions.Decode(raw)
-		<-p.recoverySlots
-		if err == nil {
-			_, err = p.admitTransaction(transaction, p.table.origins[from])
-		}
-		if err != nil {
-			lastErr = err
-		}
-	}
-	if lastErr != nil {
-		p.config.Logger.Debug("refused forwarded transactions", "peer", from, "last_error", lastErr)
 	}
 }

@@ -111,29 +111,46 @@ type senderState struct {
 	balance *big.Int
 }
 
-// accessSender reads the state of address without the mutex, and then calls access under the mutex
-// while that state is still the head's.
-func (p *Pool) accessSender(address common.Address, access func(senderState) error) error {
+// accessSenders reads the state of addresses without the mutex, and then calls access under the
+// mutex while that state is still the head's.
+func (p *Pool) accessSenders(addresses []common.Address, access func(map[common.Address]senderState) error) error {
 	for range maxStateReadAttempts {
 		head, err := p.syncHead()
 		if err != nil {
 			return err
 		}
-		nonce, nonceErr := head.state.GetNonce(address)
-		balance, balanceErr := head.state.GetBalance(address)
-		if err := errors.Join(nonceErr, balanceErr); errors.Is(err, execution.ErrStatePruned) {
+		senders, err := head.readSenders(addresses)
+		if errors.Is(err, execution.ErrStatePruned) {
 			continue
 		} else if err != nil {
-			return fmt.Errorf("read account %s: %w", address, err)
+			return err
 		}
 		if isCurrent, err := p.runAtHead(head, func() error {
-			p.table.advanceNonce(address, nonce)
-			return access(senderState{nonce: nonce, balance: balance.ToBig()})
+			for address, sender := range senders {
+				p.table.advanceNonce(address, sender.nonce)
+			}
+			return access(senders)
 		}); isCurrent {
 			return err
 		}
 	}
 	return errExecutionBehind
+}
+
+func (h *chainHead) readSenders(addresses []common.Address) (map[common.Address]senderState, error) {
+	senders := make(map[common.Address]senderState)
+	for _, address := range addresses {
+		if _, isRead := senders[address]; isRead {
+			continue
+		}
+		nonce, nonceErr := h.state.GetNonce(address)
+		balance, balanceErr := h.state.GetBalance(address)
+		if err := errors.Join(nonceErr, balanceErr); err != nil {
+			return nil, fmt.Errorf("read account %s: %w", address, err)
+		}
+		senders[address] = senderState{nonce: nonce, balance: balance.ToBig()}
+	}
+	return senders, nil
 }
 
 // runAtHead runs call under the mutex, unless head has been superseded.

@@ -77,14 +77,19 @@ func (t *table) hasCapacity(origin *origin, required usage, hasPriority bool) bo
 }
 
 // reserveCapacity evicts the old entries of origin until required fits. Without eviction,
-// transactions behind nonce gaps would keep the pool full long after an overload.
+// transactions behind nonce gaps would keep the pool full long after an overload. It renews the
+// entry of a sender whose nonce is advancing: evicting it would block all of its later nonces.
 func (p *Pool) reserveCapacity(origin *origin, required usage, hasPriority bool) error {
 	for !p.table.hasCapacity(origin, required, hasPriority) {
 		oldest := p.findUnorderedEntry(origin, minEvictionAge)
 		if oldest == nil {
 			return errPoolFull
 		}
-		p.table.removeEntry(oldest, errEvicted)
+		if oldest.renewedNonce == oldest.account.nonce {
+			p.table.removeEntry(oldest, errEvicted)
+		} else {
+			p.table.setOrigin(oldest, origin, p.getTime())
+		}
 	}
 	return nil
 }

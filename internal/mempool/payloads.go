@@ -3,6 +3,7 @@ package mempool
 import (
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -38,6 +39,8 @@ type payloadTracker struct {
 	occurrences map[fingerprint]int
 
 	executedHeight, finalizedHeight, proposedHeight protocol.Height
+	// isExecutionBehind may be read without the pool's mutex.
+	isExecutionBehind atomic.Bool
 }
 
 func newPayloadTracker(maxBacklogGas uint64) *payloadTracker {
@@ -96,6 +99,7 @@ func (t *payloadTracker) trackPayload(payload *protocol.SealedPayload) *trackedP
 }
 
 // prunePayloads drops executed payloads, proposals that lost, and the oldest beyond the limits.
+// It ends every update.
 func (t *payloadTracker) prunePayloads() {
 	var proposalCount, finalizedCount int
 	for index, tracked := range slices.Backward(t.payloads) {
@@ -114,11 +118,12 @@ func (t *payloadTracker) prunePayloads() {
 		}
 		t.payloads = slices.Delete(t.payloads, index, index+1)
 	}
+	t.isExecutionBehind.Store(t.exceedsBacklogLimit())
 }
 
-// isExecutionBehind ignores the newest finalized payload, which is unexecuted for a moment in
+// exceedsBacklogLimit ignores the newest finalized payload, which is unexecuted for a moment in
 // normal operation. An unknown payload, as after a restart, counts as too much gas.
-func (t *payloadTracker) isExecutionBehind() bool {
+func (t *payloadTracker) exceedsBacklogLimit() bool {
 	unknownCount, backlogGas := t.finalizedHeight-t.executedHeight, uint64(0)
 	for _, tracked := range t.payloads {
 		if tracked.isFinalized {

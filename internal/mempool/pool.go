@@ -158,8 +158,8 @@ func (p *Pool) FinalizePayload(payload *protocol.SealedPayload) {
 // GetPendingNonce returns the nonce that follows the executed transactions of address and those
 // in this pool that continue them without a gap.
 func (p *Pool) GetPendingNonce(address common.Address) (nonce uint64, err error) {
-	err = p.accessSender(address, func(sender senderState) error {
-		for nonce = sender.nonce; p.table.getEntry(address, nonce) != nil; {
+	err = p.accessSenders([]common.Address{address}, func(senders map[common.Address]senderState) error {
+		for nonce = senders[address].nonce; p.table.getEntry(address, nonce) != nil; {
 			nonce++
 		}
 		return nil

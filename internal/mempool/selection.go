@@ -21,15 +21,16 @@ func (p *Pool) SelectTransactions(parent *protocol.SealedPayload) [][]byte {
 	if _, err := p.syncHead(); err != nil {
 		return nil // Run reports it.
 	}
-	p.mutex.Lock()
-	p.payloads.addProposal(parent)
-	ancestors, isComplete := p.payloads.listUnexecuted(parent)
-	canSelect := isComplete && !p.payloads.isExecutionBehind() && len(p.table.accounts) > 0
-	p.mutex.Unlock()
-	if !canSelect {
+	selector, unpooled := p.newSelector(parent)
+	if selector == nil {
 		return nil
 	}
-	selector := p.newSelector(ancestors)
+	deadline := p.getTime().Add(ancestorDecodeTimeout)
+	for index := 0; index < len(unpooled) && p.getTime().Before(deadline); index++ {
+		if transaction, err := p.config.Transactions.Decode(unpooled[index]); err == nil {
+			selector.isNonceOrdered[senderNonce{transaction.Sender, transaction.Nonce()}] = true
+		}
+	}
 
 	// An ancestor that was executed meanwhile has only moved nonces that selector would skip.
 	p.mutex.Lock()
@@ -45,7 +46,7 @@ type senderNonce struct {
 
 // selector fills one payload.
 type selector struct {
-	// isOrdered and isNonceOrdered describe the transactions in the unexecuted ancestors.
+	// isOrdered holds the transactions of the unexecuted ancestors, and isNonceOrdered the unpooled ones.
 	isOrdered      map[fingerprint]bool
 	isNonceOrdered map[senderNonce]bool
 	baseFee        *big.Int
@@ -53,27 +54,31 @@ type selector struct {
 	selected       [][]byte
 }
 
-// newSelector may recover senders, so it runs without the mutex.
-func (p *Pool) newSelector(ancestors []*trackedPayload) *selector {
-	s := &selector{
+// newSelector returns nil if a child of parent gets no transactions. Otherwise it also returns the
+// transactions of the unexecuted ancestors that the pool does not hold.
+func (p *Pool) newSelector(parent *protocol.SealedPayload) (s *selector, unpooled [][]byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.payloads.addProposal(parent)
+	ancestors, isComplete := p.payloads.listUnexecuted(parent)
+	if !isComplete || p.payloads.isExecutionBehind.Load() || len(p.table.accounts) == 0 {
+		return nil, nil
+	}
+	s = &selector{
 		isOrdered:      make(map[fingerprint]bool),
 		isNonceOrdered: make(map[senderNonce]bool),
 		baseFee:        p.head.Load().nextBaseFee,
 		remaining:      p.config.Network.Limits,
 	}
-	deadline := p.getTime().Add(ancestorDecodeTimeout)
 	for _, ancestor := range ancestors {
-		for index, raw := range ancestor.Transactions {
-			s.isOrdered[ancestor.fingerprints[index]] = true
-			if p.getTime().After(deadline) {
-				continue
-			}
-			if transaction, err := p.config.Transactions.Decode(raw); err == nil {
-				s.isNonceOrdered[senderNonce{transaction.Sender, transaction.Nonce()}] = true
+		for index, key := range ancestor.fingerprints {
+			s.isOrdered[key] = true
+			if p.table.entryByFingerprint[key] == nil {
+				unpooled = append(unpooled, ancestor.Transactions[index])
 			}
 		}
 	}
-	return s
+	return s, unpooled
 }
 
 // cursor is the next nonce to consider for an account.

@@ -69,23 +69,34 @@ func (p *Pool) SubmitTracked(raw []byte) (*Submission, error) {
 	return submission, nil
 }
 
-func (p *Pool) admitSubmission(raw []byte) (*Submission, error) {
-	if _, err := p.syncHead(); err != nil {
-		return nil, err
-	}
-	// This refusal precedes sender recovery, so that it takes little CPU time from execution.
-	if p.isExecutionBehind() && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) == nil {
-		return nil, errExecutionBehind
-	}
-	transaction, err := p.config.Transactions.Decode(raw)
+func (p *Pool) admitSubmission(raw []byte) (submission *Submission, err error) {
+	head, err := p.syncHead()
 	if err != nil {
 		return nil, err
 	}
-	return p.admitTransaction(transaction, p.table.origins[p.config.Self])
+	// This refusal precedes sender recovery, so that it takes little CPU time from execution.
+	if p.payloads.isExecutionBehind.Load() && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) == nil {
+		return nil, errExecutionBehind
+	}
+	candidate, err := p.newCandidate(raw, head)
+	if err != nil {
+		return nil, err
+	}
+	err = p.accessSenders([]common.Address{candidate.Sender}, func(senders map[common.Address]senderState) error {
+		entry, err := p.admitCandidate(candidate, p.table.origins[p.config.Self], senders[candidate.Sender])
+		if err == nil {
+			submission = p.trackSubmission(entry)
+		}
+		return err
+	})
+	return submission, err
 }
 
-func (p *Pool) isExecutionBehind() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.payloads.isExecutionBehind()
+func (p *Pool) trackSubmission(entry *entry) *Submission {
+	if entry.submission == nil {
+		entry.submission = newSubmission(entry.hash)
+		entry.forwardElement = p.table.unsent.PushBack(entry)
+		signalEvent(p.hasUnsent)
+	}
+	return entry.submission
 }

@@ -25,6 +25,8 @@ type entry struct {
 	origin        *origin
 	originElement *list.Element
 	renewedAt     time.Time
+	// renewedNonce is account.nonce at renewedAt.
+	renewedNonce uint64
 
 	// The remaining fields are set only if origin is local.
 	submission *Submission
@@ -67,8 +69,9 @@ type origin struct {
 
 // table indexes the entries. Each update takes constant time per entry that it changes.
 type table struct {
-	entryByHash map[common.Hash]*entry
-	accounts    map[common.Address]*account
+	entryByHash        map[common.Hash]*entry
+	entryByFingerprint map[fingerprint]*entry
+	accounts           map[common.Address]*account
 	// accountQueue holds the accounts in the order in which a proposal serves them.
 	accountQueue list.List
 	// origins is indexed by validator, and never resized.
@@ -81,10 +84,11 @@ type table struct {
 
 func newTable(validatorCount int, self quorum.ValidatorIndex) *table {
 	t := &table{
-		entryByHash: make(map[common.Hash]*entry),
-		accounts:    make(map[common.Address]*account),
-		originLimit: usage{maxOriginEntries, maxOriginBytes},
-		sharedLimit: usage{sharedEntries, sharedBytes},
+		entryByHash:        make(map[common.Hash]*entry),
+		entryByFingerprint: make(map[fingerprint]*entry),
+		accounts:           make(map[common.Address]*account),
+		originLimit:        usage{maxOriginEntries, maxOriginBytes},
+		sharedLimit:        usage{sharedEntries, sharedBytes},
 	}
 	for index := range validatorCount {
 		t.origins = append(t.origins, &origin{isLocal: index == int(self)})
@@ -121,7 +125,7 @@ func (t *table) addEntry(e *entry, senderNonce uint64, origin *origin, now time.
 	e.account.entryByNonce[e.Nonce()] = e
 	e.account.totalCost.Add(&e.account.totalCost, e.cost)
 	e.account.totalBytes += len(e.Raw)
-	t.entryByHash[e.hash] = e
+	t.entryByHash[e.hash], t.entryByFingerprint[e.fingerprint] = e, e
 	t.setOrigin(e, origin, now)
 }
 
@@ -130,7 +134,7 @@ func (t *table) setOrigin(e *entry, origin *origin, now time.Time) {
 	if e.origin != nil {
 		t.releaseCapacity(e)
 	}
-	e.origin, e.originElement, e.renewedAt = origin, origin.entries.PushBack(e), now
+	e.origin, e.originElement, e.renewedAt, e.renewedNonce = origin, origin.entries.PushBack(e), now, e.account.nonce
 	origin.usage, t.usage = origin.usage.add(e.measureUsage()), t.usage.add(e.measureUsage())
 }
 
@@ -143,6 +147,7 @@ func (t *table) releaseCapacity(e *entry) {
 func (t *table) removeEntry(e *entry, outcome error) {
 	t.releaseCapacity(e)
 	delete(t.entryByHash, e.hash)
+	delete(t.entryByFingerprint, e.fingerprint)
 	delete(e.account.entryByNonce, e.Nonce())
 	e.account.totalCost.Sub(&e.account.totalCost, e.cost)
 	e.account.totalBytes -= len(e.Raw)
