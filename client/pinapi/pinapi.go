@@ -61,6 +61,8 @@ type NodeStatus struct {
 	ObserverHeaderHeight uint32        `json:"observerHeaderHeight"`
 	ValidatorPeerCount   int           `json:"validatorPeerCount"`
 	ExternalPeerCount    int           `json:"externalPeerCount"`
+	// ClockMs is the node's wall-clock time, in milliseconds since the Unix epoch.
+	ClockMs int64 `json:"clockMs"`
 }
 
 // ExternalBlock identifies a block of the external chain.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
 )
 
 // simCall is one invocation of a verb on a running simulator.
@@ -57,6 +58,8 @@ func formatSimStatus(status powsim.Status) string {
 	table, settings := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0), status.Settings
 	fmt.Fprintf(table, "network\t%s\nblock interval\t%s\ntransactions per block\t%d\n", status.Network, settings.BlockInterval, settings.TransactionsPerBlock)
 	fmt.Fprintf(table, "delivery delay\t%s\nfork rate\t%g\n", settings.DeliveryDelay, settings.ForkRate)
+	fmt.Fprintf(table, "anchor policy\t%s\ntransaction shapes\t%s\n", settings.AnchorPolicy, settings.Traffic.Shapes)
+	fmt.Fprintf(table, "spend age\t%s\naddress reuse\t%g\n", settings.Traffic.SpendAge, settings.Traffic.AddressReuse)
 	fmt.Fprintf(table, "paused\t%t\nwithholding\t%t\n", settings.MiningPaused, status.Withholding)
 	for group, names := range status.SplitGroups {
 		if group == 0 {
@@ -79,6 +82,10 @@ func addSimSettingFlags(flags *pflag.FlagSet, settings *powsim.Settings) {
 	flags.DurationVar(&settings.DeliveryDelay, "delivery-delay", settings.DeliveryDelay, "delay before a block is announced to observers")
 	flags.Float64Var(&settings.ForkRate, "fork-rate", settings.ForkRate, "fraction of blocks that get a competing sibling, 0..1")
 	flags.BoolVar(&settings.MiningPaused, "paused", settings.MiningPaused, "mine only on request; --paused=false resumes")
+	flags.StringVar((*string)(&settings.AnchorPolicy), "anchor-policy", string(settings.AnchorPolicy), "what miners do with anchors: mine, delay or evict")
+	flags.StringVar(&settings.Traffic.Shapes, "transaction-shapes", settings.Traffic.Shapes, "input and output counts: mixed, narrow or wide")
+	flags.StringVar(&settings.Traffic.SpendAge, "spend-age", settings.Traffic.SpendAge, "age of spent outputs: mixed, old or recent")
+	flags.Float64Var(&settings.Traffic.AddressReuse, "address-reuse", settings.Traffic.AddressReuse, "fraction of transactions that pay a shared address, 0..1")
 }
 
 func (s *simCommands) newSetCommand() *cobra.Command {
@@ -155,10 +162,13 @@ func (s *simCommands) newReorgCommand() *cobra.Command {
 	var request powsim.ReorgRequest
 	command := &cobra.Command{Use: "reorg DEPTH", Short: "Replace the last DEPTH blocks by a branch with more work", Args: cobra.ExactArgs(1)}
 	command.Flags().IntVar(&request.ReplacementLength, "length", 0, "blocks in the new branch (default DEPTH+1)")
-	command.Flags().BoolVar(&request.DropOrphaned, "drop", false, "discard the orphaned submitted transactions instead of mining them again")
+	drop := command.Flags().Bool("drop", false, "discard the orphaned submitted transactions instead of mining them again")
 	return s.bindAction(command, func(ctx context.Context, call simCall) (_ string, err error) {
 		if request.Depth, err = parseSimInteger("DEPTH", call.arguments[0]); err != nil {
 			return "", err
+		}
+		if *drop {
+			request.DropOrphaned = ledger.Payments | ledger.Anchors
 		}
 		result, err := call.Reorg(ctx, request)
 		return fmt.Sprintf("old tip    %s\nfork point %s\nnew tip    %s", result.OldTip, result.ForkPoint, result.NewTip), err

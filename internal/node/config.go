@@ -22,6 +22,8 @@ type Config struct {
 	LogLevel         slog.Level `toml:"log_level"         comment:"DEBUG, INFO, WARN or ERROR."`
 	ProfileAddress   string     `toml:"profile_address"   comment:"Serves /debug/pprof without authentication. Empty disables it."`
 
+	ClockOffset configfile.Duration `toml:"clock_offset" comment:"Added to the system clock for block timestamps. Fault tests use it to skew the clock."`
+
 	Validators PeerConfig         `toml:"validators" comment:"Links for attestations, checkpoint votes and transactions."`
 	Consensus  ConsensusConfig    `toml:"consensus"`
 	External   ExternalConfig     `toml:"external"`
@@ -105,3 +107,6 @@ func (c Config) validate() error {
 	}
 	return c.Anchor.Validate()
 }
+
+// readClock is the only source of wall-clock time for the local chain.
+func (c Config) readClock() time.Time { return time.Now().Add(c.ClockOffset.Duration) }

@@ -54,6 +54,11 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	})
 }
 
+// ListLeaderOrder returns the first rotation of the consensus engine's leaders.
+func ListLeaderOrder(network *protocol.Network) []quorum.ValidatorIndex {
+	return cometbft.ListLeaderOrder(network)
+}
+
 func (v *validator) getParts() Parts {
 	return Parts{
 		Config: v.config, Network: v.network, Keys: v.keys, Signer: v.signer, Mesh: v.mesh, Observer: v.observer,

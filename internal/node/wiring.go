@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,7 +101,7 @@ func (v *validator) openStores() (err error) {
 	v.checkpoints, err = checkpoint.Open(checkpoint.Config{
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Directory: v.config.GetCheckpointDirectory(),
 		Finalized: v.payloads.Last(), WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
-		Now: time.Now, Logger: v.getLogger("checkpoint"),
+		Now: v.config.readClock, Logger: v.getLogger("checkpoint"),
 	})
 	if err != nil {
 		return err
@@ -136,14 +135,14 @@ func (v *validator) wireServices() (err error) {
 		return err
 	}
 	v.application = &ordering.Application{
-		Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: v.chain, Now: time.Now,
+		Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: v.chain, Now: v.config.readClock,
 	}
 	v.engine, err = v.hooks.NewEngine(v.getParts())
 	if err != nil {
 		return err
 	}
 	v.server, err = rpc.New(rpc.Config{
-		Network: v.network, Self: self, Version: Version, Logger: v.getLogger("rpc"),
+		Network: v.network, Self: self, Version: Version, Now: v.config.readClock, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: v.checkpoints, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
 	})

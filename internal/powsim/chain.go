@@ -82,6 +82,8 @@ type chain struct {
 	ledger      *ledger.Ledger
 	random      *rand.Rand
 	outputCache lru.BasicLRU[*headertree.Node, *traffic.Outputs]
+	// excludedAnchorCount is NodeStatus.ExcludedAnchorCount.
+	excludedAnchorCount int
 }
 
 // openChain resumes at the first stored block with the most work.
@@ -117,7 +119,7 @@ func (c *chain) switchTip(target *headertree.Node) error {
 }
 
 // moveLedger is switchTip without the mempool. It returns the orphaned submitted transactions,
-// unless the first block of the new branch drops them.
+// except those that the first block of the new branch drops.
 func (c *chain) moveLedger(target *headertree.Node) ([]*btcutil.Tx, error) {
 	fork := headertree.FindFork(c.tip, target)
 	oldBranch := headertree.ListPath(fork, c.tip)
@@ -130,6 +132,7 @@ func (c *chain) moveLedger(target *headertree.Node) ([]*btcutil.Tx, error) {
 		c.ledger.DisconnectBlock(prefix.Transactions)
 		orphaned[index] = prefix.Transactions[1:]
 	}
+	var dropped ledger.Class
 	for index, node := range headertree.ListPath(fork, target) {
 		prefix, err := c.readPrefix(node)
 		if err != nil {
@@ -138,12 +141,12 @@ func (c *chain) moveLedger(target *headertree.Node) ([]*btcutil.Tx, error) {
 		if err := c.ledger.ConnectBlock(node.Height(), prefix.Transactions); err != nil {
 			return nil, err
 		}
-		if index == 0 && prefix.DropOrphaned {
-			orphaned = nil
+		if index == 0 {
+			dropped = prefix.DropOrphaned
 		}
 	}
 	c.tip = target
-	return slices.Concat(orphaned...), nil
+	return slices.DeleteFunc(slices.Concat(orphaned...), dropped.Contains), nil
 }
 
 func (c *chain) rebuildMempool(orphaned []*btcutil.Tx) (evicted []*btcutil.Tx) {
@@ -160,70 +163,92 @@ func (c *chain) acceptBlock(header wire.BlockHeader, record blockfile.Record) er
 }
 
 // extendTip mines one block on the tip.
-func (c *chain) extendTip(transactionCount int) error {
-	_, err := c.mineBranch(ReorgRequest{}, transactionCount)
+func (c *chain) extendTip(settings Settings) error {
+	_, err := c.mineBranch(ReorgRequest{}, settings)
 	return err
 }
 
 // mineBranch replaces the last request.Depth blocks, which may be 0, by a branch with more work.
-func (c *chain) mineBranch(request ReorgRequest, transactionCount int) (ReorgResult, error) {
-	oldTip := c.tip
-	if err := checkRange("depth", request.Depth, 0, int(oldTip.Height())); err != nil {
+func (c *chain) mineBranch(request ReorgRequest, settings Settings) (ReorgResult, error) {
+	if err := checkRange("depth", request.Depth, 0, int(c.tip.Height())); err != nil {
 		return ReorgResult{}, err
 	}
-	fork := oldTip.Ancestor(oldTip.Height() - external.Height(request.Depth))
-	slots, err := mining.PlanBranch(c.params, fork, oldTip, request.ReplacementLength, time.Now())
+	return c.mineBranchOn(c.tip.Ancestor(c.tip.Height()-external.Height(request.Depth)), request, settings)
+}
+
+// restoreBranch extends the orphaned block hash until its branch has the most work.
+func (c *chain) restoreBranch(hash chainhash.Hash, settings Settings) (ReorgResult, error) {
+	parent := c.tree.Get(hash)
+	if parent == nil || c.tip.Contains(parent) {
+		return ReorgResult{}, errkind.Invalidf("block %s is unknown or not orphaned", hash)
+	}
+	return c.mineBranchOn(parent, ReorgRequest{}, settings)
+}
+
+// mineBranchOn is mineBranch from any stored block. It ignores request.Depth.
+func (c *chain) mineBranchOn(parent *headertree.Node, request ReorgRequest, settings Settings) (ReorgResult, error) {
+	oldTip := c.tip
+	slots, err := mining.PlanBranch(c.params, parent, oldTip, request.ReplacementLength, time.Now())
 	if err != nil {
 		return ReorgResult{}, err
 	}
 	var evicted []*btcutil.Tx
-	if fork != oldTip {
-		orphaned, err := c.moveLedger(fork)
+	if parent != oldTip {
+		orphaned, err := c.moveLedger(parent)
 		if err != nil {
 			return ReorgResult{}, err
 		}
-		if request.DropOrphaned {
-			orphaned = nil
-		}
-		evicted = c.rebuildMempool(orphaned)
+		evicted = c.rebuildMempool(slices.DeleteFunc(orphaned, request.DropOrphaned.Contains))
 	}
-	for index, slot := range slots {
-		if err := c.mineBlock(slot, transactionCount, index == 0 && request.DropOrphaned); err != nil {
+	dropOrphaned := request.DropOrphaned
+	for _, slot := range slots {
+		if err := c.mineBlock(slot, settings, dropOrphaned); err != nil {
 			return ReorgResult{}, err
 		}
+		dropOrphaned = 0
 		// A lock time or a coinbase's maturity that is not reached at the fork is reached later.
 		if len(evicted) > 0 {
 			evicted = c.rebuildMempool(evicted)
 		}
 	}
-	return ReorgResult{OldTip: oldTip.Ref(), NewTip: c.tip.Ref(), ForkPoint: fork.Ref()}, nil
+	return ReorgResult{OldTip: oldTip.Ref(), NewTip: c.tip.Ref(), ForkPoint: headertree.FindFork(oldTip, parent).Ref()}, nil
 }
 
-func (c *chain) mineBlock(slot mining.Slot, transactionCount int, dropOrphaned bool) error {
-	parent, err := c.readPrefix(c.tip)
+func (c *chain) mineBlock(slot mining.Slot, settings Settings, dropOrphaned ledger.Class) error {
+	var excluded ledger.Class
+	if settings.AnchorPolicy != MineAnchors {
+		excluded = ledger.Anchors
+	}
+	submitted := c.ledger.SelectTransactions(mining.MaxTransactionWeight, excluded)
+	c.excludedAnchorCount += submitted.ExcludedCount
+	background, err := c.generateTraffic(settings, mining.MaxTransactionWeight-submitted.Weight)
 	if err != nil {
 		return err
 	}
-	height := c.tip.Height() + 1
-	submitted := c.ledger.SelectTransactions(mining.MaxTransactionWeight)
-	background, err := traffic.Generate(traffic.Request{
-		Height:           height,
-		ParentCursors:    parent.Cursors,
-		TransactionCount: transactionCount,
-		MaxWeight:        mining.MaxTransactionWeight - submitted.Weight,
-		Random:           c.random,
-		LoadOutputs:      c.loadBackgroundOutputs,
-	})
-	if err != nil {
-		return err
-	}
-	template := newTemplate(height, submitted, background)
+	template := newTemplate(c.tip.Height()+1, submitted, background)
 	template.Nonce, template.DropOrphaned = c.random.Uint64(), dropOrphaned
 	node, err := c.storeBlock(mining.Assemble(c.params, template).Solve(c.tip.Hash(), slot))
 	if err != nil {
 		return err
 	}
 	return c.switchTip(node)
+}
+
+// generateTraffic returns the background transactions of the next block.
+func (c *chain) generateTraffic(settings Settings, maxWeight int64) (traffic.Batch, error) {
+	parent, err := c.readPrefix(c.tip)
+	if err != nil {
+		return traffic.Batch{}, err
+	}
+	return traffic.Generate(traffic.Request{
+		Profile:          settings.Traffic,
+		Height:           c.tip.Height() + 1,
+		ParentCursors:    parent.Cursors,
+		TransactionCount: settings.TransactionsPerBlock,
+		MaxWeight:        maxWeight,
+		Random:           c.random,
+		LoadOutputs:      c.loadBackgroundOutputs,
+	})
 }
 
 func newTemplate(height external.Height, submitted ledger.Selection, background traffic.Batch) mining.Template {

@@ -134,7 +134,7 @@ func writeClusterManifest(config ClusterConfig) (clusterManifest, error) {
 	// The count cannot fall: a removed node may hold the only copy of a block.
 	previousCount := len(previous.PeerAddresses)
 	nodeCount := cmp.Or(config.NodeCount, previousCount, defaultNodeCount)
-	if err := cmp.Or(checkRange("node count", nodeCount, max(1, previousCount), maxNodeCount), config.Settings.normalize()); err != nil {
+	if err := cmp.Or(checkRange("node count", nodeCount, max(1, previousCount), maxNodeCount), config.Settings.Normalize()); err != nil {
 		return clusterManifest{}, err
 	}
 	historyDirectory, err := filepath.Abs(config.HistoryDirectory)
@@ -182,7 +182,7 @@ func (m *clusterManifest) validate() error {
 			return err
 		}
 	}
-	return cmp.Or(checkRange("node count", len(m.PeerAddresses), 1, maxNodeCount), m.Settings.normalize())
+	return cmp.Or(checkRange("node count", len(m.PeerAddresses), 1, maxNodeCount), m.Settings.Normalize())
 }
 
 func getNodeDirectory(clusterDirectory string, index int) string {

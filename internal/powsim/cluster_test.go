@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
 	"github.com/pinchain/pinchain/internal/powsim/traffic"
 )
 
@@ -85,7 +86,7 @@ func TestOrphanedTransactionIsReminedOrDropped(t *testing.T) {
 	btcd.syncTo(remined.NewTip)
 	require.Equal(t, remined.ForkPoint.Height+1, btcd.findUnspentHeight(deposit))
 
-	cluster.injectReorg(ReorgRequest{Depth: 5, DropOrphaned: true})
+	cluster.injectReorg(ReorgRequest{Depth: 5, DropOrphaned: ledger.Payments})
 	btcd.syncTo(cluster.mineBlocks(1))
 	require.Zero(t, btcd.findUnspentHeight(deposit))
 	for _, node := range cluster.readStatus().Nodes {

@@ -23,16 +23,18 @@ const (
 
 // Each operation acts on one node. Controller combines them into operations on the cluster.
 const (
-	statusEndpoint    endpoint[empty, nodeReport]             = "/v1/status"
-	configureEndpoint endpoint[Settings, empty]               = "/v1/configure"
-	mineEndpoint      endpoint[ReorgRequest, ReorgResult]     = "/v1/mine"
-	payEndpoint       endpoint[[]wire.TxOut, []wire.OutPoint] = "/v1/pay"
-	submitEndpoint    endpoint[[]byte, empty]                 = "/v1/submit"
-	splitEndpoint     endpoint[[][]string, empty]             = "/v1/split"
-	healEndpoint      endpoint[empty, empty]                  = "/v1/heal"
-	withholdEndpoint  endpoint[bool, empty]                   = "/v1/withhold"
-	headersEndpoint   endpoint[headersRequest, []byte]        = "/v1/headers"
-	blockEndpoint     endpoint[chainhash.Hash, []byte]        = "/v1/block"
+	statusEndpoint    endpoint[empty, nodeReport]                = "/v1/status"
+	configureEndpoint endpoint[Settings, empty]                  = "/v1/configure"
+	mineEndpoint      endpoint[ReorgRequest, ReorgResult]        = "/v1/mine"
+	restoreEndpoint   endpoint[chainhash.Hash, ReorgResult]      = "/v1/restore"
+	defectEndpoint    endpoint[DefectRequest, external.BlockRef] = "/v1/defect"
+	payEndpoint       endpoint[[]wire.TxOut, []wire.OutPoint]    = "/v1/pay"
+	submitEndpoint    endpoint[[]byte, empty]                    = "/v1/submit"
+	splitEndpoint     endpoint[[][]string, empty]                = "/v1/split"
+	healEndpoint      endpoint[empty, empty]                     = "/v1/heal"
+	withholdEndpoint  endpoint[bool, empty]                      = "/v1/withhold"
+	headersEndpoint   endpoint[headersRequest, []byte]           = "/v1/headers"
+	blockEndpoint     endpoint[chainhash.Hash, []byte]           = "/v1/block"
 
 	// lockPath takes node.controlLock from the response header until the client disconnects, so a
 	// controller that is killed cannot leave the network stopped.
@@ -57,6 +59,8 @@ func (n *node) serveControl(ctx context.Context, listener net.Listener) error {
 	statusEndpoint.register(mux, n.handleStatus)
 	configureEndpoint.register(mux, n.handleConfigure)
 	mineEndpoint.register(mux, n.handleMine)
+	restoreEndpoint.register(mux, n.handleRestore)
+	defectEndpoint.register(mux, n.handleDefect)
 	payEndpoint.register(mux, n.handlePay)
 	submitEndpoint.register(mux, n.handleSubmit)
 	splitEndpoint.register(mux, n.handleSplit)
@@ -100,13 +104,18 @@ func (n *node) handleStatus(context.Context, empty) (nodeReport, error) {
 	defer n.mutex.Unlock()
 	current := n.visibility.Load()
 	report := nodeReport{
-		NodeStatus:  NodeStatus{Tip: current.tip.Ref(), MempoolCount: n.chain.ledger.CountPending()},
+		NodeStatus:  NodeStatus{Tip: current.tip.Ref(), MempoolCount: n.chain.ledger.CountPending(), ExcludedAnchorCount: n.chain.excludedAnchorCount},
 		Network:     external.Network(n.archive.params.Name),
 		Settings:    n.settings.Load(),
 		Withholding: current.withheld != nil,
 	}
 	if current.partition != nil {
 		report.SplitGroups = current.partition.groups
+	}
+	if current.defectiveBranch != nil {
+		for range current.defectiveBranch.requesters.Range {
+			report.DefectRequesterCount++
+		}
 	}
 	for _, value := range n.sessions.Range {
 		if peer := value.(peerIdentity); !peer.isNode {
@@ -118,7 +127,7 @@ func (n *node) handleStatus(context.Context, empty) (nodeReport, error) {
 }
 
 func (n *node) handleConfigure(_ context.Context, settings Settings) (empty, error) {
-	if err := settings.normalize(); err != nil {
+	if err := settings.Normalize(); err != nil {
 		return empty{}, err
 	}
 	return empty{}, n.updateState(func() error { n.settings.Store(settings); return nil })
@@ -126,7 +135,15 @@ func (n *node) handleConfigure(_ context.Context, settings Settings) (empty, err
 
 func (n *node) handleMine(_ context.Context, request ReorgRequest) (result ReorgResult, err error) {
 	err = n.updateState(func() error {
-		result, err = n.chain.mineBranch(request, n.settings.Load().TransactionsPerBlock)
+		result, err = n.chain.mineBranch(request, n.settings.Load())
+		return err
+	})
+	return result, err
+}
+
+func (n *node) handleRestore(_ context.Context, tipHash chainhash.Hash) (result ReorgResult, err error) {
+	err = n.updateState(func() error {
+		result, err = n.chain.restoreBranch(tipHash, n.settings.Load())
 		return err
 	})
 	return result, err

@@ -51,6 +51,11 @@ type NodeStatus struct {
 	MempoolCount int               `json:"mempool_count"`
 	// Observers holds the sorted names of the connected observers, "" for one without a name.
 	Observers []string `json:"observers"`
+	// ExcludedAnchorCount sums, over the blocks that this node mined, the transactions that
+	// Settings.AnchorPolicy kept out.
+	ExcludedAnchorCount int `json:"excluded_anchor_count"`
+	// DefectRequesterCount is the number of observers that requested a body of the defective branch.
+	DefectRequesterCount int `json:"defect_requester_count"`
 }
 
 // Status describes a cluster. All fields but Nodes are those of node 0.
@@ -80,7 +85,7 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 
 // Configure replaces the settings of every node until the cluster stops.
 func (c *Controller) Configure(ctx context.Context, settings Settings) error {
-	if err := settings.normalize(); err != nil {
+	if err := settings.Normalize(); err != nil {
 		return err
 	}
 	_, err := callAll(ctx, c.nodes, configureEndpoint, settings)

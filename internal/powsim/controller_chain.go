@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
 )
 
 const (
@@ -23,9 +26,9 @@ type ReorgRequest struct {
 	// higher and has more work: Depth+1 on external.Regtest. A length up to Depth needs
 	// external.Retarget and a difficulty adjustment within the branch.
 	ReplacementLength int `json:"replacement_length"`
-	// DropOrphaned discards the submitted transactions of the removed blocks; they can be
-	// submitted again. Otherwise the new branch includes them, from its first block on.
-	DropOrphaned bool `json:"drop_orphaned"`
+	// DropOrphaned selects the submitted transactions of the removed blocks to discard; they can be
+	// submitted again. The new branch includes the others, from its first block on.
+	DropOrphaned ledger.Class `json:"drop_orphaned"`
 }
 
 // ReorgResult describes a completed reorg. OldTip.Height - ForkPoint.Height is the requested depth.
@@ -78,6 +81,18 @@ func (c *Controller) Reorg(ctx context.Context, request ReorgRequest) (result Re
 	return result, err
 }
 
+// RestoreBranch extends the orphaned block tipHash until its branch has the most work, and returns
+// once all nodes hold that branch.
+func (c *Controller) RestoreBranch(ctx context.Context, tipHash chainhash.Hash) (result ReorgResult, err error) {
+	err = c.runOnCommonTip(ctx, func(external.BlockRef) error {
+		if result, err = restoreEndpoint.call(ctx, c.nodes[0], tipHash); err == nil {
+			_, err = waitForEqualWork(ctx, c.nodes)
+		}
+		return err
+	})
+	return result, err
+}
+
 // Split partitions the network until Heal, and returns the tip of each group. groups lists
 // observer names. Node i mines for group i mod len(groups), and unnamed observers are in group 0.
 //
@@ -108,13 +123,43 @@ func (c *Controller) Split(ctx context.Context, groups [][]string, forkDepth int
 // the most work wins. If the branches are equal, Heal mines one block to decide.
 func (c *Controller) Heal(ctx context.Context) (tip external.BlockRef, err error) {
 	err = c.runExclusive(ctx, func(int) error {
-		if _, err := callAll(ctx, c.nodes, healEndpoint, empty{}); err != nil {
-			return err
-		}
-		tip, err = convergeTips(ctx, c.nodes)
+		tip, err = c.endSplit(ctx)
 		return err
 	})
 	return tip, err
+}
+
+// HealWithWinner is Heal, after extending the branch of group winner until it has the most work.
+func (c *Controller) HealWithWinner(ctx context.Context, winner int) (tip external.BlockRef, err error) {
+	err = c.runExclusive(ctx, func(groupCount int) error {
+		if err := checkRange("winner", winner, 0, groupCount-1); err != nil {
+			return err
+		}
+		reports, err := callAll(ctx, c.nodes, statusEndpoint, empty{})
+		if err != nil {
+			return err
+		}
+		work := reports[winner].Tip.Work
+		for index, report := range reports {
+			for index%groupCount != winner && work.Cmp(report.Tip.Work) <= 0 {
+				result, err := mineEndpoint.call(ctx, c.nodes[winner], ReorgRequest{})
+				if err != nil {
+					return err
+				}
+				work = result.NewTip.Work
+			}
+		}
+		tip, err = c.endSplit(ctx)
+		return err
+	})
+	return tip, err
+}
+
+func (c *Controller) endSplit(ctx context.Context) (external.BlockRef, error) {
+	if _, err := callAll(ctx, c.nodes, healEndpoint, empty{}); err != nil {
+		return external.BlockRef{}, err
+	}
+	return convergeTips(ctx, c.nodes)
 }
 
 // runExclusive runs operation while no node mines by itself and no other controller changes the

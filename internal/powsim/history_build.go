@@ -180,7 +180,7 @@ func (b *historyBuilder) planPayments(ctx context.Context) error {
 			}
 		}
 		height++
-		selection := faucet.SelectTransactions(mining.MaxTransactionWeight)
+		selection := faucet.SelectTransactions(mining.MaxTransactionWeight, 0)
 		if err := faucet.ConnectBlock(height, selection.Transactions); err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/powsim/blockfile"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
 	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/watch"
 )
@@ -134,6 +135,9 @@ func (n *node) updateState(change func() error) error {
 		return n.recordFailure(err)
 	}
 	if n.chain.tip != n.visibility.Load().tip {
+		if n.settings.Load().AnchorPolicy == EvictAnchors {
+			n.chain.ledger.EvictPending(ledger.Anchors)
+		}
 		n.publishTip()
 	}
 	n.updates.Store(struct{}{})
@@ -197,7 +201,7 @@ func (n *node) mineUnlessPaused() error {
 	if settings.MiningPaused || len(n.controlLock) > 0 {
 		return nil
 	}
-	if err := n.chain.extendTip(settings.TransactionsPerBlock); !errors.Is(err, errkind.ErrUnavailable) {
+	if err := n.chain.extendTip(settings); !errors.Is(err, errkind.ErrUnavailable) {
 		return err
 	}
 	return nil

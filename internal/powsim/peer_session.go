@@ -16,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/powsim/ledger"
+	"github.com/pinchain/pinchain/internal/watch"
 )
 
 // maxSessionCount bounds a node's inbound connections.
@@ -27,6 +28,8 @@ type session struct {
 	node *node
 	// prefersHeaders is set once the peer has sent sendheaders.
 	prefersHeaders atomic.Bool
+	// hasHeaders is set once a reply to getheaders has reached the tip.
+	hasHeaders watch.Value[bool]
 }
 
 func (n *node) servePeers(ctx context.Context, listener net.Listener) error {
@@ -76,6 +79,7 @@ func (s *session) run(ctx context.Context) error {
 			return err
 		}
 		group.Go(func() error { return s.announceTips(ctx, tip) })
+		group.Go(func() error { return s.announceDefectiveBranches(ctx) })
 		return s.serveRequests()
 	})
 	return group.Wait()
@@ -117,7 +121,9 @@ func (s *session) serveRequests() error {
 		case *wire.MsgSendHeaders:
 			s.prefersHeaders.Store(true)
 		case *wire.MsgGetHeaders:
-			err = s.writeMessage(newHeadersMessage(s.locateHeaders(message)))
+			headers := s.locateHeaders(message)
+			err = s.writeMessage(newHeadersMessage(headers))
+			s.hasHeaders.Store(len(headers) < wire.MaxBlockHeadersPerMsg)
 		case *wire.MsgGetData:
 			err = s.sendData(message.InvList)
 		case *wire.MsgInv:
@@ -192,18 +198,29 @@ func (s *session) loadData(item *wire.InvVect) (wire.Message, error) {
 		if transaction := s.node.getPendingTransaction(item.Hash); transaction != nil {
 			return transaction, nil
 		}
-	case kind == wire.InvTypeBlock && !s.isHidden(item.Hash):
-		record, err := s.node.archive.readBlock(item.Hash)
+	case kind == wire.InvTypeBlock:
+		raw, err := s.loadRawBlock(item.Hash)
 		if err != nil {
 			return nil, err
 		}
 		if item.Type == wire.InvTypeWitnessBlock {
-			return &rawBlockMessage{raw: record.Raw}, nil
+			return &rawBlockMessage{raw: raw}, nil
 		}
 		block := &wire.MsgBlock{}
-		return block, block.Deserialize(bytes.NewReader(record.Raw))
+		return block, block.Deserialize(bytes.NewReader(raw))
 	}
 	return nil, errkind.ErrUnavailable
+}
+
+func (s *session) loadRawBlock(hash chainhash.Hash) ([]byte, error) {
+	if body := s.requestDefectiveBody(hash); body != nil {
+		return body, nil
+	}
+	if s.isHidden(hash) {
+		return nil, errkind.ErrUnavailable
+	}
+	record, err := s.node.archive.readBlock(hash)
+	return record.Raw, err
 }
 
 func (s *session) requestTransactions(announced []*wire.InvVect) error {

@@ -2,6 +2,7 @@ package powsim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -27,17 +28,40 @@ type Settings struct {
 	ForkRate float64 `json:"fork_rate"`
 	// MiningPaused stops the Poisson timer. A Controller can still mine.
 	MiningPaused bool `json:"mining_paused"`
+	// AnchorPolicy defaults to MineAnchors.
+	AnchorPolicy AnchorPolicy    `json:"anchor_policy"`
+	Traffic      traffic.Profile `json:"traffic"`
 }
+
+// AnchorPolicy is the miners' treatment of submitted transactions that have an OP_RETURN output.
+type AnchorPolicy string
+
+const (
+	// MineAnchors treats them like any other transaction.
+	MineAnchors AnchorPolicy = "mine"
+	// DelayAnchors keeps them in the mempool.
+	DelayAnchors AnchorPolicy = "delay"
+	// EvictAnchors removes them from the mempool at every new tip, without a message.
+	EvictAnchors AnchorPolicy = "evict"
+)
 
 // DefaultSettings returns 2-second blocks with light traffic and occasional forks.
 func DefaultSettings() Settings {
-	return Settings{BlockInterval: 2 * time.Second, TransactionsPerBlock: 100, ForkRate: 0.02}
+	return Settings{
+		BlockInterval: 2 * time.Second, TransactionsPerBlock: 100, ForkRate: 0.02, AnchorPolicy: MineAnchors,
+		Traffic: traffic.Profile{Shapes: traffic.Mixed, SpendAge: traffic.Mixed},
+	}
 }
 
-// normalize fills in the default BlockInterval and checks all ranges.
-func (s *Settings) normalize() error {
+// Normalize fills in the defaults and checks all ranges.
+func (s *Settings) Normalize() error {
 	s.BlockInterval = cmp.Or(s.BlockInterval, DefaultSettings().BlockInterval)
+	s.AnchorPolicy = cmp.Or(s.AnchorPolicy, MineAnchors)
+	if policies := []AnchorPolicy{MineAnchors, DelayAnchors, EvictAnchors}; !slices.Contains(policies, s.AnchorPolicy) {
+		return errkind.Invalidf("anchor policy is %q, expected one of %q", s.AnchorPolicy, policies)
+	}
 	return cmp.Or(
+		s.Traffic.Normalize(),
 		checkRange("block interval", s.BlockInterval, minBlockInterval, maxBlockInterval),
 		checkRange("transactions per block", s.TransactionsPerBlock, 0, traffic.MaxTransactionsPerBlock),
 		checkRange("delivery delay", s.DeliveryDelay, 0, maxDeliveryDelay),

@@ -61,6 +61,8 @@ type visibility struct {
 	// partition and beforeSplit are set during a split.
 	partition   *partition
 	beforeSplit *snapshot
+	// defectiveBranch, if set, is announced to observers in addition to the tip.
+	defectiveBranch *defectiveBranch
 }
 
 // canReach reports whether peer is on this node's side of the split, if there is one.

@@ -86,6 +86,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 		NextLeaders: func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
 	})
 	config := Config{
+		Now:     func() time.Time { return time.UnixMilli(1234) },
 		Network: node.Network, Self: 1, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,
 		Chain: node.Chain, Checkpoints: node, Pool: node.pool, Observer: node, Mesh: mesh, Logger: logger,
 	}

@@ -88,6 +88,7 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 			ObserverHeaderHeight: uint32(observed.HeaderHeight),
 			ValidatorPeerCount:   len(config.Mesh.ListConnectedPeers()),
 			ExternalPeerCount:    observed.PeerCount,
+			ClockMs:              config.Now().UnixMilli(),
 		}, nil
 	})
 }

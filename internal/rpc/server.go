@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/ethereum/go-ethereum/params"
@@ -68,6 +69,8 @@ type Config struct {
 	AllowedOrigins []string
 	// Version is the program version in web3_clientVersion.
 	Version string
+	// Now is the clock in pin_getStatus.
+	Now func() time.Time
 
 	// Finalized is the last ordered payload. It only shows progress.
 	Finalized   *watch.Value[*protocol.SealedPayload]

@@ -20,11 +20,12 @@ import (
 
 func TestScheduleMatchesCometBFTProposers(t *testing.T) {
 	for _, count := range []int{1, 2, 4, 7, 150} {
-		genesis, err := newGenesisDoc(protocoltest.NewFixture(t, count).Network)
+		network := protocoltest.NewFixture(t, count).Network
+		genesis, err := newGenesisDoc(network)
 		require.NoError(t, err)
 		initial, err := state.MakeGenesisState(genesis)
 		require.NoError(t, err)
-		schedule, heightSet := newLeaderSchedule(genesis), initial.Validators
+		schedule, heightSet := newLeaderSchedule(network), initial.Validators
 		for proposedHeight := range int64(2*count + 1) {
 			schedule.proposedHeight.Store(proposedHeight)
 			leaders, roundSet := schedule.listNextLeaders(3), heightSet

@@ -68,7 +68,7 @@ func New(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("consensus genesis: %w", err)
 	}
-	return &Engine{config: config, genesis: genesis, schedule: newLeaderSchedule(genesis)}, nil
+	return &Engine{config: config, genesis: genesis, schedule: newLeaderSchedule(config.Network)}, nil
 }
 
 // NextLeaders implements consensus.Engine.

@@ -3,8 +3,9 @@ package cometbft
 import (
 	"sync/atomic"
 
-	"github.com/cometbft/cometbft/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
 
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
@@ -18,9 +19,15 @@ type leaderSchedule struct {
 	proposedHeight atomic.Int64
 }
 
-func newLeaderSchedule(genesis *types.GenesisDoc) *leaderSchedule {
-	order := sortValidators(len(genesis.Validators), func(index quorum.ValidatorIndex) []byte { return genesis.Validators[index].Address })
-	return &leaderSchedule{order: order}
+func newLeaderSchedule(network *protocol.Network) *leaderSchedule {
+	return &leaderSchedule{order: ListLeaderOrder(network)}
+}
+
+// ListLeaderOrder returns the order in which the validators of network take turns to propose.
+func ListLeaderOrder(network *protocol.Network) []quorum.ValidatorIndex {
+	return sortValidators(len(network.Validators), func(index quorum.ValidatorIndex) []byte {
+		return ed25519.PubKey(network.Validators[index].IdentityKey).Address()
+	})
 }
 
 func (s *leaderSchedule) listNextLeaders(count int) []quorum.ValidatorIndex {

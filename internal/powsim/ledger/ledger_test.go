@@ -51,7 +51,7 @@ func newSpend(outpoint wire.OutPoint, value int64) *btcutil.Tx {
 }
 
 func listPending(ledger *Ledger) []*btcutil.Tx {
-	return ledger.SelectTransactions(blockchain.MaxBlockWeight).Transactions
+	return ledger.SelectTransactions(blockchain.MaxBlockWeight, 0).Transactions
 }
 
 func TestSubmitRejectsInvalidTransactions(t *testing.T) {

@@ -96,13 +96,23 @@ func (l *Ledger) ListPendingAfter(sequence uint64) ([]*wire.MsgTx, uint64) {
 type Selection struct {
 	Transactions []*btcutil.Tx
 	Fees, Weight int64
+	// ExcludedCount is the number of transactions that were skipped for their class or an ancestor's.
+	ExcludedCount int
 }
 
-// SelectTransactions returns the oldest transactions of the mempool that fit in maxWeight.
-func (l *Ledger) SelectTransactions(maxWeight int64) Selection {
+// SelectTransactions returns the oldest transactions of the mempool that fit in maxWeight, except
+// for those of the class excluded and their descendants.
+func (l *Ledger) SelectTransactions(maxWeight int64, excluded Class) Selection {
 	var selection Selection
 	sigOpCost := 0
+	isSkipped := make(map[chainhash.Hash]bool)
+	spendsSkipped := func(input *wire.TxIn) bool { return isSkipped[input.PreviousOutPoint.Hash] }
 	for _, pending := range l.pool.entries {
+		if excluded.Contains(pending.transaction) || slices.ContainsFunc(pending.transaction.MsgTx().TxIn, spendsSkipped) {
+			isSkipped[*pending.transaction.Hash()] = true
+			selection.ExcludedCount++
+			continue
+		}
 		sigOpCost += pending.sigOpCost
 		if selection.Weight+pending.weight > maxWeight || sigOpCost > blockchain.MaxBlockSigOpsCost {
 			break

@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/powsim/blockfile"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
 	"github.com/pinchain/pinchain/internal/powsim/traffic"
 )
 
@@ -35,9 +36,9 @@ const (
 type Metadata struct {
 	// Nonce makes sibling blocks differ.
 	Nonce uint64
-	// DropOrphaned marks the first block of a branch. A node that switches to that branch does not
-	// return the transactions of its old branch to the mempool.
-	DropOrphaned bool
+	// DropOrphaned is set in the first block of a branch. A node that switches to that branch does
+	// not return these transactions of its old branch to the mempool.
+	DropOrphaned ledger.Class
 	Cursors      traffic.Cursors
 }
 

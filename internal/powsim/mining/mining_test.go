@@ -14,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/powsim/blockfile"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
 )
 
 var startTime = time.Unix(1_700_000_000, 0)
@@ -51,7 +52,7 @@ func TestPlanBranchRefusesTimestampsThatPeersWouldReject(t *testing.T) {
 
 func FuzzParseBlock(f *testing.F) {
 	transactions := []*btcutil.Tx{btcutil.NewTx(&wire.MsgTx{TxIn: []*wire.TxIn{{}}, TxOut: []*wire.TxOut{{Value: 1}}})}
-	template := Template{Metadata: Metadata{Nonce: 5, DropOrphaned: true}, Height: 300, Submitted: transactions, Background: transactions}
+	template := Template{Metadata: Metadata{Nonce: 5, DropOrphaned: ledger.Payments}, Height: 300, Submitted: transactions, Background: transactions}
 	params := &chaincfg.RegressionNetParams
 	_, record := Assemble(params, template).Solve(*params.GenesisHash, Slot{startTime, params.PowLimitBits})
 	prefix, err := ParsePrefix(record.Raw)

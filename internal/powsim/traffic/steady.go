@@ -11,16 +11,9 @@ import (
 // maxPairWeight bounds the weight of a shape and its reverse.
 const maxPairWeight = 3300
 
-type shape struct{ inputCount, outputCount int }
-
-// shapes are drawn uniformly. Each is followed by its reverse, so the unspent set keeps its size,
-// and the mean is 2 inputs and 2 outputs. No inputCount exceeds minOutputCount.
-var shapes = [...]shape{
-	{1, 1}, {1, 1}, {1, 2}, {1, 2}, {1, 2}, {1, 2}, {2, 2}, {2, 2}, {2, 2}, {1, 3}, {1, 3}, {2, 3}, {2, 3}, {2, 3}, {1, maxOutputCount},
-}
-
 // Request describes the block for which Generate creates transactions.
 type Request struct {
+	Profile
 	Height        external.Height
 	ParentCursors Cursors
 	// TransactionCount is reached unless MaxWeight is reached first.
@@ -35,13 +28,18 @@ type Request struct {
 // Generate returns transactions that create as many outputs as they spend. It returns none on a
 // chain that has no background outputs.
 func Generate(request Request) (Batch, error) {
-	builder := steadyBuilder{batchBuilder: batchBuilder{
-		Batch:       Batch{Cursors: request.ParentCursors},
-		height:      request.Height,
-		random:      request.Random,
-		loadOutputs: request.LoadOutputs,
+	if err := request.Normalize(); err != nil {
+		return Batch{}, err
+	}
+	shapes := shapeSets[request.Shapes]
+	builder := steadyBuilder{queues: queueSets[request.SpendAge], batchBuilder: batchBuilder{
+		addressReuse: request.AddressReuse,
+		Batch:        Batch{Cursors: request.ParentCursors},
+		height:       request.Height,
+		random:       request.Random,
+		loadOutputs:  request.LoadOutputs,
 	}}
-	builder.inputQueue = request.Random.IntN(QueueCount)
+	builder.inputQueue = request.Random.IntN(len(builder.queues))
 	builder.outputQueue = builder.inputQueue
 	for remaining := request.TransactionCount; remaining > 0 && builder.weight+maxPairWeight <= request.MaxWeight; remaining -= 2 {
 		first := shapes[request.Random.IntN(len(shapes))]
@@ -60,26 +58,28 @@ func Generate(request Request) (Batch, error) {
 
 type steadyBuilder struct {
 	batchBuilder
+	queues []int
+	// inputQueue and outputQueue are indexes into queues.
 	inputQueue, outputQueue int
 	weight                  int64
 }
 
 func (b *steadyBuilder) addShape(next shape) error {
 	var inputs []Coin
-	for emptyCount := 0; len(inputs) < next.inputCount; b.inputQueue = (b.inputQueue + 1) % QueueCount {
-		coin, err := b.takeCoin(b.inputQueue)
+	for emptyCount := 0; len(inputs) < next.inputCount; b.inputQueue = (b.inputQueue + 1) % len(b.queues) {
+		coin, err := b.takeCoin(b.queues[b.inputQueue])
 		if err != nil {
 			return err
 		}
 		if coin != nil {
 			inputs, emptyCount = append(inputs, *coin), 0
-		} else if emptyCount++; emptyCount == QueueCount {
+		} else if emptyCount++; emptyCount == len(b.queues) {
 			return nil // The chain forked below its first background transaction.
 		}
 	}
 	queues := make([]int, next.outputCount)
 	for index := range queues {
-		queues[index], b.outputQueue = b.outputQueue, (b.outputQueue+1)%QueueCount
+		queues[index], b.outputQueue = b.queues[b.outputQueue], (b.outputQueue+1)%len(b.queues)
 	}
 	b.addTransaction(inputs, queues)
 	b.weight += blockchain.GetTransactionWeight(b.Transactions[len(b.Transactions)-1])

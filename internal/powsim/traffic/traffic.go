@@ -11,12 +11,14 @@
 //
 // A transaction carries all that a spender needs. Its lock time, which consensus ignores because
 // the sequences are final, holds each output's queue in 2 bits. Each output pays to a P2WSH script
-// that pushes a tag, and the tag derives from the transaction's first input.
+// that pushes a tag, and the tag derives from the transaction's first input. The upper half of the
+// lock time, unless it is 0, is the rank of a shared address that output 0 pays instead.
 package traffic
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
@@ -34,6 +36,8 @@ const (
 
 	queueBits      = 2
 	maxOutputCount = 8
+	// addressRankShift is the position of the address rank in the lock time.
+	addressRankShift = queueBits * maxOutputCount
 )
 
 // Cursor locates a queue's oldest unspent output: Offset counts the queue's outputs in the block
@@ -68,7 +72,11 @@ func (t Tag) buildWitnessScript() [9]byte {
 	return script
 }
 
-func deriveTag(firstInput wire.OutPoint, outputIndex int) Tag {
+func deriveTag(message *wire.MsgTx, outputIndex int) Tag {
+	if rank := message.LockTime >> addressRankShift; rank != 0 && outputIndex == 0 {
+		return Tag(rank)<<1 | 1
+	}
+	firstInput := message.TxIn[0].PreviousOutPoint
 	return Tag(binary.LittleEndian.Uint64(firstInput.Hash[:])+uint64(firstInput.Index)<<16+uint64(outputIndex)<<1) | 1
 }
 
@@ -90,7 +98,7 @@ func (o *Outputs) AddTransaction(transaction *btcutil.Tx) {
 		o[queue] = append(o[queue], Coin{
 			Outpoint: wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(index)},
 			Value:    output.Value,
-			Tag:      deriveTag(message.TxIn[0].PreviousOutPoint, index),
+			Tag:      deriveTag(message, index),
 		})
 	}
 }
@@ -108,6 +116,8 @@ type batchBuilder struct {
 	random      *rand.Rand
 	loadOutputs func(external.Height) (*Outputs, error)
 	created     Outputs
+	// addressReuse is Profile.AddressReuse.
+	addressReuse float64
 }
 
 // takeCoin dequeues the oldest output of queue, which may be in the batch itself. It returns nil
@@ -140,6 +150,10 @@ func (b *batchBuilder) addTransaction(inputs []Coin, queues []int) {
 		message.AddTxIn(wire.NewTxIn(&coin.Outpoint, nil, coin.Tag.BuildWitness()))
 		remainingValue += coin.Value
 	}
+	if b.addressReuse > 0 && b.random.Float64() < b.addressReuse {
+		// A log-uniform rank approximates a Zipf distribution with exponent 1.
+		message.LockTime = uint32(math.Pow(math.MaxUint16, b.random.Float64())) << addressRankShift
+	}
 	for index, queue := range queues {
 		value := remainingValue
 		if remainingCount := int64(len(queues) - index); remainingCount > 1 {
@@ -147,7 +161,7 @@ func (b *batchBuilder) addTransaction(inputs []Coin, queues []int) {
 			value = mean/2 + b.random.Int64N(mean+1)
 		}
 		remainingValue -= value
-		message.AddTxOut(wire.NewTxOut(value, deriveTag(inputs[0].Outpoint, index).BuildOutputScript()))
+		message.AddTxOut(wire.NewTxOut(value, deriveTag(message, index).BuildOutputScript()))
 		message.LockTime |= uint32(queue) << (queueBits * index)
 	}
 	transaction := btcutil.NewTx(message)

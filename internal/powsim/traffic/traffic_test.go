@@ -22,6 +22,7 @@ type model struct {
 	heights map[chainhash.Hash]int
 	blocks  []*Outputs
 	cursors Cursors
+	profile Profile
 }
 
 func newSeededModel(t require.TestingT, outputCount int, seed uint64) *model {
@@ -68,7 +69,7 @@ func (m *model) applyBatch(batch Batch, maxWeight int64) {
 func (m *model) generateBatch(transactionCount int, maxWeight int64) Batch {
 	batch, err := Generate(Request{
 		Height: external.Height(len(m.blocks)), ParentCursors: m.cursors, TransactionCount: transactionCount, MaxWeight: maxWeight, Random: m.random,
-		LoadOutputs: func(height external.Height) (*Outputs, error) { return m.blocks[height], nil },
+		Profile: m.profile, LoadOutputs: func(height external.Height) (*Outputs, error) { return m.blocks[height], nil },
 	})
 	require.NoError(m.t, err)
 	m.applyBatch(batch, maxWeight)
@@ -114,4 +115,26 @@ func TestFullBlockSpendsOldAndRecentOutputs(t *testing.T) {
 		scripts[string(output.PkScript)] = true
 	}
 	require.Equal(t, 30_000, len(scripts))
+}
+
+func TestProfileSelectsShapesSpendAgeAndAddressReuse(t *testing.T) {
+	countLiveInputs := func(spendAge string) (count int) {
+		m := newSeededModel(t, 16_000, 1)
+		m.profile = Profile{Shapes: "wide", SpendAge: spendAge, AddressReuse: 1}
+		seededHeight, scripts := len(m.blocks), make(map[string]bool)
+		for _, transaction := range m.generateBatch(2000, blockchain.MaxBlockWeight).Transactions {
+			message := transaction.MsgTx()
+			require.Equal(t, 1+maxOutputCount, len(message.TxIn)+len(message.TxOut))
+			scripts[string(message.TxOut[0].PkScript)] = true
+			for _, input := range message.TxIn {
+				if m.heights[input.PreviousOutPoint.Hash] == seededHeight {
+					count++
+				}
+			}
+		}
+		require.Less(t, len(scripts), 1500)
+		require.Len(t, m.unspent, 16_000)
+		return count
+	}
+	require.Less(t, countLiveInputs("old"), countLiveInputs("recent"))
 }
