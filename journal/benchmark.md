@@ -1,0 +1,31 @@
+# The benchmark's genesis and client model
+
+Measured on a shared 32-core VM with a load average of 17 to 44, one run each.
+
+## A loan book of a million deposits
+
+The mission starts from a million credited deposits. Options without numbers were rejected by reasoning, and not built.
+
+| Option | Result |
+|---|---|
+| Send the claims to a running network | Many minutes before every run. |
+| Write the storage slots directly | It repeats the contract's layout in Go, and breaks silently when that changes. |
+| Run the real contracts in an offline EVM, 512 accounts to a shard | 22 s on 6 cores. Chosen. |
+
+Shards share only the token supply and the pool's balance, which merge as sums. The genesis time and all keys derive from the seed, so
+each host of a run builds the same genesis and nothing large is copied between machines.
+
+## Retries
+
+The first client ended an attempt after 1.5 s, doubled that timeout, and resent every transaction until it had a receipt, since a
+missing nonce blocks its sender. The wrong guess was that exponential backoff would keep this harmless. A ramp to 3,000 transactions a
+second, at 86 queries each, against four validators with two cores each turned 33,000 transactions into 292,000 failed attempts. Latency
+had not recovered 20 s after the load fell to 100 a second. The run measured the generator's retries, not the network.
+
+Two changes, measured only together:
+
+- An attempt ends early only if its validator delivers no receipts while others do. A network that is slow everywhere gets no copies.
+- A refused transaction that no validator accepted gives its nonce back, unless a later nonce waits for it. It counts as infinite either way.
+
+Ten seconds at 3,000 a second, about twice the capacity, then gave 23,000 failed attempts for 34,000 transactions, and p99 was under 1 s
+from 5 s after the load fell. That run had 21 queries a transaction, so the two are not a controlled comparison.
