@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bench/hosts"
 	"github.com/pinchain/pinchain/internal/bench/load"
+	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/report"
 )
 
@@ -40,10 +41,14 @@ func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	r.Logger.Info("downloading the results of the other roles")
-	if err := errors.Join(r.record.Close(), r.forEachOtherRole(func(role hosts.Role) error { return r.downloadResults(ctx, role) })); err != nil {
+	if err := r.forEachOtherRole(func(role hosts.Role) error { return r.downloadResults(ctx, role) }); err != nil {
 		return nil, err
 	}
 	r.state.Store(stateFinished)
+	if err := errors.Join(r.collectReplay(ctx), r.record.Close()); err != nil {
+		return nil, err
+	}
+	r.state.Store(stateReplayed)
 	var recordPaths []string
 	for _, role := range r.Hosts.ListRoles() {
 		recordPaths = append(recordPaths, r.getRecordPath(role))
@@ -107,4 +112,20 @@ func (r *roleHost) downloadResults(ctx context.Context, role hosts.Role) error {
 	}
 	r.addMeasurement(measurement)
 	return downloadFile(ctx, r.formatURL(role.Address, recordResource), r.getRecordPath(role))
+}
+
+// collectReplay waits for as long as the replaying validator answers.
+func (r *roleHost) collectReplay(ctx context.Context) error {
+	index, exists := r.scenario.GetReplayValidator()
+	if !exists {
+		return nil
+	}
+	r.Logger.Info("waiting for the replay", "validator", index)
+	address := r.Hosts.Validators[index]
+	if err := r.waitForState(ctx, address, stateReplayed); err != nil {
+		return err
+	}
+	result, err := fetchValue[record.Replay](ctx, r.formatURL(address, replayResource), requestTimeout)
+	r.record.Write(&result)
+	return err
 }

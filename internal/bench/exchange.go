@@ -24,6 +24,10 @@ const (
 	// measurementResource is a report.Measurement. It and the record exist from stateFinished on.
 	measurementResource = "measurement"
 	recordResource      = "record"
+	// heightResource is the coordinator's finalHeight, from stateFinished on.
+	heightResource = "height"
+	// replayResource is the replaying validator's record.Replay, from stateReplayed on.
+	replayResource = "replay"
 )
 
 // requestTimeout bounds a request for a status or the feed.
@@ -35,11 +39,15 @@ type roleState uint8
 const (
 	stateStarting roleState = iota
 	stateReady
-	// stateFinished on the coordinator means that it no longer needs the other roles.
+	// stateFinished on the coordinator means that it needs no role but the replaying validator.
 	stateFinished
+	// stateReplayed means that the role holds the result of the replay.
+	stateReplayed
 )
 
-func (s roleState) String() string { return [...]string{"starting", "ready", "finished"}[s] }
+func (s roleState) String() string {
+	return [...]string{"starting", "ready", "finished", "replayed"}[s]
+}
 
 type roleStatus struct {
 	State roleState
@@ -69,6 +77,8 @@ func (r *roleHost) startServer() (*http.Server, error) {
 		return r.feed.ListBlocks(max(0, skipCount))
 	})
 	handleValue(measurementResource, stateFinished, func(*http.Request) any { return &r.measurement })
+	handleValue(heightResource, stateFinished, func(*http.Request) any { return r.finalHeight })
+	handleValue(replayResource, stateReplayed, func(*http.Request) any { return r.replay })
 	handle(recordResource, stateFinished, func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFile(writer, request, r.joinPath(recordName))
 	})

@@ -44,6 +44,8 @@ type host struct {
 	clock        load.Clock
 	record       *record.Writer
 	feed         load.Feed
+	// finalHeight is the last block of the record, once observeRun has returned.
+	finalHeight uint64
 
 	// validators lists the local validators. simulator is nil except on the coordinator.
 	validators []*supervisor.Validator
@@ -64,6 +66,7 @@ func (h *host) addMeasurement(measurement report.Measurement) {
 }
 
 func (h *host) addFailure(err error) {
+	h.Logger.Error("the run has failed", "error", err)
 	h.addMeasurement(report.Measurement{Failures: []string{err.Error()}})
 }
 

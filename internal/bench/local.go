@@ -59,8 +59,13 @@ func (h *host) runLocalNetwork(ctx context.Context, cores corePartition) error {
 	}
 	h.clock.Start = time.Now().Add(connectDelay + h.scenario.WarmUp.Duration)
 	h.Logger.Info("starting the load", "warm_up", h.scenario.WarmUp, "duration", h.scenario.Duration)
-	defer h.reportExits()
-	return h.observeRun(ctx, h.playRoles)
+	err := h.observeRun(ctx, h.playRoles)
+	h.reportExits()
+	if index, exists := h.scenario.GetReplayValidator(); exists && err == nil {
+		supervisor.Stop(h.validators...)
+		h.record.Write(h.replayChain(ctx, h.validators[index], h.finalHeight))
+	}
+	return err
 }
 
 func (h *host) startLocalValidators(ctx context.Context, cores corePartition) (err error) {

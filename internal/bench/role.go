@@ -25,9 +25,9 @@ import (
 const (
 	// runIDName is the file that marks a validator's directories as complete, and as those of one run.
 	runIDName = "run-id"
-	// coordinatorTimeout is the time for which a finished role waits for an unreachable coordinator.
-	coordinatorTimeout = time.Minute
-	pollInterval       = 500 * time.Millisecond
+	// contactTimeout is the time for which a finished role waits for another that is unreachable.
+	contactTimeout = time.Minute
+	pollInterval   = 500 * time.Millisecond
 )
 
 // RoleOptions places a process in a run across machines.
@@ -46,8 +46,9 @@ type roleHost struct {
 	RoleOptions
 	role hosts.Role
 	// runID is a hash of everything on which the roles must agree.
-	runID string
-	state watch.Value[roleState]
+	runID  string
+	state  watch.Value[roleState]
+	replay *record.Replay
 }
 
 // RunRole plays one role of s. Only the coordinator returns a report. A validator's role resumes
@@ -150,13 +151,27 @@ func (r *roleHost) runValidator(ctx context.Context) error {
 		return err
 	}
 	defer supervisor.Stop(validator)
-	return r.playAndPublish(ctx, func(ctx context.Context) {
+	err = r.playAndPublish(ctx, func(ctx context.Context) {
 		if err := r.waitUntilReady(ctx, validator); err != nil {
 			r.Logger.Error("the validator is not ready", "error", err)
 			return
 		}
 		r.state.Store(stateReady)
 	})
+	if index, exists := r.scenario.GetReplayValidator(); err == nil && exists && index == validator.Index {
+		return r.publishReplay(ctx, validator)
+	}
+	return err
+}
+
+func (r *roleHost) publishReplay(ctx context.Context, validator *supervisor.Validator) error {
+	height, err := fetchValue[uint64](ctx, r.formatURL(r.Hosts.Coordinator, heightResource), requestTimeout)
+	if err != nil {
+		return err
+	}
+	r.replay = r.replayChain(ctx, validator, height)
+	r.state.Store(stateReplayed)
+	return r.waitForState(ctx, r.Hosts.Coordinator, stateReplayed)
 }
 
 func (r *roleHost) initializeValidator(validator *supervisor.Validator) error {
@@ -184,19 +199,19 @@ func (r *roleHost) playAndPublish(ctx context.Context, runBackground func(contex
 		return errors.Join(err, closeErr)
 	}
 	r.state.Store(stateFinished)
-	return errors.Join(err, r.waitForCoordinator(ctx))
+	return errors.Join(err, r.waitForState(ctx, r.Hosts.Coordinator, stateFinished))
 }
 
-// waitForCoordinator returns once the coordinator has finished or exited.
-func (r *roleHost) waitForCoordinator(ctx context.Context) error {
+// waitForState returns once the role at address has reached expected or exited.
+func (r *roleHost) waitForState(ctx context.Context, address hosts.Address, expected roleState) error {
 	for lastContact := time.Now(); load.Sleep(ctx, pollInterval); {
-		switch status, err := r.fetchStatus(ctx, r.Hosts.Coordinator); {
-		case status.State == stateFinished || errors.Is(err, syscall.ECONNREFUSED):
+		switch status, err := r.fetchStatus(ctx, address); {
+		case status.State >= expected || errors.Is(err, syscall.ECONNREFUSED):
 			return nil
 		case err == nil:
 			lastContact = time.Now()
-		case time.Since(lastContact) > coordinatorTimeout:
-			return fmt.Errorf("no contact with the coordinator for %s: %w", coordinatorTimeout, err)
+		case time.Since(lastContact) > contactTimeout:
+			return fmt.Errorf("no contact with %s for %s: %w", address, contactTimeout, err)
 		}
 	}
 	return ctx.Err()

@@ -43,6 +43,12 @@ func (s *Scenario) ListMembers(groupName string) ([]int, error) {
 	return members, nil
 }
 
+// GetReplayValidator returns the index of the validator that replays the chain, if one does.
+func (s *Scenario) GetReplayValidator() (index int, exists bool) {
+	members, _ := s.ListMembers(s.ReplayGroup) // ReadFile has checked the group.
+	return members[0], s.Replay
+}
+
 func (g Group) validate(validatorCount int) error {
 	if err := CheckRange("from", g.From, 0, validatorCount-1); err != nil {
 		return err

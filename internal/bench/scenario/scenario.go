@@ -37,6 +37,9 @@ type Scenario struct {
 	Windows []Window         `toml:"window"`
 	// RequiredChecks names the promises and other checks that the run must exercise.
 	RequiredChecks []string `toml:"required_checks"`
+	// Replay makes the first validator of ReplayGroup re-execute the chain after the run.
+	Replay      bool   `toml:"replay"`
+	ReplayGroup string `toml:"replay_group"`
 
 	// groupScale is the validator count for which Groups were written.
 	groupScale int
@@ -94,7 +97,7 @@ func newDuration(value time.Duration) Duration { return Duration{Duration: value
 func newDefault() *Scenario {
 	simulator := powsim.DefaultSettings()
 	return &Scenario{
-		Seed: 1, ValidatorCount: 4, Transport: "ws",
+		Seed: 1, ValidatorCount: 4, Transport: "ws", ReplayGroup: AllGroup,
 		WarmUp: newDuration(10 * time.Second), Duration: newDuration(time.Minute), Drain: newDuration(20 * time.Second),
 		Dataset: Dataset{
 			Seed: 1, Network: external.Regtest, UnspentOutputCount: 100_000, AccountCount: 20_000,

@@ -66,6 +66,9 @@ func (s *Scenario) validate() error {
 			return fmt.Errorf("groups.%s: %w", name, err)
 		}
 	}
+	if _, err := s.ListMembers(s.ReplayGroup); err != nil {
+		return fmt.Errorf("replay_group: %w", err)
+	}
 	return s.validateLoad(&s.Load)
 }
 

@@ -1,0 +1,40 @@
+package bench
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/replay"
+)
+
+// replayChain stops validator, and re-executes its blocks up to height. The simulator must still run.
+func (h *host) replayChain(ctx context.Context, validator *supervisor.Validator, height uint64) *record.Replay {
+	h.Logger.Info("replaying from genesis", "validator", validator.Index, "height", height)
+	supervisor.Stop(validator)
+	result, err := h.runReplayCommand(ctx, validator.ConfigPath, height)
+	if err != nil {
+		result.Error = err.Error()
+	}
+	return &record.Replay{Height: uint64(result.Height), BlockHash: result.BlockHash, Error: result.Error}
+}
+
+func (h *host) runReplayCommand(ctx context.Context, configPath string, height uint64) (result replay.Result, err error) {
+	resultPath := h.joinPath("replay.json")
+	child, err := process.Start(process.Spec{
+		Name: "replay", LogPath: h.joinPath("replay.log"),
+		Command: []string{h.NodeExecutable, "replay", "--config", configPath, "--to", strconv.FormatUint(height, 10), "--report", resultPath},
+	})
+	if err != nil {
+		return result, err
+	}
+	defer context.AfterFunc(ctx, func() { process.Stop(child) })()
+	// A replay that finds a difference exits with status 1, and still writes its result.
+	if exit := child.ExitError(); configfile.ReadJSON(resultPath, &result) != nil {
+		return result, exit
+	}
+	return result, nil
+}
