@@ -1,10 +1,6 @@
 package p2p
 
-import (
-	"slices"
-
-	"github.com/pinchain/pinchain/internal/quorum"
-)
+import "github.com/pinchain/pinchain/internal/quorum"
 
 // SendFunc has the contract of Channel.Send.
 type SendFunc func(to quorum.ValidatorIndex, message []byte) bool
@@ -16,10 +12,4 @@ type Hooks struct {
 	WrapChannel func(config *ChannelConfig, send SendFunc) SendFunc
 	// WrapService runs in OpenService. It may replace config.Serve.
 	WrapService func(config *ServiceConfig)
-	// ExcludedPeers are neither dialed nor accepted.
-	ExcludedPeers []quorum.ValidatorIndex
-}
-
-func (m *Mesh) isExcluded(peer quorum.ValidatorIndex) bool {
-	return slices.Contains(m.config.Hooks.ExcludedPeers, peer)
 }

@@ -130,9 +130,6 @@ func (m *Mesh) Run(ctx context.Context) error {
 	}
 	m.goroutines.Go(func() { m.acceptLinks(ctx, listener) })
 	for _, peer := range m.peers[m.config.Self+1:] {
-		if m.isExcluded(peer.index) {
-			continue
-		}
 		for lane := range laneCount {
 			m.goroutines.Go(func() { m.maintainLink(ctx, peer, lane) })
 		}

@@ -89,7 +89,7 @@ func (a *Attester) SelectPin(parent protocol.PayloadHeader, tip *headertree.Node
 			for _, node := range headertree.ListPath(fork, tip.Ancestor(lastHeight)) {
 				proof.AppendHeader(node.Header())
 			}
-			return movePin(parent.Pin, fork, successor), proof
+			return MovePin(parent.Pin, fork, successor), proof
 		}
 	}
 	return parent.Pin, nil

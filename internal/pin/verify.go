@@ -41,7 +41,7 @@ func Verify(network *protocol.Network, tree *headertree.Tree, parent protocol.Pa
 	if err != nil {
 		return err
 	}
-	if expected := movePin(parent.Pin, fork, pinned); !payload.Pin.Equal(expected) {
+	if expected := MovePin(parent.Pin, fork, pinned); !payload.Pin.Equal(expected) {
 		return errkind.Invalidf("pin is %s with work %s and reorg count %d, but its headers give %s with work %s and reorg count %d",
 			payload.Pin, payload.Pin.Work, payload.Pin.ReorgCount, expected, expected.Work, expected.ReorgCount)
 	}
@@ -70,8 +70,8 @@ func verifyHeaders(tree *headertree.Tree, parentPin *headertree.Node, payload *p
 	return fork, nodes[headerCount-1-int(pinLag)], nil
 }
 
-// movePin returns the pin at pinned, whose branch leaves that of previous at fork.
-func movePin(previous protocol.Pin, fork, pinned *headertree.Node) protocol.Pin {
+// MovePin returns the pin at pinned, whose branch leaves that of previous at fork.
+func MovePin(previous protocol.Pin, fork, pinned *headertree.Node) protocol.Pin {
 	moved := protocol.Pin{BlockRef: pinned.Ref(), ReorgCount: previous.ReorgCount}
 	if fork.Hash() != previous.Hash {
 		moved.ReorgCount++

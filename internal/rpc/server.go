@@ -125,7 +125,7 @@ func New(config Config) (*Server, error) {
 	s.methods.SetWebsocketReadLimit(maxRequestBytes)
 	s.methods.SetBatchLimits(maxBatchLength, maxBatchReplyBytes)
 	for namespace, api := range map[string]any{"eth": ethAPI{s}, "pin": pinAPI{s}, "net": netAPI{s}, "web3": web3API{s}} {
-		if err := s.methods.RegisterName(namespace, api); err != nil {
+		if err := s.RegisterAPI(namespace, api); err != nil {
 			return nil, err
 		}
 	}
@@ -136,6 +136,11 @@ func New(config Config) (*Server, error) {
 	s.listener = netutil.LimitListener(listener, maxConnections)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	return s, nil
+}
+
+// RegisterAPI serves the exported methods of api in namespace, in place of any with the same names.
+func (s *Server) RegisterAPI(namespace string, api any) error {
+	return s.methods.RegisterName(namespace, api)
 }
 
 // Address returns the bound host and port.

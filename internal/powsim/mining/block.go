@@ -96,12 +96,17 @@ func Assemble(params *chaincfg.Params, template Template) *Block {
 // Solve finds the proof of work of b as a child of parent, and returns the serialized block.
 func (b *Block) Solve(parent chainhash.Hash, slot Slot) (wire.BlockHeader, blockfile.Record) {
 	header := wire.BlockHeader{Version: blockVersion, PrevBlock: parent, MerkleRoot: b.merkleRoot, Timestamp: slot.Timestamp, Bits: slot.Bits}
-	target := blockchain.CompactToBig(slot.Bits)
+	SolveHeader(&header)
+	assertEncoded(header.Serialize(bytes.NewBuffer(b.record.Raw[:0])))
+	return header, b.record
+}
+
+// SolveHeader increments header.Nonce until the hash meets the target of header.Bits.
+func SolveHeader(header *wire.BlockHeader) {
+	target := blockchain.CompactToBig(header.Bits)
 	for hash := header.BlockHash(); blockchain.HashToBig(&hash).Cmp(target) > 0; hash = header.BlockHash() {
 		header.Nonce++
 	}
-	assertEncoded(header.Serialize(bytes.NewBuffer(b.record.Raw[:0])))
-	return header, b.record
 }
 
 // assertEncoded panics on the error of an encoder that writes well-formed values to memory.

@@ -1,0 +1,104 @@
+package liar
+
+import (
+	"context"
+	"errors"
+
+	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// exclusivePeriod is the number of proposals for each exclusive edit of a liar that also has valid
+// edits. The valid edits come first, because an engine may skip a leader whose proposal has failed.
+const exclusivePeriod = 4
+
+// proposal is a payload that the honest application built.
+type proposal struct {
+	protocol.Payload
+	parent *protocol.SealedPayload
+	// encoding, if set, is proposed in place of the encoding of Payload.
+	encoding []byte
+}
+
+// proposer is a consensus.Application that edits its own proposals.
+type proposer struct {
+	consensus.Application
+	network *protocol.Network
+	// validEdits keep a payload valid, and apply together.
+	validEdits []func(*proposal)
+	// exclusiveEdits take turns, because each would mask any other edit of the same proposal.
+	exclusiveEdits []func(*proposal)
+	// observeDelivery, if set, receives each finalized payload.
+	observeDelivery func(*protocol.SealedPayload)
+
+	proposalCount, nextExclusiveIndex int
+}
+
+func (p *proposer) addValidEdit(edit func(*proposal)) { p.validEdits = append(p.validEdits, edit) }
+
+func (p *proposer) addExclusiveEdit(edit func(*proposal)) {
+	p.exclusiveEdits = append(p.exclusiveEdits, edit)
+}
+
+func (p *proposer) newEngine(parts node.Parts) (consensus.Engine, error) {
+	// The members of a group start with different lies.
+	p.Application, p.network, p.nextExclusiveIndex = parts.Application, parts.Network, int(parts.Signer.Index())
+	parts.Application = p
+	return node.NewEngine(parts)
+}
+
+func (p *proposer) BuildPayload(ctx context.Context, parentEncoding []byte) ([]byte, error) {
+	encoding, err := p.Application.BuildPayload(ctx, parentEncoding)
+	if err != nil {
+		return nil, err
+	}
+	honest, err := protocol.DecodePayload(encoding)
+	if err != nil {
+		return nil, err
+	}
+	edited := &proposal{Payload: honest.Payload, parent: p.network.GenesisPayload()}
+	if len(parentEncoding) > 0 {
+		if edited.parent, err = protocol.DecodePayload(parentEncoding); err != nil {
+			return nil, err
+		}
+	}
+	for _, edit := range p.selectEdits() {
+		edit(edited)
+	}
+	if edited.encoding == nil {
+		edited.encoding = edited.Seal().Encoding
+	}
+	return edited.encoding, nil
+}
+
+func (p *proposer) selectEdits() []func(*proposal) {
+	p.proposalCount++
+	if len(p.exclusiveEdits) == 0 || (len(p.validEdits) > 0 && p.proposalCount%exclusivePeriod != 0) {
+		return p.validEdits
+	}
+	index := p.nextExclusiveIndex % len(p.exclusiveEdits)
+	p.nextExclusiveIndex++
+	return p.exclusiveEdits[index : index+1]
+}
+
+// VerifyPayload lets a liar with an exclusive edit vote for the invalid payloads of other liars.
+func (p *proposer) VerifyPayload(ctx context.Context, parent, payload []byte) error {
+	err := p.Application.VerifyPayload(ctx, parent, payload)
+	if len(p.exclusiveEdits) > 0 && errors.Is(err, errkind.ErrInvalid) {
+		return nil
+	}
+	return err
+}
+
+func (p *proposer) DeliverPayload(ctx context.Context, encoding []byte) error {
+	if p.observeDelivery != nil {
+		payload, err := protocol.DecodePayload(encoding)
+		if err != nil {
+			return err
+		}
+		p.observeDelivery(payload)
+	}
+	return p.Application.DeliverPayload(ctx, encoding)
+}

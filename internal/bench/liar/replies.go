@@ -1,0 +1,47 @@
+package liar
+
+import (
+	"bytes"
+	"time"
+)
+
+// slowReplyDelay is just below the observer's timeout for a body, so that the request does not fail.
+const slowReplyDelay = 4500 * time.Millisecond
+
+// installCorruptReplies damages the reply to every request of another validator.
+func installCorruptReplies(l *liar, told *counter) {
+	l.replyFilters = append(l.replyFilters, func(reply []byte) []byte {
+		told.countLie()
+		return corruptEncoding(reply, told)
+	})
+}
+
+// corruptEncoding returns a damaged copy. A change of the last byte leaves an external body, a
+// payload or a certificate decodable.
+func corruptEncoding(encoding []byte, told *counter) []byte {
+	if len(encoding) == 0 {
+		return []byte{0}
+	}
+	corrupted := bytes.Clone(encoding)
+	switch told.selectVariant(3) {
+	case 0:
+		corrupted[len(corrupted)-1] ^= 1
+	case 1:
+		corrupted[len(corrupted)/2] ^= 1
+	case 2:
+		corrupted = corrupted[:len(corrupted)/2]
+	}
+	return corrupted
+}
+
+// installSlowReplies delays the reply to every request of another validator.
+func installSlowReplies(l *liar, told *counter) {
+	l.replyFilters = append(l.replyFilters, func(reply []byte) []byte {
+		told.countLie()
+		select {
+		case <-time.After(slowReplyDelay):
+		case <-l.stopping:
+		}
+		return reply
+	})
+}
