@@ -1,4 +1,7 @@
 // Package kvstore opens Pebble databases that record their format and their network.
+//
+// Damage to synced data is errkind.ErrCorrupt, never a silent loss. A full disk or a failed commit
+// ends the process with a log message, because Pebble cannot continue after either.
 package kvstore
 
 import (
@@ -10,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,20 +33,13 @@ type Identity struct {
 }
 
 // Open opens or creates the database in directory, and refuses one with another identity.
-// It sets the logger and the corruption listener of options. With options.ReadOnly it modifies no
-// file and takes no lock, so the caller must exclude writers.
+// With options.ReadOnly it modifies no file and takes no lock, so the caller must exclude writers.
 func Open(directory string, identity Identity, options *pebble.Options, logger *slog.Logger) (*pebble.DB, error) {
-	logger = logger.With("directory", directory)
-	options.Logger = pebbleLogger{logger}
-	if options.EventListener == nil {
-		options.EventListener = &pebble.EventListener{}
-	}
-	// Pebble's default listener exits the process; the failed read returns the error anyway.
-	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
-		logger.Error("database file is corrupt", "path", info.Path, "error", info.Details)
-	}
-	if options.ReadOnly {
-		options.FS = unlockedFS{cmp.Or(options.FS, vfs.Default)}
+	options = completeOptions(options, logger.With("directory", directory))
+	for _, markName := range []string{manifestMarkName, logMarkName} {
+		if err := verifyMark(options.FS, directory, markName, options.ReadOnly); err != nil {
+			return nil, fmt.Errorf("open %s: %w", directory, err)
+		}
 	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
@@ -52,6 +49,38 @@ func Open(directory string, identity Identity, options *pebble.Options, logger *
 		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), db.Close())
 	}
 	return db, nil
+}
+
+// ProcessExiter is a simulated filesystem that also simulates the exit of its process.
+type ProcessExiter interface {
+	// ExitProcess does not return.
+	ExitProcess(cause error)
+}
+
+// completeOptions returns a copy of options with this package's filesystem and failure handling.
+func completeOptions(options *pebble.Options, logger *slog.Logger) *pebble.Options {
+	options = options.Clone()
+	filesystem := cmp.Or(options.FS, vfs.Default)
+	exitProcess := func(cause error) {
+		logger.Error("stopping after a database failure", "error", cause)
+		os.Exit(1)
+	}
+	if exiter, isSimulated := filesystem.(ProcessExiter); isSimulated {
+		exitProcess = exiter.ExitProcess
+	}
+	options.Logger = pebbleLogger{logger, exitProcess}
+	// On a full disk Pebble would panic, or retry a flush for ever while writers block.
+	options.FS = &markingFS{vfs.OnDiskFull(filesystem, func() { exitProcess(syscall.ENOSPC) }), exitProcess}
+	if options.ReadOnly {
+		options.FS = unlockedFS{options.FS}
+	}
+	listener := *cmp.Or(options.EventListener, &pebble.EventListener{})
+	// Pebble's default listener exits the process; the failed read returns the error anyway.
+	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		logger.Error("database file is corrupt", "path", info.Path, "error", info.Details)
+	}
+	options.EventListener = &listener
+	return options
 }
 
 // unlockedFS omits Pebble's lock file, which Pebble truncates even in read-only mode.
@@ -103,7 +132,8 @@ func ClassifyError(err error) error {
 }
 
 type pebbleLogger struct {
-	logger *slog.Logger
+	logger      *slog.Logger
+	exitProcess func(cause error)
 }
 
 func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
@@ -115,6 +145,5 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // Fatalf must not return: Pebble calls it after a failed log write, and would then report the
 // write as committed.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.logger.Error("stopping after a database failure", "error", fmt.Sprintf(format, args...))
-	os.Exit(1)
+	l.exitProcess(fmt.Errorf(format, args...))
 }

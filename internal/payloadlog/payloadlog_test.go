@@ -1,13 +1,16 @@
 package payloadlog
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/crashtest"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
@@ -20,23 +23,57 @@ func openLog(t *testing.T, filesystem vfs.FS, network *protocol.Network) *Log {
 	return log
 }
 
-func TestAppendedPayloadsSurvivePowerLoss(t *testing.T) {
-	network, filesystem := protocoltest.NewFixture(t, 1).Network, vfs.NewCrashableMem()
-	log := openLog(t, filesystem, network)
-	first := network.GenesisPayload().NewChild(network.Timestamp + 1).Seal()
-	second := first.NewChild(first.Timestamp + 1).Seal()
-	require.NoError(t, log.Append(first))
-	require.NoError(t, log.Append(second))
+func appendRemaining(log *Log, payloads []*protocol.SealedPayload, confirm func(step int)) error {
+	for _, payload := range payloads[log.Last().Load().Height+1:] {
+		if err := log.Append(payload); err != nil {
+			return err
+		}
+		confirm(int(payload.Height))
+	}
+	return nil
+}
 
-	recovered := openLog(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), network)
-	require.Equal(t, second.Hash, recovered.Last().Load().Hash)
-	payload, err := recovered.WaitPayload(t.Context(), 1)
-	require.NoError(t, err)
-	require.Equal(t, first.Hash, payload.Hash)
+func TestDiskFaults(t *testing.T) {
+	network, logger := protocoltest.NewFixture(t, 1).Network, slog.New(slog.DiscardHandler)
+	payloads := []*protocol.SealedPayload{network.GenesisPayload()}
+	for index := range 6 {
+		child := payloads[index].NewChild(payloads[index].Timestamp + 1)
+		child.Transactions = [][]byte{bytes.Repeat([]byte{byte(index)}, 9000)}
+		payloads = append(payloads, child.Seal())
+	}
+	crashtest.Run(t, crashtest.Subject{
+		Write: func(filesystem vfs.FS, confirm func(int)) error {
+			log, err := Open(filesystem, "/data/payloads", network, logger)
+			if err != nil {
+				return err
+			}
+			return errors.Join(appendRemaining(log, payloads, confirm), log.Close())
+		},
+		Verify: func(t *testing.T, filesystem vfs.FS, confirmedStep int) error {
+			log, err := Open(filesystem, "/data/payloads", network, logger)
+			if err != nil {
+				return err
+			}
+			defer log.Close()
+			lastHeight := log.Last().Load().Height
+			require.GreaterOrEqual(t, int(lastHeight), confirmedStep)
+			for _, expected := range payloads[1 : lastHeight+1] {
+				payload, err := log.WaitPayload(t.Context(), expected.Height)
+				if err != nil {
+					return err
+				}
+				require.Equal(t, expected.Hash, payload.Hash)
+			}
+			return appendRemaining(log, payloads, func(int) {})
+		},
+	})
+}
 
+func TestWaitPayloadEndsWithItsContext(t *testing.T) {
+	log := openLog(t, vfs.NewMem(), protocoltest.NewFixture(t, 1).Network)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = recovered.WaitPayload(ctx, 3)
+	_, err := log.WaitPayload(ctx, 1)
 	require.ErrorIs(t, err, context.Canceled)
 }
 

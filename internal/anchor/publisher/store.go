@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/pinchain/pinchain/internal/durablefs"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -71,11 +72,8 @@ func OpenStore(fileSystem vfs.FS, directory string, config Config) (*Store, erro
 		genesisHash:  config.Network.GenesisHash,
 		walletScript: WalletScript(config.Key.PubKey()),
 	}
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+	if err := durablefs.CreateDirectory(fileSystem, directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create anchor wallet directory: %w", err)
-	}
-	if err := store.syncDirectory(fileSystem.PathDir(directory)); err != nil {
-		return nil, fmt.Errorf("sync parent of anchor wallet directory: %w", err)
 	}
 	return store, nil
 }
@@ -111,27 +109,10 @@ func (s *Store) SaveSnapshot(snapshot Snapshot) error {
 }
 
 func (s *Store) replaceFile(content []byte) error {
-	temporaryPath := s.path + ".tmp"
-	file, err := s.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := durablefs.ReplaceFile(s.fileSystem, s.path, s.path+".tmp", content); err != nil {
 		return err
 	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := s.fileSystem.Rename(temporaryPath, s.path); err != nil {
-		return err
-	}
-	return s.syncDirectory(s.directory)
-}
-
-func (s *Store) syncDirectory(path string) error {
-	directory, err := s.fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durablefs.SyncDirectory(s.fileSystem, s.directory)
 }
 
 func (s *Store) encodeSnapshot(snapshot Snapshot) []byte {

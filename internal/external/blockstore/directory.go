@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pinchain/pinchain/internal/durablefs"
 )
 
 const temporarySuffix = ".tmp"
@@ -47,15 +49,8 @@ func (d *directory) recoverFiles() ([]string, error) {
 // writeFile creates or replaces name. The change is durable after the next sync.
 func (d *directory) writeFile(name string, payload []byte) error {
 	temporaryPath := d.joinPath(fmt.Sprintf("%s.%d%s", name, d.temporaryCount.Add(1), temporarySuffix))
-	file, err := d.filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(appendFrame(make([]byte, 0, len(payload)+frameOverheadBytes), payload))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := d.filesystem.Rename(temporaryPath, d.joinPath(name)); err != nil {
+	frame := appendFrame(make([]byte, 0, len(payload)+frameOverheadBytes), payload)
+	if err := durablefs.ReplaceFile(d.filesystem, d.joinPath(name), temporaryPath, frame); err != nil {
 		return err
 	}
 	d.renames.recordWrite()
@@ -91,30 +86,7 @@ func (d *directory) removeFile(name string) error {
 }
 
 func (d *directory) sync() error {
-	return d.renames.commit(func() error { return syncDirectory(d.filesystem, d.path) })
-}
-
-func syncDirectory(filesystem vfs.FS, path string) error {
-	handle, err := filesystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
-}
-
-// createDirectory durably creates path and its missing parents.
-func createDirectory(filesystem vfs.FS, path string) error {
-	if _, err := filesystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filesystem.PathDir(path)
-	if err := createDirectory(filesystem, parent); err != nil {
-		return err
-	}
-	if err := filesystem.MkdirAll(path, 0o750); err != nil {
-		return err
-	}
-	return syncDirectory(filesystem, parent)
+	return d.renames.commit(func() error { return durablefs.SyncDirectory(d.filesystem, d.path) })
 }
 
 // groupCommit makes any number of writes durable with one fsync.

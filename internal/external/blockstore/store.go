@@ -27,6 +27,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pinchain/pinchain/internal/durablefs"
 	"github.com/pinchain/pinchain/internal/errkind"
 )
 
@@ -52,7 +53,7 @@ type Store struct {
 // Open opens or creates the store at path. It refuses a store whose genesisHash differs.
 func Open(filesystem vfs.FS, path string, genesisHash chainhash.Hash) (*Store, error) {
 	bodyPath := filesystem.PathJoin(path, bodyDirectoryName)
-	if err := createDirectory(filesystem, bodyPath); err != nil {
+	if err := durablefs.CreateDirectory(filesystem, bodyPath, 0o750); err != nil {
 		return nil, err
 	}
 	lock, err := filesystem.Lock(filesystem.PathJoin(path, lockFileName))
@@ -68,7 +69,7 @@ func Open(filesystem vfs.FS, path string, genesisHash chainhash.Hash) (*Store, e
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", path, err), lock.Close())
 	}
 	// A killed process leaves writes that are readable but not yet durable.
-	if err := errors.Join(store.headers.file.Sync(), syncDirectory(filesystem, bodyPath), syncDirectory(filesystem, path)); err != nil {
+	if err := errors.Join(store.headers.file.Sync(), durablefs.SyncDirectory(filesystem, bodyPath), durablefs.SyncDirectory(filesystem, path)); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
