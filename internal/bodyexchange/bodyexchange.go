@@ -6,26 +6,25 @@ package bodyexchange
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/peerfetch"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
 // Exchange is both ends of p2p.ChannelExternalBlock. A request is a block hash in wire order, and
 // the reply is the serialized block.
 type Exchange struct {
-	mesh    *p2p.Mesh
-	service *p2p.Service
+	fetcher *peerfetch.Fetcher
 }
 
 // New serves getRawBlock on mesh, which must not run yet.
 func New(mesh *p2p.Mesh, getRawBlock func(chainhash.Hash) ([]byte, error)) *Exchange {
-	return &Exchange{mesh: mesh, service: mesh.OpenService(p2p.ServiceConfig{
+	return &Exchange{fetcher: peerfetch.New(mesh, mesh.OpenService(p2p.ServiceConfig{
 		ID: p2p.ChannelExternalBlock, MaxRequestBytes: chainhash.HashSize, MaxReplyBytes: observer.MaxRawBlockBytes,
 		Serve: func(_ quorum.ValidatorIndex, request []byte) ([]byte, error) {
 			hash, err := chainhash.NewHash(request)
@@ -34,15 +33,11 @@ func New(mesh *p2p.Mesh, getRawBlock func(chainhash.Hash) ([]byte, error)) *Exch
 			}
 			return getRawBlock(*hash)
 		},
-	})}
+	}))}
 }
 
-// FetchBlock returns one random validator's unverified reply. More than a third of the validators
-// hold the body of a certified block, so a caller that retries needs fewer than 3 calls on average.
+// FetchBlock returns the body of hash. The error wraps errkind.ErrUnavailable if the validators that
+// it asked did not deliver it; a retry asks others.
 func (e *Exchange) FetchBlock(ctx context.Context, hash chainhash.Hash) ([]byte, error) {
-	peers := e.mesh.ListConnectedPeers()
-	if len(peers) == 0 {
-		return nil, errkind.Unavailablef("no validator is connected")
-	}
-	return e.service.Request(ctx, peers[rand.IntN(len(peers))], hash[:])
+	return e.fetcher.FetchReply(ctx, hash[:], func(reply []byte) error { return observer.VerifyRawBlock(hash, reply) })
 }

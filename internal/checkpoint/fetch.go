@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
@@ -16,8 +15,7 @@ const (
 	// maxCertificateDistance is the longest header chain from a block to its certificate for
 	// which FindCertificate does not ask peers for a nearer one.
 	maxCertificateDistance = 16
-	maxFetchAttempts       = 3
-	fetchTimeout           = time.Second
+	fetchTimeout           = 3 * time.Second
 )
 
 // FindCertificate returns the lowest known certified checkpoint at or above height. A node has no
@@ -27,35 +25,30 @@ func (t *Tracker) FindCertificate(height protocol.Height) (protocol.CertifiedChe
 	if err != nil || nearest.Height-height <= maxCertificateDistance {
 		return nearest, err
 	}
-	peers := t.config.Mesh.ListConnectedPeers()
-	for _, position := range rand.Perm(len(peers))[:min(len(peers), maxFetchAttempts)] {
-		fetched, err := t.fetchCertificate(peers[position], height)
-		if err == nil {
-			return fetched, t.store.Put(fetched)
-		}
-		t.config.Logger.Debug("certificate fetch failed", "peer", peers[position], "height", height, "error", err)
-	}
-	return nearest, nil
-}
-
-func (t *Tracker) fetchCertificate(peer quorum.ValidatorIndex, height protocol.Height) (fetched protocol.CertifiedCheckpoint, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 	defer cancel()
-	reply, err := t.certificateService.Request(ctx, peer, protocol.MustEncodeRLP(height))
-	if err != nil {
-		return fetched, err
+	var fetched protocol.CertifiedCheckpoint
+	verify := func(reply []byte) error { return t.decodeCertificate(reply, height, &fetched) }
+	if _, err := t.certificateFetcher.FetchReply(ctx, protocol.MustEncodeRLP(height), verify); err != nil {
+		t.config.Logger.Debug("certificate fetch failed", "height", height, "error", err)
+		return nearest, nil
 	}
-	if err := rlp.DecodeBytes(reply, &fetched); err != nil {
-		return fetched, errkind.Invalidf("decode certificate: %w", err)
+	if err := checkOwnResult(fetched.Checkpoint, t.getBlockHash); err != nil {
+		return nearest, err
+	}
+	return fetched, t.store.Put(fetched)
+}
+
+// decodeCertificate accepts only a valid certificate that is near enough to cover height.
+func (t *Tracker) decodeCertificate(reply []byte, height protocol.Height, fetched *protocol.CertifiedCheckpoint) error {
+	if err := rlp.DecodeBytes(reply, fetched); err != nil {
+		return errkind.Invalidf("decode certificate: %w", err)
 	}
 	if limit := min(height+maxCertificateDistance, t.certified.Load().Height); fetched.Height < height || fetched.Height > limit {
-		return fetched, errkind.Unavailablef("certificate has height %d, expected %d..%d", fetched.Height, height, limit)
+		return errkind.Unavailablef("certificate has height %d, expected %d..%d", fetched.Height, height, limit)
 	}
 	set := t.config.Network.ValidatorSet
-	if err := set.VerifyCertificate(fetched.Statement(), fetched.Certificate, set.WeakQuorum()); err != nil {
-		return fetched, err
-	}
-	return fetched, checkOwnResult(fetched.Checkpoint, t.getBlockHash)
+	return set.VerifyCertificate(fetched.Statement(), fetched.Certificate, set.WeakQuorum())
 }
 
 func (t *Tracker) serveCertificate(_ quorum.ValidatorIndex, request []byte) ([]byte, error) {

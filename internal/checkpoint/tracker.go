@@ -18,6 +18,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/peerfetch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 	"github.com/pinchain/pinchain/internal/watch"
@@ -61,7 +62,7 @@ type Tracker struct {
 	config             Config
 	store              Store
 	voteChannel        *p2p.Channel
-	certificateService *p2p.Service
+	certificateFetcher *peerfetch.Fetcher
 	receivedVotes      chan receivedVote
 	stopped            chan struct{}
 
@@ -90,9 +91,9 @@ func Open(config Config) (*Tracker, error) {
 	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveVote,
 	})
-	t.certificateService = config.Mesh.OpenService(p2p.ServiceConfig{
+	t.certificateFetcher = peerfetch.New(config.Mesh, config.Mesh.OpenService(p2p.ServiceConfig{
 		ID: p2p.ChannelCheckpointCertificate, MaxRequestBytes: maxMessageBytes, MaxReplyBytes: maxMessageBytes, Serve: t.serveCertificate,
-	})
+	}))
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
 		if message := t.latestOwnVote.Load(); message != nil {
 			t.voteChannel.Send(peer, *message)

@@ -34,6 +34,24 @@ func decodeBlock(raw []byte) (*wire.MsgBlock, error) {
 	return &block, nil
 }
 
+// decodeBlockWithHash is decodeBlock for a block whose header must have hash.
+func decodeBlockWithHash(hash chainhash.Hash, raw []byte) (*wire.MsgBlock, error) {
+	block, err := decodeBlock(raw)
+	if err == nil && block.BlockHash() != hash {
+		return nil, errkind.Invalidf("block has hash %s, expected %s", block.BlockHash(), hash)
+	}
+	return block, err
+}
+
+// VerifyRawBlock checks that raw is the block of hash, with the transactions to which it commits.
+func VerifyRawBlock(hash chainhash.Hash, raw []byte) error {
+	block, err := decodeBlockWithHash(hash, raw)
+	if err != nil {
+		return err
+	}
+	return checkCommitment(btcutil.NewBlockFromBlockAndBytes(block, raw))
+}
+
 // checkCommitment verifies that block has the one transaction list to which its header commits.
 // A failure is the sender's fault, and says nothing about the header.
 func checkCommitment(block *btcutil.Block) error {

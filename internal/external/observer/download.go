@@ -116,10 +116,7 @@ func (o *Observer) fetchFromValidators(ctx context.Context, hash chainhash.Hash)
 	var block *wire.MsgBlock
 	raw, err := o.config.FetchFromValidators(ctx, hash)
 	if err == nil {
-		block, err = decodeBlock(raw)
-	}
-	if err == nil && block.BlockHash() != hash {
-		err = errkind.Invalidf("reply holds block %s", block.BlockHash())
+		block, err = decodeBlockWithHash(hash, raw)
 	}
 	if err != nil {
 		o.config.Logger.Debug("fetching a body from validators failed", "block", hash, "error", err)
@@ -187,8 +184,8 @@ func (o *Observer) loadBlock(hash chainhash.Hash) (*btcutil.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	block, err := decodeBlock(raw)
-	if err != nil || block.BlockHash() != hash {
+	block, err := decodeBlockWithHash(hash, raw)
+	if err != nil {
 		return nil, errkind.Corruptf("stored body %s has a valid checksum but holds other data", hash)
 	}
 	return btcutil.NewBlockFromBlockAndBytes(block, raw), nil

@@ -1,0 +1,107 @@
+// Package peerfetch requests self-verifying data from whichever validator delivers it, so that
+// slow, lying and uninformed validators delay a fetch by little, and only once.
+package peerfetch
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	// hedgeDelay is the time without a reply after which one more validator is asked. It exceeds a
+	// round trip between regions.
+	hedgeDelay = 300 * time.Millisecond
+	// maxAttempts bounds the validators that one fetch asks. The next fetch starts with others.
+	maxAttempts = 8
+)
+
+// Mesh is the part of p2p.Mesh that a Fetcher needs.
+type Mesh interface {
+	ListConnectedPeers() []quorum.ValidatorIndex
+}
+
+// Service is the part of p2p.Service that a Fetcher needs.
+type Service interface {
+	Request(ctx context.Context, to quorum.ValidatorIndex, request []byte) ([]byte, error)
+}
+
+// Fetcher sends the requests of one service. It is safe for concurrent use.
+type Fetcher struct {
+	mesh    Mesh
+	service Service
+
+	mutex sync.Mutex
+	// unansweredCounts holds the number of requests to each validator since its last valid reply.
+	unansweredCounts map[quorum.ValidatorIndex]int
+}
+
+type response struct {
+	peer  quorum.ValidatorIndex
+	reply []byte
+	err   error
+}
+
+// New returns a fetcher that prefers no validator.
+func New(mesh Mesh, service Service) *Fetcher {
+	return &Fetcher{mesh: mesh, service: service, unansweredCounts: make(map[quorum.ValidatorIndex]int)}
+}
+
+// FetchReply returns the first reply that verify accepts. The calling goroutine runs verify.
+// Every error wraps only errkind.ErrUnavailable.
+func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(reply []byte) error) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	peers, responses, lastFailure := f.rankPeers(), make(chan response, maxAttempts), "none is connected"
+	for openCount := 0; openCount > 0 || (len(peers) > 0 && ctx.Err() == nil); {
+		if len(peers) > 0 && ctx.Err() == nil {
+			f.startRequest(ctx, peers[0], request, responses)
+			peers, openCount = peers[1:], openCount+1
+		}
+		select {
+		case <-time.After(hedgeDelay):
+		case received := <-responses:
+			if received.err == nil {
+				received.err = verify(received.reply)
+			}
+			if received.err == nil {
+				f.recordValidReply(received.peer)
+				return received.reply, nil
+			}
+			openCount, lastFailure = openCount-1, received.err.Error()
+		}
+	}
+	return nil, errkind.Unavailablef("no validator sent a valid reply: %s", lastFailure)
+}
+
+// rankPeers returns the validators to ask, fewest unanswered requests first, in random order among equals.
+func (f *Fetcher) rankPeers() []quorum.ValidatorIndex {
+	peers := f.mesh.ListConnectedPeers()
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	slices.SortStableFunc(peers, func(a, b quorum.ValidatorIndex) int { return cmp.Compare(f.unansweredCounts[a], f.unansweredCounts[b]) })
+	return peers[:min(len(peers), maxAttempts)]
+}
+
+func (f *Fetcher) startRequest(ctx context.Context, peer quorum.ValidatorIndex, request []byte, responses chan<- response) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.unansweredCounts[peer]++
+	go func() {
+		reply, err := f.service.Request(ctx, peer, request)
+		responses <- response{peer, reply, err}
+	}()
+}
+
+func (f *Fetcher) recordValidReply(peer quorum.ValidatorIndex) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.unansweredCounts, peer)
+}

@@ -1,0 +1,87 @@
+package peerfetch
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const roundTrip = 100 * time.Millisecond
+
+// splitPeers is what the minority of a 105/45 split sees: 25 silent liars, 24 corrupting liars,
+// 44 validators that lack the data, and then those that hold it.
+type splitPeers struct {
+	peerCount    quorum.ValidatorIndex
+	requestCount atomic.Int64
+}
+
+func (p *splitPeers) ListConnectedPeers() (peers []quorum.ValidatorIndex) {
+	for index := range p.peerCount {
+		peers = append(peers, index)
+	}
+	return peers
+}
+
+func (p *splitPeers) Request(ctx context.Context, to quorum.ValidatorIndex, _ []byte) ([]byte, error) {
+	p.requestCount.Add(1)
+	if to < 25 {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	time.Sleep(roundTrip)
+	switch {
+	case to < 49:
+		return []byte("corrupt"), nil
+	case to < 93:
+		return nil, errkind.Unavailablef("not held")
+	default:
+		return []byte("valid"), nil
+	}
+}
+
+func fetchValidReply(t *testing.T, fetcher *Fetcher) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	reply, err := fetcher.FetchReply(ctx, nil, func(reply []byte) error {
+		if string(reply) != "valid" {
+			return errkind.Invalidf("reply is %q", reply)
+		}
+		return nil
+	})
+	require.Equal(t, err == nil, string(reply) == "valid")
+	return err
+}
+
+func TestFaultyPeersCostNothingInSteadyState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers := &splitPeers{peerCount: 149}
+		fetcher, startTime := New(peers, peers), time.Now()
+		const fetchCount, uselessPeerCount = 1000, 93
+		for fetchedCount := 0; fetchedCount < fetchCount; {
+			if fetchValidReply(t, fetcher) == nil {
+				fetchedCount++
+			}
+		}
+		require.LessOrEqual(t, peers.requestCount.Load(), int64(fetchCount+uselessPeerCount))
+		require.Less(t, time.Since(startTime), 2*fetchCount*roundTrip)
+	})
+}
+
+func TestFetchWithoutAValidReplyIsUnavailableAndBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, peerCount := range []quorum.ValidatorIndex{0, 25, 49} {
+			peers := &splitPeers{peerCount: peerCount}
+			err := fetchValidReply(t, New(peers, peers))
+			require.ErrorIs(t, err, errkind.ErrUnavailable)
+			require.NotErrorIs(t, err, errkind.ErrInvalid)
+			require.EqualValues(t, min(peerCount, maxAttempts), peers.requestCount.Load())
+		}
+	})
+}
