@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// maxControlMessageBytes bounds requests and replies. The largest is a block in base64.
+	// maxControlMessageBytes bounds requests and replies. The largest is a block.
 	maxControlMessageBytes = 8 << 20
 	controlContentType     = "application/json"
 )
 
 // endpoint is the URL path of a control operation: a POST of a Request in JSON, answered by a
-// Reply in JSON, or by an error status with a plain-text message.
+// Reply in JSON, or by an error status with a plain-text message. A []byte Reply is sent as it is.
 type endpoint[Request, Reply any] string
 
 // empty is a Request or Reply without fields.
@@ -58,8 +58,7 @@ func (e endpoint[Request, Reply]) register(mux *http.ServeMux, handle func(conte
 		}
 		switch reply, err := handle(httpRequest.Context(), request); {
 		case err == nil:
-			writer.Header().Set("Content-Type", controlContentType)
-			_ = json.NewEncoder(writer).Encode(reply) // It fails only if the client has disconnected.
+			_ = writeReply(writer, reply) // It fails only if the client has disconnected.
 		case errors.Is(err, errkind.ErrInvalid):
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 		case errors.Is(err, errkind.ErrUnavailable):
@@ -68,6 +67,16 @@ func (e endpoint[Request, Reply]) register(mux *http.ServeMux, handle func(conte
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
 		}
 	})
+}
+
+func writeReply(writer http.ResponseWriter, reply any) error {
+	if raw, isRaw := reply.([]byte); isRaw {
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		_, err := writer.Write(raw)
+		return err
+	}
+	writer.Header().Set("Content-Type", controlContentType)
+	return json.NewEncoder(writer).Encode(reply)
 }
 
 // nodeClient reaches the control API of one node.
@@ -83,7 +92,9 @@ func (e endpoint[Request, Reply]) call(ctx context.Context, node nodeClient, req
 	}
 	defer body.Close()
 	encoded, err := io.ReadAll(io.LimitReader(body, maxControlMessageBytes))
-	if err == nil {
+	if raw, isRaw := any(&reply).(*[]byte); isRaw {
+		*raw = encoded
+	} else if err == nil {
 		err = json.Unmarshal(encoded, &reply)
 	}
 	if err != nil {

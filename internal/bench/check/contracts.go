@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/check/loanmodel"
@@ -37,34 +36,25 @@ func (c *checker) checkContracts(ctx context.Context) error {
 	return record.Scan(c.paths, record.Visit(func(block *record.Block) error { return cmp.Or(follower.checkBlock(block), ctx.Err()) }))
 }
 
-// transactionLocation names a transaction in a violation.
-type transactionLocation struct {
-	height uint64
-	index  int
-}
-
-func (l transactionLocation) String() string {
-	return fmt.Sprintf("block %d, transaction %d", l.height, l.index)
-}
-
 func (c *contractChecker) checkBlock(block *record.Block) error {
 	height := block.Header.Number.Uint64()
 	pin := c.blocks[height].pin
 	c.external.SetPin(pin)
 	c.model.StartBlock(block.Header.Time, height > 0 && pin != c.blocks[height-1].pin)
+	transactions, err := c.decodeUserTransactions(block)
+	if err != nil {
+		return err
+	}
+	for _, transaction := range transactions {
+		if transaction.call != nil {
+			c.model.Prefetch(transaction.call)
+		}
+	}
 	var queryCount uint64
-	for index, transaction := range block.Transactions {
-		if isSystemTransaction(index, transaction) {
-			continue
-		}
-		var signed types.Transaction
-		if err := signed.UnmarshalBinary(transaction.Encoding); err != nil {
-			return err
-		}
-		location := transactionLocation{height, index}
-		c.checkNonce(location, transaction.Sender, signed.Nonce())
-		c.checkCredits(location, transaction.Logs)
-		queryCount += c.checkOutcome(location, transaction, &signed)
+	for _, transaction := range transactions {
+		c.checkNonce(transaction)
+		c.checkCredits(transaction)
+		queryCount += c.checkOutcome(transaction)
 	}
 	c.addChecked(QueryAnswers, int(queryCount))
 	if block.QueryCount != queryCount {
@@ -74,48 +64,49 @@ func (c *contractChecker) checkBlock(block *record.Block) error {
 }
 
 // checkNonce detects a transaction that executed twice, or is missing before a later one.
-func (c *contractChecker) checkNonce(location transactionLocation, sender common.Address, nonce uint64) {
+func (c *contractChecker) checkNonce(transaction *userTransaction) {
+	sender, nonce := transaction.Sender, transaction.signed.Nonce()
 	if expected, isKnown := c.nextNonces[sender]; isKnown && nonce != expected {
-		c.addViolation(NoLoss, "%s has nonce %d of sender %s, expected %d", location, nonce, sender, expected)
+		c.addViolation(NoLoss, "%s has nonce %d of sender %s, expected %d", transaction, nonce, sender, expected)
 	}
 	c.nextNonces[sender] = nonce + 1
 }
 
-func (c *contractChecker) checkCredits(location transactionLocation, logs []record.Log) {
-	for _, credit := range c.listCredits(logs) {
+func (c *contractChecker) checkCredits(transaction *userTransaction) {
+	for _, credit := range c.listCredits(transaction.Logs) {
 		c.addChecked(CreditOnce, 1)
 		if c.isCredited[credit.Outpoint] {
-			c.addViolation(CreditOnce, "%s credits output %v a second time", location, credit.Outpoint)
+			c.addViolation(CreditOnce, "%s credits output %v a second time", transaction, credit.Outpoint)
 		}
 		c.isCredited[credit.Outpoint] = true
 		if answer := c.external.GetOutput(credit.Outpoint); !loanmodel.IsSpendable(answer) || answer.Value != credit.Value {
-			c.addViolation(CreditOnce, "%s credits %d satoshis for output %v, whose state at the pin is %+v", location, credit.Value, credit.Outpoint, answer)
+			c.addViolation(CreditOnce, "%s credits %d satoshis for output %v, whose state at the pin is %+v", transaction, credit.Value, credit.Outpoint, answer)
 		}
 	}
 }
 
 // checkOutcome returns the number of queries that the model predicts.
-func (c *contractChecker) checkOutcome(location transactionLocation, actual record.Transaction, signed *types.Transaction) uint64 {
-	call, err := loanmodel.DecodeCall(c.book, signed)
-	if err != nil {
-		c.addViolation(ContractOutcomes, "%s: %v", location, err)
+func (c *contractChecker) checkOutcome(transaction *userTransaction) uint64 {
+	call, actual := transaction.call, transaction.Transaction
+	if err := transaction.callError; err != nil {
+		c.addViolation(ContractOutcomes, "%s: %v", transaction, err)
 		return 0
 	}
 	if call == nil {
 		if len(actual.Logs) > 0 {
-			c.addViolation(ContractOutcomes, "%s has %d logs, but calls no contract of the model", location, len(actual.Logs))
+			c.addViolation(ContractOutcomes, "%s has %d logs, but calls no contract of the model", transaction, len(actual.Logs))
 		}
 		return 0
 	}
 	c.addChecked(ContractOutcomes, 1)
 	expected := c.model.Execute(actual.Sender, call)
 	if difference := describeDifference(actual, expected); difference != "" {
-		c.addViolation(ContractOutcomes, "%s (%s, gas limit %d): %s", location, call.Signature, signed.Gas(), difference)
+		c.addViolation(ContractOutcomes, "%s (%s, gas limit %d): %s", transaction, call.Signature, transaction.signed.Gas(), difference)
 		if expected.QueryCount > 0 {
-			c.addViolation(QueryAnswers, "%s: the outcome of %d queries differs from the model's", location, expected.QueryCount)
+			c.addViolation(QueryAnswers, "%s: the outcome of %d queries differs from the model's", transaction, expected.QueryCount)
 		}
 		if len(c.listCredits(expected.Logs)) > len(c.listCredits(actual.Logs)) {
-			c.addViolation(CreditOnce, "%s is a valid first claim, but credits nothing", location)
+			c.addViolation(CreditOnce, "%s is a valid first claim, but credits nothing", transaction)
 		}
 	}
 	return expected.QueryCount

@@ -67,41 +67,63 @@ func (c *checker) addBlock(block *record.Block) error {
 	if block.Header.Number.Uint64() != height {
 		return fmt.Errorf("a Block entry has height %d, expected %d", block.Header.Number, height)
 	}
+	transactions, err := c.decodeUserTransactions(block)
+	if err != nil {
+		return err
+	}
 	c.checkHeader(block)
 	local := &localBlock{
-		BlockMetrics: BlockMetrics{Height: height, QueryCount: block.QueryCount, GasUsed: block.Header.GasUsed},
+		BlockMetrics: BlockMetrics{Height: height, TransactionCount: uint64(len(transactions)), QueryCount: block.QueryCount, GasUsed: block.Header.GasUsed},
 		hash:         block.Hash, timestampMs: block.TimestampMs, reportedPin: block.Pin, fingerprints: make([]uint64, len(block.Transactions)),
 	}
 	for index, transaction := range block.Transactions {
 		local.fingerprints[index] = c.computeFingerprint(transaction.Encoding, transaction.Sender, *block.GetReceipt(index))
-		var err error
 		if isSystemTransaction(index, transaction) {
-			local.systemEvents, err = parseSystemEvents(transaction.Logs)
-		} else {
-			local.TransactionCount++
-			err = c.addTransactionKeys(transaction)
+			if local.systemEvents, err = parseSystemEvents(transaction.Logs); err != nil {
+				return fmt.Errorf("block %d: %w", height, err)
+			}
 		}
-		if err != nil {
-			return fmt.Errorf("block %d, transaction %d: %w", height, index, err)
+	}
+	for _, transaction := range transactions {
+		if call := transaction.call; call != nil {
+			c.addKeys(call.Outpoints, call.Txids)
+		}
+		for _, credit := range c.listCredits(transaction.Logs) {
+			c.filter.AddOutpoint(credit.Outpoint)
 		}
 	}
 	c.blocks = append(c.blocks, local)
 	return nil
 }
 
-func (c *checker) addTransactionKeys(transaction record.Transaction) error {
-	var signed types.Transaction
-	if err := signed.UnmarshalBinary(transaction.Encoding); err != nil {
-		return err
+// userTransaction is a decoded transaction of a block.
+type userTransaction struct {
+	record.Transaction
+	height uint64
+	index  int
+	signed types.Transaction
+	// call and callError are the results of loanmodel.DecodeCall.
+	call      *loanmodel.Call
+	callError error
+}
+
+func (t *userTransaction) String() string {
+	return fmt.Sprintf("block %d, transaction %d", t.height, t.index)
+}
+
+func (c *checker) decodeUserTransactions(block *record.Block) (transactions []*userTransaction, err error) {
+	for index, transaction := range block.Transactions {
+		if isSystemTransaction(index, transaction) {
+			continue
+		}
+		decoded := &userTransaction{Transaction: transaction, height: block.Header.Number.Uint64(), index: index}
+		if err := decoded.signed.UnmarshalBinary(transaction.Encoding); err != nil {
+			return nil, fmt.Errorf("%s: %w", decoded, err)
+		}
+		decoded.call, decoded.callError = loanmodel.DecodeCall(c.book, &decoded.signed)
+		transactions = append(transactions, decoded)
 	}
-	// checkContracts reports a function that the model does not implement.
-	if call, _ := loanmodel.DecodeCall(c.book, &signed); call != nil {
-		c.addKeys(call.Outpoints, call.Txids)
-	}
-	for _, credit := range c.listCredits(transaction.Logs) {
-		c.filter.AddOutpoint(credit.Outpoint)
-	}
-	return nil
+	return transactions, nil
 }
 
 func (c *checker) addKeys(outpoints []pinapi.Outpoint, txids []common.Hash) {

@@ -9,8 +9,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 )
 
-// filterWordCount gives a Filter 128 MiB, which the system allocates as it is written. With 30
-// million keys, it admits 0.5% of the other keys.
+// filterWordCount gives a Filter 128 MiB, which the system allocates as it is written.
 const filterWordCount = 1 << 24
 
 // Filter is a Bloom filter of the keys that a record queries. Its size is independent of the length
@@ -42,9 +41,11 @@ func (f *Filter) hasOutpoint(outpoint pinapi.Outpoint) bool {
 	return f.hasKey(outpoint.Txid) || f.hasKey(ComputeOutputID(outpoint))
 }
 
+// locateKey selects the word by the start of the txid, so a transaction and all its outputs cost one
+// cache miss.
 func (f *Filter) locateKey(key common.Hash) (word *uint64, mask uint64) {
 	hash := maphash.Comparable(f.seed, key)
-	return &f.words[hash%filterWordCount], 1<<(hash>>32%64) | 1<<(hash>>40%64)
+	return &f.words[binary.LittleEndian.Uint64(key[:])%filterWordCount], 1<<(hash%64) | 1<<(hash/64%64)
 }
 
 // ComputeOutputID returns the first 28 bytes of the txid, then vout big-endian.

@@ -3,12 +3,14 @@ package loanmodel
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bench/check/chainmodel"
 	"github.com/pinchain/pinchain/internal/bench/record"
 )
 
@@ -19,6 +21,10 @@ type Call struct {
 	// Outpoints and Txids are the external keys in the calldata.
 	Outpoints []pinapi.Outpoint
 	Txids     []common.Hash
+	// prepare, if it is not nil, does the work that depends on the pin alone. It runs before execute,
+	// concurrently with that of other calls.
+	prepare     func(external *chainmodel.Model)
+	preparation sync.WaitGroup
 	// execute returns the reason if the call reverts.
 	execute func(m *Model, sender common.Address) error
 }
@@ -26,7 +32,7 @@ type Call struct {
 // function is a contract function that the model implements.
 type function struct {
 	signature string
-	decode    func(*decoder) Call
+	decode    func(*decoder) *Call
 }
 
 type functionTable map[[selectorBytes]byte]function
@@ -81,8 +87,8 @@ func DecodeCall(book *record.LoanBook, transaction *types.Transaction) (*Call, e
 	}
 	call := called.decode(arguments)
 	if arguments.isMalformed || transaction.Value().Sign() != 0 {
-		call = Call{execute: func(*Model, common.Address) error { return errors.New("malformed calldata or a nonzero value") }}
+		call = &Call{execute: func(*Model, common.Address) error { return errors.New("malformed calldata or a nonzero value") }}
 	}
 	call.Signature = called.signature
-	return &call, nil
+	return call, nil
 }

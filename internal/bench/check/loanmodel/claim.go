@@ -16,9 +16,9 @@ import (
 
 const maxPositionDeposits = 32
 
-func decodeClaimDeposit(arguments *decoder) Call {
+func decodeClaimDeposit(arguments *decoder) *Call {
 	account, keyVersion, outpoint := arguments.readAddress(), arguments.readUint(8), arguments.readOutpoint()
-	return Call{
+	return &Call{
 		Outpoints: []pinapi.Outpoint{outpoint},
 		execute: func(m *Model, sender common.Address) error {
 			return m.claimDeposit(sender, account, keyVersion, outpoint)

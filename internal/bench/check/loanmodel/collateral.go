@@ -34,18 +34,18 @@ func IsSpendable(answer chainmodel.Answer) bool {
 		(!answer.IsCoinbase || answer.Confirmations >= coinbaseMaturity)
 }
 
-func decodeCheckCollateral(arguments *decoder) Call {
+func decodeCheckCollateral(arguments *decoder) *Call {
 	account := arguments.readAddress()
-	return Call{execute: func(m *Model, _ common.Address) error {
+	return &Call{execute: func(m *Model, _ common.Address) error {
 		collateral := m.recheckCollateral(account)
 		m.emitEvent(m.book.Lend, eventCollateralChecked, encodeAddress(account), encodeUint(collateral), encodeAmount(m.getDebt(account)))
 		return nil
 	}}
 }
 
-func decodeAuditPositions(arguments *decoder) Call {
+func decodeAuditPositions(arguments *decoder) *Call {
 	accounts := arguments.readAddresses()
-	return Call{execute: func(m *Model, _ common.Address) error {
+	return &Call{execute: func(m *Model, _ common.Address) error {
 		m.auditPositions(accounts)
 		return nil
 	}}

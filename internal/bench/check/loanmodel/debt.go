@@ -16,9 +16,9 @@ const (
 	secondsPerYear  = 365 * 24 * 60 * 60
 )
 
-func decodeSetPrice(arguments *decoder) Call {
+func decodeSetPrice(arguments *decoder) *Call {
 	price := arguments.readAmount()
-	return Call{execute: func(m *Model, sender common.Address) error {
+	return &Call{execute: func(m *Model, sender common.Address) error {
 		if sender != m.book.Operator {
 			return errors.New("AccessControlUnauthorizedAccount")
 		}
@@ -31,9 +31,9 @@ func decodeSetPrice(arguments *decoder) Call {
 	}}
 }
 
-func decodeBorrow(arguments *decoder) Call {
+func decodeBorrow(arguments *decoder) *Call {
 	amount := arguments.readAmount()
-	return Call{execute: func(m *Model, sender common.Address) error { return m.borrowTokens(sender, amount) }}
+	return &Call{execute: func(m *Model, sender common.Address) error { return m.borrowTokens(sender, amount) }}
 }
 
 func (m *Model) borrowTokens(account common.Address, amount uint256.Int) error {
@@ -56,9 +56,9 @@ func (m *Model) borrowTokens(account common.Address, amount uint256.Int) error {
 	return m.transferTokens(m.book.Lend, account, amount)
 }
 
-func decodeRepay(arguments *decoder) Call {
+func decodeRepay(arguments *decoder) *Call {
 	account, amountLimit := arguments.readAddress(), arguments.readAmount()
-	return Call{execute: func(m *Model, sender common.Address) error { return m.repayDebt(sender, account, amountLimit) }}
+	return &Call{execute: func(m *Model, sender common.Address) error { return m.repayDebt(sender, account, amountLimit) }}
 }
 
 func (m *Model) repayDebt(payer, account common.Address, amount uint256.Int) error {

@@ -13,9 +13,9 @@ const (
 	maxPayeeScriptBytes = 34
 )
 
-func decodeLiquidate(arguments *decoder) Call {
+func decodeLiquidate(arguments *decoder) *Call {
 	id, maxRepayment, payeeScript := arguments.readWord(), arguments.readAmount(), arguments.readArray(1)
-	return Call{execute: func(m *Model, sender common.Address) error {
+	return &Call{execute: func(m *Model, sender common.Address) error {
 		return m.seizeDeposit(sender, id, maxRepayment, payeeScript)
 	}}
 }

@@ -82,8 +82,19 @@ func (m *Model) StartBlock(timestamp uint64, hasPinMoved bool) {
 	}
 }
 
-// Execute applies call, unless it reverts.
+// Prefetch starts the calldata queries of call in the background. The pin must not change until
+// Execute has run call.
+func (m *Model) Prefetch(call *Call) {
+	if prepare := call.prepare; prepare != nil {
+		call.prepare = nil
+		call.preparation.Go(func() { prepare(m.external) })
+	}
+}
+
+// Execute applies call, unless it reverts. A call is executed once.
 func (m *Model) Execute(sender common.Address, call *Call) Outcome {
+	m.Prefetch(call)
+	call.preparation.Wait()
 	m.outcome, m.undoLog = Outcome{}, m.undoLog[:0]
 	if err := call.execute(m, sender); err != nil {
 		for _, undo := range slices.Backward(m.undoLog) {

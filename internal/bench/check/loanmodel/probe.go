@@ -11,11 +11,13 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/check/chainmodel"
 )
 
-func decodeRunQueries(arguments *decoder) Call {
+func decodeRunQueries(arguments *decoder) *Call {
 	lend, accounts := arguments.readAddress(), arguments.readAddresses()
 	outpoints, singleOutpointCount := arguments.readPackedOutpoints(), int(arguments.readUint(32))
 	txids, singleTxidCount := arguments.readWords(), int(arguments.readUint(32))
-	return Call{Outpoints: outpoints, Txids: txids, execute: func(m *Model, _ common.Address) error {
+	var digest common.Hash
+	prepare := func(external *chainmodel.Model) { digest = hashAnswers(external, outpoints, txids) }
+	return &Call{Outpoints: outpoints, Txids: txids, prepare: prepare, execute: func(m *Model, _ common.Address) error {
 		if singleOutpointCount > len(outpoints) || singleTxidCount > len(txids) {
 			return errors.New("a single-call count exceeds the length of its list")
 		}
@@ -25,20 +27,20 @@ func decodeRunQueries(arguments *decoder) Call {
 			}
 			m.auditPositions(accounts)
 		}
-		m.emitEvent(m.book.Probe, eventQueriesAnswered, m.hashAnswers(outpoints, txids))
+		m.outcome.QueryCount += uint64(len(outpoints) + len(txids))
+		m.emitEvent(m.book.Probe, eventQueriesAnswered, digest)
 		return nil
 	}}
 }
 
-func (m *Model) hashAnswers(outpoints []pinapi.Outpoint, txids []common.Hash) common.Hash {
-	m.outcome.QueryCount += uint64(len(outpoints) + len(txids))
+func hashAnswers(external *chainmodel.Model, outpoints []pinapi.Outpoint, txids []common.Hash) common.Hash {
 	answers := make([]byte, 0, (2*len(outpoints)+len(txids))*wordBytes)
 	for _, outpoint := range outpoints {
-		answer := m.external.GetOutput(outpoint)
+		answer := external.GetOutput(outpoint)
 		answers = append(append(answers, encodeSummary(answer).Bytes()...), answer.ScriptHash[:]...)
 	}
 	for _, txid := range txids {
-		answers = append(answers, encodeUint(uint64(m.external.GetConfirmations(txid))).Bytes()...)
+		answers = append(answers, encodeUint(uint64(external.GetConfirmations(txid))).Bytes()...)
 	}
 	return crypto.Keccak256Hash(answers)
 }

@@ -10,14 +10,14 @@ import (
 // maxAmount is also the allowance that a transfer does not reduce.
 var maxAmount = *new(uint256.Int).SetAllOne()
 
-func decodeTransfer(arguments *decoder) Call {
+func decodeTransfer(arguments *decoder) *Call {
 	recipient, amount := arguments.readAddress(), arguments.readAmount()
-	return Call{execute: func(m *Model, sender common.Address) error { return m.transferTokens(sender, recipient, amount) }}
+	return &Call{execute: func(m *Model, sender common.Address) error { return m.transferTokens(sender, recipient, amount) }}
 }
 
-func decodeApprove(arguments *decoder) Call {
+func decodeApprove(arguments *decoder) *Call {
 	spender, amount := arguments.readAddress(), arguments.readAmount()
-	return Call{execute: func(m *Model, sender common.Address) error {
+	return &Call{execute: func(m *Model, sender common.Address) error {
 		if spender == (common.Address{}) {
 			return errors.New("ERC20InvalidSpender")
 		}
