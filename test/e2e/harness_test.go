@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -151,14 +150,4 @@ func waitForStatus(t *testing.T, node *client.Client, condition func(pinapi.Node
 		time.Sleep(pollInterval)
 		require.NoError(t, ctx.Err(), "last status %+v, last error %v", status, err)
 	}
-}
-
-// networkSlots allows one network for every 8 cores.
-var networkSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
-
-// limitParallelNetworks makes t parallel, and waits until the machine has room for its network.
-func limitParallelNetworks(t *testing.T) {
-	t.Parallel()
-	networkSlots <- struct{}{}
-	t.Cleanup(func() { <-networkSlots })
 }

@@ -147,7 +147,6 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 		"false_attestations,false_checkpoint_votes,false_anchors": "",
 	} {
 		t.Run(lies, func(t *testing.T) {
-			limitParallelNetworks(t)
 			network := startLyingNetwork(t, lies)
 			network.waitForEvidence()
 			network.transferUntil("the log line "+expectedLog, func() bool { return strings.Contains(network.readHonestLogs(), expectedLog) })
@@ -157,7 +156,6 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 }
 
 func TestClientRefusesFalseReceiptsUntilTheLieEnds(t *testing.T) {
-	limitParallelNetworks(t)
 	network := startLyingNetwork(t, "false_receipts", "--after", "1s", "--for", "15s")
 	var entry *client.Client
 	require.NoError(t, network.process.WaitReady(t.Context(), func(ctx context.Context) error {
@@ -182,7 +180,6 @@ func TestClientRefusesFalseReceiptsUntilTheLieEnds(t *testing.T) {
 func TestMinorityOfASplitFetchesBodiesDespiteALiar(t *testing.T) {
 	for _, lie := range []string{"corrupt_replies", "slow_replies"} {
 		t.Run(lie, func(t *testing.T) {
-			limitParallelNetworks(t)
 			network := startLyingNetwork(t, lie+",false_attestations")
 			network.runCommand("sim", "split", "validator-3")
 			network.waitForEvidence()
