@@ -27,6 +27,10 @@ func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	defer r.simulator.Stop()
+	if err := r.startInjector(); err != nil {
+		return nil, err
+	}
+	defer r.injector.Close()
 	if err := r.waitForRoles(ctx, stateReady, r.StartTime); err != nil {
 		return nil, fmt.Errorf("roles were not ready at --start (404 means another scenario, dataset, hosts file or start time):\n%w", err)
 	}

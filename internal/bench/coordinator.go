@@ -83,5 +83,6 @@ func (h *host) buildReport(ctx context.Context, recordPaths ...string) (*report.
 	}
 	return report.Build(&report.Input{
 		Scenario: h.scenario, Start: h.clock.Start, UnspentOutputCount: h.dataset.UnspentOutputCount, Measurement: h.measurement, Check: result,
+		Faults: h.schedule.JudgeFaults(h.measurement.FaultObservations),
 	}), nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/bench/fault"
 	"github.com/pinchain/pinchain/internal/bench/load"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/report"
@@ -35,6 +36,8 @@ type host struct {
 	dataset  *dataset.Dataset
 	template *template.Template
 	plan     *load.Plan
+	schedule *fault.Schedule
+	injector *fault.Injector
 	verifier *client.Verifier
 
 	// name identifies this process in the report.
@@ -102,6 +105,18 @@ func (h *host) addValidator(index int) (*supervisor.Validator, error) {
 	return validator, nil
 }
 
+// startInjector follows the start of the simulator, and precedes that of the local validators.
+func (h *host) startInjector() (err error) {
+	config := fault.Config{
+		Schedule: h.schedule, Dataset: h.dataset, Validators: h.validators, URLs: h.listURLs("http"), Verifier: h.verifier, Record: h.record, Logger: h.Logger,
+	}
+	if h.simulator != nil {
+		config.Simulator = h.simulator.Controller()
+	}
+	h.injector, err = fault.NewInjector(config)
+	return err
+}
+
 // forEachValidator runs action for all local validators at once.
 func (h *host) forEachValidator(ctx context.Context, action func(context.Context, *supervisor.Validator) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -134,6 +149,11 @@ func (h *host) playRoles(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	loadContext, cancel := context.WithDeadline(ctx, h.clock.Start.Add(h.scenario.Duration.Duration))
 	defer cancel()
+	group.Go(func() error {
+		observations, err := h.injector.Run(ctx, h.clock)
+		h.addMeasurement(report.Measurement{FaultObservations: observations})
+		return err
+	})
 	group.Go(func() error { h.measureProcesses(loadContext); return nil })
 	for _, validator := range h.validators {
 		group.Go(func() error { h.saveProfiles(ctx, validator); return nil })

@@ -53,8 +53,15 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options Options) (*repo
 }
 
 func (h *host) runLocalNetwork(ctx context.Context, cores corePartition) error {
-	defer func() { supervisor.Stop(h.validators...) }()
-	if err := h.startLocalValidators(ctx, cores); err != nil {
+	if err := h.addLocalValidators(cores); err != nil {
+		return err
+	}
+	if err := h.startInjector(); err != nil {
+		return err
+	}
+	defer h.injector.Close()
+	defer supervisor.Stop(h.validators...)
+	if err := h.startLocalValidators(ctx); err != nil {
 		return err
 	}
 	h.clock.Start = time.Now().Add(connectDelay + h.scenario.WarmUp.Duration)
@@ -68,8 +75,7 @@ func (h *host) runLocalNetwork(ctx context.Context, cores corePartition) error {
 	return err
 }
 
-func (h *host) startLocalValidators(ctx context.Context, cores corePartition) (err error) {
-	h.Logger.Info("starting the validators", "directory", h.runDirectory)
+func (h *host) addLocalValidators(cores corePartition) (err error) {
 	if h.topology, err = devnet.ReserveTopology(h.scenario.ValidatorCount, h.simulator.PeerAddresses()); err != nil {
 		return err
 	}
@@ -83,6 +89,11 @@ func (h *host) startLocalValidators(ctx context.Context, cores corePartition) (e
 		}
 		validator.Cores = cores.all[index*h.CoresPerValidator:][:h.CoresPerValidator]
 	}
+	return nil
+}
+
+func (h *host) startLocalValidators(ctx context.Context) error {
+	h.Logger.Info("starting the validators", "directory", h.runDirectory)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if err := h.forEachValidator(ctx, h.startFromTemplate); err != nil {

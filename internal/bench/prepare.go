@@ -16,11 +16,14 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/bench/fault"
 	"github.com/pinchain/pinchain/internal/bench/load"
 	"github.com/pinchain/pinchain/internal/bench/report"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/template"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // namePattern keeps a template or run inside the dataset's directory.
@@ -61,7 +64,7 @@ func Prepare(ctx context.Context, s *scenario.Scenario, options Options, withTem
 }
 
 func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, withTemplate bool) (_ *host, err error) {
-	if err := cmp.Or(options.validate(), report.CheckBoundNames(s)); err != nil {
+	if err := cmp.Or(options.validate(), report.CheckBoundNames(s), fault.CheckScenario(s)); err != nil {
 		return nil, err
 	}
 	h := &host{Options: options, scenario: s}
@@ -74,6 +77,13 @@ func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, wit
 		return nil, err
 	}
 	if h.verifier, err = client.LoadVerifier(h.dataset.Directory().GenesisPath()); err != nil {
+		return nil, err
+	}
+	network, err := protocol.LoadNetwork(h.dataset.Directory().GenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	if h.schedule, err = fault.BuildSchedule(s, node.ListLeaderOrder(network)); err != nil {
 		return nil, err
 	}
 	h.Logger.Info("the dataset is ready", "genesis", h.verifier.GenesisHash())

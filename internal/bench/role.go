@@ -116,6 +116,10 @@ func (r *roleHost) isResumed() bool {
 }
 
 func (r *roleHost) runGenerator(ctx context.Context) error {
+	if err := r.startInjector(); err != nil {
+		return err
+	}
+	defer r.injector.Close()
 	r.generatorIndex, r.generatorCount = r.role.Index, len(r.Hosts.Generators)
 	r.state.Store(stateReady)
 	return r.playAndPublish(ctx, r.mirrorFeed)
@@ -147,6 +151,10 @@ func (r *roleHost) runValidator(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.startInjector(); err != nil {
+		return err
+	}
+	defer r.injector.Close()
 	if err := validator.Start(); err != nil {
 		return err
 	}

@@ -172,8 +172,18 @@ func (d *Dataset) DeriveAccountKey(index int) []byte { return d.deriveSecret("ac
 
 // GetParameters returns the parameters of the deployment at genesis.
 func (d *Dataset) GetParameters() lend.Parameters {
-	_, custodianKey := btcec.PrivKeyFromBytes(d.deriveSecret("custodian", 0))
-	return lend.DefaultParameters(custodianKey)
+	return lend.DefaultParameters(d.DeriveCustodianKey().PubKey())
+}
+
+// DeriveCustodianKey returns the key that can spend every deposit.
+func (d *Dataset) DeriveCustodianKey() *btcec.PrivateKey {
+	key, _ := btcec.PrivKeyFromBytes(d.deriveSecret("custodian", 0))
+	return key
+}
+
+// GetDepositScheme returns the scheme of every deposit.
+func (d *Dataset) GetDepositScheme() lend.DepositScheme {
+	return lend.DepositScheme{ChainID: devnet.ChainID, Contract: d.Deployment.Lend, CustodianKey: d.DeriveCustodianKey().PubKey()}
 }
 
 // NewDeposit returns the unpaid deposit that follows serial others outside the genesis loan book.
@@ -184,7 +194,7 @@ func (d *Dataset) NewDeposit(serial int, random *rand.Rand) Deposit {
 
 // BuildPayments returns the output that pays each of deposits.
 func (d *Dataset) BuildPayments(deposits []Deposit) []wire.TxOut {
-	scheme := lend.DepositScheme{ChainID: devnet.ChainID, Contract: d.Deployment.Lend, CustodianKey: d.GetParameters().CustodianKey}
+	scheme := d.GetDepositScheme()
 	payments := make([]wire.TxOut, len(deposits))
 	for index, deposit := range deposits {
 		payments[index] = wire.TxOut{Value: deposit.Value, PkScript: scheme.BuildOutputScript(d.Addresses[deposit.AccountIndex])}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/bench/check"
+	"github.com/pinchain/pinchain/internal/bench/fault"
 	"github.com/pinchain/pinchain/internal/bench/load"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 )
@@ -18,7 +19,8 @@ const formatVersion = 1
 // Measurement is what the hosts of a run contribute to the report, beside the record.
 type Measurement struct {
 	load.Result
-	Processes []Process
+	Processes         []Process
+	FaultObservations []fault.Observation
 	// Failures fail the run.
 	Failures []string
 }
@@ -27,6 +29,7 @@ type Measurement struct {
 func (m *Measurement) Merge(other Measurement) {
 	m.Samples = append(m.Samples, other.Samples...)
 	m.Processes = append(m.Processes, other.Processes...)
+	m.FaultObservations = append(m.FaultObservations, other.FaultObservations...)
 	m.Failures = append(m.Failures, other.Failures...)
 	if m.ErrorCounts == nil {
 		m.ErrorCounts = make(map[string]int)
@@ -43,7 +46,8 @@ type Input struct {
 	Start              time.Time
 	UnspentOutputCount int
 	Measurement
-	Check *check.Result
+	Check  *check.Result
+	Faults []fault.Result
 }
 
 // Report is the content of a report file. docs/benchmark.md defines its fields.
@@ -61,6 +65,7 @@ type Report struct {
 	Promises    map[string]check.Verdict `json:"promises"`
 	Checks      map[string]check.Verdict `json:"checks"`
 	Windows     []Window                 `json:"windows"`
+	Faults      []fault.Result           `json:"faults"`
 	Operations  map[string]*Outcomes     `json:"operations"`
 	ErrorCounts map[string]int           `json:"error_counts"`
 	Processes   []Usage                  `json:"processes"`
@@ -114,10 +119,15 @@ func Build(in *Input) *Report {
 	r := &Report{
 		FormatVersion: formatVersion, Seed: s.Seed, StartTime: in.Start, ValidatorCount: s.ValidatorCount,
 		UnspentOutputCount: in.UnspentOutputCount, AccountCount: s.Dataset.AccountCount, DepositCount: s.Dataset.DepositCount,
-		Promises: in.Check.Promises, Checks: in.Check.Checks, ErrorCounts: in.ErrorCounts,
+		Promises: in.Check.Promises, Checks: in.Check.Checks, Faults: in.Faults, ErrorCounts: in.ErrorCounts,
 		Operations: in.countOutcomes(), Timeline: in.computeTimeline(), Failures: append([]string{}, in.Failures...),
 	}
 	r.addVerdictFailures(s.RequiredChecks)
+	for _, result := range r.Faults {
+		for _, failure := range result.Failures {
+			r.addFailure("fault %s (%s): %s", result.Name, result.Kind, failure)
+		}
+	}
 	if invalid := r.Operations[load.Invalid.String()]; invalid != nil && invalid.SucceededCount+invalid.RevertedCount > 0 {
 		r.addFailure("%d invalid submissions got a receipt", invalid.SucceededCount+invalid.RevertedCount)
 	}

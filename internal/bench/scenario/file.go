@@ -34,7 +34,7 @@ func ReadFile(path string, overrides Overrides) (*Scenario, error) {
 		}
 	}
 	s := newDefault()
-	if err := decodeDocument(document, s); err != nil {
+	if err := DecodeTable(document, s); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	s.groupScale, s.ValidatorCount = s.ValidatorCount, cmp.Or(overrides.ValidatorCount, s.ValidatorCount)
@@ -46,8 +46,8 @@ func ReadFile(path string, overrides Overrides) (*Scenario, error) {
 	return s, nil
 }
 
-// decodeDocument sets the fields of target that document has.
-func decodeDocument(document map[string]any, target any) error {
+// DecodeTable sets the fields of target that document has. An unknown key is an error.
+func DecodeTable(document map[string]any, target any) error {
 	text, err := toml.Marshal(document)
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func applyAssignment(document map[string]any, assignment string) error {
 	if err := setValue(document, strings.Split(strings.TrimSpace(key), "."), parsed.Value); err != nil {
 		return err
 	}
-	return decodeDocument(document, newDefault())
+	return DecodeTable(document, newDefault())
 }
 
 // setValue stores value under path in container, and creates missing tables.
@@ -102,7 +102,7 @@ func (s *Scenario) resolvePhases() error {
 	load, earliest := s.Load, -s.WarmUp.Duration
 	for index := range s.Phases {
 		phase := &s.Phases[index]
-		err := decodeDocument(phase.Changes, &load)
+		err := DecodeTable(phase.Changes, &load)
 		if err := cmp.Or(err, s.validateLoad(&load),
 			CheckRange("at", phase.At.Duration, earliest, s.Duration.Duration),
 			CheckRange("ramp", phase.Ramp.Duration, 0, s.Duration.Duration-phase.At.Duration),

@@ -9,6 +9,7 @@ import (
 	"github.com/pinchain/pinchain/internal/configfile"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/powsim/traffic"
 )
 
 // Duration is a time.Duration with a text form.
@@ -35,6 +36,9 @@ type Scenario struct {
 	Phases  []Phase          `toml:"phase"`
 	Groups  map[string]Group `toml:"groups"`
 	Windows []Window         `toml:"window"`
+	// Package fault decodes and validates Faults and Links.
+	Faults []map[string]any `toml:"fault"`
+	Links  []Link           `toml:"link"`
 	// RequiredChecks names the promises and other checks that the run must exercise.
 	RequiredChecks []string `toml:"required_checks"`
 	// Replay makes the first validator of ReplayGroup re-execute the chain after the run.
@@ -63,10 +67,13 @@ type Dataset struct {
 
 // External holds the simulator's settings at the start.
 type External struct {
-	BlockInterval        Duration `toml:"block_interval"`
-	TransactionsPerBlock int      `toml:"transactions_per_block"`
-	DeliveryDelay        Duration `toml:"delivery_delay"`
-	ForkRate             float64  `toml:"fork_rate"`
+	BlockInterval        Duration            `toml:"block_interval"`
+	TransactionsPerBlock int                 `toml:"transactions_per_block"`
+	DeliveryDelay        Duration            `toml:"delivery_delay"`
+	ForkRate             float64             `toml:"fork_rate"`
+	MiningPaused         bool                `toml:"mining_paused"`
+	AnchorPolicy         powsim.AnchorPolicy `toml:"anchor_policy"`
+	traffic.Profile
 }
 
 // ConvertToSettings returns e in the simulator's form.
@@ -74,7 +81,16 @@ func (e External) ConvertToSettings() powsim.Settings {
 	settings := powsim.DefaultSettings()
 	settings.BlockInterval, settings.DeliveryDelay = e.BlockInterval.Duration, e.DeliveryDelay.Duration
 	settings.TransactionsPerBlock, settings.ForkRate = e.TransactionsPerBlock, e.ForkRate
+	settings.MiningPaused, settings.AnchorPolicy, settings.Traffic = e.MiningPaused, e.AnchorPolicy, e.Profile
 	return settings
+}
+
+// Link is the latency between the validators of two groups, in a network on one machine.
+type Link struct {
+	Between   []string `toml:"between"`
+	RoundTrip Duration `toml:"round_trip"`
+	// Jitter bounds a random addition to the round trip.
+	Jitter Duration `toml:"jitter"`
 }
 
 // Window is an interval that the report judges by itself. It holds the transactions that are

@@ -1,0 +1,214 @@
+package fault
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/bench/fault/linkproxy"
+	"github.com/pinchain/pinchain/internal/bench/load"
+	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/powsim"
+)
+
+// Config describes one host of a run.
+type Config struct {
+	Schedule *Schedule
+	Dataset  *dataset.Dataset
+	// Validators lists the local validators. None may have started: NewInjector changes their peer addresses.
+	Validators []*supervisor.Validator
+	// Simulator is nil except on the coordinator.
+	Simulator *powsim.Controller
+	// URLs has the RPC endpoint of every validator, by index.
+	URLs     []string
+	Verifier *client.Verifier
+	Record   *record.Writer
+	Logger   *slog.Logger
+}
+
+// Injector applies the local part of a schedule.
+type Injector struct {
+	Config
+	proxy *linkproxy.Proxy
+	// directions has the proxied directions of the connections that local validators dial.
+	directions map[edge][]*linkproxy.Direction
+	// resourceLocks delays a fault while the repair of its predecessor is late.
+	resourceLocks map[string]*sync.Mutex
+}
+
+// NewInjector starts the proxy for the links that the schedule delays or impairs.
+func NewInjector(config Config) (*Injector, error) {
+	i := &Injector{config, linkproxy.New(), make(map[edge][]*linkproxy.Direction), make(map[string]*sync.Mutex)}
+	for _, fault := range config.Schedule.faults {
+		for _, resource := range fault.listExclusiveResources() {
+			i.resourceLocks[resource] = &sync.Mutex{}
+		}
+	}
+	if err := i.routeLinks(); err != nil {
+		i.Close()
+		return nil, fmt.Errorf("start the link proxy: %w", err)
+	}
+	return i, nil
+}
+
+// Close stops the proxy.
+func (i *Injector) Close() { i.proxy.Close() }
+
+// Run returns once every fault is repaired and observed, or at the end of the drain. The failure of a
+// fault is part of its Observation. A host that resumes a run skips the faults that have already begun.
+func (i *Injector) Run(ctx context.Context, clock load.Clock) ([]Observation, error) {
+	s := i.Schedule.scenario
+	ctx, cancel := context.WithDeadline(ctx, clock.Start.Add(s.Duration.Duration+s.Drain.Duration))
+	defer cancel()
+	observations := make([]Observation, len(i.Schedule.faults))
+	var runs sync.WaitGroup
+	initialOffset := clock.GetOffset()
+	for index, fault := range i.Schedule.faults {
+		observations[index] = Observation{Name: fault.Name, Evidence: Evidence{}}
+		run := &faultRun{Injector: i, Fault: fault, clock: clock, observation: &observations[index]}
+		if fault.At.Duration >= initialOffset && clock.WaitUntil(ctx, fault.At.Duration) {
+			i.Logger.Info("fault", "name", fault.Name, "kind", fault.Kind, "at", fault.At, "duration", fault.Duration, "validators", fault.validators)
+			runs.Go(func() { run.applyLocalPart(ctx) })
+		}
+	}
+	runs.Wait()
+	if err := i.proxy.Err(); err != nil {
+		return nil, fmt.Errorf("link proxy: %w", err)
+	}
+	return observations, nil
+}
+
+// faultRun is one fault on one host.
+type faultRun struct {
+	*Injector
+	*Fault
+	clock load.Clock
+
+	mutex       sync.Mutex
+	observation *Observation
+}
+
+func (r *faultRun) applyLocalPart(ctx context.Context) {
+	isCoordinator, start := r.Simulator != nil, record.Now()
+	switch action := r.action.(type) {
+	case processAction:
+		r.forEachValidator(func(index int) error { return r.runProcessAction(ctx, action, index) })
+	case linkAction:
+		if r.addError(r.impairLinks(ctx, action.getRule())); isCoordinator {
+			r.forEachValidator(func(index int) error {
+				r.writeRecord(index, start)
+				return r.observeRecovery(ctx, index)
+			})
+		}
+	case *manual:
+		if isCoordinator {
+			r.forEachValidator(func(index int) error {
+				err := r.observeStall(ctx, index)
+				r.writeRecord(index, start)
+				return cmp.Or(err, r.observeRecovery(ctx, index))
+			})
+		}
+	case chainAction:
+		if isCoordinator {
+			r.addError(r.runExclusive(kinds[r.Kind].resource, func() error { return action.applyToChain(ctx, r) }))
+		}
+	}
+}
+
+func (r *faultRun) runExclusive(resource string, operation func() error) error {
+	if lock := r.resourceLocks[resource]; lock != nil {
+		lock.Lock()
+		defer lock.Unlock()
+	}
+	return operation()
+}
+
+// forEachValidator runs operation for all validators of the fault at once.
+func (r *faultRun) forEachValidator(operation func(index int) error) {
+	var operations sync.WaitGroup
+	for _, index := range r.validators {
+		operations.Go(func() {
+			if err := operation(index); err != nil {
+				r.addError(fmt.Errorf("validator %d: %w", index, err))
+			}
+		})
+	}
+	operations.Wait()
+}
+
+// runProcessAction does nothing unless the validator at index is local.
+func (r *faultRun) runProcessAction(ctx context.Context, action processAction, index int) error {
+	position := slices.IndexFunc(r.Validators, func(validator *supervisor.Validator) bool { return validator.Index == index })
+	if position < 0 {
+		return nil
+	}
+	if rolling, isRolling := action.(*rollingRestart); isRolling && !r.clock.WaitUntil(ctx, rolling.offsets[index]) {
+		return ctx.Err()
+	}
+	if err := r.runExclusive(layout.ValidatorName(index), func() error {
+		defer r.writeRecord(index, record.Now())
+		return action.applyToProcess(ctx, r, r.Validators[position])
+	}); err != nil {
+		return err
+	}
+	return r.observeRecovery(ctx, index)
+}
+
+// writeRecord tells the checker that the validator at index was faulty from start until now.
+func (r *faultRun) writeRecord(index int, start record.Time) {
+	r.Record.Write(&record.Fault{Name: r.Name, Effect: kinds[r.Kind].effect, Validators: []uint{uint(index)}, Start: start, End: record.Now()})
+}
+
+// observeRecovery waits until the validator at index serves a block that it certified after the repair.
+func (r *faultRun) observeRecovery(ctx context.Context, index int) error {
+	repairTime := time.Now()
+	initial, err := r.waitForStatus(ctx, index, acceptAnyStatus)
+	if err == nil {
+		_, err = r.waitForStatus(ctx, index, func(status pinapi.NodeStatus) bool {
+			return !status.Syncing && status.CertifiedHeight > initial.CertifiedHeight
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("no recovery: %w", err)
+	}
+	r.addEvidence(recoveredCount, 1)
+	r.updateObservation(func(o *Observation) { o.MaxRecovery = max(o.MaxRecovery, time.Since(repairTime)) })
+	return nil
+}
+
+func (r *faultRun) waitForEnd(ctx context.Context) error {
+	r.clock.WaitUntil(ctx, r.getEnd())
+	return ctx.Err()
+}
+
+func (r *faultRun) updateObservation(update func(*Observation)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(r.observation)
+}
+
+func (r *faultRun) addEvidence(name string, count int) {
+	r.updateObservation(func(o *Observation) { o.Evidence[name] += count })
+}
+
+// countIf adds 1 to the evidence name if condition holds, and otherwise 0.
+func (r *faultRun) countIf(name string, condition bool) {
+	if r.addEvidence(name, 0); condition {
+		r.addEvidence(name, 1)
+	}
+}
+
+func (r *faultRun) addError(err error) {
+	if err != nil {
+		r.updateObservation(func(o *Observation) { o.Errors = append(o.Errors, err.Error()) })
+	}
+}

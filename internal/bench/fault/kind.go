@@ -1,0 +1,74 @@
+// Package fault injects the faults of a scenario into real processes, and observes their effect.
+//
+// A Schedule is a function of the scenario and the genesis alone. Each host of a run builds the same
+// one, and its Injector applies only the local part: to the local validators' processes, to the
+// connections that they dial, and to the simulator if it is local. Hosts exchange no commands.
+//
+// A fault has happened only if its evidence shows that. Evidence is read from the validators, the
+// simulator and the proxy, and never inferred from a successful injection.
+package fault
+
+import (
+	"context"
+
+	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
+)
+
+// action holds the keys that are particular to a kind. It is a processAction, a linkAction, a
+// chainAction or a *manual.
+type action interface {
+	// prepare validates the keys, and adds the evidence that fault requires.
+	prepare(s *scenario.Scenario, fault *Fault) error
+}
+
+// processAction injects, observes and repairs a fault of one validator, to which it has exclusive access.
+type processAction interface {
+	applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error
+}
+
+// chainAction injects, observes and repairs a fault of the external chain.
+type chainAction interface {
+	applyToChain(ctx context.Context, run *faultRun) error
+}
+
+type kind struct {
+	newAction func() action
+	effect    record.Effect
+	// resource names the part of the simulator to which a chainAction needs exclusive access.
+	resource string
+	// isDurationOptional marks a kind that can be instantaneous.
+	isDurationOptional bool
+}
+
+// randomKind is not in kinds: BuildSchedule replaces it with the faults that it draws.
+const randomKind = "random"
+
+var kinds = map[string]kind{
+	"kill":            {newAction: func() action { return &kill{} }, effect: record.EffectUnavailable},
+	"pause":           {newAction: func() action { return &pause{} }, effect: record.EffectUnavailable},
+	"rolling_restart": {newAction: func() action { return &rollingRestart{} }, effect: record.EffectUnavailable},
+	"clock_skew":      {newAction: func() action { return &clockSkew{} }, effect: record.EffectUnavailable},
+	"lie":             {newAction: func() action { return &lie{} }, effect: record.EffectLying},
+	"manual":          {newAction: func() action { return &manual{} }, effect: record.EffectUnavailable},
+	"empty_disk":      {newAction: func() action { return &emptyDisk{} }, effect: record.EffectUnavailable},
+	"old_disk":        {newAction: func() action { return &oldDisk{} }, effect: record.EffectUnavailable},
+	"full_disk":       {newAction: func() action { return &fullDisk{} }, effect: record.EffectUnavailable},
+
+	"cut":         {newAction: func() action { return &cut{} }, effect: record.EffectUnavailable},
+	"lossy_link":  {newAction: func() action { return &lossyLink{} }, effect: record.EffectUnavailable},
+	"silent_feed": {newAction: func() action { return &silentFeed{} }, effect: record.EffectFeedLoss},
+
+	"reorg":             {newAction: func() action { return &reorg{} }, resource: "the branches", isDurationOptional: true},
+	"split":             {newAction: func() action { return &split{} }, resource: "the branches"},
+	"withhold":          {newAction: func() action { return &withhold{} }, resource: "withholding"},
+	"defective_branch":  {newAction: func() action { return &defectiveBranch{} }, resource: "the defective branch"},
+	"external_settings": {newAction: func() action { return &externalSettings{} }, resource: "the settings"},
+	"spend_deposits":    {newAction: func() action { return &spendDeposits{} }, isDurationOptional: true},
+}
+
+// removesValidators reports whether the validators of a fault count against f.
+func (k kind) removesValidators() bool {
+	return k.effect == record.EffectUnavailable || k.effect == record.EffectLying
+}

@@ -1,0 +1,89 @@
+// Package scenario runs the fault scenarios in scenarios/ with the built programs.
+package scenario
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pinchain/pinchain/internal/bench/report"
+	"github.com/pinchain/pinchain/internal/configfile"
+)
+
+const (
+	// fullRate is the load of the fault scenarios. A smaller machine runs 4 validators at ratePerCore.
+	fullRate           = 500
+	fullScaleCoreCount = 32
+	ratePerCore        = 15
+	// At fullRate a run needs a core for each validator, and these for the generator and the simulator.
+	harnessCoreCount = 6
+)
+
+// freeCores admits as many scenarios at once as the machine carries.
+var freeCores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+
+func selectRate() int {
+	if coreCount := runtime.GOMAXPROCS(0); coreCount < fullScaleCoreCount {
+		return coreCount * ratePerCore
+	}
+	return fullRate
+}
+
+// runScenario requires that the scenario passes, which includes the evidence of each fault.
+func runScenario(t *testing.T, name string, validatorCount int, assignments ...string) {
+	t.Parallel()
+	coreCount := validatorCount + harnessCoreCount
+	if selectRate() < fullRate {
+		validatorCount, coreCount = 4, runtime.GOMAXPROCS(0)
+	}
+	require.NoError(t, freeCores.Acquire(t.Context(), int64(coreCount)))
+	defer freeCores.Release(int64(coreCount))
+
+	directory := t.TempDir()
+	output, err := exec.Command("go", "build", "-o", directory, "../../cmd/...").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	reportPath := filepath.Join(directory, "report.json")
+	arguments := []string{"run", "../../scenarios/" + name + ".toml", "--validators", strconv.Itoa(validatorCount), "--report", reportPath}
+	for _, assignment := range append(assignments, fmt.Sprintf("load.rate=%d", selectRate())) {
+		arguments = append(arguments, "--set", assignment)
+	}
+	output, err = exec.Command(filepath.Join(directory, "pinbench"), arguments...).CombinedOutput()
+	t.Logf("pinbench %v\n%s", arguments, output)
+	var result report.Report
+	require.NoError(t, configfile.ReadJSON(reportPath, &result))
+	require.Empty(t, result.Failures)
+	require.NoError(t, err)
+	require.NotEmpty(t, result.Faults)
+}
+
+func TestScenarioSplitKeepsBlocksComingAndThePinRecovers(t *testing.T) {
+	runScenario(t, "split", 10)
+}
+
+func TestScenarioReorgRemovesCreditsAndAnchorsVisibly(t *testing.T) {
+	// Audits are few and large, so a lower rate has a higher variance than the bound allows for.
+	if selectRate() < fullRate {
+		runScenario(t, "reorg", 4, "window.1.min.mean_queries_per_block=1")
+	} else {
+		runScenario(t, "reorg", 4)
+	}
+}
+
+func TestScenarioChaosKeepsEveryPromise(t *testing.T) {
+	runScenario(t, "chaos", 16)
+}
+
+func TestScenarioDiskFaultsDefectiveBranchesAndAFastPinStarveNoTransaction(t *testing.T) {
+	runScenario(t, "faults", 4)
+}
+
+// The windows of this scenario bound latency, which no test asserts.
+func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
+	runScenario(t, "failover", 4, `window=[{name="run", max={unanswered_count=0}}]`, "load.clients.retry_refused=true")
+}
