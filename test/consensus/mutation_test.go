@@ -64,10 +64,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output, err := runMutated(t, test.mutation, "-run", "TestRandomFaults", "-seeds", "50")
+			// These are the default seeds, with only one of the slow runs of 150 validators.
+			output, err := runMutated(t, test.mutation, "-run", "TestRandomFaults", "-skip", "TestRandomFaults/^(100|150|200)$")
 			require.Error(t, err, output)
 			require.Regexp(t, "safety violation .*"+test.expectedViolation, output)
-			t.Logf("%d of 50 seeds report a safety violation", strings.Count(output, "safety violation"))
+			t.Logf("%d seeds report a safety violation", strings.Count(output, "safety violation"))
 		})
 	}
 }
