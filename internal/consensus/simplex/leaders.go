@@ -22,6 +22,9 @@ const (
 	// A leader's k-th failure excludes it for baseExclusionViews * 8^(k-1) views, with k up to maxFailureCount.
 	baseExclusionViews = 2048
 	maxFailureCount    = 3
+	// readmissionInterval is about baseExclusionViews, so a liar that imitates restarts at most
+	// doubles the rate of its failures.
+	readmissionInterval = 7 * time.Minute
 	// maxReportedLeaders bounds ReportLeaders.
 	maxReportedLeaders = 16
 )
@@ -47,6 +50,8 @@ type leaderRecord struct {
 	isSilent      bool
 	failureCount  int
 	excludedUntil View
+	// nextReadmissionAt is the earliest time at which a return from silence ends an exclusion.
+	nextReadmissionAt time.Duration
 }
 
 // leaderTracker decides which leaders' views are nullified without waiting for a proposal.
@@ -74,8 +79,14 @@ func (t *leaderTracker) getLeader(view View) quorum.ValidatorIndex {
 	return t.order[view%View(len(t.order))]
 }
 
+// recordVote also clears the first failure of a validator that was silent: one that stops just
+// before its turn fails in that view, and has since restarted.
 func (t *leaderTracker) recordVote(signer quorum.ValidatorIndex, now time.Duration) {
-	t.records[signer].lastVoteAt, t.records[signer].isSilent = now, false
+	record := &t.records[signer]
+	if record.isSilent && record.failureCount == 1 && now >= record.nextReadmissionAt {
+		record.failureCount, record.excludedUntil, record.nextReadmissionAt = 0, 0, now+readmissionInterval
+	}
+	record.lastVoteAt, record.isSilent = now, false
 }
 
 func (t *leaderTracker) recordFailure(view View) { t.excludeLeader(t.getLeader(view), view) }

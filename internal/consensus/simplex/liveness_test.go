@@ -106,6 +106,20 @@ func TestSuspicionExpires(t *testing.T) {
 	require.Empty(t, tracker.listExcluded(unknownView))
 }
 
+func TestRestartedLeaderIsReadmittedButNotRepeatedly(t *testing.T) {
+	tracker := newHarness(t, 4).machine.leaders
+	restartLeader := func(now time.Duration) (isReadmitted bool) {
+		tracker.recordFailure(3)
+		tracker.records[tracker.getLeader(3)].isSilent = true
+		tracker.recordVote(tracker.getLeader(3), now)
+		defer tracker.recordSuccess(3)
+		return len(tracker.listExcluded(4)) == 0
+	}
+	require.True(t, restartLeader(time.Second))
+	require.False(t, restartLeader(readmissionInterval))
+	require.True(t, restartLeader(readmissionInterval+time.Second))
+}
+
 func TestAtMostFLeadersAreExcluded(t *testing.T) {
 	tracker := newHarness(t, 150).machine.leaders
 	for view := range View(150) {
