@@ -15,6 +15,7 @@ func init() { subcommands = append(subcommands, newRunCommand(), newPrepareComma
 func newRunCommand() *cobra.Command {
 	c := newScenarioCommand("run", "Run a scenario on a network of processes on this machine", runScenario)
 	c.addRunFlags()
+	c.Flags().BoolVar(&c.options.KeepData, "keep-data", false, "keep the chain data and the record in --dir even if the run passes")
 	c.Flags().IntVar(&c.options.CoresPerValidator, "cores", 0, "cores reserved for each validator; the generator and the simulator get the rest")
 	return c.Command
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/bench/record"
@@ -39,6 +40,23 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options Options) (*repo
 	if err := errors.Join(h.resetRunDirectory(), cores.remaining.ConfineSelf()); err != nil {
 		return nil, err
 	}
+	result, err := h.runAndCheck(ctx, cores)
+	if err == nil && result.Passed && !h.KeepData {
+		err = h.removeChainData()
+	}
+	return result, err
+}
+
+// removeChainData leaves the profiles, and the validators' logs and configuration files.
+func (h *host) removeChainData() error {
+	err := errors.Join(os.RemoveAll(h.runDirectory.SimulatorDirectory()), os.Remove(h.joinPath(recordName)))
+	for _, validator := range h.validators {
+		err = errors.Join(err, os.RemoveAll(validator.Config.DataDirectory), os.RemoveAll(validator.Config.DerivedDirectory))
+	}
+	return err
+}
+
+func (h *host) runAndCheck(ctx context.Context, cores corePartition) (_ *report.Report, err error) {
 	if err := h.startSimulator(ctx, nil); err != nil {
 		return nil, err
 	}

@@ -38,6 +38,8 @@ type Options struct {
 	TemplateName, RunName string
 	// CoresPerValidator, unless 0, gives each local validator its own cores.
 	CoresPerValidator int
+	// KeepData keeps the chain data and the record of a local run that has passed.
+	KeepData bool
 	// Profile saves a CPU profile of validator 0 for each window.
 	Profile bool
 	Logger  *slog.Logger

@@ -33,7 +33,7 @@ func reserveRoleAddresses(t *testing.T, count int) (roleAddresses []string) {
 	return roleAddresses
 }
 
-func TestBenchmarkMergesRolesThatShareNoFiles(t *testing.T) {
+func TestBenchmarkMergesSeparateRolesAndResumesAKilledHost(t *testing.T) {
 	directory := t.TempDir()
 	hostsPath, reportPath := filepath.Join(directory, "hosts.toml"), filepath.Join(directory, "report.json")
 	require.NoError(t, configfile.WriteTOML(hostsPath, map[string]any{
@@ -49,7 +49,11 @@ func TestBenchmarkMergesRolesThatShareNoFiles(t *testing.T) {
 	}
 
 	start := time.Now().Add(roleStartDelay).Truncate(time.Second)
-	hostArguments := []string{"--hosts", hostsPath, "--start", strconv.FormatInt(start.Unix(), 10), "--report", reportPath, "--durable-dir", directory}
+	hostArguments := []string{
+		"--hosts", hostsPath, "--start", strconv.FormatInt(start.Unix(), 10), "--report", reportPath, "--durable-dir", directory,
+		"--set", "warm_up=0s", "--set", "groups={paused={from=2,count=1}, killed={from=3,count=1}}",
+		"--set", `fault=[{kind="manual",group="killed",at="2s",duration="8s"}, {kind="pause",group="paused",at="15s",duration="3s"}]`,
+	}
 	startRole := func(role string) *exec.Cmd {
 		command := newCommand("pinbench", slices.Concat(listArguments("host", role), hostArguments, []string{"--role", role})...)
 		command.Stdout, command.Stderr = t.Output(), t.Output()
@@ -64,6 +68,11 @@ func TestBenchmarkMergesRolesThatShareNoFiles(t *testing.T) {
 	for _, role := range file.ListRoles() {
 		commands[role.Name] = startRole(role.Name)
 	}
+	time.Sleep(time.Until(start.Add(3 * time.Second)))
+	require.NoError(t, commands["validator-3"].Process.Kill())
+	require.Error(t, commands["validator-3"].Wait())
+	time.Sleep(time.Until(start.Add(9 * time.Second)))
+	commands["validator-3"] = startRole("validator-3")
 	for _, role := range file.ListRoles() {
 		require.NoError(t, commands[role.Name].Wait(), role.Name)
 	}
