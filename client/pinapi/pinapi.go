@@ -63,6 +63,8 @@ type NodeStatus struct {
 	ExternalPeerCount    int           `json:"externalPeerCount"`
 	// ClockMs is the node's wall-clock time, in milliseconds since the Unix epoch.
 	ClockMs int64 `json:"clockMs"`
+	// AnchorPublisher describes this validator's own anchors and wallet.
+	AnchorPublisher PublisherStatus `json:"anchorPublisher"`
 }
 
 // ExternalBlock identifies a block of the external chain.

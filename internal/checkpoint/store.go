@@ -2,6 +2,8 @@ package checkpoint
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +16,17 @@ import (
 
 const storeFormatVersion = 1
 
+// ErrStoreCorrupt accompanies errkind.ErrCorrupt from a Store. The node may discard the store,
+// because it fetches missing certificates from its peers.
+var ErrStoreCorrupt = errors.New("certificate store")
+
+func classifyStoreError(err error) error {
+	if errors.Is(err, errkind.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
+	}
+	return err
+}
+
 // Store keeps f+1 certificates under the key | 'c' | height, 8 big-endian |, in RLP. Writes are
 // not synced: any later certificate replaces a lost one.
 type Store struct {
@@ -24,7 +37,7 @@ type Store struct {
 func OpenStore(directory string, network *protocol.Network, options *pebble.Options, logger *slog.Logger) (Store, error) {
 	identity := kvstore.Identity{FormatVersion: storeFormatVersion, NetworkHash: network.GenesisHash}
 	db, err := kvstore.Open(directory, identity, options, logger)
-	return Store{db}, err
+	return Store{db}, classifyStoreError(err)
 }
 
 // Close closes the store.
@@ -41,6 +54,7 @@ func (s Store) Put(certified protocol.CertifiedCheckpoint) error {
 
 // FindAtOrAbove returns the lowest stored certificate that covers height.
 func (s Store) FindAtOrAbove(height protocol.Height) (certified protocol.CertifiedCheckpoint, err error) {
+	defer func() { err = classifyStoreError(err) }()
 	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: encodeKey(height)})
 	if err != nil {
 		return certified, err

@@ -16,6 +16,8 @@ var (
 	ErrUnavailable = errors.New("not available yet")
 	// ErrCorrupt marks local data that failed a checksum or an invariant.
 	ErrCorrupt = errors.New("corrupt local data")
+	// ErrIrreplaceable accompanies ErrCorrupt if the node cannot recompute the data.
+	ErrIrreplaceable = errors.New("the node cannot recompute this data")
 )
 
 // Invalidf returns a formatted error that wraps ErrInvalid.
@@ -31,4 +33,12 @@ func Unavailablef(format string, args ...any) error {
 // Corruptf returns a formatted error that wraps ErrCorrupt.
 func Corruptf(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, args...))
+}
+
+// MarkIrreplaceable adds ErrIrreplaceable to an error that wraps ErrCorrupt, and returns any other unchanged.
+func MarkIrreplaceable(err error) error {
+	if !errors.Is(err, ErrCorrupt) || errors.Is(err, ErrIrreplaceable) {
+		return err
+	}
+	return fmt.Errorf("%w (%w)", err, ErrIrreplaceable)
 }

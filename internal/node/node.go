@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/process"
 )
@@ -17,8 +18,9 @@ const Version = "0.1.0"
 
 // Run runs the validator of config until ctx ends, when it returns nil, or until a local failure.
 //
-// If its data proves corrupt, or its results differ from the certified ones, it discards the
-// derived data and recomputes it from the payload log, once.
+// If its derived data proves corrupt, or its results differ from the certified ones, it discards
+// that data and recomputes it from the payload log, once. It discards a corrupt certificate store
+// likewise. On any other corruption it stops and deletes nothing.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	return RunWithHooks(ctx, config, logger, Hooks{})
 }
@@ -33,15 +35,28 @@ func RunWithHooks(ctx context.Context, config Config, logger *slog.Logger, hooks
 		return err
 	}
 	defer lock.Close()
-	err = runValidator(ctx, config, logger, hooks)
-	if !errors.Is(err, errkind.ErrCorrupt) {
-		return err
+	isDiscarded := make(map[string]bool)
+	for {
+		err := runValidator(ctx, config, logger, hooks)
+		if errors.Is(err, errkind.ErrIrreplaceable) {
+			return fmt.Errorf("%w; check the disk, move %s and %s aside, and restart the node to catch up from its peers",
+				err, config.DataDirectory, config.DerivedDirectory)
+		}
+		paths := []string{config.getChainDirectory(), config.getIndexDirectory()}
+		if errors.Is(err, checkpoint.ErrStoreCorrupt) {
+			paths = []string{config.GetCheckpointDirectory()}
+		}
+		if !errors.Is(err, errkind.ErrCorrupt) || isDiscarded[paths[0]] {
+			return err
+		}
+		logger.Error("discarding corrupt data, to recompute it", "directories", paths, "cause", err)
+		for _, path := range paths {
+			if err := discardDirectory(path); err != nil {
+				return fmt.Errorf("discard %s: %w", path, err)
+			}
+			isDiscarded[path] = true
+		}
 	}
-	logger.Error("discarding the output index and the state, to recompute them", "cause", err)
-	if err := errors.Join(discardDirectory(config.getChainDirectory()), discardDirectory(config.getIndexDirectory())); err != nil {
-		return fmt.Errorf("discard derived data: %w", err)
-	}
-	return runValidator(ctx, config, logger, hooks)
 }
 
 func runValidator(ctx context.Context, config Config, logger *slog.Logger, hooks Hooks) (err error) {

@@ -2,11 +2,13 @@ package p2p
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/quorum"
@@ -36,9 +38,10 @@ type ServiceConfig struct {
 
 // Service sends one kind of request. It is safe for concurrent use.
 type Service struct {
-	mesh       *Mesh
-	config     ServiceConfig
-	serveSlots *semaphore.Weighted
+	mesh          *Mesh
+	config        ServiceConfig
+	serveSlots    *semaphore.Weighted
+	corruptionLog rate.Sometimes
 }
 
 // OpenService registers a service. It panics if config.ID is already a service.
@@ -49,7 +52,9 @@ func (m *Mesh) OpenService(config ServiceConfig) *Service {
 	if wrap := m.config.Hooks.WrapService; wrap != nil {
 		wrap(&config)
 	}
-	m.services[config.ID] = &Service{mesh: m, config: config, serveSlots: semaphore.NewWeighted(maxConcurrentServes)}
+	m.services[config.ID] = &Service{
+		mesh: m, config: config, serveSlots: semaphore.NewWeighted(maxConcurrentServes), corruptionLog: rate.Sometimes{Interval: time.Minute},
+	}
 	return m.services[config.ID]
 }
 
@@ -108,6 +113,13 @@ func (s *Service) serveRequest(link *link, request []byte) (frameKind, []byte) {
 	reply, err := s.config.Serve(link.peer.index, request)
 	if err == nil && len(reply) > s.config.MaxReplyBytes {
 		err = fmt.Errorf("reply has %d bytes, expected at most %d", len(reply), s.config.MaxReplyBytes)
+	}
+	if errors.Is(err, errkind.ErrCorrupt) {
+		// The text names local paths, which are for the operator and not for the peer.
+		s.corruptionLog.Do(func() {
+			s.mesh.config.Logger.Error("a peer's request read corrupt data", "service", s.config.ID, "error", err)
+		})
+		err = errkind.ErrCorrupt
 	}
 	if err != nil {
 		text := err.Error()

@@ -47,11 +47,11 @@ func openWithOptions(directory string, network *protocol.Network, options *pebbl
 	identity := kvstore.Identity{FormatVersion: formatVersion, NetworkHash: network.GenesisHash}
 	db, err := kvstore.Open(directory, identity, options, logger)
 	if err != nil {
-		return nil, err
+		return nil, errkind.MarkIrreplaceable(err)
 	}
 	last, err := readLast(db, network)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("read the last payload in %s: %w", directory, err), db.Close())
+		return nil, errors.Join(fmt.Errorf("read the last payload in %s: %w", directory, errkind.MarkIrreplaceable(err)), db.Close())
 	}
 	log := &Log{db: db}
 	log.last.Store(last)
@@ -114,7 +114,8 @@ func (l *Log) WaitPayload(ctx context.Context, height protocol.Height) (*protoco
 	if last.Height == height {
 		return last, nil
 	}
-	return readPayload(l.db, height)
+	payload, err := readPayload(l.db, height)
+	return payload, errkind.MarkIrreplaceable(err)
 }
 
 // Close closes the log.

@@ -1,6 +1,8 @@
 package protocol_test
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,4 +123,39 @@ func TestVisitAccounts(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(accountPath, []byte{1}, 0o600))
 	require.ErrorContains(t, network.VisitAccounts(visit), "the genesis file expects")
+}
+
+func FuzzLoadNetwork(f *testing.F) {
+	seed, err := json.Marshal(protocoltest.NewFixture(f, 1).Network.Genesis)
+	require.NoError(f, err)
+	f.Add(seed)
+	path := filepath.Join(f.TempDir(), "genesis.json")
+	f.Fuzz(func(t *testing.T, text []byte) {
+		require.NoError(t, os.WriteFile(path, text, 0o600))
+		network, err := protocol.LoadNetwork(path)
+		if err != nil {
+			require.ErrorContains(t, err, path)
+			return
+		}
+		rewritten, err := loadEditedGenesis(t, network, strings.Clone)
+		require.NoError(t, err)
+		require.Equal(t, network.GenesisHash, rewritten.GenesisHash)
+		require.Positive(t, network.MaxPayloadBytes())
+	})
+}
+
+func FuzzAccountFile(f *testing.F) {
+	f.Add(append([]byte{1}, protocol.MustEncodeRLP(&protocol.Account{Code: []byte{4}, Storage: []protocol.StorageSlot{{}}})...))
+	path := filepath.Join(f.TempDir(), "accounts.rlp")
+	f.Fuzz(func(t *testing.T, content []byte) {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		network := protocol.Network{Genesis: protocol.Genesis{AccountFile: &protocol.AccountFile{Name: path, SHA256: sha256.Sum256(content)}}}
+		encoding := []byte{1}
+		if network.VisitAccounts(func(account protocol.Account) error {
+			encoding = append(encoding, protocol.MustEncodeRLP(&account)...)
+			return nil
+		}) == nil {
+			require.Equal(t, content, encoding)
+		}
+	})
 }

@@ -8,6 +8,9 @@ type Subject interface {
 
 // Pool holds the tallies of recent subjects in bounded memory. A tally lives while it is among
 // the latest votes of at least one validator, so no validator can evict another's votes.
+//
+// No signature is verified before f+1 validators have voted for its subject, and each validator has
+// one vote for a subject. So a flood of votes costs no more pairings than honest traffic does.
 // A Pool is not safe for concurrent use.
 type Pool[S Subject] struct {
 	aggregator        *Aggregator
@@ -18,8 +21,16 @@ type Pool[S Subject] struct {
 }
 
 type poolEntry struct {
+	hasVoted map[ValidatorIndex]bool
+	// deferred holds the votes until the (f+1)-th creates tally.
+	deferred       []deferredVote
 	tally          *Tally
 	referenceCount int
+}
+
+type deferredVote struct {
+	signer    ValidatorIndex
+	signature Signature
 }
 
 // NewPool returns a pool that keeps the latest votesPerValidator votes of each validator.
@@ -32,16 +43,28 @@ func NewPool[S Subject](set *Set, votesPerValidator int) *Pool[S] {
 	}
 }
 
-// AddVote records a vote as Tally.AddVote does, and reports whether it is new.
+// AddVote records the first vote of signer for subject, and reports whether it did. The transport
+// must have authenticated signer.
 func (p *Pool[S]) AddVote(subject S, signer ValidatorIndex, signature Signature) bool {
 	entry := p.entries[subject]
 	if entry == nil {
-		entry = &poolEntry{tally: p.aggregator.NewTally(subject.Statement())}
+		entry = &poolEntry{hasVoted: make(map[ValidatorIndex]bool)}
+		p.entries[subject] = entry
 	}
-	if !entry.tally.AddVote(signer, signature) {
+	if entry.hasVoted[signer] {
 		return false
 	}
-	p.entries[subject] = entry
+	entry.hasVoted[signer] = true
+	entry.deferred = append(entry.deferred, deferredVote{signer, signature})
+	if len(entry.hasVoted) == p.aggregator.set.WeakQuorum() {
+		entry.tally = p.aggregator.NewTally(subject.Statement())
+	}
+	if entry.tally != nil {
+		for _, vote := range entry.deferred {
+			entry.tally.AddVote(vote.signer, vote.signature)
+		}
+		entry.deferred = nil
+	}
 	entry.referenceCount++
 	p.latestVotes[signer] = append(p.latestVotes[signer], subject)
 	if votes := p.latestVotes[signer]; len(votes) > p.votesPerValidator {
@@ -62,14 +85,14 @@ func (p *Pool[S]) releaseEntry(subject S) {
 // VoteCount returns the number of validators that sent a vote for subject, verified or not.
 func (p *Pool[S]) VoteCount(subject S) int {
 	if entry := p.entries[subject]; entry != nil {
-		return entry.tally.VoteCount()
+		return len(entry.hasVoted)
 	}
 	return 0
 }
 
 // Certify returns a verified certificate for subject with at least threshold signers, if any.
 func (p *Pool[S]) Certify(subject S, threshold int) (Certificate, bool) {
-	if entry := p.entries[subject]; entry != nil {
+	if entry := p.entries[subject]; entry != nil && entry.tally != nil {
 		return entry.tally.Certify(threshold)
 	}
 	return Certificate{}, false

@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/quorum/quorumtest"
 )
 
 var (
@@ -129,4 +130,31 @@ func TestPoolEvictsOnlyTheFloodingValidatorsVotes(t *testing.T) {
 	require.True(t, isCertified)
 	require.Zero(t, pool.VoteCount(protocol.Checkpoint{Height: 15}))
 	require.Equal(t, 1, pool.VoteCount(protocol.Checkpoint{Height: 16}))
+}
+
+type countingScheme struct {
+	quorumtest.Scheme
+	verifyCount int
+}
+
+func (s *countingScheme) Verify(message []byte, aggregate quorum.CompressedSignature, signers []quorum.ValidatorIndex) bool {
+	s.verifyCount++
+	return s.Scheme.Verify(message, aggregate, signers)
+}
+
+func TestFloodOfForgedVotesCostsAPoolNoVerification(t *testing.T) {
+	scheme := new(countingScheme)
+	set, signers := quorum.NewSetWithScheme(4, scheme, scheme.Sign)
+	pool, honest := quorum.NewPool[protocol.Checkpoint](set, 4), protocol.Checkpoint{}
+	pool.AddVote(honest, 0, signers[0].Sign(honest.Statement()))
+	pool.AddVote(honest, 1, quorum.Signature{1})
+	_, isCertified := pool.Certify(honest, 2)
+	require.False(t, isCertified)
+
+	scheme.verifyCount = 0
+	for height := range protocol.Height(100) {
+		pool.AddVote(honest, 1, quorum.Signature{2})
+		pool.AddVote(protocol.Checkpoint{Height: height}, 1, quorum.Signature{2})
+	}
+	require.Zero(t, scheme.verifyCount)
 }

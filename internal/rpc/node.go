@@ -89,6 +89,7 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 			ValidatorPeerCount:   len(config.Mesh.ListConnectedPeers()),
 			ExternalPeerCount:    observed.PeerCount,
 			ClockMs:              config.Now().UnixMilli(),
+			AnchorPublisher:      config.GetPublisherStatus(),
 		}, nil
 	})
 }

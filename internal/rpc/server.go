@@ -24,6 +24,7 @@ import (
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/net/netutil"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/observer"
@@ -71,6 +72,8 @@ type Config struct {
 	Version string
 	// Now is the clock in pin_getStatus.
 	Now func() time.Time
+	// GetPublisherStatus is anchoring.Service.GetStatus.
+	GetPublisherStatus func() pinapi.PublisherStatus
 
 	// Finalized is the last ordered payload. It only shows progress.
 	Finalized   *watch.Value[*protocol.SealedPayload]

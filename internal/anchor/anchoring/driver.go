@@ -7,6 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/anchor/tracker"
@@ -51,7 +52,7 @@ type driver struct {
 
 	inbox  *inbox
 	claims watch.Value[tracker.Claims]
-	status watch.Value[publisher.Status]
+	status watch.Value[pinapi.PublisherStatus]
 
 	executedPin external.BlockRef
 	// savedScanHash is the last block that the wallet file reflected at the start.

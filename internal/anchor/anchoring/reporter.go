@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/anchor/publisher"
+	"github.com/pinchain/pinchain/client/pinapi"
 )
 
 // warningInterval is the least time between two warnings of one kind.
@@ -17,7 +17,7 @@ type reporter struct {
 	unfundedCount uint64
 }
 
-func (r *reporter) reportStatus(now time.Time, status publisher.Status) {
+func (r *reporter) reportStatus(now time.Time, status pinapi.PublisherStatus) {
 	if status.UnfundedCount > r.unfundedCount {
 		r.unfundedCount = status.UnfundedCount
 		r.logWarning(now, "anchor wallet is empty; this validator skips its turns until the address is funded",

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -121,7 +122,7 @@ func (s *Service) SelectClaim(parent *protocol.SealedPayload, pin external.Block
 }
 
 // GetStatus returns the publisher's status after the last step.
-func (s *Service) GetStatus() publisher.Status { return s.driver.status.Load() }
+func (s *Service) GetStatus() pinapi.PublisherStatus { return s.driver.status.Load() }
 
 // meshLinks implements validatorLinks.
 type meshLinks struct {

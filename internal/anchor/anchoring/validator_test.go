@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/anchor/publisher"
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
@@ -85,7 +85,7 @@ func (v *validator) runStep() {
 	v.wakeTime = wakeTime
 }
 
-func (v *validator) getStatus() publisher.Status { return v.driver.status.Load() }
+func (v *validator) getStatus() pinapi.PublisherStatus { return v.driver.status.Load() }
 
 func (v *validator) countLogLines(phrase string) int { return strings.Count(v.log.String(), phrase) }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -100,7 +101,7 @@ type Publisher struct {
 	// mustResend is set until the first step after a start: the saved transaction may not have been sent.
 	mustResend   bool
 	lastMinedFee int64
-	status       Status
+	status       pinapi.PublisherStatus
 }
 
 // New returns a publisher that resumes from saved, which is zero if there is no wallet file.
@@ -127,7 +128,7 @@ func New(config Config, saved Snapshot) (*Publisher, error) {
 		scannedHash: saved.ScannedHash,
 		mustResend:  true,
 	}
-	publisher.status = Status{Address: walletAddress.EncodeAddress(), MinCoinValue: publisher.wallet.minCoinValue}
+	publisher.status = pinapi.PublisherStatus{Address: walletAddress.EncodeAddress(), MinCoinValue: publisher.wallet.minCoinValue}
 	for _, followed := range saved.anchors {
 		publisher.mined = append(publisher.mined, &followed) // ObserveTip finds the pending one
 	}

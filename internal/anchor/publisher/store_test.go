@@ -1,20 +1,21 @@
 package publisher
 
 import (
+	"bytes"
 	"crypto/sha256"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/crashtest"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
 func openTestStore(t testing.TB, fileSystem vfs.FS, config Config) *Store {
-	store, err := OpenStore(fileSystem, "/anchor", config)
+	store, err := OpenStore(fileSystem, "/data/anchor", config)
 	require.NoError(t, err)
 	return store
 }
@@ -24,40 +25,29 @@ func addChecksum(body []byte) []byte {
 	return append(checksum[:], body...)
 }
 
-func TestPowerLossAtEveryWriteLeavesOldOrNewSnapshot(t *testing.T) {
+func TestDiskFaults(t *testing.T) {
 	h := newHarness(t)
-	older, newer := *h.mineAndStep(h.newFunding(coinValue)).Save, *h.mineAndStep().Save
-	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	require.NoError(t, openTestStore(t, disk, h.config).SaveSnapshot(older))
-	loadAfterPowerLoss := func(unsyncedPercent int) []byte {
-		store := openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: random}), h.config)
-		snapshot, err := store.LoadSnapshot()
-		require.NoError(t, err)
-		return store.encodeSnapshot(snapshot)
-	}
-
-	var recovered [][]byte
-	store := openTestStore(t, vfs.WithLogging(disk, func(string, ...any) {
-		recovered = append(recovered, loadAfterPowerLoss(0), loadAfterPowerLoss(50), loadAfterPowerLoss(100))
-	}), h.config)
-	require.NoError(t, store.SaveSnapshot(newer))
-	require.NotEmpty(t, recovered)
-	require.Subset(t, [][]byte{store.encodeSnapshot(older), store.encodeSnapshot(newer)}, recovered)
-	require.Equal(t, store.encodeSnapshot(newer), loadAfterPowerLoss(0))
-}
-
-func TestFlippedBitOrTruncationIsCorruption(t *testing.T) {
-	h := newHarness(t)
-	store := openTestStore(t, vfs.NewMem(), h.config)
-	content := store.encodeSnapshot(*h.mineAndStep(h.newFunding(coinValue)).Save)
-	for offset := range content {
-		flipped := slices.Clone(content)
-		flipped[offset] ^= 1
-		for _, damaged := range [][]byte{flipped, content[:offset]} {
-			_, err := store.decodeSnapshot(damaged)
-			require.ErrorIs(t, err, errkind.ErrCorrupt)
-		}
-	}
+	snapshots := []Snapshot{{}, *h.mineAndStep(h.newFunding(coinValue)).Save, *h.mineAndStep().Save}
+	crashtest.Run(t, crashtest.Subject{
+		Write: func(fileSystem vfs.FS, confirm func(int)) error {
+			store, err := OpenStore(fileSystem, "/data/anchor", h.config)
+			for step := 1; err == nil && step < len(snapshots); step++ {
+				if err = store.SaveSnapshot(snapshots[step]); err == nil {
+					confirm(step)
+				}
+			}
+			return err
+		},
+		Verify: func(t *testing.T, fileSystem vfs.FS, confirmedStep int) error {
+			store := openTestStore(t, fileSystem, h.config)
+			loaded, err := store.LoadSnapshot()
+			isLoaded := func(saved Snapshot) bool {
+				return bytes.Equal(store.encodeSnapshot(saved), store.encodeSnapshot(loaded))
+			}
+			require.True(t, err != nil || slices.ContainsFunc(snapshots[confirmedStep:], isLoaded))
+			return err
+		},
+	})
 }
 
 func TestFileOfOtherNetworkOrVersionIsRefused(t *testing.T) {

@@ -109,7 +109,7 @@ func (s *Store) checkIdentity(genesisHash chainhash.Hash) error {
 	if err == nil && !bytes.Equal(stored, genesisHash[:]) {
 		return fmt.Errorf("the data belongs to an external chain whose genesis block is not %s", genesisHash)
 	}
-	return err
+	return errkind.MarkIrreplaceable(err)
 }
 
 // Close makes all writes durable and releases the store.

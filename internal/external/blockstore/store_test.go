@@ -2,7 +2,7 @@ package blockstore
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,10 +11,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/crashtest"
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/propertytest"
 )
 
 const testPath = "/data/external"
@@ -40,52 +39,82 @@ func overwriteBytes(t *testing.T, filesystem vfs.FS, name string, offset int64) 
 	require.NoError(t, err)
 }
 
-func TestPowerLossKeepsSyncedWritesAndExposesNoPartialOnes(t *testing.T) {
-	propertytest.Check(t, func(t *rapid.T) {
-		filesystem := vfs.NewCrashableMem()
-		store := openTestStore(t, filesystem)
-		var synced, unsynced []wire.BlockHeader
-		var executedPin *chainhash.Hash
-		blockCount := 0
-		t.Repeat(map[string]func(*rapid.T){
-			"write block": func(t *rapid.T) {
-				blockCount++
-				header := newHeader(blockCount)
-				require.NoError(t, store.AppendHeaders([]wire.BlockHeader{header}))
-				require.NoError(t, store.PutBody(header.BlockHash(), newBody(header.BlockHash())))
-				unsynced = append(unsynced, header)
-			},
-			"sync": func(t *rapid.T) {
-				if rapid.Bool().Draw(t, "save pin") {
-					executedPin = &chainhash.Hash{byte(blockCount)}
-					require.NoError(t, store.SaveExecutedPin(*executedPin))
-				} else {
-					require.NoError(t, store.Sync())
+const blockCount = 6
+
+// writeBlocks confirms each odd block by Sync, and each even one as the executed pin.
+func writeBlocks(store *Store, firstNonce int, confirm func(step int)) error {
+	for nonce := firstNonce; nonce <= blockCount; nonce++ {
+		header := newHeader(nonce)
+		hash, commit := header.BlockHash(), store.Sync
+		if nonce%2 == 0 {
+			commit = func() error { return store.SaveExecutedPin(hash) }
+		}
+		if err := errors.Join(store.AppendHeaders([]wire.BlockHeader{header}), store.PutBody(hash, newBody(hash))); err != nil {
+			return err
+		}
+		if err := commit(); err != nil {
+			return err
+		}
+		confirm(nonce)
+	}
+	return nil
+}
+
+func verifyBlocks(t *testing.T, store *Store, confirmedNonce int) error {
+	headers, damagedCount, headersErr := store.ReadHeaders()
+	executedPin, pinErr := store.LoadExecutedPin()
+	if err := errors.Join(headersErr, pinErr); err != nil {
+		return err
+	}
+	var written []wire.BlockHeader
+	var missingCount, pinNonce int
+	for nonce := 1; nonce <= blockCount; nonce++ {
+		header := newHeader(nonce)
+		hash := header.BlockHash()
+		written = append(written, header)
+		if nonce <= confirmedNonce && !slices.Contains(headers, header) {
+			missingCount++
+		}
+		if hash.IsEqual(executedPin) {
+			pinNonce = nonce
+		}
+		if nonce <= confirmedNonce || nonce == pinNonce || store.HasBody(hash) {
+			body, err := store.GetBody(hash)
+			if err != nil {
+				return err
+			}
+			require.Equal(t, newBody(hash), body)
+		}
+	}
+	require.Subset(t, written, headers)
+	require.LessOrEqual(t, missingCount, damagedCount, "every lost header is reported")
+	require.GreaterOrEqual(t, pinNonce, confirmedNonce-confirmedNonce%2)
+	return nil
+}
+
+func TestDiskFaults(t *testing.T) {
+	useStore := func(filesystem vfs.FS, use func(*Store) error) error {
+		store, err := Open(filesystem, testPath, chainhash.Hash{1})
+		if err != nil {
+			return err
+		}
+		return errors.Join(use(store), store.Close())
+	}
+	crashtest.Run(t, crashtest.Subject{
+		Write: func(filesystem vfs.FS, confirm func(int)) error {
+			return useStore(filesystem, func(store *Store) error { return writeBlocks(store, 1, confirm) })
+		},
+		Verify: func(t *testing.T, filesystem vfs.FS, confirmedStep int) error {
+			return useStore(filesystem, func(store *Store) error {
+				if err := verifyBlocks(t, store, confirmedStep); err != nil {
+					return err
 				}
-				synced, unsynced = append(synced, unsynced...), nil
-			},
-			"power loss": func(t *rapid.T) {
-				filesystem = filesystem.CrashClone(vfs.CrashCloneCfg{
-					UnsyncedDataPercent: rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "unsynced percent"),
-					RNG:                 rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
-				})
-				store = openTestStore(t, filesystem)
-				headers, _, err := store.ReadHeaders()
-				require.NoError(t, err)
-				require.Subset(t, headers, synced)
-				for i, header := range slices.Concat(synced, unsynced) {
-					if hash := header.BlockHash(); i < len(synced) || store.HasBody(hash) {
-						body, err := store.GetBody(hash)
-						require.NoError(t, err)
-						require.Equal(t, newBody(hash), body)
-					}
+				if err := writeBlocks(store, confirmedStep+1, func(int) {}); err != nil {
+					return err
 				}
-				loadedPin, err := store.LoadExecutedPin()
-				require.NoError(t, err)
-				require.Equal(t, executedPin, loadedPin)
-				unsynced = nil
-			},
-		})
+				return verifyBlocks(t, store, blockCount)
+			})
+		},
 	})
 }
 
