@@ -172,6 +172,10 @@ func (f *markedFile) Write(data []byte) (int, error) {
 	return count, nil
 }
 
+// Preallocate does nothing. Pebble would reserve more than a memtable's size for each log, even an
+// idle one, and a sync must write the file's new length either way.
+func (f *markedFile) Preallocate(_, _ int64) error { return nil }
+
 func (f *markedFile) Sync() error { return f.syncAndMark(f.File.Sync) }
 
 func (f *markedFile) SyncData() error { return f.syncAndMark(f.File.SyncData) }
