@@ -31,7 +31,8 @@ type Certifier struct {
 	votes        *quorum.Pool[protocol.Checkpoint]
 
 	executedHeight protocol.Height
-	// votedHeights holds the highest height for which each validator has voted.
+	// votedHeights holds the height of each validator's latest vote. With the highest one, the false
+	// heights of validators that lied at different times would add up to f+1.
 	votedHeights []protocol.Height
 	// ahead holds the latest checkpoints above executedHeight that have f+1 votes.
 	ahead []protocol.Checkpoint
@@ -63,7 +64,7 @@ func (c *Certifier) Certified() protocol.CertifiedCheckpoint { return c.certifie
 // AddVote counts a vote. The error wraps errkind.ErrCorrupt if f+1 validators contradict this node.
 func (c *Certifier) AddVote(signer quorum.ValidatorIndex, vote Vote) error {
 	checkpoint := vote.Checkpoint
-	c.votedHeights[signer] = max(c.votedHeights[signer], checkpoint.Height)
+	c.votedHeights[signer] = checkpoint.Height
 	if checkpoint.Height <= c.quorumCertified.Height || !c.votes.AddVote(checkpoint, signer, vote.Signature) ||
 		c.votes.VoteCount(checkpoint) < c.set.WeakQuorum() {
 		return nil

@@ -185,3 +185,14 @@ func TestLiarsNeitherRaiseTheNetworkHeightNorStopANode(t *testing.T) {
 	require.Zero(t, certifier.getNetworkHeight())
 	require.Zero(t, certifier.certified.Height)
 }
+
+func TestFalseHeightStopsCountingOnceItsSignerVotesHonestly(t *testing.T) {
+	certifier := NewCertifier(protocoltest.NewFixture(t, 4).Network.ValidatorSet, nil)
+	addVote := func(signer quorum.ValidatorIndex, height protocol.Height) {
+		require.NoError(t, certifier.AddVote(signer, Vote{Checkpoint: protocol.Checkpoint{Height: height}}))
+	}
+	addVote(1, 1<<60)
+	addVote(1, 7)
+	addVote(2, 1<<60)
+	require.Equal(t, protocol.Height(7), certifier.getNetworkHeight())
+}
