@@ -95,10 +95,10 @@ Each is a source mutation that only the compiler sees. Of 197 seeds, these many 
 | Bug | Seeds |
 |---|---|
 | A quorum of 99 of 150 | 1, the only one with 150 validators |
-| Finalize after nullify | 187 |
+| Finalize after nullify | 188 |
 | A vote sent before its fsync | 197 |
-| A skipped view without a nullification | 5 |
-| Voting at once after a start | 27 |
+| A skipped view without a nullification | 8 |
+| Voting at once after a start | 36 |
 
 The checker tests each vote and certificate against the global history, so it does not have to wait for a run in which the chain really forks. The skipped view
 needs a particular liar and an unfinalized parent: 50 seeds caught it at first, and missed it once a new lie had changed their draws.
