@@ -1,16 +1,17 @@
 package observer
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
-	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/external/merkle"
 )
 
 // mineMutableBlock returns a valid block of three transactions, and a body with the same Merkle
@@ -22,23 +23,10 @@ func mineMutableBlock(chain *externaltest.Chain, parent *externaltest.Block) (*e
 	return block, &wire.MsgBlock{Header: block.Header, Transactions: append(slices.Clone(block.Transactions), second)}
 }
 
-func TestMerkleRootMatchesBtcd(t *testing.T) {
-	var transactions []*btcutil.Tx
-	for version := range int32(70) {
-		transactions = append(transactions, btcutil.NewTx(wire.NewMsgTx(version)))
-		root, mutated := computeMerkleRoot(transactions)
-		require.Equal(t, blockchain.CalcMerkleRoot(transactions, false), root)
-		require.False(t, mutated)
-	}
-	root, mutated := computeMerkleRoot(slices.Concat(transactions[:6], transactions[4:6]))
-	require.Equal(t, blockchain.CalcMerkleRoot(transactions[:6], false), root)
-	require.True(t, mutated)
-}
-
 func TestCheckCommitmentRejectsOtherBodies(t *testing.T) {
 	chain := externaltest.NewChain(testSpentWindow)
 	block, mutated := mineMutableBlock(chain, chain.MineEmptyBlocks(chain.Genesis, 100))
-	require.NoError(t, checkCommitment(btcutil.NewBlock(block.MsgBlock)))
+	require.NoError(t, merkle.CheckCommitment(btcutil.NewBlock(block.MsgBlock)))
 	innerNodeSized := externaltest.NewTransaction([]wire.OutPoint{{Index: 1}}, &wire.TxOut{PkScript: make([]byte, 4)})
 	for expectedError, transactions := range map[string][]*wire.MsgTx{
 		"no transactions":          nil,
@@ -46,7 +34,7 @@ func TestCheckCommitmentRejectsOtherBodies(t *testing.T) {
 		"repeats a Merkle subtree": mutated.Transactions,
 		"64-byte transaction":      {innerNodeSized},
 	} {
-		err := checkCommitment(btcutil.NewBlock(&wire.MsgBlock{Header: block.Header, Transactions: transactions}))
+		err := merkle.CheckCommitment(btcutil.NewBlock(&wire.MsgBlock{Header: block.Header, Transactions: transactions}))
 		require.ErrorContains(t, err, expectedError)
 	}
 }
@@ -64,8 +52,16 @@ func FuzzDecodeBlock(f *testing.F) {
 			return
 		}
 		require.Equal(t, raw, encodeBlock(decoded))
-		if checkCommitment(btcutil.NewBlockFromBlockAndBytes(decoded, raw)) == nil && decoded.BlockHash() == block.Ref.Hash {
+		if merkle.CheckCommitment(btcutil.NewBlockFromBlockAndBytes(decoded, raw)) == nil && decoded.BlockHash() == block.Ref.Hash {
 			require.Equal(t, encodeBlock(block.MsgBlock), raw)
 		}
 	})
+}
+
+func encodeBlock(block *wire.MsgBlock) []byte {
+	var encoded bytes.Buffer
+	if err := block.SerializeNoWitness(&encoded); err != nil {
+		panic(err)
+	}
+	return encoded.Bytes()
 }

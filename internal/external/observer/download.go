@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/external/merkle"
 )
 
 const (
@@ -80,16 +81,11 @@ func (o *Observer) applyEffects(step effects) error {
 
 // sendRequest reports whether next was queued. It does not block.
 func (o *Observer) sendRequest(next request) bool {
-	if next.source == validatorSource {
-		return trySend(o.validatorRequests, next.hash)
+	if next.source != validatorSource {
+		return o.peers.RequestBlock(next.source, next.hash)
 	}
-	inventory := []*wire.InvVect{{Type: wire.InvTypeBlock, Hash: next.hash}}
-	return o.peers[next.source].sendMessage(&wire.MsgGetData{InvList: inventory})
-}
-
-func trySend[T any](queue chan<- T, item T) bool {
 	select {
-	case queue <- item:
+	case o.validatorRequests <- next.hash:
 		return true
 	default:
 		return false
@@ -133,7 +129,7 @@ func (o *Observer) acceptBody(received delivery) error {
 		return nil
 	}
 	block := btcutil.NewBlockFromBlockAndBytes(received.block, received.raw)
-	if err := checkCommitment(block); err != nil {
+	if err := merkle.CheckCommitment(block); err != nil {
 		o.config.Logger.Warn("dropped an external body", "source", o.describeSource(received.source), "error", err)
 		o.failRequest(request{received.source, hash})
 		return nil
@@ -150,7 +146,7 @@ func (o *Observer) describeSource(source sourceID) string {
 	if source == validatorSource {
 		return "validators"
 	}
-	return o.peers[source].address
+	return o.config.Peers[source]
 }
 
 // GetRawBlock returns the block of hash, serialized without witnesses, or errkind.ErrUnavailable

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/external/peers/peerstest"
 )
 
 const (
@@ -28,7 +29,7 @@ type harness struct {
 	chain *externaltest.Chain
 	// base is the genesis pin and the initial tip of the peers. It has mature coinbases.
 	base       *externaltest.Block
-	fakePeers  []*fakePeer
+	fakePeers  []*peerstest.Peer
 	filesystem *vfs.MemFS
 	// nextConfig is the configuration of the next startObserver.
 	nextConfig   Config
@@ -53,9 +54,9 @@ func newHarness(t *testing.T, peerCount int) *harness {
 		},
 	}
 	for range peerCount {
-		peer := startFakePeer(t, chain, h.base)
+		peer := peerstest.StartPeer(t, chain, h.base)
 		h.fakePeers = append(h.fakePeers, peer)
-		h.nextConfig.Peers = append(h.nextConfig.Peers, peer.listener.Addr().String())
+		h.nextConfig.Peers = append(h.nextConfig.Peers, peer.Address())
 	}
 	return h
 }
@@ -102,7 +103,7 @@ func (h *harness) waitForTip(expected *externaltest.Block) {
 func (h *harness) advanceTip(tip *externaltest.Block) {
 	h.t.Helper()
 	for _, peer := range h.fakePeers {
-		peer.setTip(tip)
+		peer.SetTip(tip)
 	}
 	h.waitForTip(tip)
 }

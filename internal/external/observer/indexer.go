@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/external/merkle"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 )
 
@@ -110,7 +111,7 @@ func (x *indexer) prepareBlock(task indexTask) preparedBlock {
 		tx.Hash() // caches the txid
 	}
 	if x.config.ReplayDirectory != "" {
-		if err := checkCommitment(block); err != nil {
+		if err := merkle.CheckCommitment(block); err != nil {
 			return preparedBlock{err: errkind.Corruptf("the stored body does not match its header: %s", err.Error())}
 		}
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
+	"github.com/pinchain/pinchain/internal/external/peers"
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
@@ -78,7 +79,7 @@ type Observer struct {
 	store   blockStore
 	headers *headerChain
 	index   *outputindex.Index
-	peers   []*peer
+	peers   *peers.Set
 	// recentBlocks saves the indexer and GetBlock from parsing a block that has just arrived.
 	recentBlocks *lru.Cache[chainhash.Hash, *btcutil.Block]
 
@@ -91,33 +92,31 @@ type Observer struct {
 	events            watch.Value[struct{}]
 	deliveries        chan delivery
 	validatorRequests chan chainhash.Hash
-	rejections        chan Rejection
 }
 
 // Open loads the observer's data from disk. It makes no connection.
 func Open(config Config) (*Observer, error) {
-	peers, err := newPeers(config)
-	if err != nil {
-		return nil, err
-	}
 	if config.Filesystem == nil {
 		config.Filesystem = vfs.Default
 	}
-	store, err := openBlockStore(config)
-	if err != nil {
-		return nil, err
-	}
 	o := &Observer{
 		config:            config,
-		store:             store,
-		peers:             peers,
 		recentBlocks:      lru.NewCache[chainhash.Hash, *btcutil.Block](maxRecentBlocks),
 		deliveries:        make(chan delivery),
 		validatorRequests: make(chan chainhash.Hash, maxQueuedValidatorRequests),
-		rejections:        make(chan Rejection, maxQueuedRejections),
+	}
+	var err error
+	o.peers, err = peers.NewSet(peers.Config{
+		Params: config.Params, Addresses: config.Peers, Name: config.Name, Handler: peerHandler{o}, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if o.store, err = openBlockStore(config); err != nil {
+		return nil, err
 	}
 	if err := o.load(); err != nil {
-		return nil, errors.Join(err, store.Close())
+		return nil, errors.Join(err, o.store.Close())
 	}
 	return o, nil
 }
@@ -143,7 +142,7 @@ func (o *Observer) load() error {
 	if err != nil {
 		return fmt.Errorf("open output index: %w", err)
 	}
-	o.scheduler = newScheduler(o.Headers(), o.store, o.index, len(o.peers), o.config.GenesisPin)
+	o.scheduler = newScheduler(o.Headers(), o.store, o.index, len(o.config.Peers), o.config.GenesisPin)
 	o.scheduler.ignoresAnnouncedTips = o.config.ReplayDirectory != ""
 	if executedPin != nil {
 		o.scheduler.setExecutedPin(*executedPin)
@@ -157,9 +156,7 @@ func (o *Observer) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return o.runScheduler(ctx) })
 	group.Go(func() error { return newIndexer(o).run(ctx) })
-	for _, peer := range o.peers {
-		group.Go(func() error { return o.runPeer(ctx, peer) })
-	}
+	group.Go(func() error { return o.peers.Run(ctx) })
 	for range bodyWorkerCount {
 		group.Go(func() error { return consumeQueue(ctx, o.deliveries, o.acceptBody) })
 	}
@@ -185,13 +182,7 @@ func (o *Observer) Tip() *watch.Value[*headertree.Node] { return &o.tip }
 
 // GetStatus returns the observer's progress.
 func (o *Observer) GetStatus() Status {
-	status := Status{HeaderHeight: o.headers.getHeight(), Tip: o.tip.Load().Ref()}
-	for _, peer := range o.peers {
-		if peer.connection.Load() != nil {
-			status.PeerCount++
-		}
-	}
-	return status
+	return Status{HeaderHeight: o.headers.getHeight(), Tip: o.tip.Load().Ref(), PeerCount: o.peers.CountConnected()}
 }
 
 // updateScheduler applies one input to the scheduler and wakes all that depend on it.

@@ -17,7 +17,7 @@ func TestInitialSyncSpansHeaderMessages(t *testing.T) {
 	h := newHarness(t, 3)
 	tip := h.chain.MineEmptyBlocks(h.minePaymentBlocks(h.base, 50), wire.MaxBlockHeadersPerMsg)
 	for _, peer := range h.fakePeers {
-		peer.setTip(tip)
+		peer.SetTip(tip)
 	}
 	h.startObserver()
 	h.waitForTip(tip)
@@ -44,11 +44,9 @@ func TestObserverReconnectsAndNamesItself(t *testing.T) {
 	h.startObserver()
 	h.waitForTip(h.base)
 	peer := h.fakePeers[0]
-	peer.closeSockets()
+	peer.CloseSockets()
 	h.advanceTip(h.minePaymentBlocks(h.base, 3))
-	peer.mutex.Lock()
-	defer peer.mutex.Unlock()
-	require.Equal(t, wire.DefaultUserAgent+"pinchain:0.1.0(validator-3)/", peer.userAgent)
+	require.Equal(t, wire.DefaultUserAgent+"pinchain:0.1.0(validator-3)/", peer.GetUserAgent())
 }
 
 func TestInvalidBlockAndDescendantsAreExcluded(t *testing.T) {
@@ -82,7 +80,7 @@ func TestInvalidBlockAndDescendantsAreExcluded(t *testing.T) {
 			invalid := h.chain.MineCustomBlock(h.base, func(block *wire.MsgBlock) {
 				block.Transactions = listTransactions(block.Transactions[0], payment)
 			})
-			h.fakePeers[0].setTip(h.chain.MineEmptyBlocks(invalid, 10))
+			h.fakePeers[0].SetTip(h.chain.MineEmptyBlocks(invalid, 10))
 			h.startObserver()
 			h.waitUntil("the block is marked invalid", func() bool {
 				h.mutex.Lock()
@@ -91,7 +89,7 @@ func TestInvalidBlockAndDescendantsAreExcluded(t *testing.T) {
 			})
 
 			valid := h.minePaymentBlocks(h.base, 2)
-			h.fakePeers[1].setTip(valid)
+			h.fakePeers[1].SetTip(valid)
 			h.waitForTip(valid)
 			_, err := h.GetView(invalid.Ref.Hash)
 			require.ErrorIs(t, err, errkind.ErrUnavailable)
@@ -103,13 +101,13 @@ func TestMutatedBodyDoesNotBlacklistHeader(t *testing.T) {
 	h := newHarness(t, 1)
 	block, mutated := mineMutableBlock(h.chain, h.base)
 	peer := h.fakePeers[0]
-	peer.setBodyReply(block, mutated)
-	peer.setTip(block)
+	peer.SetBodyReply(block, mutated)
+	peer.SetTip(block)
 	h.startObserver()
-	h.waitUntil("the body is requested again", func() bool { return peer.countRequests(block) >= 2 })
+	h.waitUntil("the body is requested again", func() bool { return peer.CountRequests(block) >= 2 })
 	require.False(t, h.holdsBody(block))
 
-	peer.setBodyReply(block, block.MsgBlock)
+	peer.SetBodyReply(block, block.MsgBlock)
 	h.waitForTip(block)
 	h.requireView(block)
 }
@@ -121,14 +119,14 @@ func TestHeavierBranchWithoutBodiesIsNotFollowed(t *testing.T) {
 	peer, withheld := h.fakePeers[0], h.chain.MineEmptyBlocks(h.base, 100)
 	blocks := withheld.ListBlocksAbove(h.base.Ref.Height)
 	for _, block := range blocks {
-		peer.setBodyReply(block, nil)
+		peer.SetBodyReply(block, nil)
 	}
-	peer.broadcastMessage(newHeadersMessage(withheld, h.base.Ref.Height))
-	h.waitUntil("a withheld body is requested", func() bool { return peer.countRequests(blocks[0]) > 0 })
+	peer.AnnounceHeaders(withheld, h.base.Ref.Height)
+	h.waitUntil("a withheld body is requested", func() bool { return peer.CountRequests(blocks[0]) > 0 })
 	h.advanceTip(h.minePaymentBlocks(h.base, 40))
 
 	for _, block := range blocks {
-		peer.setBodyReply(block, block.MsgBlock)
+		peer.SetBodyReply(block, block.MsgBlock)
 	}
 	h.waitForTip(withheld)
 }
@@ -137,13 +135,12 @@ func TestFutureTimestampRuleAppliesOnlyToPeers(t *testing.T) {
 	h := newHarness(t, 1)
 	present := h.chain.MineBlock(h.base)
 	future := h.chain.MineCustomBlock(present, func(block *wire.MsgBlock) {
-		block.Header.Timestamp = time.Now().Add(2 * maxFutureTimestamp).Truncate(time.Second)
+		block.Header.Timestamp = time.Now().Add(4 * time.Hour).Truncate(time.Second)
 	})
-	h.fakePeers[0].setTip(future)
+	h.fakePeers[0].SetTip(future)
 	h.startObserver()
 	h.waitForTip(present)
 	require.Nil(t, h.Headers().Get(future.Ref.Hash))
-	require.Len(t, dropFutureHeaders([]*wire.BlockHeader{&future.Header}, future.Header.Timestamp.Add(-maxFutureTimestamp)), 1)
 
 	require.NoError(t, h.AddCertifiedHeaders([]wire.BlockHeader{future.Header}))
 	h.requireView(future)
@@ -155,7 +152,7 @@ func TestInvalidHeaderFromPeerIsNotStored(t *testing.T) {
 	h.startObserver()
 	h.waitForTip(h.base)
 	invalid := h.chain.MineCustomBlock(h.base, func(block *wire.MsgBlock) { block.Header.Timestamp = time.Unix(1, 0) })
-	h.fakePeers[0].broadcastMessage(newHeadersMessage(invalid, h.base.Ref.Height))
+	h.fakePeers[0].AnnounceHeaders(invalid, h.base.Ref.Height)
 	h.advanceTip(h.chain.MineBlock(h.base))
 	require.Nil(t, h.Headers().Get(invalid.Ref.Hash))
 	require.ErrorIs(t, h.AddCertifiedHeaders([]wire.BlockHeader{invalid.Header}), errkind.ErrInvalid)

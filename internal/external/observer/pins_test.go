@@ -36,7 +36,7 @@ func TestCertifiedInvalidBlockIsApplied(t *testing.T) {
 	h := newHarness(t, 1)
 	unfunded := externaltest.NewTransaction([]wire.OutPoint{{Hash: chainhash.Hash{1}}}, externaltest.NewOutput(5))
 	pin := h.chain.MineBlock(h.base, unfunded)
-	h.fakePeers[0].setTip(pin)
+	h.fakePeers[0].SetTip(pin)
 	h.startObserver()
 	h.waitForTip(h.base)
 	h.requireView(pin)

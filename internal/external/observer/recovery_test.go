@@ -87,7 +87,7 @@ func TestRestartAfterReorgDeeperThanUndoDataRebuilds(t *testing.T) {
 	h.stopObserver()
 
 	replacement := h.minePaymentBlocks(h.base, 610)
-	h.fakePeers[0].setTip(replacement)
+	h.fakePeers[0].SetTip(replacement)
 	h.startObserver()
 	h.requireView(oldPin)
 	h.waitForTip(replacement)
@@ -121,7 +121,7 @@ func TestCorruptIndexIsRebuiltFromPrunedBodies(t *testing.T) {
 
 	h.startObserver()
 	h.requireView(pin)
-	require.Greater(t, h.fakePeers[0].countRequests(h.base), 1)
+	require.Greater(t, h.fakePeers[0].CountRequests(h.base), 1)
 }
 
 func TestDamagedHeadersAndExecutedPinAreRecovered(t *testing.T) {

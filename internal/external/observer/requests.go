@@ -6,6 +6,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/external/peers"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 )
 
 // sourceID is the index of an external peer in Config.Peers, or validatorSource.
-type sourceID int
+type sourceID = peers.ID
 
 // validatorSource stands for Config.FetchFromValidators.
 const validatorSource sourceID = -1

@@ -1,4 +1,4 @@
-package observer
+package peers
 
 import (
 	"context"
@@ -33,7 +33,7 @@ var errLocalFailure = errors.New("local failure")
 
 // session handles the messages of one connection to an external peer.
 type session struct {
-	observer   *Observer
+	set        *Set
 	peer       *peer
 	connection *connection
 	// awaitingHeaders is set from a getheaders until headers that link to the tree arrive. It
@@ -48,7 +48,7 @@ func (s *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, s.connection.close)
 	group.Go(func() error { return s.receiveMessages(ctx) })
-	group.Go(func() error { return consumeQueue(ctx, s.connection.outgoing, s.connection.writeMessage) })
+	group.Go(func() error { return s.connection.sendMessages(ctx) })
 	for {
 		s.awaitingHeaders.Store(false)
 		s.requestHeaders()
@@ -63,7 +63,7 @@ func (s *session) run(ctx context.Context) error {
 
 func (s *session) setConnection(c *connection) {
 	s.peer.connection.Store(c)
-	s.observer.updateScheduler(func(state *scheduler) { state.setPeerConnected(s.peer.id, c != nil) })
+	s.set.config.Handler.SetConnected(s.peer.id, c != nil)
 }
 
 func (s *session) receiveMessages(ctx context.Context) error {
@@ -87,20 +87,17 @@ func (s *session) handleMessage(ctx context.Context, message wire.Message, paylo
 			s.requestHeaders()
 		}
 	case *wire.MsgBlock:
-		select {
-		case s.observer.deliveries <- delivery{s.peer.id, message, payload}:
-		case <-ctx.Done():
-		}
+		s.set.config.Handler.HandleBlock(ctx, s.peer.id, message, payload)
 	case *wire.MsgNotFound:
 		for _, item := range message.InvList {
-			s.observer.failRequest(request{s.peer.id, item.Hash})
+			s.set.config.Handler.HandleNotFound(s.peer.id, item.Hash)
 		}
 	case *wire.MsgPing:
 		s.peer.sendMessage(wire.NewMsgPong(message.Nonce))
 	case *wire.MsgReject:
 		if message.Cmd == wire.CmdTx {
 			reason := fmt.Sprintf("%s: %s", message.Code, message.Reason)
-			trySend(s.observer.rejections, Rejection{Txid: message.Hash, Peer: s.peer.address, Reason: reason})
+			trySend(s.set.rejections, Rejection{Txid: message.Hash, Peer: s.peer.address, Reason: reason})
 		}
 	}
 	return nil
@@ -109,7 +106,7 @@ func (s *session) handleMessage(ctx context.Context, message wire.Message, paylo
 // handleHeaders returns an error, which ends the connection, if a header is invalid.
 func (s *session) handleHeaders(received []*wire.BlockHeader) error {
 	headers := dropFutureHeaders(received, time.Now())
-	switch err := s.observer.headers.add(headers); {
+	switch err := s.set.config.Handler.HandleHeaders(s.peer.id, headers); {
 	case errors.Is(err, errkind.ErrUnavailable):
 		s.requestHeaders()
 		return nil
@@ -119,10 +116,6 @@ func (s *session) handleHeaders(received []*wire.BlockHeader) error {
 		return fmt.Errorf("%w: %w", errLocalFailure, err)
 	}
 	s.awaitingHeaders.Store(false)
-	if len(headers) > 0 {
-		last := s.observer.Headers().Get(headers[len(headers)-1].BlockHash())
-		s.observer.updateScheduler(func(state *scheduler) { state.recordAnnouncement(s.peer.id, last) })
-	}
 	if len(headers) == wire.MaxBlockHeadersPerMsg {
 		s.requestHeaders()
 	}
@@ -145,14 +138,12 @@ func (s *session) requestHeaders() {
 	if s.awaitingHeaders.Swap(true) {
 		return
 	}
-	s.observer.mutex.Lock()
-	start := s.observer.scheduler.getLocatorStart(s.peer.id)
-	s.observer.mutex.Unlock()
-	s.peer.sendMessage(&wire.MsgGetHeaders{ProtocolVersion: wire.ProtocolVersion, BlockLocatorHashes: buildLocator(start)})
+	start := s.set.config.Handler.GetLocatorStart(s.peer.id)
+	s.peer.sendMessage(&wire.MsgGetHeaders{ProtocolVersion: wire.ProtocolVersion, BlockLocatorHashes: BuildLocator(start)})
 }
 
-// buildLocator lists start and ancestors at exponentially growing distances, down to genesis.
-func buildLocator(start *headertree.Node) []*chainhash.Hash {
+// BuildLocator lists start and ancestors at exponentially growing distances, down to genesis.
+func BuildLocator(start *headertree.Node) []*chainhash.Hash {
 	locator := []*chainhash.Hash{new(start.Hash())}
 	for node, step := start, external.Height(1); node.Height() > 0; {
 		if len(locator) >= denseLocatorLength {

@@ -1,4 +1,4 @@
-package observer
+package peers
 
 import (
 	"bufio"
@@ -97,6 +97,20 @@ func (c *connection) writeMessage(message wire.Message) error {
 	}
 	_, err := wire.WriteMessageWithEncodingN(c.socket, message, wire.ProtocolVersion, c.network, wire.WitnessEncoding)
 	return err
+}
+
+// sendMessages writes the queued messages until ctx ends or a write fails.
+func (c *connection) sendMessages(ctx context.Context) error {
+	for {
+		select {
+		case message := <-c.outgoing:
+			if err := c.writeMessage(message); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 // close interrupts reads and writes, which report the failure.

@@ -1,7 +1,7 @@
-package observer
+// Package peerstest provides a Bitcoin node for tests of the programs that connect to one.
+package peerstest
 
 import (
-	"bytes"
 	"net"
 	"sync"
 	"testing"
@@ -14,26 +14,27 @@ import (
 	"github.com/pinchain/pinchain/internal/external/externaltest"
 )
 
-// fakePeer is a Bitcoin node on a loopback port. It serves the bodies of its best chain only, and
-// rejects every transaction.
-type fakePeer struct {
+// Peer is a Bitcoin node on a loopback port. It serves the bodies of its best chain only, and
+// records and rejects every transaction.
+type Peer struct {
 	chain    *externaltest.Chain
 	listener net.Listener
 
 	// mutex also serializes writes to the sockets.
-	mutex     sync.Mutex
-	tip       *externaltest.Block
-	sockets   []net.Conn
-	userAgent string
-	// bodyReplies overrides the reply to getdata. A nil message means no reply.
+	mutex         sync.Mutex
+	tip           *externaltest.Block
+	sockets       []net.Conn
+	userAgent     string
+	transactions  []*wire.MsgTx
 	bodyReplies   map[chainhash.Hash]wire.Message
 	requestCounts map[chainhash.Hash]int
 }
 
-func startFakePeer(t *testing.T, chain *externaltest.Chain, tip *externaltest.Block) *fakePeer {
+// StartPeer serves the chain that ends at tip until t ends. Its clients must disconnect before that.
+func StartPeer(t testing.TB, chain *externaltest.Chain, tip *externaltest.Block) *Peer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	p := &fakePeer{
+	p := &Peer{
 		chain:         chain,
 		listener:      listener,
 		tip:           tip,
@@ -53,7 +54,7 @@ func startFakePeer(t *testing.T, chain *externaltest.Chain, tip *externaltest.Bl
 	return p
 }
 
-func (p *fakePeer) serveSocket(socket net.Conn) {
+func (p *Peer) serveSocket(socket net.Conn) {
 	defer socket.Close()
 	for {
 		_, message, _, err := wire.ReadMessageWithEncodingN(socket, wire.ProtocolVersion, p.chain.Params.Net, wire.WitnessEncoding)
@@ -64,7 +65,7 @@ func (p *fakePeer) serveSocket(socket net.Conn) {
 	}
 }
 
-func (p *fakePeer) handleMessage(socket net.Conn, message wire.Message) {
+func (p *Peer) handleMessage(socket net.Conn, message wire.Message) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch message := message.(type) {
@@ -83,16 +84,17 @@ func (p *fakePeer) handleMessage(socket net.Conn, message wire.Message) {
 			}
 		}
 	case *wire.MsgTx:
+		p.transactions = append(p.transactions, message)
 		p.writeMessage(socket, &wire.MsgReject{Cmd: wire.CmdTx, Code: wire.RejectNonstandard, Reason: message.WitnessHash().String(), Hash: message.TxHash()})
 	}
 }
 
 // writeMessage ignores a closed socket, which its reader also sees.
-func (p *fakePeer) writeMessage(socket net.Conn, message wire.Message) {
+func (p *Peer) writeMessage(socket net.Conn, message wire.Message) {
 	_ = wire.WriteMessage(socket, message, wire.ProtocolVersion, p.chain.Params.Net)
 }
 
-func (p *fakePeer) findBestChainBlock(hash chainhash.Hash) *externaltest.Block {
+func (p *Peer) findBestChainBlock(hash chainhash.Hash) *externaltest.Block {
 	block := p.chain.GetBlock(hash)
 	if block == nil || block.Ref.Height > p.tip.Ref.Height || p.tip.Ancestor(block.Ref.Height) != block {
 		return nil
@@ -100,7 +102,7 @@ func (p *fakePeer) findBestChainBlock(hash chainhash.Hash) *externaltest.Block {
 	return block
 }
 
-func (p *fakePeer) findLocatorHeight(locator []*chainhash.Hash) external.Height {
+func (p *Peer) findLocatorHeight(locator []*chainhash.Hash) external.Height {
 	for _, hash := range locator {
 		if block := p.findBestChainBlock(*hash); block != nil {
 			return block.Ref.Height
@@ -109,7 +111,7 @@ func (p *fakePeer) findLocatorHeight(locator []*chainhash.Hash) external.Height 
 	return 0
 }
 
-func (p *fakePeer) selectBodyReply(item *wire.InvVect) wire.Message {
+func (p *Peer) selectBodyReply(item *wire.InvVect) wire.Message {
 	if reply, found := p.bodyReplies[item.Hash]; found {
 		return reply
 	}
@@ -119,7 +121,27 @@ func (p *fakePeer) selectBodyReply(item *wire.InvVect) wire.Message {
 	return &wire.MsgNotFound{InvList: []*wire.InvVect{item}}
 }
 
-func (p *fakePeer) broadcastMessage(message wire.Message) {
+// Address returns the host:port of p.
+func (p *Peer) Address() string { return p.listener.Addr().String() }
+
+// GetUserAgent returns the user agent of the last client that connected.
+func (p *Peer) GetUserAgent() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.userAgent
+}
+
+// TakeTransactions returns the transactions that arrived since the last call.
+func (p *Peer) TakeTransactions() (transactions []*wire.MsgTx) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	transactions, p.transactions = p.transactions, nil
+	return transactions
+}
+
+// AnnounceHeaders sends every client the headers after aboveHeight up to tip. It keeps the best chain.
+func (p *Peer) AnnounceHeaders(tip *externaltest.Block, aboveHeight external.Height) {
+	message := newHeadersMessage(tip, aboveHeight)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, socket := range p.sockets {
@@ -127,27 +149,30 @@ func (p *fakePeer) broadcastMessage(message wire.Message) {
 	}
 }
 
-// setTip switches the best chain and, like btcd, announces only the last header.
-func (p *fakePeer) setTip(tip *externaltest.Block) {
+// SetTip switches the best chain and, like btcd, announces only the last header.
+func (p *Peer) SetTip(tip *externaltest.Block) {
 	p.mutex.Lock()
 	p.tip = tip
 	p.mutex.Unlock()
-	p.broadcastMessage(newHeadersMessage(tip, tip.Ref.Height-1))
+	p.AnnounceHeaders(tip, tip.Ref.Height-1)
 }
 
-func (p *fakePeer) setBodyReply(block *externaltest.Block, reply wire.Message) {
+// SetBodyReply overrides the reply to a request for block. A nil reply means no reply.
+func (p *Peer) SetBodyReply(block *externaltest.Block, reply wire.Message) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.bodyReplies[block.Ref.Hash] = reply
 }
 
-func (p *fakePeer) countRequests(block *externaltest.Block) int {
+// CountRequests returns the number of requests for the body of block.
+func (p *Peer) CountRequests(block *externaltest.Block) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.requestCounts[block.Ref.Hash]
 }
 
-func (p *fakePeer) closeSockets() {
+// CloseSockets disconnects every client.
+func (p *Peer) CloseSockets() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, socket := range p.sockets {
@@ -162,12 +187,4 @@ func newHeadersMessage(tip *externaltest.Block, aboveHeight external.Height) *wi
 		message.Headers = append(message.Headers, &headers[i])
 	}
 	return message
-}
-
-func encodeBlock(block *wire.MsgBlock) []byte {
-	var encoded bytes.Buffer
-	if err := block.SerializeNoWitness(&encoded); err != nil {
-		panic(err)
-	}
-	return encoded.Bytes()
 }

@@ -1,0 +1,55 @@
+package observer
+
+import (
+	"context"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/external/peers"
+)
+
+// Rejection is an external peer's refusal of a broadcast transaction.
+type Rejection = peers.Rejection
+
+// BroadcastTransaction is peers.Set.BroadcastTransaction for the observer's external peers.
+func (o *Observer) BroadcastTransaction(transaction *wire.MsgTx) error {
+	return o.peers.BroadcastTransaction(transaction)
+}
+
+// Rejections is peers.Set.Rejections for the observer's external peers.
+func (o *Observer) Rejections() <-chan Rejection { return o.peers.Rejections() }
+
+// peerHandler is the peers.Handler that feeds the header chain, the scheduler and the body workers.
+type peerHandler struct{ *Observer }
+
+func (h peerHandler) SetConnected(peer peers.ID, isConnected bool) {
+	h.updateScheduler(func(s *scheduler) { s.setPeerConnected(peer, isConnected) })
+}
+
+func (h peerHandler) GetLocatorStart(peer peers.ID) *headertree.Node {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.scheduler.getLocatorStart(peer)
+}
+
+func (h peerHandler) HandleHeaders(peer peers.ID, headers []wire.BlockHeader) error {
+	if err := h.headers.add(headers); err != nil || len(headers) == 0 {
+		return err
+	}
+	last := h.Headers().Get(headers[len(headers)-1].BlockHash())
+	h.updateScheduler(func(s *scheduler) { s.recordAnnouncement(peer, last) })
+	return nil
+}
+
+func (h peerHandler) HandleBlock(ctx context.Context, peer peers.ID, block *wire.MsgBlock, raw []byte) {
+	select {
+	case h.deliveries <- delivery{peer, block, raw}:
+	case <-ctx.Done():
+	}
+}
+
+func (h peerHandler) HandleNotFound(peer peers.ID, hash chainhash.Hash) {
+	h.failRequest(request{peer, hash})
+}
