@@ -84,19 +84,21 @@ func (r *roleHost) forEachOtherRole(action func(hosts.Role) error) error {
 }
 
 func (r *roleHost) waitForRoles(ctx context.Context, expected roleState, deadline time.Time) error {
-	return r.forEachOtherRole(func(role hosts.Role) error {
-		for {
-			err := r.checkRole(ctx, role, expected)
-			if err == nil || time.Now().After(deadline) || !load.Sleep(ctx, pollInterval) {
-				return err
-			}
-		}
-	})
+	return r.forEachOtherRole(func(role hosts.Role) error { return r.waitForRole(ctx, role.Address, expected, deadline) })
 }
 
-func (r *roleHost) checkRole(ctx context.Context, role hosts.Role, expected roleState) error {
+func (r *roleHost) waitForRole(ctx context.Context, address hosts.Address, expected roleState, deadline time.Time) error {
+	for {
+		err := r.checkRole(ctx, address, expected)
+		if err == nil || time.Now().After(deadline) || !load.Sleep(ctx, pollInterval) {
+			return err
+		}
+	}
+}
+
+func (r *roleHost) checkRole(ctx context.Context, address hosts.Address, expected roleState) error {
 	requestTime := time.Now()
-	switch status, err := r.fetchStatus(ctx, role.Address); {
+	switch status, err := r.fetchStatus(ctx, address); {
 	case err != nil:
 		return err
 	case status.State < expected:

@@ -150,6 +150,10 @@ func (r *roleHost) runValidator(ctx context.Context) error {
 		if err := r.initializeValidator(validator); err != nil {
 			return err
 		}
+		// Until then the simulator of an earlier run may hold the same ports, and serve another chain.
+		if err := r.waitForRole(ctx, r.Hosts.Coordinator, stateStarting, r.StartTime); err != nil {
+			return fmt.Errorf("the coordinator of this run had not started at --start: %w", err)
+		}
 	}
 	if err := r.startInjector(); err != nil {
 		return err
