@@ -11,7 +11,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -47,6 +46,8 @@ var (
 	prober = common.Address{0xb4}
 	// recoverer calls ecrecover once for each index, with the input that follows the two words.
 	recoverer = common.Address{0xb3}
+	// exponentiator is recoverer for the modexp precompile.
+	exponentiator = common.Address{0xb5}
 )
 
 // compileLoop runs body with i on the stack, after copying the rest of the input to memory.
@@ -109,6 +110,7 @@ func addBenchmarkState(genesis *protocol.Genesis, ids [][32]byte) (senders []*ex
 		protocol.Account{Address: auditor, Code: compileBatchQuery(program.New().Op(vm.DUP1, vm.SLOAD)), Storage: slots},
 		protocol.Account{Address: lender, Code: compileBatchQuery(program.New().Op(vm.DUP1, vm.SLOAD).Push(1).Op(vm.XOR, vm.DUP1, vm.DUP3, vm.SSTORE)), Storage: slots},
 		protocol.Account{Address: prober, Code: compileBatchQuery(program.New().Push(crypto.Keccak256(nil)).Op(vm.DUP2, vm.MUL))},
+		protocol.Account{Address: exponentiator, Code: compileLoop(func(code *program.Program) { code.StaticCall(nil, 5, 0, 192, 192, 0).Op(vm.POP) }).Bytes()},
 		protocol.Account{Address: recoverer, Code: compileLoop(func(code *program.Program) { code.StaticCall(nil, 1, 0, 128, 128, 0).Op(vm.POP) }).Bytes()},
 	)
 	return senders
@@ -124,7 +126,8 @@ func packAudit(count uint64) []byte {
 	return packLoop(count, binding.PackGetOutputByIdBatch(make([][32]byte, count))[:68])
 }
 
-// BenchmarkExecute times Chain.Execute, including sender recovery, on uniformly random keys.
+// BenchmarkExecute times costly blocks on one thread, as if all their transactions conflicted. Keys
+// are uniformly random. One iteration is one block.
 func BenchmarkExecute(b *testing.B) {
 	chain := externaltest.NewChain(1024)
 	views, pin, ids := indexOutputs(b, chain)
@@ -134,53 +137,46 @@ func BenchmarkExecute(b *testing.B) {
 		senders = addBenchmarkState(genesis, ids)
 	})
 	h.Config.Views, h.Config.CacheBytes, h.Network.Accounts = views, benchmarkCacheBytes, nil
+	h.Config.ThreadCount = 1
 	h.Reopen()
 	signature, err := crypto.Sign(common.MaxHash[:], senders[0].Key)
 	require.NoError(b, err)
 	recoverInput := append(abiword.Join(common.MaxHash, abiword.FromUint(27+signature[64])), signature[:64]...)
+	operand := crypto.Keccak256Hash(nil)
+	modexpInput := abiword.Join(abiword.FromUint[uint8](32), abiword.FromUint[uint8](8), abiword.FromUint[uint8](32), operand, common.MaxHash, operand)
 
 	for _, workload := range []struct {
-		name                         string
-		blockCount, transactionCount int
-		recipient                    common.Address
-		newInput                     func() []byte
+		name             string
+		transactionCount int
+		recipient        common.Address
+		newInput         func() []byte
 	}{
-		{"WarmUp", 50, 600, lender, func() []byte { return packAudit(4) }},
-		{"Lending", 50, 600, lender, func() []byte { return packAudit(4) }},
-		{"StoredKeyQueries", 5, 50, auditor, func() []byte { return packAudit(1000) }},
-		{"CalldataQueries", 5, 50, system.Address, func() []byte {
+		{"Lending", 600, lender, func() []byte { return packAudit(4) }},
+		{"StoredKeyQueries", 50, auditor, func() []byte { return packAudit(1000) }},
+		{"CalldataQueries", 50, system.Address, func() []byte {
 			sample := make([][32]byte, 1000)
 			for index := range sample {
 				sample[index] = ids[rand.N(len(ids))]
 			}
 			return binding.PackGetOutputByIdBatch(sample)
 		}},
-		{"ComputedKeyQueries", 5, 50, prober, func() []byte { return packAudit(1000) }},
-		{"StorageWrites", 5, 50, lender, func() []byte { return packAudit(1000) }},
-		{"Ecrecover", 3, 20, recoverer, func() []byte { return packLoop(1000, recoverInput) }},
-		{"Transfers", 5, 16384, common.Address{0xee}, func() []byte { return nil }},
+		{"ComputedKeyQueries", 50, prober, func() []byte { return packAudit(1000) }},
+		{"StorageWrites", 50, lender, func() []byte { return packAudit(1000) }},
+		{"Ecrecover", 20, recoverer, func() []byte { return packLoop(1000, recoverInput) }},
+		{"Modexp", 20, exponentiator, func() []byte { return packLoop(1000, modexpInput) }},
+		{"Transfers", 16384, common.Address{0xee}, func() []byte { return nil }},
 	} {
 		b.Run(workload.name, func(b *testing.B) {
-			var gasUsed, queryCount uint64
-			blockCount := b.N * workload.blockCount
-			for range blockCount {
-				b.StopTimer()
-				payload := h.NewPayload(h.GetHeadPayload(), nil)
+			payloads := []*protocol.SealedPayload{h.GetHeadPayload()}
+			for index := range b.N {
+				payload := h.NewPayload(payloads[index], nil)
 				for range workload.transactionCount {
 					sender := senders[rand.N(len(senders))]
 					payload.Transactions = append(payload.Transactions, h.SignCall(sender, &workload.recipient, workload.newInput()))
 				}
-				sealed := payload.Seal()
-				b.StartTimer()
-				block := h.ExecutePayload(sealed)
-				require.Empty(b, block.Skipped)
-				require.Equal(b, types.ReceiptStatusSuccessful, block.Receipts[0].Status)
-				gasUsed, queryCount = gasUsed+block.GasUsed(), queryCount+block.QueryCount
+				payloads = append(payloads, payload.Seal())
 			}
-			b.ReportMetric(float64(b.Elapsed().Milliseconds())/float64(blockCount), "ms/block")
-			b.ReportMetric(float64(gasUsed)/1e6/float64(blockCount), "Mgas/block")
-			b.ReportMetric(float64(queryCount)/float64(blockCount), "queries/block")
-			b.ReportMetric(float64(b.Elapsed())/float64(gasUsed), "ns/gas")
+			executiontest.MeasureExecution(b, h.Chain, payloads[1:])
 		})
 	}
 }

@@ -133,11 +133,7 @@ func (s *State) newSimulation(call ethereum.CallMsg) (*simulation, error) {
 }
 
 func (s *simulation) runMessage(ctx context.Context, gasLimit uint64) (*core.ExecutionResult, error) {
-	overlay, err := s.snapshot.NewOverlay()
-	if err != nil {
-		return nil, err
-	}
-	machine := s.newMachine(ctx, overlay)
+	machine := s.newMachine(ctx, s.snapshot.NewOverlay())
 	defer machine.releaseResources()
 	if s.message.GasPrice.IsZero() {
 		machine.Context.BaseFee = new(big.Int)
@@ -145,7 +141,7 @@ func (s *simulation) runMessage(ctx context.Context, gasLimit uint64) (*core.Exe
 	message := *s.message
 	message.GasLimit = gasLimit
 	result, rejection := core.ApplyMessage(machine.EVM, &message, nil)
-	if err := machine.checkResults(ctx); err != nil {
+	if err := machine.checkResults(); err != nil {
 		return nil, err
 	}
 	if rejection != nil {

@@ -2,19 +2,21 @@
 // and their recent states.
 //
 // A block is a function of its parent, its payload and the view at the payload's pin. Caches,
-// speculation and restarts never change it, and a failed read yields an error, never a block.
+// threads, speculation and restarts never change it, and a failed read yields an error, never a block.
 // Only Execute makes a block visible. Everything here can be recomputed from the payloads, so
 // nothing is synced on the critical path: a crash discards at most MaxRewindBlocks blocks.
 package execution
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 
@@ -26,8 +28,12 @@ import (
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
-// blockCacheDivisor gives the block store's share of Config.CacheBytes. The state has the rest.
-const blockCacheDivisor = 16
+const (
+	// blockCacheDivisor gives the block store's share of Config.CacheBytes. The state has the rest.
+	blockCacheDivisor = 16
+	// maxDefaultThreads is the thread count beyond which the serial part of a block dominates.
+	maxDefaultThreads = 8
+)
 
 // Views supplies the view of the external chain at a pin.
 type Views interface {
@@ -41,24 +47,46 @@ type Views interface {
 type Config struct {
 	Network   *protocol.Network
 	Directory string
+	// FS is the file system of Directory. Nil selects the operating system's.
+	FS vfs.FS
+	// ThreadCount is the number of goroutines that run a block's transactions. Zero selects one for each core.
+	ThreadCount int
 	// CacheBytes is the total size of the database caches. Zero selects their minimum sizes.
 	CacheBytes   int64
 	Transactions *TransactionCache
 	Views        Views
 	Logger       *slog.Logger
 	// TraceQuery, if set, receives each precompile call that a block's query digest covers, in call
-	// order. It must not retain the slices of call. Do not combine it with Speculate.
+	// order. It must not retain the slices of call. It implies one thread. Do not combine it with Speculate.
 	TraceQuery func(transactionHash common.Hash, call precompile.Call)
 }
 
 func (c Config) buildBlockStoreConfig() chainstore.Config {
 	return chainstore.Config{
+		FS:          c.FS,
 		Directory:   filepath.Join(c.Directory, "blocks"),
 		GenesisHash: c.Network.GenesisHash,
 		ChainConfig: NewChainConfig(c.Network),
 		CacheBytes:  c.CacheBytes / blockCacheDivisor,
 		Logger:      c.Logger,
 	}
+}
+
+func (c Config) buildStateConfig() state.Config {
+	return state.Config{
+		FS:          cmp.Or(c.FS, vfs.Default),
+		Directory:   filepath.Join(c.Directory, "state"),
+		GenesisHash: c.Network.GenesisHash,
+		CacheBytes:  c.CacheBytes - c.CacheBytes/blockCacheDivisor,
+		Logger:      c.Logger,
+	}
+}
+
+func (c Config) countThreads() int {
+	if c.TraceQuery != nil {
+		return 1
+	}
+	return cmp.Or(c.ThreadCount, min(runtime.GOMAXPROCS(0), runtime.NumCPU(), maxDefaultThreads))
 }
 
 // Chain is the executed chain. Calls of Execute and Close must not overlap; every other method is
@@ -69,7 +97,9 @@ type Chain struct {
 	stores       *stores
 	recentBlocks *sizedCache[protocol.Height, *Block]
 	head         watch.Value[*Block]
-	logger       *slog.Logger
+	// derivedHead is head with its state.
+	derivedHead watch.Value[*derivedBlock]
+	logger      *slog.Logger
 }
 
 // Open opens the chain in config.Directory, after importing the genesis state if that has not
@@ -85,7 +115,7 @@ func Open(config Config) (*Chain, error) {
 			chainConfig:  NewChainConfig(config.Network),
 			transactions: config.Transactions,
 			views:        config.Views,
-			states:       stores.states,
+			threadCount:  config.countThreads(),
 			jumpDests:    core.NewJumpDestCache(),
 			traceQuery:   config.TraceQuery,
 		},
@@ -95,51 +125,17 @@ func Open(config Config) (*Chain, error) {
 	}
 	chain.speculator = &speculator{
 		processor:       chain.processor,
-		head:            &chain.head,
+		head:            &chain.derivedHead,
 		byPayloadHash:   make(map[common.Hash]*speculation),
 		finalizedHeight: head.Height(),
 	}
-	chain.head.Store(head)
+	chain.setHead(head)
 	return chain, nil
 }
 
-func openStores(config Config) (*stores, *Block, error) {
-	// The block store is opened first: it locks the directory and checks the network.
-	blocks, err := chainstore.Open(config.buildBlockStoreConfig())
-	if err != nil {
-		return nil, nil, err
-	}
-	stateDirectory := filepath.Join(config.Directory, "state")
-	lastHeight, err := ensureGenesis(config, blocks, stateDirectory)
-	if err != nil {
-		return nil, nil, errors.Join(err, blocks.Close())
-	}
-	states, err := state.Open(stateDirectory, config.CacheBytes-config.CacheBytes/blockCacheDivisor)
-	if err != nil {
-		return nil, nil, errors.Join(err, blocks.Close())
-	}
-	opened := &stores{blocks: blocks, states: states}
-	head, err := opened.recoverHead(lastHeight)
-	if err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("recover %s: %w", config.Directory, err), states.Close(), blocks.Close())
-	}
-	if head.Height() < lastHeight {
-		config.Logger.Info("rewound to the last durable state", "from_height", lastHeight, "to_height", head.Height())
-	}
-	return opened, head, nil
-}
-
-// ensureGenesis returns the last stored height. Block 0 is the commit record of the genesis import.
-func ensureGenesis(config Config, blocks *chainstore.Store, stateDirectory string) (protocol.Height, error) {
-	if lastHeight, found, err := blocks.GetLastHeight(); found || err != nil {
-		return lastHeight, err
-	}
-	config.Logger.Info("importing the genesis state", "directory", stateDirectory)
-	genesis, err := importGenesis(config.Network, stateDirectory)
-	if err != nil {
-		return 0, err
-	}
-	return 0, blocks.AppendBlock(genesis)
+func (c *Chain) setHead(head *derivedBlock) {
+	c.derivedHead.Store(head)
+	c.head.Store(head.Block)
 }
 
 // Speculate starts executing a verified payload as soon as its parent has been executed, whether
@@ -151,7 +147,7 @@ func (c *Chain) Speculate(payload *protocol.SealedPayload) {
 // Execute executes the finalized child of the head's payload, stores the block and makes it the
 // head. It waits for the view at the payload's pin. After an error the head is unchanged.
 func (c *Chain) Execute(ctx context.Context, payload *protocol.SealedPayload) (*Block, error) {
-	parent := c.head.Load()
+	parent := c.derivedHead.Load()
 	if payload.Height != parent.Height()+1 || payload.ParentHash != parent.PayloadHash() {
 		return nil, fmt.Errorf("payload %d with parent %s does not follow executed payload %d with hash %s",
 			payload.Height, payload.ParentHash, parent.Height(), parent.PayloadHash())
@@ -163,12 +159,12 @@ func (c *Chain) Execute(ctx context.Context, payload *protocol.SealedPayload) (*
 	if err := c.stores.appendBlock(block); err != nil {
 		return nil, fmt.Errorf("store block %d: %w", payload.Height, err)
 	}
-	c.recentBlocks.addValue(block.Height(), block)
-	c.head.Store(block)
-	return block, nil
+	c.recentBlocks.addValue(block.Height(), block.Block)
+	c.setHead(block)
+	return block.Block, nil
 }
 
-func (c *Chain) deriveFinalizedBlock(ctx context.Context, parent *Block, payload *protocol.SealedPayload) (*Block, error) {
+func (c *Chain) deriveFinalizedBlock(ctx context.Context, parent *derivedBlock, payload *protocol.SealedPayload) (*derivedBlock, error) {
 	if speculation := c.speculator.finalizePayload(payload); speculation != nil {
 		block, err := speculation.waitForBlock(ctx)
 		if err == nil || ctx.Err() != nil {
@@ -188,5 +184,5 @@ func (c *Chain) DurablePin() chainhash.Hash { return *c.stores.durablePin.Load()
 // Close stops speculation, and makes every executed block and recent state durable.
 func (c *Chain) Close() error {
 	c.speculator.stopAll()
-	return errors.Join(c.stores.saveHead(c.head.Load()), c.stores.states.Close(), c.stores.blocks.Close())
+	return c.stores.closeStores()
 }

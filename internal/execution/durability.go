@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -22,21 +23,22 @@ const (
 	maxUnsyncedBlocks = 2 * syncIntervalBlocks
 
 	// MaxRewindBlocks bounds the number of executed blocks that a crash or power loss discards.
-	// The last term is the layer that the state database may still be writing.
-	MaxRewindBlocks = state.MemoryLayerCount + maxUnsyncedBlocks + 1
-	// RecentStateCount is the least number of heights, ending at the head, that GetState serves.
-	// After a crash it has fewer, until the discarded blocks have been executed again.
-	RecentStateCount = state.MemoryLayerCount - maxSpeculationDepth
+	MaxRewindBlocks = maxUnsyncedBlocks + state.MaxUnwrittenLayers
+	// RecentStateCount is the number of heights, ending at the head, that GetState serves. It may have
+	// fewer just after a restart or an import.
+	RecentStateCount = state.RecentStateCount
 )
 
-// A state must not reach the disk before its block is durable. This fails to compile if one could.
+// The state must be able to undo the blocks that the block store can lose. This fails to compile otherwise.
 const _ = uint(RecentStateCount - maxUnsyncedBlocks)
 
-// stores keeps the block store and the state database consistent across crashes. Only the
-// goroutine that executes finalized payloads calls its methods.
+// stores keeps the block store and the state database consistent across crashes. Either may lose
+// more unsynced blocks, and recovery rewinds the other to match. Only the goroutine that
+// executes finalized payloads calls its methods.
 type stores struct {
-	blocks *chainstore.Store
-	states *state.Database
+	blocks      *chainstore.Store
+	states      *state.Database
+	firstHeight protocol.Height
 
 	durablePin     atomic.Pointer[chainhash.Hash]
 	backgroundSync errgroup.Group
@@ -44,41 +46,72 @@ type stores struct {
 	lastSyncTime   time.Time
 }
 
-// recoverHead returns the highest block whose state survived, and removes the blocks above it.
-func (s *stores) recoverHead(lastHeight protocol.Height) (*Block, error) {
-	height, err := s.findLastState(lastHeight)
+func openStores(config Config) (*stores, *derivedBlock, error) {
+	// The block store is opened first: it locks the directory and checks the network.
+	blocks, err := chainstore.Open(config.buildBlockStoreConfig())
+	if err != nil {
+		return nil, nil, err
+	}
+	lastHeight, err := ensureGenesis(config, blocks)
+	if err != nil {
+		return nil, nil, errors.Join(err, blocks.Close())
+	}
+	states, err := state.Open(config.buildStateConfig(), lastHeight)
+	if err != nil {
+		return nil, nil, errors.Join(err, blocks.Close())
+	}
+	opened := &stores{blocks: blocks, states: states}
+	head, err := opened.recoverHead(lastHeight)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("recover %s: %w", config.Directory, err), states.Close(), blocks.Close())
+	}
+	if head.Height() < lastHeight {
+		config.Logger.Info("rewound to the last durable state", "from_height", lastHeight, "to_height", head.Height())
+	}
+	return opened, head, nil
+}
+
+// ensureGenesis returns the last stored height. The first block is the commit record of an import.
+func ensureGenesis(config Config, blocks *chainstore.Store) (protocol.Height, error) {
+	if lastHeight, found, err := blocks.GetLastHeight(); found || err != nil {
+		return lastHeight, err
+	}
+	config.Logger.Info("importing the genesis state", "directory", config.Directory)
+	genesis, err := importGenesis(config.Network, config.buildStateConfig())
+	if err != nil {
+		return 0, err
+	}
+	return 0, blocks.AppendBlock(genesis)
+}
+
+// recoverHead returns the block of the state that survived, and removes the blocks above it.
+func (s *stores) recoverHead(lastHeight protocol.Height) (*derivedBlock, error) {
+	snapshot := s.states.GetHead()
+	head, err := s.blocks.GetBlock(snapshot.Height())
 	if err != nil {
 		return nil, err
 	}
-	for ; lastHeight > height; lastHeight-- {
+	if root := snapshot.ComputeRoot(); root != head.Root() {
+		return nil, errkind.Corruptf("the stored state has root %s, but block %d has %s", root, head.Height(), head.Root())
+	}
+	for ; lastHeight > head.Height(); lastHeight-- {
 		if err := s.blocks.RemoveLastBlock(lastHeight); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.syncToDisk(); err != nil {
+	if s.firstHeight, _, err = s.blocks.GetFirstHeight(); err != nil {
 		return nil, err
 	}
-	s.lastSyncHeight, s.lastSyncTime = height, time.Now()
-	return s.blocks.GetBlock(height)
+	s.lastSyncHeight, s.lastSyncTime = head.Height(), time.Now()
+	return &derivedBlock{Block: head, state: snapshot}, s.syncToDisk()
 }
 
-func (s *stores) findLastState(lastHeight protocol.Height) (protocol.Height, error) {
-	maxDepth := min(lastHeight, MaxRewindBlocks)
-	for depth := range maxDepth + 1 {
-		header, err := s.blocks.GetHeader(lastHeight - depth)
-		if err != nil {
-			return 0, err
-		}
-		if s.states.HasState(header.Root) {
-			return lastHeight - depth, nil
-		}
+// appendBlock stores a finalized block and its state, and starts a sync if one is due.
+func (s *stores) appendBlock(block *derivedBlock) error {
+	if err := s.blocks.AppendBlock(block.Block); err != nil {
+		return err
 	}
-	return 0, errkind.Corruptf("the state database matches none of blocks %d to %d", lastHeight-maxDepth, lastHeight)
-}
-
-// appendBlock stores a block whose state is committed, and starts a sync if one is due.
-func (s *stores) appendBlock(block *Block) error {
-	if err := s.blocks.AppendBlock(block); err != nil {
+	if err := s.states.FinalizeSnapshot(block.state); err != nil {
 		return err
 	}
 	if block.Height()-s.lastSyncHeight < syncIntervalBlocks && time.Since(s.lastSyncTime) < syncInterval {
@@ -92,13 +125,14 @@ func (s *stores) appendBlock(block *Block) error {
 	return nil
 }
 
+// syncToDisk syncs the state first: a block is appended before its state, so the second sync covers it.
 func (s *stores) syncToDisk() error {
-	if err := s.blocks.Sync(); err != nil {
-		return fmt.Errorf("sync block store: %w", err)
-	}
 	durableHeight, err := s.states.Sync()
 	if err != nil {
 		return fmt.Errorf("sync state database: %w", err)
+	}
+	if err := s.blocks.Sync(); err != nil {
+		return fmt.Errorf("sync block store: %w", err)
 	}
 	header, err := s.blocks.GetHeader(durableHeight)
 	if err != nil {
@@ -108,13 +142,7 @@ func (s *stores) syncToDisk() error {
 	return nil
 }
 
-// saveHead makes the next Open resume from head. No block may follow.
-func (s *stores) saveHead(head *Block) error {
-	if err := s.backgroundSync.Wait(); err != nil {
-		return err
-	}
-	if err := s.syncToDisk(); err != nil {
-		return err
-	}
-	return s.states.SaveLayers(head.Root())
+// closeStores makes the next Open resume from the last appended block.
+func (s *stores) closeStores() error {
+	return errors.Join(s.backgroundSync.Wait(), s.blocks.Sync(), s.states.Close(), s.blocks.Close())
 }

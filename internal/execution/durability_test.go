@@ -1,12 +1,15 @@
 package execution_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/crashtest"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/executiontest"
@@ -35,14 +38,14 @@ func copyStore(t *testing.T, h *executiontest.Harness, name, targetDirectory str
 func TestCleanCloseKeepsBlocksAndRecentStates(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	for _, blockCount := range []int{0, 3, 150} {
+	for _, blockCount := range []int{0, 3, execution.RecentStateCount} {
 		extendChain(h, blockCount)
 		head := h.Chain.Head().Load()
 		h.Chain.Speculate(h.NewPayload(h.GetHeadPayload(), nil).Seal())
 		h.Reopen()
 		requireEqualBlocks(t, head, h.Chain.Head().Load())
 	}
-	const oldestHeight = 153 - execution.RecentStateCount + 1
+	const oldestHeight = 3 + 1
 	state, err := h.Chain.GetState(oldestHeight)
 	require.NoError(t, err)
 	nonce, err := state.GetNonce(h.Accounts[0].Address)
@@ -87,6 +90,56 @@ func TestCrashRewindsWithinBoundAndNotBelowDurablePin(t *testing.T) {
 			requireEqualBlocks(t, expected, h.Chain.Head().Load())
 		})
 	}
+}
+
+// A step is a height at which the chain was closed.
+func TestDiskFaults(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	payloads := extendChain(h, 6)
+	resumeChain := func(fs vfs.FS, lastHeight int, inspect func(chain *execution.Chain, initialHeight int) error) (err error) {
+		config := h.Config
+		config.FS, config.Directory = fs, "/chain"
+		chain, err := execution.Open(config)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, chain.Close()) }()
+		initialHeight := int(chain.Head().Load().Height())
+		for _, payload := range payloads[initialHeight:lastHeight] {
+			if _, err := chain.Execute(t.Context(), payload); err != nil {
+				return err
+			}
+		}
+		return inspect(chain, initialHeight)
+	}
+	crashtest.Run(t, crashtest.Subject{
+		MaxCaseCount: 100,
+		Write: func(fs vfs.FS, confirm func(step int)) error {
+			for _, height := range []int{2, 4} {
+				if err := resumeChain(fs, height, func(*execution.Chain, int) error { return nil }); err != nil {
+					return err
+				}
+				confirm(height)
+			}
+			return nil
+		},
+		Verify: func(t *testing.T, fs vfs.FS, confirmedStep int) error {
+			return resumeChain(fs, len(payloads), func(chain *execution.Chain, initialHeight int) error {
+				require.GreaterOrEqual(t, initialHeight, confirmedStep)
+				for _, payload := range payloads {
+					actual, err := chain.GetBlock(payload.Height)
+					if err != nil {
+						return err
+					}
+					expected, err := h.Chain.GetBlock(payload.Height)
+					require.NoError(t, err)
+					requireEqualBlocks(t, expected, actual)
+				}
+				return nil
+			})
+		},
+	})
 }
 
 func TestOpenRefusesUnusableDirectory(t *testing.T) {

@@ -53,20 +53,21 @@ type environment struct {
 // machine is an EVM with the precompile, on one overlay.
 type machine struct {
 	*vm.EVM
-	queries     *precompile.Contract
-	overlay     *state.Overlay
-	stopWatcher func() bool
+	queries      *precompile.Contract
+	overlay      *state.Overlay
+	checkContext func() error
+	stopWatcher  func() bool
 }
 
 // newMachine returns a machine that stops when ctx ends. The caller must call releaseResources.
 func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *machine {
-	stateDB, height := overlay.StateDB(), protocol.Height(e.header.Number.Uint64())
+	height := protocol.Height(e.header.Number.Uint64())
 	evm := vm.NewEVM(vm.BlockContext{
 		CanTransfer: core.CanTransfer,
 		Transfer:    core.Transfer,
 		// The state has the hashes of speculative ancestors; the block store does not.
 		GetHash: func(number uint64) common.Hash {
-			hash, _ := system.GetAncestorHash(stateDB, height, protocol.Height(number))
+			hash, _ := system.GetAncestorHash(overlay, height, protocol.Height(number))
 			return hash
 		},
 		Coinbase:    e.header.Coinbase,
@@ -77,20 +78,50 @@ func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *ma
 		BaseFee:     e.header.BaseFee,
 		BlobBaseFee: big.NewInt(params.BlobTxMinBlobGasprice),
 		Random:      &e.header.MixDigest,
-	}, stateDB, e.chainConfig, vm.Config{})
+	}, overlay, e.chainConfig, vm.Config{})
 	evm.SetJumpDestCache(e.jumpDests)
 	return &machine{
-		EVM:         evm,
-		queries:     precompile.Install(evm, e.view, system.NewRecords(stateDB)),
-		overlay:     overlay,
-		stopWatcher: context.AfterFunc(ctx, evm.Cancel),
+		EVM:          evm,
+		queries:      precompile.Install(evm, e.view, system.NewRecords(overlay)),
+		overlay:      overlay,
+		checkContext: ctx.Err,
+		stopWatcher:  context.AfterFunc(ctx, evm.Cancel),
 	}
 }
 
 // checkResults returns an error if anything that m computed may be wrong. The EVM itself reports
-// neither a failed read nor its cancellation, which looks like a successful STOP. ctx is that of newMachine.
-func (m *machine) checkResults(ctx context.Context) error {
-	return errors.Join(m.queries.Err(), m.overlay.CheckReads(), ctx.Err())
+// neither a failed read nor its cancellation, which looks like a successful STOP.
+func (m *machine) checkResults() error {
+	return errors.Join(m.queries.Err(), m.overlay.CheckReads(), m.checkContext())
+}
+
+// outcome is the result of running one transaction.
+type outcome struct {
+	// err is a local failure. It invalidates every other field.
+	err error
+	// rejection is the reason to leave the transaction out. It invalidates the fields below.
+	rejection error
+
+	status  uint64
+	gasUsed uint64
+	effects state.Effects
+	queries precompile.Summary
+}
+
+// runTransaction runs message in a block that has remainingGas left, overwrites result, and resets
+// the overlay.
+func (m *machine) runTransaction(message *core.Message, remainingGas uint64, result *outcome) {
+	execution, rejection := core.ApplyMessage(m.EVM, message, core.NewGasPool(remainingGas))
+	m.overlay.Finalise(m.GetRules())
+	m.overlay.ExtractEffects(&result.effects)
+	result.err, result.rejection, result.queries = m.checkResults(), rejection, m.queries.TakeSummary()
+	if rejection != nil {
+		return
+	}
+	result.status, result.gasUsed = types.ReceiptStatusSuccessful, execution.UsedGas
+	if execution.Failed() {
+		result.status = types.ReceiptStatusFailed
+	}
 }
 
 func (m *machine) releaseResources() {

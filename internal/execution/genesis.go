@@ -16,9 +16,9 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// importGenesis writes the genesis state of network to stateDirectory, and returns block 0.
-func importGenesis(network *protocol.Network, stateDirectory string) (*Block, error) {
-	stateRoot, err := state.ImportGenesis(stateDirectory, func(visit func(protocol.Account) error) error {
+// importGenesis writes the genesis state of network to the database of config, and returns block 0.
+func importGenesis(network *protocol.Network, config state.Config) (*Block, error) {
+	stateRoot, err := state.ImportGenesis(config, func(visit func(protocol.Account) error) error {
 		return visitGenesisAccounts(network, visit)
 	})
 	if err != nil {

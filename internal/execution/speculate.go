@@ -27,11 +27,11 @@ type speculation struct {
 	cancel  context.CancelFunc
 	// done is closed once block or err is set.
 	done  chan struct{}
-	block *Block
+	block *derivedBlock
 	err   error
 }
 
-func (s *speculation) waitForBlock(ctx context.Context) (*Block, error) {
+func (s *speculation) waitForBlock(ctx context.Context) (*derivedBlock, error) {
 	select {
 	case <-s.done:
 		return s.block, s.err
@@ -44,7 +44,7 @@ func (s *speculation) waitForBlock(ctx context.Context) (*Block, error) {
 // finalizePayload cancels all competitors, so a finalized payload executes alone.
 type speculator struct {
 	processor *processor
-	head      *watch.Value[*Block]
+	head      *watch.Value[*derivedBlock]
 	running   sync.WaitGroup
 
 	mutex           sync.Mutex
@@ -82,13 +82,13 @@ func (s *speculator) countAtHeight(height protocol.Height) (count int) {
 }
 
 // runSpeculation executes payload on the result of parent, or on the head if parent is nil or fails.
-func (s *speculator) runSpeculation(ctx context.Context, parent *speculation, payload *protocol.SealedPayload) (*Block, error) {
+func (s *speculator) runSpeculation(ctx context.Context, parent *speculation, payload *protocol.SealedPayload) (*derivedBlock, error) {
 	if parent != nil {
 		if parentBlock, err := parent.waitForBlock(ctx); err == nil {
 			return s.processor.deriveBlock(ctx, parentBlock, payload)
 		}
 	}
-	head, err := s.head.WaitUntil(ctx, func(head *Block) bool { return head.Height()+1 >= payload.Height })
+	head, err := s.head.WaitUntil(ctx, func(head *derivedBlock) bool { return head.Height()+1 >= payload.Height })
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func (c *Chain) GetState(height protocol.Height) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := c.stores.states.OpenSnapshot(state.Version{Height: height, Root: header.Root})
+	snapshot, err := c.stores.states.GetSnapshot(height)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (s *State) GetNonce(address common.Address) (nonce uint64, err error) {
 
 // GetBalance returns the balance of address in wei.
 func (s *State) GetBalance(address common.Address) (balance *uint256.Int, err error) {
-	err = s.readStateDB(func(stateDB vm.StateDB) { balance = stateDB.GetBalance(address).Clone() })
+	err = s.readStateDB(func(stateDB vm.StateDB) { balance = stateDB.GetBalance(address) })
 	return balance, err
 }
 
@@ -65,10 +65,7 @@ func (s *State) ReadRecords(read func(system.Records)) error {
 }
 
 func (s *State) readStateDB(read func(vm.StateDB)) error {
-	overlay, err := s.snapshot.NewOverlay()
-	if err != nil {
-		return err
-	}
-	read(overlay.StateDB())
+	overlay := s.snapshot.NewOverlay()
+	read(overlay)
 	return overlay.CheckReads()
 }

@@ -98,11 +98,11 @@ func checkCounter(chain *execution.Chain, height protocol.Height) error {
 
 func TestConcurrentReadsAreCorrectOrPruned(t *testing.T) {
 	t.Parallel()
-	const blockCount = 200
+	const blockCount = execution.RecentStateCount + 72
 	h := newHarness(t)
 	genesisState := h.GetHeadState()
 	var readers errgroup.Group
-	for _, depth := range []protocol.Height{0, 128} {
+	for _, depth := range []protocol.Height{0, execution.RecentStateCount} {
 		readers.Go(func() (err error) {
 			for head := protocol.Height(0); head < blockCount && err == nil; head = h.Chain.Head().Load().Height() {
 				err = checkCounter(h.Chain, head-min(head, depth))

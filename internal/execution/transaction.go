@@ -2,15 +2,11 @@ package execution
 
 import (
 	"bytes"
-	"context"
-	"runtime"
-	"sync"
-	"sync/atomic"
+	"crypto/sha256"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -53,8 +49,8 @@ func NewTransactionCache(network *protocol.Network) *TransactionCache {
 // Decode parses raw, which it does not retain, and recovers the sender. It refuses blob
 // transactions and those of the system sender. Every error wraps errkind.ErrInvalid.
 func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
-	hash := crypto.Keccak256Hash(raw)
-	if transaction, found := c.decoded.getValue(hash); found {
+	key := sha256.Sum256(raw) // several times faster than the transaction hash
+	if transaction, found := c.decoded.getValue(key); found {
 		return transaction, nil
 	}
 	decoded := new(types.Transaction)
@@ -72,50 +68,9 @@ func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
 		return nil, errkind.Invalidf("%w: %s is reserved for system transactions", txpool.ErrInvalidSender, sender)
 	}
 	transaction := &Transaction{Transaction: decoded, Raw: bytes.Clone(raw), Sender: sender}
-	c.decoded.addValue(hash, transaction)
+	decoded.Hash() // caches the hash here, off the serial part of execution
+	c.decoded.addValue(key, transaction)
 	return transaction, nil
-}
-
-// decodeAll decodes a payload's transactions in parallel, and keeps their order.
-func (c *TransactionCache) decodeAll(ctx context.Context, encodings [][]byte) ([]*Transaction, []SkippedTransaction, error) {
-	decoded, errs := make([]*Transaction, len(encodings)), make([]error, len(encodings))
-	runInParallel(ctx, runtime.GOMAXPROCS(0), len(encodings), func(index int) {
-		decoded[index], errs[index] = c.Decode(encodings[index])
-	})
-	if err := ctx.Err(); err != nil {
-		return nil, nil, err
-	}
-	var skipped []SkippedTransaction
-	transactions := decoded[:0]
-	for index, err := range errs {
-		if err != nil {
-			skipped = append(skipped, SkippedTransaction{Hash: crypto.Keccak256Hash(encodings[index]), Reason: err})
-		} else {
-			transactions = append(transactions, decoded[index])
-		}
-	}
-	return transactions, skipped, nil
-}
-
-// runInParallel starts runTask for each index below taskCount in ascending order, until ctx ends,
-// and waits for the started tasks.
-func runInParallel(ctx context.Context, workerCount, taskCount int, runTask func(index int)) {
-	var (
-		workers      sync.WaitGroup
-		startedCount atomic.Int64
-	)
-	for range min(workerCount, taskCount) {
-		workers.Go(func() {
-			for ctx.Err() == nil {
-				index := int(startedCount.Add(1)) - 1
-				if index >= taskCount {
-					return
-				}
-				runTask(index)
-			}
-		})
-	}
-	workers.Wait()
 }
 
 // ReadGasLimit returns the gas limit of an encoded transaction without allocating. It succeeds,

@@ -3,7 +3,6 @@ package chainstore
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -35,12 +34,6 @@ func (b *Block) Height() protocol.Height { return b.Payload.Height }
 
 // PayloadHash returns the hash of the payload from which b was derived.
 func (b *Block) PayloadHash() common.Hash { return b.MixDigest() }
-
-// DeriveReceiptFields completes a new block: it fills the fields of the receipts and logs that
-// are outside their consensus encoding.
-func (b *Block) DeriveReceiptFields(config *params.ChainConfig) error {
-	return b.Receipts.DeriveFields(config, b.Hash(), b.NumberU64(), b.Time(), b.BaseFee(), nil, b.Transactions())
-}
 
 // Header is a Block without its transactions and receipts. It is never mutated.
 type Header struct {

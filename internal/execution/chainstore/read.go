@@ -12,14 +12,23 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
+// GetFirstHeight returns the height of the first block, or false if the store is empty.
+func (s *Store) GetFirstHeight() (protocol.Height, bool, error) {
+	return s.seekHeight((*pebble.Iterator).First)
+}
+
 // GetLastHeight returns the height of the last block, or false if the store is empty.
-func (s *Store) GetLastHeight() (height protocol.Height, found bool, err error) {
+func (s *Store) GetLastHeight() (protocol.Height, bool, error) {
+	return s.seekHeight((*pebble.Iterator).Last)
+}
+
+func (s *Store) seekHeight(seek func(*pebble.Iterator) bool) (height protocol.Height, found bool, err error) {
 	err = s.useDatabase(func(database *pebble.DB) error {
 		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixHeader}, UpperBound: []byte{prefixHeader + 1}})
 		if err != nil {
 			return err
 		}
-		if found = iterator.Last(); found {
+		if found = seek(iterator); found {
 			height = decodeHeightKey(iterator.Key())
 		}
 		return iterator.Close()
@@ -27,7 +36,7 @@ func (s *Store) GetLastHeight() (height protocol.Height, found bool, err error) 
 	return height, found, err
 }
 
-// GetHeader returns the header at height, which must not exceed the last height.
+// GetHeader returns the header at height, which must be in the stored range.
 func (s *Store) GetHeader(height protocol.Height) (*Header, error) {
 	var record headerRecord
 	err := s.useDatabase(func(database *pebble.DB) error { return readBlockRecord(database, prefixHeader, height, &record) })
@@ -37,7 +46,7 @@ func (s *Store) GetHeader(height protocol.Height) (*Header, error) {
 	return &Header{record.Header, record.Payload, record.TransactionCount, record.QueryCount}, nil
 }
 
-// GetBlock returns the block at height, which must not exceed the last height.
+// GetBlock returns the block at height, which must be in the stored range.
 func (s *Store) GetBlock(height protocol.Height) (*Block, error) {
 	var (
 		header   headerRecord
@@ -63,7 +72,7 @@ func (s *Store) GetBlock(height protocol.Height) (*Block, error) {
 	for _, record := range receipts {
 		block.Receipts = append(block.Receipts, (*types.Receipt)(record.Receipt))
 	}
-	if err := block.DeriveReceiptFields(s.chainConfig); err != nil {
+	if err := block.Receipts.DeriveFields(s.chainConfig, block.Hash(), block.NumberU64(), block.Time(), block.BaseFee(), nil, block.Transactions()); err != nil {
 		return nil, errkind.Corruptf("block %d: %w", height, err)
 	}
 	return block, nil

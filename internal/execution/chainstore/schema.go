@@ -9,7 +9,6 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// formatVersion also covers the state database that belongs to the store.
 const formatVersion = 1
 
 // A key is one prefix byte, then a height (8 bytes big-endian) or a hash. Values are RLP unless noted.

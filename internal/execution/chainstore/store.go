@@ -1,7 +1,7 @@
 // Package chainstore stores executed blocks with their receipts, and indexes them by block hash,
 // transaction hash and log content.
 //
-// The store holds a contiguous range of heights from 0. A block and its index entries are written
+// The store holds a contiguous range of heights. A block and its index entries are written
 // atomically, and are durable after the next Sync; a power loss removes only a suffix of the range.
 package chainstore
 
@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -28,6 +29,7 @@ const (
 
 // Config configures a Store.
 type Config struct {
+	FS          vfs.FS
 	Directory   string
 	GenesisHash common.Hash
 	ChainConfig *params.ChainConfig
@@ -50,6 +52,7 @@ type Store struct {
 // Open opens or creates a store. It refuses the data of another network or format version.
 func Open(config Config) (*Store, error) {
 	options := &pebble.Options{
+		FS:                 config.FS,
 		CacheSize:          config.CacheBytes + 2*memTableBytes, // Pebble charges memtables to the cache
 		MemTableSize:       memTableBytes,
 		WALBytesPerSync:    walWritebackBytes,

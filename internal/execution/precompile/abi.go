@@ -10,7 +10,7 @@ import (
 	"github.com/pinchain/pinchain/internal/execution/abiword"
 )
 
-// A call costs baseGas plus its method's itemGas for each item. See journal/execution.md.
+// A call costs baseGas plus its method's itemGas for each item. See journal/parallel-execution.md.
 const (
 	baseGas   = 100
 	lookupGas = 400

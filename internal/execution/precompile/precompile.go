@@ -29,7 +29,7 @@ type Call struct {
 
 // Contract is the precompile of one EVM. It is not safe for concurrent use.
 type Contract struct {
-	// Trace, if set, receives each call that Digest covers. It must not retain the slices.
+	// Trace, if set, receives each call that Summary.Digest covers. It must not retain the slices.
 	Trace func(Call)
 
 	evm     *vm.EVM
@@ -37,6 +37,7 @@ type Contract struct {
 	records system.Records
 
 	digest     hash.Hash
+	hasCalls   bool
 	queryCount uint64
 	failure    error
 
@@ -103,7 +104,7 @@ func (c *Contract) Run(input []byte) ([]byte, error) {
 //
 //	| input length | output length | reverted, 1 | input | output |
 func (c *Contract) updateDigest(input, output []byte, isReverted bool) {
-	c.digestPrefix = [9]byte{}
+	c.hasCalls, c.digestPrefix = true, [9]byte{}
 	binary.BigEndian.PutUint32(c.digestPrefix[0:], uint32(len(input)))
 	binary.BigEndian.PutUint32(c.digestPrefix[4:], uint32(len(output)))
 	if isReverted {
@@ -114,12 +115,24 @@ func (c *Contract) updateDigest(input, output []byte, isReverted bool) {
 	c.digest.Write(output)
 }
 
-// Digest returns the SHA-256 of every query and answer so far, in call order, whether or not the
-// calling frame reverted.
-func (c *Contract) Digest() common.Hash { return common.Hash(c.digest.Sum(nil)) }
+// Summary describes the calls of one transaction, whether or not the calling frames reverted.
+type Summary struct {
+	// Digest is the SHA-256 of every query and answer in call order, or nil if there was none.
+	Digest []byte
+	// LookupCount is the number of output and confirmation lookups.
+	LookupCount uint64
+}
 
-// QueryCount returns the number of output and confirmation lookups so far.
-func (c *Contract) QueryCount() uint64 { return c.queryCount }
+// TakeSummary returns the summary of the calls since the previous TakeSummary.
+func (c *Contract) TakeSummary() Summary {
+	summary := Summary{LookupCount: c.queryCount}
+	if c.hasCalls {
+		summary.Digest = c.digest.Sum(nil)
+		c.digest.Reset()
+	}
+	c.hasCalls, c.queryCount = false, 0
+	return summary
+}
 
 // Err returns a non-nil error if the view has failed.
 func (c *Contract) Err() error { return c.failure }

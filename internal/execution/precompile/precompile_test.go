@@ -92,7 +92,7 @@ func (f *fixture) listInputs(outpoints []wire.OutPoint) [][]byte {
 
 // requireReferenceResult checks the output, gas and query count of one call against the reference.
 func (f *fixture) requireReferenceResult(t require.TestingT, contract *precompile.Contract, input []byte) {
-	expected, previousCount := f.computeReference(t, input), contract.QueryCount()
+	expected := f.computeReference(t, input)
 	output, err := contract.Run(input)
 	if expected.revertReason != "" {
 		require.Same(t, vm.ErrExecutionReverted, err, "input %x", input) // the EVM compares with ==
@@ -103,7 +103,7 @@ func (f *fixture) requireReferenceResult(t require.TestingT, contract *precompil
 		require.NoError(t, err, "input %x", input)
 		require.Equal(t, expected.output, output, "input %x", input)
 	}
-	require.Equal(t, expected.lookupCount, contract.QueryCount()-previousCount)
+	require.Equal(t, expected.lookupCount, contract.TakeSummary().LookupCount)
 	require.GreaterOrEqual(t, contract.RequiredGas(input), 100+400*expected.lookupCount)
 }
 
@@ -178,7 +178,7 @@ func TestDigestCoversQueriesAndAnswersInCallOrder(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		contract := f.newContract()
 		var transcript []byte
-		for _, input := range rapid.SliceOf(rapid.SampledFrom(inputs)).Draw(t, "inputs") {
+		for _, input := range rapid.SliceOfN(rapid.SampledFrom(inputs), 1, -1).Draw(t, "inputs") {
 			output, err := contract.Run(input)
 			reverted := []byte{0}
 			if err != nil {
@@ -187,6 +187,7 @@ func TestDigestCoversQueriesAndAnswersInCallOrder(t *testing.T) {
 			transcript = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(transcript, uint32(len(input))), uint32(len(output)))
 			transcript = slices.Concat(transcript, reverted, input, output)
 		}
-		require.Equal(t, common.Hash(sha256.Sum256(transcript)), contract.Digest())
+		require.Equal(t, common.Hash(sha256.Sum256(transcript)).Bytes(), contract.TakeSummary().Digest)
+		require.Zero(t, contract.TakeSummary())
 	})
 }

@@ -1,139 +1,241 @@
-// Package state stores the EVM state, in go-ethereum's state.StateDB on pathdb and Pebble.
-// No other package names a go-ethereum state type.
+// Package state stores the EVM state as a flat map of 32-byte words, and implements vm.StateDB on it.
 //
-// Every committed Transition is an in-memory layer on its parent, and siblings may coexist. A
-// commit at height h writes the layer of its ancestor at h - MemoryLayerCount to Pebble, atomically
-// but unsynced, and drops every state that does not descend from that ancestor. So the caller must
-// not commit more than MemoryLayerCount blocks above a block that is finalized and durable.
+// A balance, a nonce, a code hash and a storage slot are one word each. A zero word is not stored, so
+// an account exists exactly if it is not empty (EIP-161). The state root is the digest of the LtHash
+// of the non-zero words, and so depends only on the content of the state.
+//
+// A block executes in a Transition, whose commit is a Snapshot: an immutable layer on its parent.
+// Siblings may coexist, and a losing one is simply garbage. A background writer applies each
+// finalized layer atomically to Pebble and then to the cache, and replaces it by a Pebble snapshot.
+// So a read probes only the layers that are not yet persisted, however old its block is.
+//
+// A failed read is an error of the Overlay, and is never cached.
 package state
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
+	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/rawdb"
-	gethstate "github.com/ethereum/go-ethereum/core/state"
-	"github.com/ethereum/go-ethereum/ethdb/pebble"
-	"github.com/ethereum/go-ethereum/triedb"
-	"github.com/ethereum/go-ethereum/triedb/pathdb"
+	"github.com/ethereum/go-ethereum/common/lru"
 
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/watch"
 )
 
 const (
-	// MemoryLayerCount is the number of diff layers that pathdb keeps in memory.
-	MemoryLayerCount = 128
+	// RecentStateCount is the number of finalized states that stay readable, and the number of blocks
+	// that Open can undo. It is 100 s at 5 blocks a second.
+	RecentStateCount = 512
+	// MaxUnwrittenLayers bounds the finalized layers that Pebble does not have yet.
+	MaxUnwrittenLayers = 8
 
-	// The clean caches have go-ethereum's default shares. Pebble has its default 50% plus the 25% of
-	// the write buffer.
-	pebbleCachePercent = 75
-	trieCachePercent   = 15
-	flatCachePercent   = 10
-	// writeBufferBytes is zero because pathdb flushes its buffer only when it is full, which a
-	// lightly loaded chain never achieves: a crash would rewind without bound. See journal/execution.md.
-	writeBufferBytes = 0
-	maxOpenFiles     = 4096
+	codeCacheBytes = 32 << 20
 )
 
 // ErrPruned reports a state that the database no longer holds.
 var ErrPruned = errors.New("historical state is not available")
 
-// Version identifies the state after one block.
-type Version struct {
-	Height protocol.Height
-	Root   common.Hash
+func newPrunedError(height protocol.Height) error {
+	return fmt.Errorf("state of block %d: %w", height, ErrPruned)
 }
 
-// Database holds the recent states. It is safe for concurrent use.
+// Database holds the recent finalized states. Calls of FinalizeSnapshot and Close must not overlap,
+// nor those of Sync and Close. Everything else is safe for concurrent use.
 type Database struct {
-	disk   *checkedStore
-	tries  *triedb.Database
-	states *gethstate.MPTDatabase
+	disk  *pebble.DB
+	words *wordCache
+	codes *lru.SizeConstrainedCache[common.Hash, []byte]
+
+	writeQueue chan *Snapshot
+	writer     sync.WaitGroup
+	progress   watch.Value[writerProgress]
 
 	mutex sync.Mutex
-	// highestCommit is the greatest height at which a commit has started.
-	highestCommit protocol.Height
+	// recent has consecutive heights, and ends with the last finalized state.
+	recent []*Snapshot
+	// referenceCounts has each open version. Its holders are recent and the exports.
+	referenceCounts map[*diskVersion]int
 }
 
-// Open opens the database that ImportGenesis created in directory.
-func Open(directory string, cacheBytes int64) (*Database, error) {
-	getShare := func(percent int64) int { return int(cacheBytes * percent / 100) }
-	store, err := pebble.New(filepath.Join(directory, "pebble"), getShare(pebbleCachePercent)>>20, maxOpenFiles, "", false)
+// writerProgress is the last persisted height, and the error that stopped the writer.
+type writerProgress struct {
+	height protocol.Height
+	err    error
+}
+
+// Open opens the database that an import created. If its state is above maxHeight, Open undoes
+// the blocks above that height. It loads as much of the state as the cache holds.
+func Open(config Config, maxHeight protocol.Height) (*Database, error) {
+	words, err := newWordCache(config.CacheBytes - config.CacheBytes/blockCacheDivisor)
 	if err != nil {
-		return nil, fmt.Errorf("open state database in %s: %w", directory, err)
+		return nil, err
 	}
-	disk := &checkedStore{KeyValueStore: store}
-	tries := triedb.NewDatabase(rawdb.NewDatabase(disk), &triedb.Config{PathDB: &pathdb.Config{
-		TrieCleanSize:    getShare(trieCachePercent),
-		StateCleanSize:   getShare(flatCachePercent),
-		WriteBufferSize:  writeBufferBytes,
-		JournalDirectory: directory,
-		TrienodeHistory:  -1,
-		SnapshotNoBuild:  true, // ImportGenesis writes the flat state
-	}})
-	database := &Database{disk: disk, tries: tries, states: gethstate.NewMPTDatabase(tries, nil)}
-	if err := disk.getFailure(); err != nil {
-		return nil, fmt.Errorf("open state database in %s: %w", directory, cmp.Or(database.Close(), err))
+	disk, err := config.openPebble()
+	if err != nil {
+		return nil, err
 	}
+	database := &Database{
+		disk:            disk,
+		words:           words,
+		codes:           lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
+		writeQueue:      make(chan *Snapshot, MaxUnwrittenLayers-1),
+		referenceCounts: make(map[*diskVersion]int),
+	}
+	if err := database.loadStates(maxHeight); err != nil {
+		return nil, errors.Join(fmt.Errorf("load the state in %s: %w", config.Directory, err), database.Close())
+	}
+	database.writer.Go(database.runWriter)
 	return database, nil
 }
 
-// HasState reports whether the state with the given root is readable.
-func (d *Database) HasState(root common.Hash) bool {
-	_, err := d.tries.NodeReader(root)
-	return err == nil
+func (d *Database) loadStates(maxHeight protocol.Height) error {
+	head, err := d.undoBlocksAbove(maxHeight)
+	if err != nil {
+		return err
+	}
+	d.progress.Store(writerProgress{height: head.Height})
+	if d.recent, err = d.restoreAncestors(d.newSnapshot(head, snapshotSource{version: d.openVersion(head.Height)})); err != nil {
+		return err
+	}
+	return scanWords(d.disk, nil, nil, func(_ Record, word *decodedRecord) bool { return d.words.preloadWord(&word.key, &word.value) })
+}
+
+// GetHead returns the last finalized state.
+func (d *Database) GetHead() *Snapshot {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.recent[len(d.recent)-1]
+}
+
+// GetSnapshot returns the finalized state at height, ErrPruned, or errkind.ErrUnavailable above the head.
+func (d *Database) GetSnapshot(height protocol.Height) (*Snapshot, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch firstHeight := d.recent[0].Height(); {
+	case height < firstHeight:
+		return nil, newPrunedError(height)
+	case height-firstHeight >= protocol.Height(len(d.recent)):
+		return nil, errkind.Unavailablef("state of block %d is not finalized", height)
+	default:
+		return d.recent[height-firstHeight], nil
+	}
+}
+
+// FinalizeSnapshot makes snapshot, a child of the head, the new head, and queues it for the writer.
+// It waits while MaxUnwrittenLayers are queued, and returns the failure of an earlier write.
+func (d *Database) FinalizeSnapshot(snapshot *Snapshot) error {
+	if err := d.progress.Load().err; err != nil {
+		return err
+	}
+	if head := d.GetHead(); snapshot.source.Load().parent != head {
+		return fmt.Errorf("state of block %d is not a child of the finalized state of block %d", snapshot.Height(), head.Height())
+	}
+	d.mutex.Lock()
+	d.recent = append(d.recent, snapshot)
+	d.mutex.Unlock()
+	d.writeQueue <- snapshot
+	return nil
+}
+
+// runWriter drains the queue even after a failure, so that FinalizeSnapshot never blocks indefinitely.
+func (d *Database) runWriter() {
+	progress := d.progress.Load()
+	for snapshot := range d.writeQueue {
+		if progress.err != nil {
+			continue
+		}
+		if err := d.persistSnapshot(snapshot); err != nil {
+			progress.err = fmt.Errorf("write the state of block %d: %w", snapshot.Height(), err)
+		} else {
+			progress.height = snapshot.Height()
+		}
+		d.progress.Store(progress)
+	}
+}
+
+func (d *Database) persistSnapshot(snapshot *Snapshot) error {
+	source := snapshot.source.Load()
+	if err := d.writeLayer(source.parent, source.layer, &snapshot.head); err != nil {
+		return err
+	}
+	// The cache must have every change of a height before any reader has its version.
+	for index := range source.layer.changes.entries {
+		changed := &source.layer.changes.entries[index]
+		d.words.writeWord(&changed.key, snapshot.Height(), &changed.value.current)
+	}
+	snapshot.source.Store(&snapshotSource{version: d.openVersion(snapshot.Height())})
+	if expired := d.removeExpiredState(snapshot.Height()); expired != nil {
+		return d.releaseVersion(expired)
+	}
+	return nil
+}
+
+// removeExpiredState returns the version of the removed state, if there is one.
+func (d *Database) removeExpiredState(persistedHeight protocol.Height) *diskVersion {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	oldest := d.recent[0]
+	if oldest.Height()+RecentStateCount > persistedHeight {
+		return nil
+	}
+	d.recent = slices.Delete(d.recent, 0, 1)
+	return oldest.source.Load().version
+}
+
+// openVersion returns the current content of Pebble, with one reference.
+func (d *Database) openVersion(height protocol.Height) *diskVersion {
+	version := &diskVersion{height: height, snapshot: d.disk.NewSnapshot()}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.referenceCounts[version] = 1
+	return version
+}
+
+// acquireVersion adds a reference to version, or returns false if it is nil or has none left.
+func (d *Database) acquireVersion(version *diskVersion) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, isOpen := d.referenceCounts[version]
+	if isOpen {
+		d.referenceCounts[version]++
+	}
+	return isOpen
+}
+
+func (d *Database) releaseVersion(version *diskVersion) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.referenceCounts[version]--; d.referenceCounts[version] > 0 {
+		return nil
+	}
+	delete(d.referenceCounts, version)
+	return version.closeSnapshot()
 }
 
 // Sync makes the layers written so far durable, and returns a height below which no power loss
 // can rewind the state.
 func (d *Database) Sync() (protocol.Height, error) {
-	// pathdb numbers layers from 0 at genesis, and every block adds one. The read precedes the
-	// fsync, so that the fsync covers the layer that it names.
-	height := protocol.Height(rawdb.ReadPersistentStateID(d.disk))
-	return height, errors.Join(d.disk.getFailure(), d.disk.SyncKeyValue())
-}
-
-// SaveLayers durably stores the in-memory layers up to headRoot for the next Open. No commit may follow.
-func (d *Database) SaveLayers(headRoot common.Hash) error {
-	if err := d.tries.Journal(headRoot); err != nil {
-		return fmt.Errorf("write state journal: %w", err)
+	progress := d.progress.Load()
+	if progress.err != nil {
+		return 0, progress.err
 	}
-	return d.disk.SyncKeyValue()
+	return progress.height, d.disk.LogData(nil, pebble.Sync)
 }
 
-// Close releases the database, and discards the in-memory layers unless SaveLayers stored them.
+// Close makes every finalized state durable, and invalidates all snapshots and exports.
 func (d *Database) Close() error {
-	return errors.Join(d.tries.Close(), d.disk.Close())
-}
-
-func (d *Database) recordCommit(height protocol.Height) {
+	close(d.writeQueue)
+	d.writer.Wait()
+	_, err := d.Sync()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.highestCommit = max(d.highestCommit, height)
-}
-
-// isExpiring reports whether the layer at height is leaving memory or has left. pathdb still lists
-// such a state for one more block, but a read that overlaps the flush may fail.
-func (d *Database) isExpiring(height protocol.Height) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return height+MemoryLayerCount <= d.highestCommit
-}
-
-// checkRead returns the error, if any, of reads from version for which go-ethereum reported readErr.
-func (d *Database) checkRead(version Version, readErr error) error {
-	if err := d.disk.getFailure(); err != nil {
-		return err
+	for version := range d.referenceCounts {
+		err = errors.Join(err, version.closeSnapshot())
 	}
-	if readErr == nil {
-		return nil
-	}
-	if d.isExpiring(version.Height) || !d.HasState(version.Root) {
-		readErr = ErrPruned
-	}
-	return fmt.Errorf("state of block %d: %w", version.Height, readErr)
+	return errors.Join(err, d.disk.Close())
 }

@@ -1,142 +1,103 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/rawdb"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/ethdb"
-	"github.com/ethereum/go-ethereum/trie"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/execution/abiword"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 const (
-	importCacheBytes = 256 << 20
-	importBatchBytes = 1 << 20
+	// genesisRunRecords is the number of records that are sorted and imported together: about 40 MB.
+	genesisRunRecords = 1 << 18
+	maxConcurrentRuns = 4
 )
 
 // AccountSource calls visit once for each address of a genesis state.
 type AccountSource func(visit func(protocol.Account) error) error
 
-// ImportGenesis replaces the content of directory with the state of accounts, and returns its
+// ImportGenesis replaces the content of config.Directory with the state of accounts, and returns its
 // root. The state is durable on return; after a crash the caller imports again. Memory use is
 // proportional to the storage of the largest account, and independent of the account count.
-func ImportGenesis(directory string, accounts AccountSource) (root common.Hash, err error) {
-	if err := os.RemoveAll(directory); err != nil {
+func ImportGenesis(config Config, accounts AccountSource) (root common.Hash, err error) {
+	if err := config.FS.RemoveAll(config.Directory); err != nil {
 		return common.Hash{}, err
 	}
-	database, err := Open(directory, importCacheBytes)
+	importer, err := OpenImporter(config)
 	if err != nil {
 		return common.Hash{}, err
 	}
-	defer func() { err = errors.Join(err, database.Close()) }()
+	defer func() { err = errors.Join(err, importer.Close()) }()
 
-	writer := genesisWriter{disk: database.disk, batch: database.disk.NewBatch()}
-	defer writer.batch.Close()
-	if err := accounts(writer.writeAccount); err != nil {
+	writer := &genesisWriter{importer: importer}
+	writer.runs.SetLimit(maxConcurrentRuns)
+	if err = accounts(writer.addAccount); err == nil {
+		writer.startRun()
+	}
+	if err := cmp.Or(err, writer.runs.Wait()); err != nil {
 		return common.Hash{}, err
 	}
-	if root, err = writer.writeAccountTrie(); err != nil {
-		return common.Hash{}, err
-	}
-	if err := database.tries.AdoptSyncedState(root); err != nil {
-		return common.Hash{}, err
-	}
-	_, err = database.Sync()
-	return root, err
+	return importer.Commit(0)
 }
 
-// genesisWriter writes pathdb's flat state and trie nodes directly, as snap sync does.
+// genesisWriter converts accounts to sorted runs of records.
 type genesisWriter struct {
-	disk  ethdb.KeyValueStore
-	batch ethdb.Batch
+	importer *Importer
+	pending  []Record
+	runs     errgroup.Group
 }
 
-// writeAccount writes everything of account but its node in the account trie.
-func (w genesisWriter) writeAccount(account protocol.Account) error {
-	addressHash, codeHash := crypto.Keccak256Hash(account.Address[:]), types.EmptyCodeHash
+func (w *genesisWriter) addAccount(account protocol.Account) error {
 	if len(account.Code) > 0 {
-		codeHash = crypto.Keccak256Hash(account.Code)
-		rawdb.WriteCode(w.batch, codeHash, account.Code)
+		w.addWord(kindCode, account.Address, common.Hash{}, crypto.Keccak256Hash(account.Code), account.Code)
 	} else if account.Nonce == 0 && len(account.Storage) > 0 {
-		// A transaction could delete such an account, and go-ethereum cannot commit a storage wipe.
+		// A contract could be created at such an account, and Overlay.Finalise assumes that it has no storage.
 		return fmt.Errorf("genesis account %s has storage, but neither code nor a nonce", account.Address)
 	}
-	storageRoot, err := w.writeStorage(addressHash, account.Storage)
-	if err != nil {
-		return fmt.Errorf("genesis account %s: %w", account.Address, err)
+	if account.Balance != nil {
+		w.addWord(kindBalance, account.Address, common.Hash{}, account.Balance.Bytes32(), nil)
 	}
-	rawdb.WriteAccountSnapshot(w.batch, addressHash, types.SlimAccountRLP(types.StateAccount{
-		Nonce: account.Nonce, Balance: account.Balance, Root: storageRoot, CodeHash: codeHash[:],
-	}))
-	return w.flushBatch(importBatchBytes)
+	w.addWord(kindNonce, account.Address, common.Hash{}, abiword.FromUint(account.Nonce), nil)
+
+	slots, compareSlots := account.Storage, func(a, b protocol.StorageSlot) int { return a.Key.Cmp(b.Key) }
+	if !slices.IsSortedFunc(slots, compareSlots) {
+		slots = slices.Clone(slots)
+		slices.SortFunc(slots, compareSlots)
+	}
+	for index, slot := range slots {
+		if index > 0 && slot.Key == slots[index-1].Key {
+			return fmt.Errorf("genesis account %s lists storage key %s twice", account.Address, slot.Key)
+		}
+		w.addWord(kindStorage, account.Address, slot.Key, slot.Value, nil)
+	}
+	return nil
 }
 
-// writeStorage writes the flat slots and the storage trie of one account, and returns the trie's root.
-func (w genesisWriter) writeStorage(addressHash common.Hash, slots []protocol.StorageSlot) (common.Hash, error) {
-	if len(slots) == 0 {
-		return types.EmptyRootHash, nil
+func (w *genesisWriter) addWord(kind wordKind, address common.Address, slot, value common.Hash, code []byte) {
+	if value == (common.Hash{}) {
+		return
 	}
-	hashedSlots := make([]protocol.StorageSlot, len(slots))
-	for index := range slots {
-		hashedSlots[index] = protocol.StorageSlot{Key: crypto.Keccak256Hash(slots[index].Key[:]), Value: slots[index].Value}
+	var key wordKey
+	key.setFields(kind, &address, &slot)
+	if w.pending = append(w.pending, encodeRecord(&key, &value, code)); len(w.pending) == genesisRunRecords {
+		w.startRun()
 	}
-	slices.SortFunc(hashedSlots, func(a, b protocol.StorageSlot) int { return a.Key.Cmp(b.Key) })
+}
 
-	storageTrie := trie.NewStackTrie(func(path []byte, _ common.Hash, node []byte) {
-		rawdb.WriteStorageTrieNode(w.batch, addressHash, path, node)
+func (w *genesisWriter) startRun() {
+	records := w.pending
+	w.pending = make([]Record, 0, len(records))
+	w.runs.Go(func() error {
+		slices.SortFunc(records, func(a, b Record) int { return bytes.Compare(a.Key, b.Key) })
+		return w.importer.AddRecords(context.Background(), records)
 	})
-	for index, slot := range hashedSlots {
-		if index > 0 && slot.Key == hashedSlots[index-1].Key {
-			return common.Hash{}, fmt.Errorf("storage lists the key with Keccak-256 hash %s twice", slot.Key)
-		}
-		if slot.Value == (common.Hash{}) {
-			continue
-		}
-		value := protocol.MustEncodeRLP(common.TrimLeftZeroes(slot.Value[:]))
-		rawdb.WriteStorageSnapshot(w.batch, addressHash, slot.Key, value)
-		if err := errors.Join(storageTrie.Update(slot.Key[:], value), w.flushBatch(importBatchBytes)); err != nil {
-			return common.Hash{}, err
-		}
-	}
-	return storageTrie.Hash(), nil
-}
-
-// writeAccountTrie builds the account trie from the flat accounts, which Pebble has sorted.
-func (w genesisWriter) writeAccountTrie() (common.Hash, error) {
-	if err := w.flushBatch(0); err != nil {
-		return common.Hash{}, err
-	}
-	accountTrie := trie.NewStackTrie(func(path []byte, _ common.Hash, node []byte) {
-		rawdb.WriteAccountTrieNode(w.batch, path, node)
-	})
-	iterator := w.disk.NewIterator(rawdb.SnapshotAccountPrefix, nil)
-	defer iterator.Release()
-	for iterator.Next() {
-		account, err := types.FullAccountRLP(iterator.Value())
-		if err != nil {
-			return common.Hash{}, err
-		}
-		addressHash := iterator.Key()[len(rawdb.SnapshotAccountPrefix):]
-		if err := errors.Join(accountTrie.Update(addressHash, account), w.flushBatch(importBatchBytes)); err != nil {
-			return common.Hash{}, err
-		}
-	}
-	root := accountTrie.Hash()
-	return root, errors.Join(iterator.Error(), w.flushBatch(0))
-}
-
-// flushBatch writes the batch if it holds at least thresholdBytes.
-func (w genesisWriter) flushBatch(thresholdBytes int) error {
-	if w.batch.ValueSize() < thresholdBytes {
-		return nil
-	}
-	defer w.batch.Reset()
-	return w.batch.Write()
 }

@@ -1,91 +1,165 @@
 package state
 
 import (
+	"maps"
+	"math/big"
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
-	gethstate "github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/core/vm"
-	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/pinchain/pinchain/internal/execution/abiword"
+	"github.com/pinchain/pinchain/internal/execution/state/lthash"
 )
 
-// Snapshot is one immutable state. It is safe for concurrent use. Once the database drops the
-// state, reads fail with ErrPruned.
-type Snapshot struct {
-	database *Database
-	version  Version
-	reader   gethstate.Reader
+// Effects is what one transaction wrote, and what that result depends on.
+type Effects struct {
+	// Logs lack their position fields.
+	Logs []*types.Log
+
+	writes []entry[overlayWord]
+	// codes has the code of each non-zero code hash in writes, in order.
+	codes [][]byte
+	// readHashes has the key hash of each word that was only read.
+	readHashes []uint32
 }
 
-// OpenSnapshot returns the state at version.
-func (d *Database) OpenSnapshot(version Version) (*Snapshot, error) {
-	reader, err := d.states.Reader(version.Root)
-	if err := d.checkRead(version, err); err != nil {
-		return nil, err
+// AssumeNonce makes a transaction that has not started see nonce as that of sender, whose earlier
+// transactions may be missing from the state. Transition.ValidateEffects checks the assumption.
+func (o *Overlay) AssumeNonce(sender common.Address, nonce uint64) {
+	word := o.loadField(kindNonce, &sender)
+	word.original, word.current = abiword.FromUint(nonce), abiword.FromUint(nonce)
+}
+
+// ExtractEffects overwrites effects with those of the finalized transaction, and resets o.
+func (o *Overlay) ExtractEffects(effects *Effects) {
+	*effects = Effects{Logs: o.logs, writes: effects.writes[:0], readHashes: slices.Grow(effects.readHashes[:0], len(o.words.entries))}
+	for index := range o.words.entries {
+		accessed := &o.words.entries[index]
+		switch kind, word := accessed.key.getKind(), &accessed.value; {
+		case !kind.isPersistent():
+		case word.current != word.original:
+			effects.writes = append(effects.writes, *accessed)
+			if hasCode(accessed) {
+				effects.codes = append(effects.codes, o.codeByHash[word.current])
+			}
+		case !isCommutative(accessed):
+			effects.readHashes = append(effects.readHashes, accessed.key.hash)
+		}
 	}
-	return &Snapshot{database: d, version: version, reader: reader}, nil
+	o.Reset()
 }
 
-// Overlay is a private, mutable copy of a Snapshot. It is not safe for concurrent use.
-type Overlay struct {
-	base    *Snapshot
-	stateDB *gethstate.StateDB
+// isCommutative reports whether accessed is a balance on whose value the transaction did not depend.
+func isCommutative(accessed *entry[overlayWord]) bool {
+	return accessed.key.getKind() == kindBalance && !accessed.value.isObserved
 }
 
-// NewOverlay returns an unmodified overlay on s.
-func (s *Snapshot) NewOverlay() (*Overlay, error) {
-	stateDB, err := gethstate.NewWithReader(s.version.Root, s.database.states, s.reader)
-	if err != nil {
-		return nil, err
-	}
-	return &Overlay{base: s, stateDB: stateDB}, nil
+func hasCode(accessed *entry[overlayWord]) bool {
+	return accessed.key.getKind() == kindCode && accessed.value.current != common.Hash{}
 }
 
-// StateDB returns the accessors of o. A failed read yields a zero value, so the caller must call
-// CheckReads before it uses any result.
-func (o *Overlay) StateDB() vm.StateDB { return o.stateDB }
-
-// CheckReads returns an error if any read so far has failed.
-func (o *Overlay) CheckReads() error {
-	return o.base.database.checkRead(o.base.version, o.stateDB.Error())
-}
-
-// Transition is the overlay in which one block executes.
+// Transition accumulates the effects of one block. It and the overlays of NewOverlay belong to one goroutine.
 type Transition struct {
-	*Overlay
-	// Parent is the state before the block. Reads from it fill the cache that the transition uses.
-	Parent *Snapshot
+	parent *Snapshot
+	layer  *layer
+	reader *reader
 }
 
-// BeginTransition starts a block on the state at parent. The caller must call Release.
-func (d *Database) BeginTransition(parent Version) (*Transition, error) {
-	prefetchReader, blockReader, err := d.states.ReadersWithCacheStats(parent.Root)
-	if err := d.checkRead(parent, err); err != nil {
-		return nil, err
+// BeginTransition starts a child of s.
+func (s *Snapshot) BeginTransition() *Transition {
+	layer := newLayer()
+	return &Transition{parent: s, layer: layer, reader: s.newReader(layer)}
+}
+
+// NewOverlay returns an overlay in which each transaction sees all effects applied before its start.
+func (t *Transition) NewOverlay() *Overlay { return t.reader.newOverlay() }
+
+// Fork returns overlayCount overlays on the current state, which see no later effect, and so may run
+// in other goroutines. It is called at most once.
+func (t *Transition) Fork(overlayCount int) []*Overlay {
+	changes := &t.layer.changes
+	for index := range changes.entries {
+		changes.entries[index].value.isForked = true
 	}
-	overlay, err := (&Snapshot{database: d, version: parent, reader: blockReader}).NewOverlay()
-	if err != nil {
-		return nil, err
+	forked := t.parent.newReader(&layer{
+		changes:    table[change]{buckets: slices.Clone(changes.buckets), entries: slices.Clone(changes.entries)},
+		codeByHash: maps.Clone(t.layer.codeByHash),
+	})
+	overlays := make([]*Overlay, overlayCount)
+	for index := range overlays {
+		overlays[index] = forked.newOverlay()
 	}
-	overlay.stateDB.StartPrefetcher("chain", nil)
-	return &Transition{Overlay: overlay, Parent: &Snapshot{database: d, version: parent, reader: prefetchReader}}, nil
+	return overlays
 }
 
-// GetLogs returns the logs that a transaction emitted, without their block fields.
-func (t *Transition) GetLogs(transactionHash common.Hash) []*types.Log {
-	return t.stateDB.GetLogs(transactionHash, 0, common.Hash{}, 0)
-}
-
-// Commit adds the modified state to the database and returns its root, which must differ from
-// the root of every ancestor.
-func (t *Transition) Commit(rules params.Rules) (common.Hash, error) {
-	if err := t.CheckReads(); err != nil {
-		return common.Hash{}, err
+// ValidateEffects reports whether a transaction that was accepted in an overlay of Fork would have the
+// same effects now. cost is the balance that the transaction requires of sender. A collision of key
+// hashes can cause a false negative, but nothing causes a false positive.
+func (t *Transition) ValidateEffects(effects *Effects, sender common.Address, cost *big.Int) (bool, error) {
+	if slices.ContainsFunc(effects.readHashes, t.hasWriteSinceFork) {
+		return false, nil
 	}
-	height := t.base.version.Height + 1
-	t.base.database.recordCommit(height)
-	root, err := t.stateDB.Commit(rules, uint64(height))
-	return root, t.base.database.checkRead(t.base.version, err)
+	var current common.Hash
+	for index := range effects.writes {
+		if write := &effects.writes[index]; !isCommutative(write) {
+			if err := t.reader.readWord(&write.key, &current); err != nil || current != write.value.original {
+				return false, err
+			}
+		}
+	}
+	var balanceKey wordKey
+	balanceKey.setFields(kindBalance, &sender, &common.Hash{})
+	if err := t.reader.readWord(&balanceKey, &current); err != nil {
+		return false, err
+	}
+	return current.Big().Cmp(cost) >= 0, nil
 }
 
-// Release stops the background work of t.
-func (t *Transition) Release() { t.stateDB.StopPrefetcher() }
+func (t *Transition) hasWriteSinceFork(keyHash uint32) bool {
+	changes := &t.layer.changes
+	for link := changes.getFirstLink(keyHash); link != 0; link = changes.entries[link-1].next {
+		if changed := &changes.entries[link-1]; changed.key.hash == keyHash && !changed.value.isForked {
+			return true
+		}
+	}
+	return false
+}
+
+// ApplyEffects applies effects that come from an overlay of NewOverlay, or passed ValidateEffects.
+func (t *Transition) ApplyEffects(effects *Effects) {
+	codes := effects.codes
+	for index := range effects.writes {
+		write := &effects.writes[index]
+		changed := t.layer.changes.findValue(&write.key)
+		if changed == nil {
+			changed = t.layer.changes.insertKey(&write.key)
+			changed.previous, changed.current = write.value.original, write.value.original
+		}
+		changed.isForked = false
+		if isCommutative(write) {
+			var original, difference uint256.Int
+			addToWord(&changed.current, difference.Sub(difference.SetBytes32(write.value.current[:]), original.SetBytes32(write.value.original[:])))
+		} else {
+			changed.current = write.value.current
+		}
+		if hasCode(write) {
+			t.layer.codeByHash[changed.current], codes = codes[0], codes[1:]
+		}
+	}
+}
+
+// Commit returns the resulting state. No effect may follow.
+func (t *Transition) Commit() *Snapshot {
+	entries, sum := t.layer.changes.entries, newParallelSum(&t.parent.head.Sum)
+	for chunk := range slices.Chunk(entries, hashChunkWords) {
+		sum.startUpdate(func(accumulator *lthash.Accumulator) {
+			for index := range chunk {
+				hashChange(accumulator, &chunk[index].key, &chunk[index].value)
+			}
+		})
+	}
+	head := &headRecord{Height: t.parent.Height() + 1, Sum: *sum.waitForResult()}
+	return t.parent.database.newSnapshot(head, snapshotSource{layer: t.layer, parent: t.parent})
+}

@@ -1,0 +1,131 @@
+package state
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"unsafe"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	shardBits  = 5
+	shardCount = 1 << shardBits
+	// minShardEntries applies to a cache size of zero.
+	minShardEntries = 16
+
+	cacheEntryBytes = int64(unsafe.Sizeof(entry[cachedWord]{}))
+	// maxBucketBytes is the size of the buckets for each entry, just after a table has grown.
+	maxBucketBytes = 16
+)
+
+// cachedWord is the value of a word from firstHeight up to the last height written to the cache.
+type cachedWord struct {
+	value       common.Hash
+	firstHeight protocol.Height
+}
+
+// wordCache holds the words of the last persisted state. It serves an older state too, except for
+// the words that have changed since. It is safe for concurrent use.
+//
+// Its entries are in an anonymous mapping: pages are allocated on first use, and the garbage
+// collector neither scans them nor counts them toward its heap target. Every method keeps the
+// cache alive until it has unlocked its shard.
+type wordCache struct {
+	shards [shardCount]cacheShard
+}
+
+type cacheShard struct {
+	mutex sync.Mutex
+	// words never exceeds the capacity of its entries. Eviction is FIFO, from evictionIndex.
+	words         table[cachedWord]
+	evictionIndex int
+	// isPartial is false while a missing word is known to be zero.
+	isPartial       bool
+	lastWriteHeight protocol.Height
+	_               cpu.CacheLinePad
+}
+
+func newWordCache(maxBytes int64) (*wordCache, error) {
+	shardEntries := max(minShardEntries, maxBytes/shardCount/(cacheEntryBytes+maxBucketBytes))
+	shardBytes := int(shardEntries * cacheEntryBytes)
+	mapping, err := unix.Mmap(-1, 0, shardCount*shardBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes for the state cache: %w", shardCount*shardBytes, err)
+	}
+	cache := new(wordCache)
+	for index := range cache.shards {
+		region := mapping[index*shardBytes:][:shardBytes]
+		cache.shards[index].words.entries = unsafe.Slice((*entry[cachedWord])(unsafe.Pointer(&region[0])), shardEntries)[:0]
+	}
+	// Readers may outlive the Database. Munmap fails only for a range that is not mapped.
+	runtime.AddCleanup(cache, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
+	return cache, nil
+}
+
+func (c *wordCache) lockShard(key *wordKey) *cacheShard {
+	shard := &c.shards[key.hash>>(32-shardBits)]
+	shard.mutex.Lock()
+	return shard
+}
+
+// readWord stores the word at a persisted height in value, or returns false if it is unknown.
+func (c *wordCache) readWord(key *wordKey, height protocol.Height, value *common.Hash) bool {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	cached := shard.words.findValue(key)
+	if cached == nil {
+		*value = common.Hash{}
+		return !shard.isPartial
+	}
+	*value = cached.value
+	return cached.firstHeight <= height
+}
+
+// writeWord records a change by the block at height. Heights never decrease.
+func (c *wordCache) writeWord(key *wordKey, height protocol.Height, value *common.Hash) {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	cached := shard.words.findValue(key)
+	if cached == nil {
+		cached = shard.allocateWord(key)
+	}
+	*cached, shard.lastWriteHeight = cachedWord{*value, height}, height
+}
+
+// fillWord caches a word that was read from disk at height, unless a later block may have changed it.
+func (c *wordCache) fillWord(key *wordKey, height protocol.Height, value *common.Hash) {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	if shard.lastWriteHeight <= height && shard.words.findValue(key) == nil {
+		*shard.allocateWord(key) = cachedWord{*value, height}
+	}
+}
+
+// preloadWord adds a word of the initial state, before any concurrent use. Once it returns false,
+// the cache is full and expects no further word.
+func (c *wordCache) preloadWord(key *wordKey, value *common.Hash) bool {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	*shard.allocateWord(key) = cachedWord{value: *value}
+	if shard.isPartial {
+		for index := range c.shards {
+			c.shards[index].isPartial = true
+		}
+	}
+	return !shard.isPartial
+}
+
+func (s *cacheShard) allocateWord(key *wordKey) *cachedWord {
+	if len(s.words.entries) < cap(s.words.entries) {
+		return s.words.insertKey(key)
+	}
+	index := s.evictionIndex
+	s.isPartial, s.evictionIndex = true, (index+1)%len(s.words.entries)
+	return s.words.replaceKey(index, key)
+}
