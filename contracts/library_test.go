@@ -1,6 +1,7 @@
 package contracts_test
 
 import (
+	"math/big"
 	"slices"
 	"strings"
 	"testing"
@@ -130,6 +131,33 @@ func TestSumSpendableCountsOnlyUnspentDeepAndMatureOutputs(t *testing.T) {
 	f.requireRevert(t, "BatchTooLargeForMask", library.PackSumSpendable(make([]byte, 257*36), 0))
 	_, err := f.callLibrary(t, library.PackSumSpendable(make([]byte, 37), 0))
 	require.Error(t, err)
+}
+
+func TestSumStoredSpendableClassifiesEverySubset(t *testing.T) {
+	f := newFixture(t)
+	outpoints := f.mineOutputs()
+	candidates := f.computeAnswers(t, append(outpoints, outpoints[0]))
+	for _, minConfirmations := range []*big.Int{big.NewInt(0), big.NewInt(3), big.NewInt(4), new(big.Int).Lsh(big.NewInt(1), 160)} {
+		for subset := range 1 << len(candidates.ids) {
+			var (
+				ids                         [][32]byte
+				expectedValue, expectedMask uint64
+			)
+			for index, output := range candidates.outputs {
+				if subset>>index&1 == 0 {
+					continue
+				}
+				if output.Status == external.StatusUnspent && !output.Coinbase && minConfirmations.Cmp(big.NewInt(int64(output.Confirmations))) <= 0 {
+					expectedValue += output.Value
+				} else {
+					expectedMask |= 1 << len(ids)
+				}
+				ids = append(ids, candidates.ids[index])
+			}
+			sum := readLibrary(t, f, library.PackSumStoredSpendable(ids, minConfirmations), library.UnpackSumStoredSpendable)
+			require.Equal(t, []uint64{expectedValue, expectedMask}, []uint64{sum.Value.Uint64(), sum.Mask.Uint64()}, "subset %b", subset)
+		}
+	}
 }
 
 func TestSpendStateOutlastsTheSpentWindow(t *testing.T) {

@@ -75,8 +75,34 @@ library OutputBatches {
         OutputBatch memory batch,
         uint256 minConfirmations
     ) internal pure returns (uint256 value, uint256 excludedMask) {
-        bytes32[] memory words = batch.words;
-        if (words.length > 2 * 256) revert BatchTooLargeForMask(getCount(batch));
+        if (batch.words.length > 2 * 256) revert BatchTooLargeForMask(getCount(batch));
+        return sumSpendableWords(batch.words, minConfirmations);
+    }
+
+    /// @dev `sumSpendable` on the words of a batch. It allocates no memory.
+    function sumSpendableWords(
+        bytes32[] memory words,
+        uint256 minConfirmations
+    ) internal pure returns (uint256 value, uint256 excludedMask) {
+        uint256 unspent = uint256(IExternalChain.Status.UNSPENT);
+        uint256 differenceBits;
+        assembly ("memory-safe") {
+            // A summary exceeds this by less than 2^128 only if it is unspent, deep enough and no coinbase.
+            let leastSummary := or(shl(160, unspent), shl(96, minConfirmations))
+            let end := sub(words, 32)
+            for { let cursor := add(end, shl(5, mload(words))) } gt(cursor, end) { cursor := sub(cursor, 64) } {
+                let summary := mload(cursor)
+                differenceBits := or(differenceBits, sub(summary, leastSummary))
+                value := add(value, shr(192, shl(192, summary)))
+            }
+        }
+        if ((differenceBits >> 128) | (minConfirmations >> 32) != 0) return _classifyOutputs(words, minConfirmations);
+    }
+
+    function _classifyOutputs(
+        bytes32[] memory words,
+        uint256 minConfirmations
+    ) private pure returns (uint256 value, uint256 excludedMask) {
         uint256 unspent = uint256(IExternalChain.Status.UNSPENT);
         assembly ("memory-safe") {
             let start := add(words, 32)

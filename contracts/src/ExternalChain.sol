@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Bytes} from "@openzeppelin/contracts/utils/Bytes.sol";
 
-import {OutputBatch, UnspentBatch} from "./ExternalBatches.sol";
+import {OutputBatch, OutputBatches, UnspentBatch} from "./ExternalBatches.sol";
 import {EXTERNAL_CHAIN, IExternalChain} from "./IExternalChain.sol";
 
 /// @notice Typed batch queries, permanent spent answers and Merkle proofs. For single queries,
@@ -66,6 +66,38 @@ library ExternalChain {
             }
         }
         return getOutputsById(outputIds);
+    }
+
+    /// @notice `getStoredOutputs(storedIds, count).sumSpendable(minConfirmations)`, but faster. It
+    /// allocates no memory, so its cost does not grow when a loop calls it.
+    function sumStoredSpendable(
+        bytes32[256] storage storedIds,
+        uint8 count,
+        uint256 minConfirmations
+    ) internal view returns (uint256 value, uint256 excludedMask) {
+        (address precompile, bytes4 selector) = (address(EXTERNAL_CHAIN), IExternalChain.getOutputByIdBatch.selector);
+        uint256 idCount = count;
+        bytes32[] memory words;
+        assembly ("memory-safe") {
+            // The input and then the reply use the memory above the free memory pointer.
+            let buffer := mload(0x40)
+            mstore(buffer, selector)
+            mstore(add(buffer, 4), 32)
+            mstore(add(buffer, 36), idCount)
+            let slot := storedIds.slot
+            let end := add(add(buffer, 68), shl(5, idCount))
+            for { let cursor := add(buffer, 68) } lt(cursor, end) { cursor := add(cursor, 32) } {
+                mstore(cursor, sload(slot))
+                slot := add(slot, 1)
+            }
+            if iszero(staticcall(gas(), precompile, buffer, sub(end, buffer), 0, 0)) {
+                returndatacopy(buffer, 0, returndatasize())
+                revert(buffer, returndatasize())
+            }
+            returndatacopy(buffer, 32, sub(returndatasize(), 32))
+            words := buffer
+        }
+        return OutputBatches.sumSpendableWords(words, minConfirmations);
     }
 
     /// @notice `getOutput` for each of `outpoints`, in one call.

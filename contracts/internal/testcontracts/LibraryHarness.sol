@@ -8,6 +8,8 @@ import {EXTERNAL_CHAIN, IExternalChain} from "../../src/IExternalChain.sol";
 
 /// @notice Exposes the internal functions of the libraries to the Go tests.
 contract LibraryHarness {
+    bytes32[256] private _storedIds;
+
     function getOutputs(ExternalChain.Outpoint[] calldata keys) external view returns (IExternalChain.Output[] memory) {
         return _unpackOutputs(ExternalChain.getOutputs(keys));
     }
@@ -18,6 +20,20 @@ contract LibraryHarness {
 
     function sumSpendable(bytes calldata outpoints, uint32 minConfirmations) external view returns (uint256 value, uint256 mask) {
         return ExternalChain.getPackedOutputs(outpoints).sumSpendable(minConfirmations);
+    }
+
+    function sumStoredSpendable(
+        bytes32[] calldata outputIds,
+        uint256 minConfirmations
+    ) external returns (uint256 value, uint256 mask) {
+        uint8 count = uint8(outputIds.length);
+        for (uint256 index; index < count; ++index) {
+            _storedIds[index] = outputIds[index];
+        }
+        (value, mask) = ExternalChain.sumStoredSpendable(_storedIds, count, minConfirmations);
+        OutputBatch memory batch = ExternalChain.getStoredOutputs(_storedIds, count);
+        (uint256 batchValue, uint256 batchMask) = batch.sumSpendable(minConfirmations);
+        assert(value == batchValue && mask == batchMask);
     }
 
     function checkUnspent(bytes32[] calldata outputIds, uint32 readCount) external view returns (bool[] memory answers) {

@@ -1,7 +1,6 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {OutputBatch} from "../ExternalBatches.sol";
 import {ExternalChain} from "../ExternalChain.sol";
 import {LendDebt} from "./LendDebt.sol";
 import {MIN_CONFIRMATIONS} from "./LendTypes.sol";
@@ -53,8 +52,11 @@ abstract contract LendCollateral is LendDebt {
     function _queryCollateral(Position storage position) internal view returns (uint64, uint256) {
         uint8 depositCount = position.depositCount;
         if (depositCount == 0) return (0, 0);
-        OutputBatch memory outputs = ExternalChain.getStoredOutputs(position.outputIds, depositCount);
-        (uint256 collateral, uint256 impairedMask) = outputs.sumSpendable(MIN_CONFIRMATIONS);
+        (uint256 collateral, uint256 impairedMask) = ExternalChain.sumStoredSpendable(
+            position.outputIds,
+            depositCount,
+            MIN_CONFIRMATIONS
+        );
         // 32 credited values of 56 bits fit in 64 bits.
         return (uint64(collateral), impairedMask);
     }

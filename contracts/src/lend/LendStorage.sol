@@ -9,15 +9,16 @@ import {DepositState, RiskParameters} from "./LendTypes.sol";
 /// @dev An upgrade may only append variables. The initializer version is the layout's version.
 abstract contract LendStorage {
     /// @dev A recheck reads the first slot, and one slot for each deposit. Values come from the precompile.
+    /// The debt has its own slot, so that loans and repayments do not conflict with parallel audits.
     struct Position {
-        /// The debt when it was last changed, and `_getCumulativeRate()` at that time.
-        uint128 principal;
-        uint64 cumulativeRate;
         /// Bit `index` is set while `outputIds[index]` is recorded as IMPAIRED.
         uint32 impairedMask;
         uint8 depositCount;
         /// In the form of `ExternalChain.getStoredOutputs`. At most MAX_POSITION_DEPOSITS are in use.
         bytes32[256] outputIds;
+        /// The debt when it was last changed, and `_getCumulativeRate()` at that time.
+        uint128 principal;
+        uint64 cumulativeRate;
     }
 
     /// @dev One slot that is written once and never deleted, so an output is credited once.
