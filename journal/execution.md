@@ -1,5 +1,7 @@
 # Execution on go-ethereum's state: durability, speculation and gas
 
+`flat-state.md` and `parallel-execution.md` describe the design that replaced this one.
+
 ## Problem
 The first version executes on stock `state.StateDB`, pathdb and Pebble. It is the baseline for a later state layer, so it must be
 configured fairly. It also has duties that go-ethereum does not: a bounded rewind after a crash (the observer prunes below the pin of the

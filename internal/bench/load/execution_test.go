@@ -56,10 +56,12 @@ func newMapView(data *dataset.Dataset, pin external.BlockRef) *mapView {
 }
 
 func (v *mapView) WaitView(context.Context, chainhash.Hash) (external.View, error) { return v, nil }
-func (v *mapView) GetView(chainhash.Hash) (external.View, error) { return v, nil }
-func (v *mapView) GetHeader(external.Height) (wire.BlockHeader, bool) { return wire.BlockHeader{}, true }
+func (v *mapView) GetView(chainhash.Hash) (external.View, error)                   { return v, nil }
+func (v *mapView) GetHeader(external.Height) (wire.BlockHeader, bool) {
+	return wire.BlockHeader{}, true
+}
 func (v *mapView) Pin() external.BlockRef { return v.pin }
-func (v *mapView) Release() {}
+func (v *mapView) Release()               {}
 
 func (v *mapView) GetOutput(outpoint wire.OutPoint) (external.Output, error) {
 	return v.outputs[external.NewOutputID(outpoint)], nil
