@@ -202,9 +202,11 @@ func (r *faultRun) addEvidence(name string, count int) {
 
 // countIf adds 1 to the evidence name if condition holds, and otherwise 0.
 func (r *faultRun) countIf(name string, condition bool) {
-	if r.addEvidence(name, 0); condition {
-		r.addEvidence(name, 1)
+	count := 0
+	if condition {
+		count = 1
 	}
+	r.addEvidence(name, count)
 }
 
 func (r *faultRun) addError(err error) {

@@ -77,30 +77,40 @@ func (a *reorg) applyToChain(ctx context.Context, run *faultRun) error {
 	if a.Anchors == dropped {
 		request.DropOrphaned |= ledger.Anchors
 	}
-	result, err := run.Simulator.Reorg(ctx, request)
+	replaceBranch := func() (powsim.ReorgResult, error) { return run.Simulator.Reorg(ctx, request) }
+	result, err := run.observeReorg(ctx, replaceBranch, a.Payments)
+	if err := cmp.Or(err, run.waitForEnd(ctx)); err != nil || run.Duration.Duration == 0 {
+		return err
+	}
+	restoreBranch := func() (powsim.ReorgResult, error) { return run.Simulator.RestoreBranch(ctx, result.OldTip.Hash) }
+	_, err = run.observeReorg(ctx, restoreBranch, remined)
+	return err
+}
+
+// observeReorg counts what the local chain records from before inject until the pin has followed.
+func (r *faultRun) observeReorg(ctx context.Context, inject func() (powsim.ReorgResult, error), paymentFate fate) (powsim.ReorgResult, error) {
+	var before Evidence
+	if err := r.queryNetwork(ctx, func(ctx context.Context, node *client.Client, _ pinapi.NodeStatus) (err error) {
+		before, err = countEvents(ctx, node)
+		return err
+	}); err != nil {
+		return powsim.ReorgResult{}, err
+	}
+	result, err := inject()
 	if err != nil {
-		return err
+		return result, err
 	}
-	if err := run.completeReorg(ctx, result, a.Payments); err != nil || run.Duration.Duration == 0 {
-		return err
-	}
-	if err := run.waitForEnd(ctx); err != nil {
-		return err
-	}
-	if result, err = run.Simulator.RestoreBranch(ctx, result.OldTip.Hash); err != nil {
-		return err
-	}
-	return run.completeReorg(ctx, result, remined)
+	return result, r.completeReorg(ctx, result, paymentFate, before)
 }
 
 // orphanedBranch is what a reorg removed.
 type orphanedBranch struct {
-	blockHashes, anchorTxids map[chainhash.Hash]bool
-	payments                 []*btcutil.Tx
+	blockHashes map[chainhash.Hash]bool
+	payments    []*btcutil.Tx
 }
 
 // completeReorg replaces the orphaned payments if that is their fate, and collects the evidence.
-func (r *faultRun) completeReorg(ctx context.Context, result powsim.ReorgResult, paymentFate fate) error {
+func (r *faultRun) completeReorg(ctx context.Context, result powsim.ReorgResult, paymentFate fate, before Evidence) error {
 	orphaned, err := r.readOrphanedBranch(ctx, result)
 	if err != nil {
 		return err
@@ -120,12 +130,20 @@ func (r *faultRun) completeReorg(ctx context.Context, result powsim.ReorgResult,
 		if status.Pin.Height <= uint32(result.ForkPoint.Height) || orphaned.blockHashes[external.FromDisplayOrder(status.Pin.Hash)] {
 			return fmt.Errorf("the pin at height %d is not on the branch of %s", status.Pin.Height, result.NewTip)
 		}
-		return r.countEvents(ctx, node, orphaned)
+		after, err := countEvents(ctx, node)
+		if err != nil {
+			return err
+		}
+		for name, count := range after {
+			r.addEvidence(name, count-before[name])
+		}
+		r.addEvidence(pinnedBranchCount, 1)
+		return nil
 	})
 }
 
 func (r *faultRun) readOrphanedBranch(ctx context.Context, result powsim.ReorgResult) (*orphanedBranch, error) {
-	orphaned := &orphanedBranch{blockHashes: make(map[chainhash.Hash]bool), anchorTxids: make(map[chainhash.Hash]bool)}
+	orphaned := &orphanedBranch{blockHashes: make(map[chainhash.Hash]bool)}
 	headers, err := r.Simulator.GetHeaders(ctx, result.OldTip.Hash, result.ForkPoint.Height+1)
 	if err != nil {
 		return nil, err
@@ -144,15 +162,13 @@ func (r *faultRun) readOrphanedBranch(ctx context.Context, result powsim.ReorgRe
 		orphaned.blockHashes[header.BlockHash()] = true
 		r.addEvidence(removedTransactionCount, len(block.Transactions))
 		for _, transaction := range prefix.Transactions[1:] {
-			if ledger.Anchors.Contains(transaction) {
-				orphaned.anchorTxids[*transaction.Hash()] = true
-			} else {
+			r.countIf(orphanedAnchorCount, ledger.Anchors.Contains(transaction))
+			if ledger.Payments.Contains(transaction) {
 				orphaned.payments = append(orphaned.payments, transaction)
 			}
 		}
 	}
 	r.addEvidence(removedBlockCount, len(headers))
-	r.addEvidence(orphanedAnchorCount, len(orphaned.anchorTxids))
 	return orphaned, nil
 }
 
@@ -187,23 +203,15 @@ func (r *faultRun) countOrphanedCredits(ctx context.Context, node *client.Client
 	}
 }
 
-// countEvents reads what the local chain recorded about the loss of orphaned.
-func (r *faultRun) countEvents(ctx context.Context, node *client.Client, orphaned *orphanedBranch) error {
+// countEvents returns the totals since genesis.
+func countEvents(ctx context.Context, node *client.Client) (Evidence, error) {
 	events, eventErr := listAllPages(ctx, node.GetReorgs)
 	anchors, anchorErr := listAllPages(ctx, node.GetAnchors)
-	if err := cmp.Or(eventErr, anchorErr); err != nil {
-		return err
-	}
-	events = slices.DeleteFunc(events, func(event pinapi.Reorg) bool {
-		return !orphaned.blockHashes[external.FromDisplayOrder(event.OldPin.Hash)]
-	})
-	r.addEvidence(pinnedBranchCount, 1)
-	r.addEvidence(reorgEventCount, len(events))
-	r.addEvidence(deepEventCount, len(slices.DeleteFunc(events, func(event pinapi.Reorg) bool { return !event.Deep })))
-	r.addEvidence(orphanedDeepAnchorCount, len(slices.DeleteFunc(anchors, func(anchor pinapi.Anchor) bool {
-		return !anchor.Orphaned || !orphaned.anchorTxids[external.FromDisplayOrder(anchor.Txid)]
-	})))
-	return nil
+	return Evidence{
+		reorgEventCount:         len(events),
+		deepEventCount:          len(slices.DeleteFunc(events, func(event pinapi.Reorg) bool { return !event.Deep })),
+		orphanedDeepAnchorCount: len(slices.DeleteFunc(anchors, func(anchor pinapi.Anchor) bool { return !anchor.Orphaned })),
+	}, cmp.Or(eventErr, anchorErr)
 }
 
 func listAllPages[Element any](ctx context.Context, getPage func(ctx context.Context, firstIndex, count uint64) ([]Element, error)) ([]Element, error) {
