@@ -11,12 +11,14 @@ demo: build
 # The end-to-end tests start whole networks, so they run after the other packages, not beside them.
 test:
 	go test -race -timeout 30m $$(go list ./... | grep -v /test/)
+	go test -C experiments -timeout 30m ./...
 	go test -count 1 -timeout 50m -p 1 ./test/...
 
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
 	go mod tidy -diff
+	cd experiments && go vet ./... && ../$(GOLANGCI_LINT) run ./... && go mod tidy -diff
 
 # The two contract targets need Node.js.
 contracts: contracts/node_modules

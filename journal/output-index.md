@@ -1,5 +1,7 @@
 # The output index on Pebble
 
+Sorted shards later replaced Pebble as the base: see [output-index-shards.md](output-index-shards.md). The command below runs at the tag `baseline`.
+
 ## Problem
 
 Execution needs an immutable view at any recent pin, over 40 million outputs, while blocks of 16,000 records arrive every

@@ -70,7 +70,7 @@ func compileBatchQuery(pushID *program.Program) []byte {
 func indexOutputs(b *testing.B, chain *externaltest.Chain) (viewsFunc, *externaltest.Block, [][32]byte) {
 	headers := headertree.New(chain.Params)
 	index, err := outputindex.Open(outputindex.Config{
-		Directory: b.TempDir(), CacheBytes: benchmarkCacheBytes, SpentWindow: 1024, Params: chain.Params, Headers: headers, Logger: slog.New(slog.DiscardHandler),
+		Directory: b.TempDir(), SpentWindow: 1024, Params: chain.Params, Headers: headers, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, index.Close()) })

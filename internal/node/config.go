@@ -59,7 +59,6 @@ type RPCConfig struct {
 
 // CacheConfig caps the database caches. They grow on demand.
 type CacheConfig struct {
-	IndexMiB uint32 `toml:"index_mib"`
 	StateMiB uint32 `toml:"state_mib"`
 }
 
@@ -72,7 +71,7 @@ func DefaultConfig() Config {
 		DerivedDirectory: "derived",
 		Consensus:        ConsensusConfig{BlockInterval: configfile.Duration{Duration: 200 * time.Millisecond}},
 		RPC:              RPCConfig{ListenAddress: rpc.DefaultListenAddress},
-		Cache:            CacheConfig{IndexMiB: 4096, StateMiB: 2048},
+		Cache:            CacheConfig{StateMiB: 2048},
 		Anchor:           publisher.DefaultSettings(),
 	}
 }

@@ -30,8 +30,8 @@ func (c Config) BuildObserverConfig(network *protocol.Network, logger *slog.Logg
 	return observer.Config{
 		Params: network.ExternalParams, SpentWindow: network.External.SpentWindow, GenesisPin: network.External.Pin(),
 		Directory: c.GetExternalDirectory(), Archive: c.External.Archive,
-		IndexDirectory: c.getIndexDirectory(), IndexCacheBytes: int64(c.Cache.IndexMiB) << 20,
-		Peers: c.External.Peers, Name: c.Name, Logger: logger,
+		IndexDirectory: c.getIndexDirectory(),
+		Peers:          c.External.Peers, Name: c.Name, Logger: logger,
 	}
 }
 

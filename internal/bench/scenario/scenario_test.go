@@ -54,12 +54,12 @@ func TestPhasesInheritTheLoadAndShapeTheRate(t *testing.T) {
 
 func TestAssignmentsOverrideTheFile(t *testing.T) {
 	s := scenariotest.ParseScenario(t, "\ufeff"+phasedScenario,
-		"duration=1m", " phase.0.load.rate = 1_000", "load.clients.failover=false", `transport="http"`, "node.cache.index_mib=64")
+		"duration=1m", " phase.0.load.rate = 1_000", "load.clients.failover=false", `transport="http"`, "node.cache.state_mib=64")
 	require.Equal(t, time.Minute, s.Duration.Duration)
 	require.Equal(t, 1000.0, s.ListStages()[2].Rate)
 	require.False(t, s.ListStages()[2].Clients.Failover)
 	require.Equal(t, "http", s.Transport)
-	require.Equal(t, map[string]any{"cache": map[string]any{"index_mib": int64(64)}}, s.Node)
+	require.Equal(t, map[string]any{"cache": map[string]any{"state_mib": int64(64)}}, s.Node)
 }
 
 func TestInvalidValuesAreNamed(t *testing.T) {

@@ -41,14 +41,13 @@ func newHarness(t *testing.T, peerCount int) *harness {
 	chain := externaltest.NewChain(testSpentWindow)
 	h := &harness{t: t, chain: chain, base: chain.MineEmptyBlocks(chain.Genesis, 110), filesystem: vfs.NewCrashableMem()}
 	h.nextConfig = Config{
-		Params:          chain.Params,
-		Directory:       "/external",
-		IndexDirectory:  t.TempDir(),
-		IndexCacheBytes: 8 << 20,
-		Name:            "validator-3",
-		SpentWindow:     testSpentWindow,
-		GenesisPin:      h.base.Ref,
-		Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Params:         chain.Params,
+		Directory:      "/external",
+		IndexDirectory: t.TempDir(),
+		Name:           "validator-3",
+		SpentWindow:    testSpentWindow,
+		GenesisPin:     h.base.Ref,
+		Logger:         slog.New(slog.NewTextHandler(t.Output(), nil)),
 		FetchFromValidators: func(context.Context, chainhash.Hash) ([]byte, error) {
 			return nil, errkind.ErrUnavailable
 		},

@@ -48,8 +48,7 @@ type Config struct {
 	// headers and bodies in place, verifies them again, and indexes only the chains of pins.
 	ReplayDirectory string
 	// IndexDirectory holds the output index, which can be recomputed.
-	IndexDirectory  string
-	IndexCacheBytes int64
+	IndexDirectory string
 	// Peers has the host:port of each external peer. The observer dials no other address.
 	Peers []string
 	// Name is the comment in the BIP 14 user agent.
@@ -133,7 +132,6 @@ func (o *Observer) load() error {
 	}
 	o.index, err = outputindex.Open(outputindex.Config{
 		Directory:   o.config.IndexDirectory,
-		CacheBytes:  o.config.IndexCacheBytes,
 		SpentWindow: o.config.SpentWindow,
 		Params:      o.config.Params,
 		Headers:     o.Headers(),

@@ -13,8 +13,7 @@ type catalog struct {
 	// generations has more than one element only during and shortly after a rebuild.
 	generations []generation
 	// nextBranch exceeds every id ever committed, so the records of a dropped branch stay invisible.
-	nextBranch      recordstore.BranchID
-	prunedPartition int
+	nextBranch recordstore.BranchID
 }
 
 // generation is a tree of branches that starts at height 1. Generations share no records.
@@ -101,17 +100,15 @@ func (c catalog) dropGenerations(shouldDrop func(generation) bool) catalog {
 	return c
 }
 
-// raiseFloors returns c with each floor as close to target as the generation's blocks reach, and
-// reports whether any floor rose.
-func (c catalog) raiseFloors(target *headertree.Node) (catalog, bool) {
-	raised := false
+// raiseFloors returns c with each floor as close to target as the generation's blocks reach.
+func (c catalog) raiseFloors(target *headertree.Node) catalog {
 	c.generations = slices.Clone(c.generations)
 	for index, candidate := range c.generations {
 		if floor := candidate.findFork(target); floor.Height() > candidate.floor.Height() {
-			c.generations[index], raised = candidate.raiseFloor(floor), true
+			c.generations[index] = candidate.raiseFloor(floor)
 		}
 	}
-	return c, raised
+	return c
 }
 
 func (g generation) hasBlock(node *headertree.Node) bool {

@@ -17,10 +17,9 @@ const catalogFormatVersion = 1
 
 // storedCatalog is the store's metadata. It mirrors catalog, with hashes in place of nodes.
 type storedCatalog struct {
-	FormatVersion   int                  `json:"format_version"`
-	Generations     []storedGeneration   `json:"generations"`
-	NextBranch      recordstore.BranchID `json:"next_branch"`
-	PrunedPartition uint8                `json:"pruned_partition"`
+	FormatVersion int                  `json:"format_version"`
+	Generations   []storedGeneration   `json:"generations"`
+	NextBranch    recordstore.BranchID `json:"next_branch"`
 }
 
 type storedGeneration struct {
@@ -37,9 +36,8 @@ type storedBranch struct {
 
 func encodeCatalog(source catalog) ([]byte, error) {
 	stored := storedCatalog{
-		FormatVersion:   catalogFormatVersion,
-		NextBranch:      source.nextBranch,
-		PrunedPartition: uint8(source.prunedPartition),
+		FormatVersion: catalogFormatVersion,
+		NextBranch:    source.nextBranch,
 	}
 	for _, entry := range source.generations {
 		encoded := storedGeneration{Floor: entry.floor.Hash(), ExpiryHeight: entry.expiryHeight}
@@ -68,7 +66,7 @@ func decodeCatalog(metadata []byte, config Config) (catalog, error) {
 	if stored.FormatVersion != catalogFormatVersion {
 		return catalog{}, fmt.Errorf("the catalog has format_version %d, expected %d", stored.FormatVersion, catalogFormatVersion)
 	}
-	result := catalog{nextBranch: stored.NextBranch, prunedPartition: int(stored.PrunedPartition)}
+	result := catalog{nextBranch: stored.NextBranch}
 	for _, encoded := range stored.Generations {
 		decoded, err := encoded.resolveHeaders(config.Headers)
 		if err != nil {

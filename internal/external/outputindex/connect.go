@@ -2,6 +2,7 @@ package outputindex
 
 import (
 	"crypto/sha256"
+	"sync"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
@@ -26,13 +27,19 @@ func buildDelta(parent *reader, node *headertree.Node, block *btcutil.Block, mod
 			return nil, err
 		}
 	}
-	return newDelta(node, effects.writes), nil
+	result, child := newDelta(parent, node, effects.writes), *parent
+	child.setDeltas(append([]*delta{result}, parent.deltas...))
+	summaries, err := child.listChangedSummaries()
+	if err != nil || len(summaries) == 0 {
+		return result, err
+	}
+	return newDelta(parent, node, append(effects.writes, summaries...)), nil
 }
 
 // blockEffects is what a block does to the output set. The first transaction is the coinbase,
 // whatever it contains, and its inputs are ignored.
 type blockEffects struct {
-	// writes holds the created outputs in block order, then the older outputs that the block spent.
+	// writes holds the created outputs and summaries in block order, then the older outputs that the block spent.
 	writes       []recordstore.Record
 	createdCount int
 	// inputs holds the output that each input spent, in block order, or nil if it was not spendable.
@@ -41,7 +48,10 @@ type blockEffects struct {
 
 func applyBlock(parent *reader, height external.Height, block *btcutil.Block) (*blockEffects, error) {
 	effects, olderInputs := createOutputs(height, block)
+	var hashing sync.WaitGroup
+	hashing.Go(func() { hashScripts(block, effects.writes) })
 	olderRecords, err := effects.resolveOlderInputs(parent, olderInputs)
+	hashing.Wait()
 	if err != nil {
 		return nil, err
 	}
@@ -67,13 +77,16 @@ type olderInput struct {
 	index int
 }
 
-// createOutputs records the outputs of block, links the inputs that name them, and returns the
-// other inputs.
+// createOutputs records the outputs of block without their script hashes, links the inputs that name
+// them, and returns the other inputs.
 func createOutputs(height external.Height, block *btcutil.Block) (*blockEffects, []olderInput) {
 	inputCount, outputCount := 0, 0
 	for _, transaction := range block.MsgBlock().Transactions {
 		inputCount += len(transaction.TxIn)
 		outputCount += len(transaction.TxOut)
+		if needsSummary(transaction) {
+			outputCount++
+		}
 	}
 	effects := &blockEffects{
 		// inputs points into writes, which must never be reallocated.
@@ -101,25 +114,39 @@ func createOutputs(height external.Height, block *btcutil.Block) (*blockEffects,
 		start := len(effects.writes)
 		effects.writes = appendOutputRecords(effects.writes, transaction, height, coinbase)
 		created[*transaction.Hash()] = effects.writes[start:]
+		if needsSummary(transaction.MsgTx()) {
+			effects.writes = append(effects.writes, newSummary(effects.writes[start:]))
+		}
 	}
 	return effects, olderInputs
 }
 
 func appendOutputRecords(records []recordstore.Record, transaction *btcutil.Tx, height external.Height, coinbase bool) []recordstore.Record {
-	txid := *transaction.Hash()
-	_, suffix := splitTxid(txid)
+	firstID, suffix := external.NewOutputID(wire.OutPoint{Hash: *transaction.Hash()}), getTxidSuffix(transaction.Hash())
 	for vout, output := range transaction.MsgTx().TxOut {
 		records = append(records, recordstore.Record{
-			ID:          external.NewOutputID(wire.OutPoint{Hash: txid, Index: uint32(vout)}),
+			ID:          replaceVout(firstID, uint32(vout)),
 			TxidSuffix:  suffix,
-			ScriptHash:  sha256.Sum256(output.PkScript),
 			Value:       uint64(max(output.Value, 0)),
 			Height:      height,
 			Coinbase:    coinbase,
 			Unspendable: isScriptUnspendable(output.PkScript),
+			HasSummary:  needsSummary(transaction.MsgTx()),
 		})
 	}
 	return records
+}
+
+// hashScripts completes the records that createOutputs made.
+func hashScripts(block *btcutil.Block, records []recordstore.Record) {
+	for _, transaction := range block.MsgBlock().Transactions {
+		for vout, output := range transaction.TxOut {
+			records[vout].ScriptHash = sha256.Sum256(output.PkScript)
+		}
+		if records = records[len(transaction.TxOut):]; needsSummary(transaction) {
+			records = records[1:]
+		}
+	}
 }
 
 // isScriptUnspendable differs from txscript.IsUnspendable, which also includes scripts that do not parse.
@@ -142,7 +169,7 @@ func (e *blockEffects) resolveOlderInputs(parent *reader, inputs []olderInput) (
 	}
 	for _, input := range inputs {
 		record := &records[positions[input.outpoint]]
-		if _, suffix := splitTxid(input.outpoint.Hash); record.TxidSuffix == suffix {
+		if record.TxidSuffix == getTxidSuffix(&input.outpoint.Hash) && !isSummary(record) {
 			e.inputs[input.index] = record
 		}
 	}

@@ -1,8 +1,6 @@
 package outputindex
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -12,120 +10,79 @@ import (
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 )
 
+// blocksPerGroup is the number of consecutive heights whose deltas a lookup skips with one probe.
+const blocksPerGroup = 16
+
 // delta holds the records that one block created or spent. It is immutable.
 type delta struct {
-	node *headertree.Node
+	filter txidFilter
 	// records are in strictly ascending order of recordstore.CompareRecords.
 	records []recordstore.Record
-	filter  txidFilter
+	// bucketStarts[i] is the index of the first record for which getBucket is at least i.
+	bucketStarts []uint32
+	// groupFilter also has the txids of the ancestors in the block's group that were deltas when it
+	// was connected. groupDepth is their number.
+	groupFilter txidFilter
+	groupDepth  int
+	node        *headertree.Node
 }
 
-// newDelta returns the delta of writes. Among writes with equal ID and Height, the last one wins.
-func newDelta(node *headertree.Node, writes []recordstore.Record) *delta {
-	result := &delta{node: node, records: sortRecords(writes), filter: newTxidFilter(len(writes))}
-	result.records = slices.CompactFunc(result.records, func(a, b recordstore.Record) bool {
-		return a.ID == b.ID && a.Height == b.Height
-	})
-	for index := range result.records {
-		result.filter.addTxid(result.records[index].ID[:])
+// newDelta returns the delta of writes, for a child of the block that parent reads. Among writes
+// with equal ID and Height, the last one wins.
+func newDelta(parent *reader, node *headertree.Node, writes []recordstore.Record) *delta {
+	sorted := sortRecords([][]recordstore.Record{writes})
+	result := &delta{
+		node:         node,
+		records:      make([]recordstore.Record, len(sorted)),
+		bucketStarts: make([]uint32, len(sorted)+2),
+		filter:       make(txidFilter, getFilterLength(len(sorted))),
 	}
+	for index, record := range sorted {
+		result.records[index] = *record
+		result.bucketStarts[result.getBucket(&record.ID)+1]++
+	}
+	for bucket, start := range result.bucketStarts[:len(result.bucketStarts)-1] {
+		result.bucketStarts[bucket+1] += start
+	}
+	result.filter.addRecords(result.records)
+
+	var group deltaGroup
+	if len(parent.groups) > 0 && node.Height()%blocksPerGroup != 0 {
+		group = parent.groups[0]
+	}
+	if length := blocksPerGroup * len(result.filter); length <= len(group.filter) {
+		result.groupFilter = slices.Clone(group.filter)
+	} else {
+		result.groupFilter = make(txidFilter, length)
+		for _, ancestor := range group.deltas {
+			result.groupFilter.addRecords(ancestor.records)
+		}
+	}
+	result.groupFilter.addRecords(result.records)
+	result.groupDepth = len(group.deltas)
 	return result
 }
 
-// sortRecords returns a sorted copy of records, with equal ones in reverse order. It sorts the
-// integers | first 4 bytes of the ID | index |, and compares records only to break ties.
-func sortRecords(records []recordstore.Record) []recordstore.Record {
-	keys := make([]uint64, len(records))
-	for index := range records {
-		keys[index] = uint64(binary.BigEndian.Uint32(records[index].ID[:]))<<32 | uint64(index)
-	}
-	slices.Sort(keys)
-	for start, end := 0, 0; start < len(keys); start = end {
-		for end < len(keys) && keys[end]>>32 == keys[start]>>32 {
-			end++
-		}
-		slices.SortFunc(keys[start:end], func(a, b uint64) int {
-			return cmp.Or(recordstore.CompareRecords(&records[uint32(a)], &records[uint32(b)]), cmp.Compare(b, a))
-		})
-	}
-	sorted := make([]recordstore.Record, len(records))
-	for position, key := range keys {
-		sorted[position] = records[uint32(key)]
-	}
-	return sorted
+func getLeadingWord(id *external.OutputID) uint32 { return binary.BigEndian.Uint32(id[:]) }
+
+// getBucket divides the ids into equal ranges of about one record.
+func (d *delta) getBucket(id *external.OutputID) uint64 {
+	return uint64(getLeadingWord(id)) * uint64(len(d.bucketStarts)-1) >> 32
 }
 
-// findLastRecord returns the index of the last record whose ID starts with idPrefix, or -1.
-// idPrefix holds at least a txid prefix.
-func (d *delta) findLastRecord(idPrefix []byte) int {
-	if !d.filter.mayContainTxid(idPrefix) {
-		return -1
+// findRange returns the records whose ID is in ids.
+func (d *delta) findRange(ids *recordstore.IDRange) []recordstore.Record {
+	start, end := d.bucketStarts[d.getBucket(&ids.First)], d.bucketStarts[d.getBucket(&ids.Last)+1]
+	records := d.records[start:max(start, end)]
+	records = records[sort.Search(len(records), func(index int) bool { return recordstore.CompareIDs(&records[index].ID, &ids.First) >= 0 }):]
+	return records[:sort.Search(len(records), func(index int) bool { return recordstore.CompareIDs(&records[index].ID, &ids.Last) > 0 })]
+}
+
+// mergeDeltas returns the sorted records in ids of deltas, which are newest first. The newest record wins.
+func mergeDeltas(deltas []*delta, ids recordstore.IDRange) []*recordstore.Record {
+	var batches [][]recordstore.Record
+	for _, source := range slices.Backward(deltas) {
+		batches = append(batches, source.findRange(&ids))
 	}
-	end := sort.Search(len(d.records), func(index int) bool {
-		return bytes.Compare(d.records[index].ID[:len(idPrefix)], idPrefix) > 0
-	})
-	if end == 0 || !bytes.HasPrefix(d.records[end-1].ID[:], idPrefix) {
-		return -1
-	}
-	return end - 1
-}
-
-// findInDeltas returns the latest record of id in deltas, which are newest first, or nil.
-func findInDeltas(deltas []*delta, id *external.OutputID) *recordstore.Record {
-	for _, candidate := range deltas {
-		if index := candidate.findLastRecord(id[:]); index >= 0 {
-			return &candidate.records[index]
-		}
-	}
-	return nil
-}
-
-// mergeDeltas returns the sorted union of deltas, which are newest first. The newest record wins.
-func mergeDeltas(deltas []*delta) []*recordstore.Record {
-	if len(deltas) == 1 {
-		records := make([]*recordstore.Record, len(deltas[0].records))
-		for index := range records {
-			records[index] = &deltas[0].records[index]
-		}
-		return records
-	}
-	newer, older := mergeDeltas(deltas[:len(deltas)/2]), mergeDeltas(deltas[len(deltas)/2:])
-	merged := make([]*recordstore.Record, 0, len(newer)+len(older))
-	for len(newer) > 0 && len(older) > 0 {
-		switch order := recordstore.CompareRecords(newer[0], older[0]); {
-		case order < 0:
-			merged, newer = append(merged, newer[0]), newer[1:]
-		case order > 0:
-			merged, older = append(merged, older[0]), older[1:]
-		default:
-			older = older[1:]
-		}
-	}
-	return append(append(merged, newer...), older...)
-}
-
-// recordsPerFilterWord gives a txidFilter about 1% of false positives, or less.
-const recordsPerFilterWord = 4
-
-// txidFilter is a blocked Bloom filter with 3 bits in one word per txid, so that a lookup skips a
-// delta with one memory access. A txid is its own hash; a ground one only costs a binary search.
-type txidFilter []uint64
-
-func newTxidFilter(recordCount int) txidFilter {
-	return make(txidFilter, recordCount/recordsPerFilterWord+1)
-}
-
-func (f txidFilter) locateBits(idPrefix []byte) (word *uint64, mask uint64) {
-	hash := binary.LittleEndian.Uint64(idPrefix)
-	return &f[(hash>>32)*uint64(len(f))>>32], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63)
-}
-
-func (f txidFilter) addTxid(idPrefix []byte) {
-	word, mask := f.locateBits(idPrefix)
-	*word |= mask
-}
-
-func (f txidFilter) mayContainTxid(idPrefix []byte) bool {
-	word, mask := f.locateBits(idPrefix)
-	return *word&mask == mask
+	return sortRecords(batches)
 }

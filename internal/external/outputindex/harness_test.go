@@ -38,7 +38,6 @@ type harness struct {
 func newConfig(params *chaincfg.Params, directory string, spentWindow uint32) Config {
 	return Config{
 		Directory:   directory,
-		CacheBytes:  1 << 20,
 		SpentWindow: spentWindow,
 		Params:      params,
 		Headers:     headertree.New(params),
@@ -55,7 +54,7 @@ func newHarness(t testingT) *harness {
 		t:          t,
 		chain:      chain,
 		config:     newConfig(&params, "index", testSpentWindow),
-		limits:     limits{retainedBlocks: 2, minFlushBlocks: 3, maxUnflushedBlocks: 8, viewMargin: 4, prunePartitionCount: 2},
+		limits:     limits{retainedBlocks: 2, minFlushBlocks: 3, maxUnflushedBlocks: 8, viewMargin: 4, shardCount: 3, maxRotationCommits: 2},
 		fileSystem: vfs.NewCrashableMem(),
 	}
 	h.openIndex(h.fileSystem)
@@ -105,7 +104,7 @@ func (h *harness) listMissingBlocks(tip *externaltest.Block) []*externaltest.Blo
 func (h *harness) connectChain(tip *externaltest.Block, mode Mode) {
 	for missing := h.listMissingBlocks(tip); len(missing) > 0; missing = h.listMissingBlocks(tip) {
 		require.NoError(h.t, h.connectBlock(missing[0], mode))
-		waitUntilFlushed(h.index)
+		h.index.WaitForFlush()
 	}
 }
 
@@ -119,12 +118,6 @@ func (h *harness) executeChain(tip *externaltest.Block) {
 
 func (h *harness) setExecutedPin(pin *externaltest.Block) {
 	require.NoError(h.t, h.index.SetExecutedPin(h.getNode(pin)))
-}
-
-func waitUntilFlushed(index *Index) {
-	index.mutex.Lock()
-	defer index.mutex.Unlock()
-	index.waitForFlush()
 }
 
 // minePayments mines count valid blocks. Each spends a coinbase, creates an unspendable output, and
@@ -177,7 +170,7 @@ func (h *harness) countStoredVersions(outpoints ...wire.OutPoint) int {
 	return count
 }
 
-// listOutpoints returns every output on the chains of tips, and one missing vout per transaction.
+// listOutpoints returns the first vouts of each transaction on the chains of tips, and missing ones.
 func listOutpoints(tips ...*externaltest.Block) []wire.OutPoint {
 	var outpoints []wire.OutPoint
 	visited := map[*externaltest.Block]bool{}
@@ -186,7 +179,8 @@ func listOutpoints(tips ...*externaltest.Block) []wire.OutPoint {
 			visited[block] = true
 			for _, transaction := range block.Transactions {
 				txid := transaction.TxHash()
-				for vout := range len(transaction.TxOut) + 1 {
+				outpoints = append(outpoints, wire.OutPoint{Hash: txid, Index: summaryVout})
+				for vout := range min(len(transaction.TxOut)+1, 5) {
 					outpoints = append(outpoints, wire.OutPoint{Hash: txid, Index: uint32(vout)})
 				}
 			}
@@ -209,9 +203,8 @@ type answer struct {
 	confirmations    uint32
 }
 
-// maxSingleQueries bounds the outpoints that queryOutpoints also queries one at a time. Under the
-// race detector, Pebble records a stack trace for each table that a query opens.
-const maxSingleQueries = 48
+// maxSingleQueries bounds the outpoints that queryOutpoints also queries one at a time.
+const maxSingleQueries = 96
 
 // queryOutpoints queries all outpoints in one batch, and a sample that depends on the pin singly.
 func queryOutpoints(view external.View, outpoints []wire.OutPoint) ([]answer, error) {

@@ -24,12 +24,14 @@
 package outputindex
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
@@ -38,8 +40,8 @@ import (
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
-	"github.com/pinchain/pinchain/internal/external/outputindex/pebblestore"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/external/outputindex/shardstore"
 )
 
 // MaxUnflushedBlocks is the most blocks of one chain that are held only in memory. It bounds the
@@ -57,23 +59,34 @@ type limits struct {
 	// viewMargin is how far below the executed pin views remain available, for calls at recent
 	// local blocks.
 	viewMargin external.Height
-	// prunePartitionCount is the number of flushes over which one scan for obsolete records is spread.
-	prunePartitionCount int
+	// maxFlushPause bounds the random pause before each write of a paced flush. At 40 million outputs
+	// a flush has about 9 writes, and the next one is due after a minute.
+	maxFlushPause time.Duration
+	// shardCount and maxRotationCommits configure the store. Importer needs one shard per first byte.
+	shardCount, maxRotationCommits int
 }
 
 func getDefaultLimits() limits {
 	return limits{
-		retainedBlocks:      16,
-		minFlushBlocks:      32,
-		maxUnflushedBlocks:  MaxUnflushedBlocks,
-		viewMargin:          256,
-		prunePartitionCount: 32,
+		retainedBlocks:     16,
+		minFlushBlocks:     32,
+		maxUnflushedBlocks: MaxUnflushedBlocks,
+		viewMargin:         256,
+		maxFlushPause:      8 * time.Second,
+		shardCount:         256,
+		maxRotationCommits: 128,
 	}
 }
 
 // getMaxDeltaCount bounds the deltas of all chains. It leaves room for the chains of the executed
 // pin, of the block with the most work, and of the block being connected.
 func (l limits) getMaxDeltaCount() int { return 3 * l.maxUnflushedBlocks }
+
+// getExpiryHeight returns that of a generation whose base ends at tip. It serves views up to its
+// highest possible delta, and is kept for the margin after that.
+func (l limits) getExpiryHeight(tip, executedPin *headertree.Node) external.Height {
+	return max(tip.Height()+external.Height(l.maxUnflushedBlocks), executedPin.Height()) + l.viewMargin
+}
 
 // Mode selects the checks of ConnectBlock. A valid block has the same effect in both modes.
 type Mode uint8
@@ -91,9 +104,7 @@ var errClosed = errors.New("the output index is closed")
 
 // Config configures an Index.
 type Config struct {
-	Directory string
-	// CacheBytes is the size of the block cache of the base.
-	CacheBytes  int64
+	Directory   string
 	SpentWindow uint32
 	Params      *chaincfg.Params
 	// Headers holds the header of every block that was connected before Open.
@@ -109,9 +120,15 @@ type Index struct {
 	// state is replaced under mutex and read without it. It is nil after Close.
 	state atomic.Pointer[state]
 
-	mutex       sync.Mutex
-	flushEnded  sync.Cond
-	flushing    bool
+	mutex sync.Mutex
+	// flushProgressed is signaled when a flush publishes a base, and when it ends.
+	flushProgressed sync.Cond
+	flushing        bool
+	// The next three fields describe the running flush, or else the last one.
+	stopPacing            context.CancelFunc
+	flushStartTime        time.Time
+	blocksSinceFlushStart int
+
 	executedPin *headertree.Node
 	// failure is errClosed or the error of a flush. It fails every later write.
 	failure error
@@ -124,28 +141,41 @@ func Open(config Config) (*Index, error) {
 }
 
 func openIndex(config Config, limits limits, fileSystem vfs.FS) (*Index, error) {
-	store, err := pebblestore.Open(pebblestore.Config{
-		FileSystem:  fileSystem,
-		Directory:   config.Directory,
-		CacheBytes:  config.CacheBytes,
-		NetworkHash: *config.Params.GenesisHash,
-		Logger:      config.Logger,
-	})
+	store, err := openStore(config, limits, fileSystem)
 	if err != nil {
 		return nil, fmt.Errorf("open output index: %w", err)
 	}
+	return newIndex(config, limits, store)
+}
+
+func openStore(config Config, limits limits, fileSystem vfs.FS) (*shardstore.Store, error) {
+	return shardstore.Open(shardstore.Config{
+		FileSystem:         fileSystem,
+		Directory:          config.Directory,
+		NetworkHash:        *config.Params.GenesisHash,
+		ShardCount:         limits.shardCount,
+		MaxRotationCommits: limits.maxRotationCommits,
+		Logger:             config.Logger,
+	})
+}
+
+// OpenOnStore is Open with another base, for comparisons of stores. The index closes store.
+func OpenOnStore(config Config, store recordstore.Store) (*Index, error) {
+	return newIndex(config, getDefaultLimits(), store)
+}
+
+func newIndex(config Config, limits limits, store recordstore.Store) (*Index, error) {
 	catalog, err := loadCatalog(store, config)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open output index in %s: %w", config.Directory, err), store.Close())
 	}
 	index := &Index{config: config, limits: limits, store: store, executedPin: config.Headers.Genesis()}
-	index.flushEnded.L = &index.mutex
+	index.flushProgressed.L = &index.mutex
 	index.state.Store(&state{catalog: catalog, base: newSharedSnapshot(store.NewSnapshot())})
 	return index, nil
 }
 
-// Close waits for a running flush and discards the deltas. Existing views stay valid, and the last
-// one to be released closes the base.
+// Close waits for a running flush and discards the deltas. Existing views stay valid.
 func (x *Index) Close() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -181,6 +211,15 @@ func (x *Index) FindConnectedAncestor(target *headertree.Node) *headertree.Node 
 // GetView returns the view at pin. It returns errkind.ErrUnavailable if pin is not connected, or
 // is so far below the executed pin that records of its spent window may have been deleted.
 func (x *Index) GetView(pin *headertree.Node) (external.View, error) {
+	reader, err := x.openViewReader(pin)
+	if err != nil {
+		return nil, err
+	}
+	return &view{reader: reader, pin: pin, window: spentWindow{pin.Ref(), x.config.SpentWindow}, headers: x.config.Headers}, nil
+}
+
+// openViewReader is openReader for a pin whose whole spent window is needed.
+func (x *Index) openViewReader(pin *headertree.Node) (*reader, error) {
 	reader, err := x.openReader(pin)
 	if err != nil {
 		return nil, err
@@ -189,7 +228,7 @@ func (x *Index) GetView(pin *headertree.Node) (external.View, error) {
 		reader.release()
 		return nil, errkind.Unavailablef("the spent window of external block %s has expired", pin.Ref())
 	}
-	return &view{reader: reader, pin: pin, spentWindow: x.config.SpentWindow, headers: x.config.Headers}, nil
+	return reader, nil
 }
 
 // ConnectBlock indexes block, whose header is node and whose Merkle root the caller has checked.
@@ -220,7 +259,8 @@ func (x *Index) insertDelta(added *delta) error {
 	parent := added.node.Parent()
 	for x.failure == nil && len(x.state.Load().listDeltas(parent)) >= x.limits.maxUnflushedBlocks {
 		x.startFlushIfDue(parent)
-		x.flushEnded.Wait()
+		x.stopPacing()
+		x.flushProgressed.Wait()
 	}
 	if x.failure != nil {
 		return x.failure
@@ -235,6 +275,7 @@ func (x *Index) insertDelta(added *delta) error {
 		return newNotConnectedError(parent)
 	}
 	x.state.Store(current.addDelta(added, x.limits.getMaxDeltaCount(), x.executedPin))
+	x.blocksSinceFlushStart++
 	x.startFlushIfDue(added.node)
 	return nil
 }

@@ -1,8 +1,6 @@
 package outputindex
 
 import (
-	"slices"
-
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 )
@@ -30,19 +28,27 @@ func (l lineage) includesVersion(version *recordstore.Version) bool {
 	return version.Height <= l.getLastHeight(version.Branch)
 }
 
-// resolveVersions returns the state of an output at the end of l, and the index of the version that
-// holds it, or -1. That is the last included version: the latest creation, from the latest branch.
-func (l lineage) resolveVersions(versions []recordstore.Version) (recordstore.Record, int) {
-	for index, version := range slices.Backward(versions) {
-		if !l.includesVersion(&version) {
-			continue
-		}
-		if version.SpentHeight > l.getLastHeight(version.Branch) {
-			version.SpentHeight = 0
-		}
-		return version.Record, index
+// findVersion returns the index of the version that holds the state of an output at the end of l, or
+// -1. That is the last included version: the latest creation, from the latest branch.
+func (l lineage) findVersion(versions []recordstore.Version) int {
+	index := len(versions) - 1
+	for index >= 0 && !l.includesVersion(&versions[index]) {
+		index--
 	}
-	return recordstore.Record{}, -1
+	return index
+}
+
+// resolveVersions stores the state of an output at the end of l in record, and reports whether it has one.
+func (l lineage) resolveVersions(versions []recordstore.Version, record *recordstore.Record) bool {
+	index := l.findVersion(versions)
+	if index < 0 {
+		return false
+	}
+	*record = versions[index].Record
+	if record.SpentHeight > l.getLastHeight(versions[index].Branch) {
+		record.SpentHeight = 0
+	}
+	return true
 }
 
 // retentionRule decides which versions no read at a floor, or at a descendant of it, can need.
@@ -69,12 +75,12 @@ func newRetentionRule(source catalog) retentionRule {
 // unspendable at the floor. A version is deleted no later than the one that supersedes it, so it
 // never reappears.
 func (r retentionRule) isObsolete(versions []recordstore.Version, index int) bool {
+	version := &versions[index]
 	for _, retained := range r {
-		if retained.floor.includesVersion(&versions[index]) {
-			record, current := retained.floor.resolveVersions(versions)
-			return index != current || !isSpendable(&record)
+		if floorHeight := retained.floor.getLastHeight(version.Branch); version.Height <= floorHeight {
+			return !isSpendableAt(&version.Record, floorHeight) || retained.floor.findVersion(versions[index+1:]) >= 0
 		}
-		if retained.all.includesVersion(&versions[index]) {
+		if retained.all.includesVersion(version) {
 			return false
 		}
 	}

@@ -57,7 +57,6 @@ func TestMainnetAnswers(t *testing.T) {
 		}
 	}
 	config := newConfig(&chaincfg.MainNetParams, t.TempDir(), expected.SpentWindow)
-	config.CacheBytes = 64 << 20
 	index, err := Open(config)
 	require.NoError(t, err)
 	defer index.Close()

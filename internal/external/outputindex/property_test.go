@@ -30,6 +30,7 @@ func TestSamePinGivesSameAnswers(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"connect": machine.connectTarget,
 			"execute": machine.moveExecutedPin,
+			"export":  machine.exportExecutedPin,
 			"query":   machine.queryConnectedBlock,
 			"restart": machine.restartIndex,
 		})
@@ -42,11 +43,12 @@ func TestSamePinGivesSameAnswers(t *testing.T) {
 func drawLimits(t *rapid.T) limits {
 	retained, minFlush := rapid.IntRange(0, 12).Draw(t, "retainedBlocks"), rapid.IntRange(1, 6).Draw(t, "minFlushBlocks")
 	return limits{
-		retainedBlocks:      retained,
-		minFlushBlocks:      minFlush,
-		maxUnflushedBlocks:  retained + minFlush,
-		viewMargin:          external.Height(rapid.IntRange(0, 3).Draw(t, "viewMargin")),
-		prunePartitionCount: rapid.IntRange(1, 3).Draw(t, "prunePartitionCount"),
+		retainedBlocks:     retained,
+		minFlushBlocks:     minFlush,
+		maxUnflushedBlocks: retained + minFlush,
+		viewMargin:         external.Height(rapid.IntRange(0, 3).Draw(t, "viewMargin")),
+		shardCount:         rapid.IntRange(1, 10).Draw(t, "shardCount"),
+		maxRotationCommits: rapid.IntRange(1, 5).Draw(t, "maxRotationCommits"),
 	}
 }
 
@@ -75,7 +77,7 @@ func drawBlockTree(t *rapid.T, chain *externaltest.Chain) []*externaltest.Block 
 
 func drawTransaction(t *rapid.T, pool []*wire.MsgTx) *wire.MsgTx {
 	inputs := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) wire.OutPoint {
-		return externaltest.GetOutpoint(rapid.SampledFrom(pool).Draw(t, "source"), rapid.IntRange(0, 2).Draw(t, "vout"))
+		return externaltest.GetOutpoint(rapid.SampledFrom(pool).Draw(t, "source"), rapid.SampledFrom([]int{0, 1, 2, summaryVout}).Draw(t, "vout"))
 	}), 1, 3).Draw(t, "inputs")
 	outputs := rapid.SliceOfN(rapid.SampledFrom([]*wire.TxOut{
 		externaltest.NewOutput(0),
@@ -84,6 +86,9 @@ func drawTransaction(t *rapid.T, pool []*wire.MsgTx) *wire.MsgTx {
 		wire.NewTxOut(math.MaxInt64, nil),
 		wire.NewTxOut(0, []byte{txscript.OP_RETURN}),
 	}), 0, 3).Draw(t, "outputs")
+	if rapid.IntRange(0, 3).Draw(t, "size") == 3 {
+		outputs = append(outputs, slices.Repeat([]*wire.TxOut{wire.NewTxOut(0, []byte{txscript.OP_RETURN})}, maxScannedOutputs)...)
+	}
 	return externaltest.NewTransaction(inputs, outputs...)
 }
 
@@ -108,7 +113,7 @@ func (m *indexMachine) connectTarget(t *rapid.T) {
 			return // a flush raised the floor above the fork
 		}
 		require.NoError(t, err)
-		waitUntilFlushed(m.index)
+		m.index.WaitForFlush()
 	}
 }
 
@@ -134,6 +139,16 @@ func (m *indexMachine) queryConnectedBlock(t *rapid.T) {
 	require.NoError(t, err)
 	defer view.Release()
 	m.checkView(view)
+}
+
+// exportExecutedPin compares the export with that of an index that has only the pin's chain, in deltas.
+func (m *indexMachine) exportExecutedPin(t *rapid.T) {
+	reference := m.newSibling()
+	reference.limits.retainedBlocks, reference.limits.maxUnflushedBlocks = len(m.blocks), 2*len(m.blocks)
+	reference.openIndex(reference.fileSystem)
+	reference.connectChain(m.executedPin, Certified)
+	m.connectChain(m.executedPin, Certified)
+	require.Equal(t, reference.exportRecords(m.executedPin), m.exportRecords(m.executedPin))
 }
 
 func (m *indexMachine) restartIndex(*rapid.T) {

@@ -1,6 +1,7 @@
 package outputindex
 
 import (
+	"iter"
 	"runtime"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -17,10 +18,32 @@ const minLookupsPerWorker = 256
 // output that does not exist, and may do so for one that is not spendable at floorHeight.
 type reader struct {
 	// deltas are newest first, and take precedence over base.
-	deltas      []*delta
+	deltas []*delta
+	// groups divides deltas into the groups of their filters.
+	groups      []deltaGroup
 	base        *sharedSnapshot
 	lineage     lineage
 	floorHeight external.Height
+}
+
+// deltaGroup is consecutive deltas, newest first, and a filter of all their txids.
+type deltaGroup struct {
+	filter txidFilter
+	deltas []*delta
+}
+
+func (r *reader) setDeltas(deltas []*delta) {
+	r.deltas, r.groups = deltas, nil
+	for len(deltas) > 0 {
+		count := min(deltas[0].groupDepth+1, len(deltas))
+		r.groups = append(r.groups, deltaGroup{filter: deltas[0].groupFilter, deltas: deltas[:count]})
+		deltas = deltas[count:]
+	}
+}
+
+// isSpendableAt reports whether record, which was created at or below height, is spendable there.
+func isSpendableAt(record *recordstore.Record, height external.Height) bool {
+	return !record.Unspendable && (record.SpentHeight == 0 || record.SpentHeight > height)
 }
 
 // isSpendable is false for the zero Record, because the genesis block is not indexed.
@@ -28,27 +51,35 @@ func isSpendable(record *recordstore.Record) bool {
 	return record.Height > 0 && record.SpentHeight == 0 && !record.Unspendable
 }
 
-func splitTxid(txid chainhash.Hash) (recordstore.TxidPrefix, recordstore.TxidSuffix) {
-	word := external.ToDisplayOrder(txid)
-	return recordstore.TxidPrefix(word[:]), recordstore.TxidSuffix(word[external.OutputIDPrefixBytes:])
+func getTxidSuffix(txid *chainhash.Hash) recordstore.TxidSuffix {
+	return recordstore.TxidSuffix{txid[3], txid[2], txid[1], txid[0]}
 }
 
-// readRecords stores the record of ids[i] in records[i], which is initially zero.
-func (r *reader) readRecords(ids []external.OutputID, records []recordstore.Record) error {
-	baseIDs, baseIndexes := make([]external.OutputID, 0, len(ids)), make([]int, 0, len(ids))
-	for index := range ids {
-		if record := findInDeltas(r.deltas, &ids[index]); record != nil {
-			records[index] = *record
-		} else {
-			baseIDs, baseIndexes = append(baseIDs, ids[index]), append(baseIndexes, index)
+// filterDeltas yields the deltas that may hold the transaction of id, newest first.
+func (r *reader) filterDeltas(id *external.OutputID) iter.Seq[*delta] {
+	return func(yield func(*delta) bool) {
+		key := newFilterKey(id)
+		for index := range r.groups {
+			if !r.groups[index].filter.mayContainKey(key) {
+				continue
+			}
+			for _, candidate := range r.groups[index].deltas {
+				if candidate.filter.mayContainKey(key) && !yield(candidate) {
+					return
+				}
+			}
 		}
 	}
-	if len(baseIDs) == 0 {
-		return nil
+}
+
+// findInDeltas returns the latest record of id in the deltas, or nil.
+func (r *reader) findInDeltas(id *external.OutputID) *recordstore.Record {
+	for candidate := range r.filterDeltas(id) {
+		if records := candidate.findRange(&recordstore.IDRange{First: *id, Last: *id}); len(records) > 0 {
+			return &records[len(records)-1]
+		}
 	}
-	return r.base.ReadOutputs(baseIDs, func(index int, versions []recordstore.Version) {
-		records[baseIndexes[index]], _ = r.lineage.resolveVersions(versions)
-	})
+	return nil
 }
 
 // readRecordsInParallel returns the record of each of ids.
@@ -58,37 +89,15 @@ func (r *reader) readRecordsInParallel(ids []external.OutputID) ([]recordstore.R
 	var group errgroup.Group
 	for start := 0; start < len(ids); start += chunkSize {
 		end := min(start+chunkSize, len(ids))
-		group.Go(func() error { return r.readRecords(ids[start:end], records[start:end]) })
+		group.Go(func() error {
+			worker := r.acquireLookup()
+			defer worker.release()
+			chunk, err := worker.readRecords(ids[start:end])
+			copy(records[start:], chunk)
+			return err
+		})
 	}
 	return records, group.Wait()
-}
-
-// findTransactionRecord returns the record of any output of a transaction that satisfies
-// predicate, or the zero Record.
-func (r *reader) findTransactionRecord(
-	prefix recordstore.TxidPrefix, predicate func(recordstore.Record) bool,
-) (recordstore.Record, error) {
-	for index, candidate := range r.deltas {
-		for position := candidate.findLastRecord(prefix[:]); position >= 0; position-- {
-			record := &candidate.records[position]
-			if recordstore.TxidPrefix(record.ID[:]) != prefix {
-				break
-			}
-			if predicate(*record) && findInDeltas(r.deltas[:index+1], &record.ID) == record {
-				return *record, nil
-			}
-		}
-	}
-	var found recordstore.Record
-	err := r.base.ScanTransaction(prefix, func(versions []recordstore.Version) bool {
-		record, index := r.lineage.resolveVersions(versions)
-		if index < 0 || !predicate(record) || findInDeltas(r.deltas, &record.ID) != nil {
-			return true
-		}
-		found = record
-		return false
-	})
-	return found, err
 }
 
 func (r *reader) release() {

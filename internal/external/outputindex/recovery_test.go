@@ -1,11 +1,15 @@
 package outputindex
 
 import (
+	"bytes"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +18,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 )
 
@@ -25,23 +30,18 @@ type crashRecorder struct {
 	images []*vfs.MemFS
 }
 
-func (r *crashRecorder) recordBeforeSync(operation errorfs.Op) error {
-	if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+func (r *crashRecorder) recordBeforeWrite(operation errorfs.Op) error {
+	if isWrite(operation) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.images = append(r.images, r.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * r.random.IntN(2), RNG: r.random}))
+		r.images = append(r.images, r.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * r.random.IntN(3), RNG: r.random}))
 	}
 	return nil
 }
 
-// Link excludes CrashClone, with which MemFS.Link deadlocks because it takes a read lock twice.
-func (r *crashRecorder) Link(oldPath, newPath string) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.MemFS.Link(oldPath, newPath)
-}
+func isWrite(operation errorfs.Op) bool { return operation.Kind.ReadOrWrite() == errorfs.OpIsWrite }
 
-func TestCrashAtAnySyncRecoversToAConsistentBlock(t *testing.T) {
+func TestCrashAtAnyWriteRecoversToAConsistentBlock(t *testing.T) {
 	h := newHarness(t)
 	// As in production, the margin covers the blocks that a crash can lose.
 	h.limits.viewMargin = external.Height(h.limits.maxUnflushedBlocks)
@@ -49,15 +49,18 @@ func TestCrashAtAnySyncRecoversToAConsistentBlock(t *testing.T) {
 	oldTip, newTip := h.minePayments(fork, 6), h.minePayments(fork, 9)
 
 	recorder := &crashRecorder{MemFS: h.fileSystem, random: rand.New(rand.NewPCG(1, 1))}
-	h.openIndex(errorfs.Wrap(recorder, errorfs.InjectorFunc(recorder.recordBeforeSync)))
+	h.openIndex(errorfs.Wrap(recorder, errorfs.InjectorFunc(recorder.recordBeforeWrite)))
 	h.executeChain(oldTip)
 	h.connectChain(newTip, Validate)
 	require.NoError(t, h.index.Close())
 
+	var warnings bytes.Buffer
+	h.config.Logger = slog.New(slog.NewTextHandler(&warnings, nil))
 	var recoveredHeight external.Height
 	for _, image := range append(recorder.images, h.fileSystem.CrashClone(vfs.CrashCloneCfg{})) {
 		h.openIndex(image)
 		recoveredHeight = h.index.FindConnectedAncestor(h.getNode(newTip)).Height()
+		require.Empty(t, warnings.String(), "a crash must not cause a rebuild")
 		h.requireAnswers(newTip.Ancestor(recoveredHeight), oldTip, newTip)
 		h.connectChain(newTip, Validate)
 		h.requireAnswers(newTip, oldTip)
@@ -65,128 +68,105 @@ func TestCrashAtAnySyncRecoversToAConsistentBlock(t *testing.T) {
 	require.LessOrEqual(t, int(newTip.Ref.Height-recoveredHeight), h.limits.maxUnflushedBlocks)
 }
 
-func TestFlippedBitGivesAnErrorAndTheNextOpenRebuilds(t *testing.T) {
+// newDiskHarness returns a harness whose tables are memory-mapped files, and the tip of its chain.
+// The base ends at height 30.
+func newDiskHarness(t *testing.T) (*harness, *externaltest.Block) {
+	directory := t.TempDir()
 	h := newHarness(t)
-	// One flush, so that no compaction reads the tables before the queries do.
-	h.limits.minFlushBlocks, h.limits.maxUnflushedBlocks = 20, 30
-	h.openIndex(h.fileSystem)
-	tip := h.minePayments(h.chain.Genesis, 22)
+	h.config.Directory = directory
+	h.limits.minFlushBlocks, h.limits.maxUnflushedBlocks = 15, 20
+	h.openIndex(vfs.Default)
+	tip := h.minePayments(h.chain.Genesis, 32)
 	h.connectChain(tip, Validate)
-	require.NoError(t, h.index.Close())
-	pin, outpoints := tip.Ancestor(20), listOutpoints(tip)
+	return h, tip
+}
 
-	failedQueryCount := 0
-	for seed := range uint64(40) {
-		image := h.fileSystem.CrashClone(vfs.CrashCloneCfg{})
-		flipTableBit(t, image, rand.New(rand.NewPCG(seed, seed)))
-		h.openIndex(image)
-		// Open has discarded the index if the bit is in the catalog's table.
-		if view, err := h.index.GetView(h.getNode(pin)); !errors.Is(err, errkind.ErrUnavailable) {
-			require.NoError(t, err)
-			err = compareViews(h.chain.NewView(pin), view, outpoints)
-			view.Release()
-			if err == nil {
-				continue // no query reads the bit
+func (h *harness) listTablePaths() []string {
+	paths, err := filepath.Glob(filepath.Join(h.config.Directory, "*.table"))
+	require.NoError(h.t, err)
+	return paths
+}
+
+func TestDamageAfterOpenGivesAnErrorAndTheNextOpenRebuilds(t *testing.T) {
+	for name, damageFile := range map[string]func(*os.File) error{
+		"truncation": func(file *os.File) error { return file.Truncate(0) },
+		"overwrite": func(file *os.File) error {
+			_, err := file.WriteAt([]byte("damaged"), 100)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, tip := newDiskHarness(t)
+			for _, path := range h.listTablePaths() {
+				file, err := os.OpenFile(path, os.O_WRONLY, 0)
+				require.NoError(t, err)
+				require.NoError(t, errors.Join(damageFile(file), file.Close()))
 			}
-			require.ErrorIs(t, err, errkind.ErrCorrupt, "seed %d", seed)
-			failedQueryCount++
-			h.openIndex(image)
-		}
-		require.Len(t, h.listMissingBlocks(tip), int(tip.Ref.Height), "seed %d", seed)
-		h.connectChain(tip, Validate)
-		h.requireAnswers(tip)
+			expected, view, errorCount := h.chain.NewView(tip), h.getView(tip), 0
+			for outpoints := range slices.Chunk(listOutpoints(tip), 1) {
+				if err := compareViews(expected, view, outpoints); err != nil {
+					require.ErrorIs(t, err, errkind.ErrCorrupt)
+					errorCount++
+				}
+			}
+			require.Positive(t, errorCount)
+
+			h.openIndex(vfs.Default)
+			require.Len(t, h.listMissingBlocks(tip), int(tip.Ref.Height))
+			h.connectChain(tip, Validate)
+			h.requireAnswers(tip)
+		})
 	}
-	require.Positive(t, failedQueryCount)
-}
-
-func isTable(path string) bool { return strings.HasSuffix(path, ".sst") }
-
-func flipTableBit(t *testing.T, fileSystem vfs.FS, random *rand.Rand) {
-	const directory = "index/pebble"
-	names, err := fileSystem.List(directory)
-	require.NoError(t, err)
-	names = slices.DeleteFunc(names, func(name string) bool { return !isTable(name) })
-	slices.Sort(names)
-	file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, names[random.IntN(len(names))]), vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	defer file.Close()
-	info, err := file.Stat()
-	require.NoError(t, err)
-	offset, buffer := random.Int64N(info.Size()), make([]byte, 1)
-	_, err = file.ReadAt(buffer, offset)
-	require.NoError(t, err)
-	buffer[0] ^= 1 << random.IntN(8)
-	_, err = file.WriteAt(buffer, offset)
-	require.NoError(t, err)
-}
-
-var errInjected = errors.New("injected I/O error")
-
-// injectTableErrors reopens the index. While the result is on, table operations of kind fail with
-// the given probability.
-func (h *harness) injectTableErrors(kind errorfs.OpKind, probability float64) *errorfs.Toggle {
-	shouldFail := errorfs.Randomly(probability, 1)
-	toggle := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == kind && isTable(operation.Path) && shouldFail.Evaluate(operation) {
-			return errInjected
-		}
-		return nil
-	})}
-	h.openIndex(errorfs.Wrap(h.fileSystem, toggle))
-	return toggle
-}
-
-func TestReadErrorIsNeverAnAnswer(t *testing.T) {
-	h := newHarness(t)
-	h.config.CacheBytes = 1
-	toggle := h.injectTableErrors(errorfs.OpFileReadAt, 0.05)
-	tip := h.minePayments(h.chain.Genesis, 60)
-	h.connectChain(tip, Validate)
-	toggle.On()
-
-	expected, view, errorCount := h.chain.NewView(tip), h.getView(tip), 0
-	for outpoints := range slices.Chunk(listOutpoints(tip), 2) {
-		if err := compareViews(expected, view, outpoints); err != nil {
-			require.ErrorIs(t, err, errInjected)
-			errorCount++
-		}
-	}
-	require.Positive(t, errorCount)
-	toggle.Off()
-	h.requireAnswers(tip)
 }
 
 func TestReadErrorNeitherRejectsNorConnectsABlock(t *testing.T) {
-	h := newHarness(t)
-	h.config.CacheBytes = 1
-	toggle := h.injectTableErrors(errorfs.OpFileReadAt, 1)
-	parent := h.minePayments(h.chain.Genesis, 5)
-	h.connectChain(parent, Validate)
+	h, parent := newDiskHarness(t)
 	block := h.chain.MineBlock(parent, newSpend(parent.Ancestor(3).Transactions[1], 1, 1))
-	toggle.On()
-
+	for _, path := range h.listTablePaths() {
+		require.NoError(t, os.Truncate(path, 0))
+	}
 	for _, mode := range []Mode{Validate, Certified} {
 		err := h.connectBlock(block, mode)
-		require.ErrorIs(t, err, errInjected)
+		require.ErrorContains(t, err, "memory fault")
 		require.NotErrorIs(t, err, errkind.ErrInvalid)
 		require.False(t, h.index.HasBlock(h.getNode(block)))
 	}
 }
 
-func TestFailedFlushStopsWritesAndKeepsAnswers(t *testing.T) {
-	h := newHarness(t)
-	toggle := h.injectTableErrors(errorfs.OpFileWrite, 1)
-	pin := h.minePayments(h.chain.Genesis, 10)
-	tip := h.minePayments(pin, 2*h.limits.maxUnflushedBlocks)
-	h.connectChain(pin, Validate)
-	toggle.On()
+var errInjected = errors.New("injected I/O error")
 
-	require.ErrorIs(t, h.connectBlocks(h.listMissingBlocks(tip)), errInjected)
-	require.ErrorIs(t, h.index.SetExecutedPin(h.getNode(pin)), errInjected)
-	h.requireAnswers(pin, tip)
-	h.openIndex(h.fileSystem.CrashClone(vfs.CrashCloneCfg{}))
-	h.connectChain(tip, Validate)
-	h.requireAnswers(tip)
+func TestFlushThatFailsAtAnyWriteStopsWritesAndKeepsAnswers(t *testing.T) {
+	// Two flushes with their merges take fewer writes.
+	const maxWriteCount = 120
+	for failingWrite := range int64(maxWriteCount) {
+		h := newHarness(t)
+		var writeCount atomic.Int64
+		toggle := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isWrite(operation) && writeCount.Add(1) > failingWrite {
+				return errInjected
+			}
+			return nil
+		})}
+		h.openIndex(errorfs.Wrap(h.fileSystem, toggle))
+		pin := h.minePayments(h.chain.Genesis, 10)
+		tip := h.minePayments(pin, 4*h.limits.maxUnflushedBlocks)
+		h.connectChain(pin, Validate)
+		toggle.On()
+
+		for _, block := range h.listMissingBlocks(tip) {
+			if err := h.connectBlock(block, Validate); err != nil {
+				require.ErrorIs(t, err, errInjected)
+				break
+			}
+			h.index.WaitForFlush()
+		}
+		require.ErrorIs(t, h.index.SetExecutedPin(h.getNode(pin)), errInjected)
+		h.requireAnswers(pin, tip)
+		h.openIndex(h.fileSystem)
+		require.Positive(t, h.index.FindConnectedAncestor(h.getNode(tip)).Height())
+		h.connectChain(tip, Validate)
+		h.requireAnswers(tip)
+	}
 }
 
 func TestIndexAheadOfTheHeadersIsRebuilt(t *testing.T) {

@@ -3,6 +3,7 @@ package outputindex
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -131,6 +132,21 @@ func TestTipRunsFarAheadOfAnOrphanedPinInBoundedMemory(t *testing.T) {
 	h.executeChain(laterPin)
 	h.requireAnswers(laterPin, tip.Ancestor(60))
 	h.requireAnswers(tip, laterPin)
+}
+
+func TestPacedFlushDelaysNeitherBlocksNorClose(t *testing.T) {
+	h := newHarness(t)
+	h.limits.maxFlushPause = 1000 * time.Hour
+	h.openIndex(h.fileSystem)
+	tip := h.minePayments(h.chain.Genesis, 4*h.limits.maxUnflushedBlocks)
+	blocks := h.listMissingBlocks(tip)
+
+	require.NoError(t, h.connectBlocks(blocks[:h.limits.retainedBlocks+h.limits.minFlushBlocks]))
+	require.Empty(t, h.index.state.Load().catalog.generations)
+	h.openIndex(h.fileSystem)
+	require.NotEmpty(t, h.index.state.Load().catalog.generations)
+	require.NoError(t, h.connectBlocks(blocks))
+	h.requireAnswers(tip)
 }
 
 func TestExpiryCountsFromTheExecutedPin(t *testing.T) {

@@ -51,7 +51,8 @@ func (s *state) findConnectedAncestor(target *headertree.Node) *headertree.Node 
 
 // newReader returns a reader at node, which is connected. The caller has acquired s.base for it.
 func (s *state) newReader(node *headertree.Node) *reader {
-	result := &reader{deltas: s.listDeltas(node), base: s.base}
+	result := &reader{base: s.base}
+	result.setDeltas(s.listDeltas(node))
 	if len(result.deltas) > 0 {
 		node = result.deltas[len(result.deltas)-1].node.Parent()
 	}

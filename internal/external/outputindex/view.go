@@ -1,8 +1,7 @@
 package outputindex
 
 import (
-	"sync"
-	"sync/atomic"
+	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -12,71 +11,55 @@ import (
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 )
 
-// maxCachedTransactions bounds view.visibleRecords, which is emptied when it is full.
-const maxCachedTransactions = 1 << 16
+// maxIDsPerRead keeps the buffers of a large batch in the L2 cache.
+const maxIDsPerRead = 512
 
 // view implements external.View. It applies the spent window to the records of reader.
 type view struct {
-	reader      *reader
-	pin         *headertree.Node
-	spentWindow uint32
-	headers     *headertree.Tree
-
-	// visibleRecords caches findVisibleRecord. It may scan thousands of expired outputs that are
-	// still on disk, and repeating a query must not repeat that scan.
-	visibleRecords   sync.Map
-	cacheInsertCount atomic.Int64
+	reader  *reader
+	pin     *headertree.Node
+	window  spentWindow
+	headers *headertree.Tree
 }
 
-func (v *view) Pin() external.BlockRef { return v.pin.Ref() }
+func (v *view) Pin() external.BlockRef { return v.window.pin }
 
 func (v *view) GetOutput(outpoint wire.OutPoint) (external.Output, error) {
-	var records [1]recordstore.Record
-	if err := v.reader.readRecords([]external.OutputID{external.NewOutputID(outpoint)}, records[:]); err != nil {
-		return external.Output{}, err
+	query := v.reader.acquireLookup()
+	defer query.release()
+	var output external.Output
+	records, err := query.readRecords([]external.OutputID{external.NewOutputID(outpoint)})
+	if err == nil && records[0].TxidSuffix == getTxidSuffix(&outpoint.Hash) {
+		v.convertRecord(&records[0], &output)
 	}
-	if _, suffix := splitTxid(outpoint.Hash); records[0].TxidSuffix != suffix {
-		return external.Output{}, nil
-	}
-	return v.newOutput(records[0]), nil
+	return output, err
 }
 
 func (v *view) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
-	records := make([]recordstore.Record, len(ids))
-	if err := v.reader.readRecords(ids, records); err != nil {
-		return err
-	}
-	for index, record := range records {
-		outputs[index] = v.newOutput(record)
+	query := v.reader.acquireLookup()
+	defer query.release()
+	for chunk := range slices.Chunk(ids, maxIDsPerRead) {
+		records, err := query.readRecords(chunk)
+		if err != nil {
+			return err
+		}
+		for index := range records {
+			v.convertRecord(&records[index], &outputs[index])
+		}
+		outputs = outputs[len(chunk):]
 	}
 	return nil
 }
 
 func (v *view) GetConfirmations(txid chainhash.Hash) (uint32, error) {
-	prefix, suffix := splitTxid(txid)
-	record, err := v.findVisibleRecord(prefix)
-	if err != nil || record.TxidSuffix != suffix {
+	query := v.reader.acquireLookup()
+	defer query.release()
+	word := external.ToDisplayOrder(txid)
+	record, err := query.findTransaction(recordstore.TxidPrefix(word[:]), &v.window)
+	if err != nil || record.TxidSuffix != getTxidSuffix(&txid) || v.window.getStatus(record) == external.StatusAbsent {
 		return 0, err
 	}
-	return v.newOutput(record).Confirmations, nil
-}
-
-// findVisibleRecord returns any record of a transaction that is not absent, or the zero Record.
-func (v *view) findVisibleRecord(prefix recordstore.TxidPrefix) (recordstore.Record, error) {
-	if cached, found := v.visibleRecords.Load(prefix); found {
-		return cached.(recordstore.Record), nil
-	}
-	record, err := v.reader.findTransactionRecord(prefix, func(candidate recordstore.Record) bool {
-		return v.getStatus(candidate) != external.StatusAbsent
-	})
-	if err != nil {
-		return recordstore.Record{}, err
-	}
-	if v.cacheInsertCount.Add(1)%maxCachedTransactions == 0 {
-		v.visibleRecords.Clear()
-	}
-	v.visibleRecords.Store(prefix, record)
-	return record, nil
+	return v.window.pin.CountConfirmations(record.Height), nil
 }
 
 func (v *view) GetHeader(height external.Height) (wire.BlockHeader, bool) {
@@ -94,36 +77,38 @@ func (v *view) ContainsBlock(blockHash chainhash.Hash) bool {
 
 func (v *view) Release() { v.reader.release() }
 
-func (v *view) getStatus(record recordstore.Record) external.Status {
+// spentWindow is the blockCount blocks up to pin.
+type spentWindow struct {
+	pin        external.BlockRef
+	blockCount uint32
+}
+
+func (w *spentWindow) getStatus(record *recordstore.Record) external.Status {
 	switch {
-	case isSpendable(&record):
+	case isSpendable(record):
 		return external.StatusUnspent
-	case record.Unspendable && v.isInWindow(record.Height):
+	case record.Unspendable && w.containsHeight(record.Height):
 		return external.StatusUnspendable
-	case record.SpentHeight > 0 && v.isInWindow(record.SpentHeight):
+	case record.SpentHeight > 0 && w.containsHeight(record.SpentHeight):
 		return external.StatusRecentlySpent
 	default:
 		return external.StatusAbsent
 	}
 }
 
-func (v *view) isInWindow(height external.Height) bool {
-	return uint32(v.pin.Height()-height) < v.spentWindow
+func (w *spentWindow) containsHeight(height external.Height) bool {
+	return uint32(w.pin.Height-height) < w.blockCount
 }
 
-func (v *view) newOutput(record recordstore.Record) external.Output {
-	status := v.getStatus(record)
-	if status == external.StatusAbsent {
-		return external.Output{}
+// convertRecord stores the answer for record in output.
+func (v *view) convertRecord(record *recordstore.Record, output *external.Output) {
+	if output.Status = v.window.getStatus(record); output.Status == external.StatusAbsent || isSummary(record) {
+		*output = external.Output{}
+		return
 	}
-	return external.Output{
-		ID:            record.ID,
-		Status:        status,
-		Value:         record.Value,
-		ScriptHash:    record.ScriptHash,
-		Height:        record.Height,
-		Confirmations: v.pin.Ref().CountConfirmations(record.Height),
-		Coinbase:      record.Coinbase,
-		SpentHeight:   record.SpentHeight,
-	}
+	output.ID = record.ID
+	output.ScriptHash = record.ScriptHash
+	output.Value, output.Coinbase = record.Value, record.Coinbase
+	output.Height, output.SpentHeight = record.Height, record.SpentHeight
+	output.Confirmations = v.window.pin.CountConfirmations(record.Height)
 }

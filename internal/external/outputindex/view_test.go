@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 )
 
 func TestOutputCreatedAndSpentInOneBlockIsRecentlySpentForTheWindow(t *testing.T) {
@@ -71,13 +72,42 @@ func TestTransactionIsFoundWhileAnyOutputIsVisible(t *testing.T) {
 		h.connectChain(tip, Validate)
 
 		for pin, expected := range map[*externaltest.Block]uint32{parent: 0, tip.Parent: testSpentWindow + 2, tip: 0} {
-			view := h.getView(pin)
-			for range 2 { // the second answer is cached
-				confirmations, err := view.GetConfirmations(txid)
-				require.NoError(t, err)
-				require.Equal(t, expected, confirmations, "pin %s", pin.Ref)
-			}
+			confirmations, err := h.getView(pin).GetConfirmations(txid)
+			require.NoError(t, err)
+			require.Equal(t, expected, confirmations, "pin %s", pin.Ref)
 		}
+	}
+}
+
+// countingSnapshot counts the outputs that scans visit.
+type countingSnapshot struct {
+	recordstore.Snapshot
+	visitedCount int
+}
+
+func (s *countingSnapshot) ScanRange(ids recordstore.IDRange, visit func([]recordstore.Version) bool) error {
+	return s.Snapshot.ScanRange(ids, func(versions []recordstore.Version) bool {
+		s.visitedCount++
+		return visit(versions)
+	})
+}
+
+func TestConfirmationsOfALargeTransactionDoNotScanItsOutputs(t *testing.T) {
+	h := newHarness(t)
+	parent := h.minePayments(h.chain.Genesis, 2)
+	payment := h.chain.NewPayment(parent, slices.Repeat([]*wire.TxOut{wire.NewTxOut(0, []byte{txscript.OP_RETURN})}, 5000)...)
+	tip := h.chain.MineEmptyBlocks(h.chain.MineBlock(parent, payment), testSpentWindow)
+	h.connectChain(tip, Validate)
+	base := h.index.state.Load().base
+	counter := &countingSnapshot{Snapshot: base.Snapshot}
+	base.Snapshot = counter
+
+	for pin, expected := range map[*externaltest.Block]uint32{parent: 0, tip.Parent: testSpentWindow, tip: 0} {
+		counter.visitedCount = 0
+		confirmations, err := h.getView(pin).GetConfirmations(payment.TxHash())
+		require.NoError(t, err)
+		require.Equal(t, expected, confirmations, "pin %s", pin.Ref)
+		require.Equal(t, 1, counter.visitedCount, "pin %s", pin.Ref)
 	}
 }
 

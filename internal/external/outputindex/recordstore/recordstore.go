@@ -3,8 +3,9 @@
 package recordstore
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/binary"
+	"math"
 
 	"github.com/pinchain/pinchain/internal/external"
 )
@@ -27,11 +28,55 @@ type Record struct {
 	TxidSuffix  TxidSuffix
 	Coinbase    bool
 	Unspendable bool
+	// HasSummary is set in every record of a transaction that has a summary record.
+	HasSummary bool
+}
+
+const (
+	flagCoinbase = 1 << iota
+	flagUnspendable
+	flagHasSummary
+
+	// FlagMask has the bits that EncodeFlags can set.
+	FlagMask = flagCoinbase | flagUnspendable | flagHasSummary
+)
+
+// EncodeFlags returns the stored form of the boolean fields.
+func (r *Record) EncodeFlags() byte {
+	var flags byte
+	if r.Coinbase {
+		flags |= flagCoinbase
+	}
+	if r.Unspendable {
+		flags |= flagUnspendable
+	}
+	if r.HasSummary {
+		flags |= flagHasSummary
+	}
+	return flags
+}
+
+// DecodeFlags is the inverse of EncodeFlags.
+func (r *Record) DecodeFlags(flags byte) {
+	r.Coinbase, r.Unspendable, r.HasSummary = flags&flagCoinbase != 0, flags&flagUnspendable != 0, flags&flagHasSummary != 0
+}
+
+// CompareIDs orders ids bytewise.
+func CompareIDs(a, b *external.OutputID) int {
+	for offset := 0; offset < len(a); offset += 8 {
+		if wordA, wordB := binary.BigEndian.Uint64(a[offset:]), binary.BigEndian.Uint64(b[offset:]); wordA != wordB {
+			if wordA < wordB {
+				return -1
+			}
+			return 1
+		}
+	}
+	return 0
 }
 
 // CompareRecords orders records by ID, then by Height.
 func CompareRecords(a, b *Record) int {
-	if order := bytes.Compare(a.ID[:], b.ID[:]); order != 0 {
+	if order := CompareIDs(&a.ID, &b.ID); order != 0 {
 		return order
 	}
 	return cmp.Compare(a.Height, b.Height)
@@ -48,15 +93,24 @@ type Version struct {
 	Branch BranchID
 }
 
-// Partition is one of Count equal ranges of the first byte of an ID. Count is at most 256.
-type Partition struct {
-	Index, Count int
+// IDRange is the ids from First to Last, inclusive.
+type IDRange struct {
+	First, Last external.OutputID
 }
 
-// GetBounds returns the first byte of the lowest ID in p, and of the lowest ID above p, or 256.
-func (p Partition) GetBounds() (start, end int) {
-	return 256 * p.Index / p.Count, 256 * (p.Index + 1) / p.Count
+// NewPrefixRange returns the ids that start with prefix.
+func NewPrefixRange(prefix []byte) IDRange {
+	var ids IDRange
+	for offset := 0; offset < len(ids.Last); offset += 8 {
+		binary.BigEndian.PutUint64(ids.Last[offset:], math.MaxUint64)
+	}
+	copy(ids.First[:], prefix)
+	copy(ids.Last[:], prefix)
+	return ids
 }
+
+// ObsoletePredicate reports whether versions[index] may be deleted. Calls may be concurrent.
+type ObsoletePredicate func(versions []Version, index int) bool
 
 // Store holds versions and one opaque metadata value. Its methods are called by one goroutine at
 // a time. Each write is atomic, and durable on return. A failed checksum wraps errkind.ErrCorrupt.
@@ -66,11 +120,14 @@ type Store interface {
 	// Commit writes metadata, and records as versions of branch. The records are in strictly
 	// ascending order of CompareRecords.
 	Commit(branch BranchID, records []*Record, metadata []byte) error
-	// Prune deletes each versions[index] in partition for which isObsolete is true.
-	Prune(partition Partition, isObsolete func(versions []Version, index int) bool) error
+	// ScheduleCompactions returns the number of compactions that the last Commit made due. Each covers
+	// the next range of a rotation over all ids. isCatchingUp asks for fewer writes at the cost of space.
+	ScheduleCompactions(isCatchingUp bool) int
+	// Compact runs count of the due compactions, which delete the obsolete versions in their ranges.
+	Compact(count int, isObsolete ObsoletePredicate) error
 	// NewSnapshot returns the current versions, which later writes do not affect.
 	NewSnapshot() Snapshot
-	// Close takes effect once every snapshot is released.
+	// Close leaves existing snapshots valid.
 	Close() error
 }
 
@@ -78,8 +135,8 @@ type Store interface {
 type Snapshot interface {
 	// ReadOutputs calls visit, in any order, for each ids[index] that has a version.
 	ReadOutputs(ids []external.OutputID, visit func(index int, versions []Version)) error
-	// ScanTransaction calls visit for each ID that starts with prefix, until visit returns false.
-	ScanTransaction(prefix TxidPrefix, visit func(versions []Version) bool) error
+	// ScanRange calls visit for each ID in ids, in ascending order, until visit returns false.
+	ScanRange(ids IDRange, visit func(versions []Version) bool) error
 	// Release frees the snapshot. Call it exactly once.
 	Release()
 }

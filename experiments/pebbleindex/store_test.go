@@ -1,4 +1,4 @@
-package pebblestore
+package pebbleindex
 
 import (
 	"encoding/binary"
@@ -16,7 +16,7 @@ func newConfig() Config {
 }
 
 func TestPartitionsCoverEveryRecordOfAMultiTableCommitOnce(t *testing.T) {
-	const recordCount, partitionCount = 2 * minRecordsPerTable, 3
+	const recordCount = 2 * minRecordsPerTable
 	store, err := Open(newConfig())
 	require.NoError(t, err)
 	defer store.Close()
@@ -28,9 +28,8 @@ func TestPartitionsCoverEveryRecordOfAMultiTableCommitOnce(t *testing.T) {
 	require.NoError(t, store.Commit(7, records, []byte("metadata")))
 
 	visitedCount, mismatchCount := 0, 0
-	for index := range partitionCount {
-		partition := recordstore.Partition{Index: index, Count: partitionCount}
-		require.NoError(t, store.Prune(partition, func(versions []recordstore.Version, position int) bool {
+	for range partitionCount {
+		require.NoError(t, store.Compact(1, func(versions []recordstore.Version, position int) bool {
 			if versions[position] != (recordstore.Version{Record: *records[visitedCount], Branch: 7}) {
 				mismatchCount++
 			}

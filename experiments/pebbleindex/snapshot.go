@@ -1,4 +1,4 @@
-package pebblestore
+package pebbleindex
 
 import (
 	"bytes"
@@ -44,10 +44,18 @@ func (s *snapshot) ReadOutputs(ids []external.OutputID, visit func(int, []record
 	})
 }
 
-func (s *snapshot) ScanTransaction(prefix recordstore.TxidPrefix, visit func([]recordstore.Version) bool) error {
+// ScanRange uses the Bloom filters if ids is within one transaction.
+func (s *snapshot) ScanRange(ids recordstore.IDRange, visit func([]recordstore.Version) bool) error {
 	return s.runLookups(func(cursor *cursor) error {
-		for cursor.seekPrefix(prefix[:]); cursor.iterator.Valid(); {
-			if versions, err := cursor.readVersions(); err != nil || !visit(versions) {
+		key := append(append(cursor.seekKey[:0], recordTag), ids.First[:]...)
+		if recordstore.TxidPrefix(ids.First[:]) == recordstore.TxidPrefix(ids.Last[:]) {
+			cursor.iterator.SeekPrefixGE(key)
+		} else {
+			cursor.iterator.SeekGE(key)
+		}
+		for cursor.iterator.Valid() {
+			versions, err := cursor.readVersions()
+			if err != nil || recordstore.CompareIDs(&versions[0].ID, &ids.Last) > 0 || !visit(versions) {
 				return err
 			}
 		}

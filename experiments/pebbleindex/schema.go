@@ -1,4 +1,4 @@
-package pebblestore
+package pebbleindex
 
 import (
 	"encoding/binary"
@@ -26,9 +26,6 @@ const (
 	outputKeyBytes      = 1 + len(external.OutputID{})
 	versionKeyBytes     = outputKeyBytes + 8
 	versionValueBytes   = 49
-
-	flagCoinbase    = 1 << 0
-	flagUnspendable = 1 << 1
 )
 
 // newComparer returns the bytewise order in which a key's prefix is its transaction. Bloom filters
@@ -70,22 +67,15 @@ func appendValue(buffer []byte, record *recordstore.Record) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, record.Value)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(record.SpentHeight))
 	buffer = append(buffer, record.TxidSuffix[:]...)
-	var flags byte
-	if record.Coinbase {
-		flags |= flagCoinbase
-	}
-	if record.Unspendable {
-		flags |= flagUnspendable
-	}
-	return append(buffer, flags)
+	return append(buffer, record.EncodeFlags())
 }
 
 func decodeVersion(key, value []byte) (recordstore.Version, error) {
 	if len(key) != versionKeyBytes || key[0] != recordTag ||
-		len(value) != versionValueBytes || value[48]&^(flagCoinbase|flagUnspendable) != 0 {
+		len(value) != versionValueBytes || value[48]&^recordstore.FlagMask != 0 {
 		return recordstore.Version{}, errkind.Corruptf("malformed output record with key %x and value %x", key, value)
 	}
-	return recordstore.Version{
+	version := recordstore.Version{
 		Branch: recordstore.BranchID(binary.BigEndian.Uint32(key[outputKeyBytes+4:])),
 		Record: recordstore.Record{
 			ID:          external.OutputID(key[1:]),
@@ -94,8 +84,8 @@ func decodeVersion(key, value []byte) (recordstore.Version, error) {
 			Value:       binary.BigEndian.Uint64(value[32:]),
 			SpentHeight: external.Height(binary.BigEndian.Uint32(value[40:])),
 			TxidSuffix:  recordstore.TxidSuffix(value[44:]),
-			Coinbase:    value[48]&flagCoinbase != 0,
-			Unspendable: value[48]&flagUnspendable != 0,
 		},
-	}, nil
+	}
+	version.DecodeFlags(value[48])
+	return version, nil
 }

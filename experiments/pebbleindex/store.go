@@ -1,9 +1,10 @@
-// Package pebblestore implements recordstore.Store on Pebble.
+// Package pebbleindex implements recordstore.Store on Pebble. It lost to shardstore (see
+// journal/output-index-shards.md), and is the reference for its differential test and benchmark.
 //
 // Every write is an ingestion of sorted tables. That is atomic and durable, and bypasses the
 // write-ahead log and the memtable. The data is recomputable, so a store in which corruption was
 // detected is emptied by the next Open.
-package pebblestore
+package pebbleindex
 
 import (
 	"errors"
@@ -63,6 +64,8 @@ type Store struct {
 	config  Config
 	options *pebble.Options
 	db      *pebble.DB
+	// nextPartition is the range of the next Compact.
+	nextPartition int
 	// referenceCount counts the snapshots, plus one until Close.
 	referenceCount atomic.Int64
 	// backgroundError is the first failure of a compaction. It fails every later write.

@@ -1,4 +1,4 @@
-package pebblestore
+package pebbleindex
 
 import (
 	"context"
@@ -21,6 +21,9 @@ const (
 	maxTablesPerCommit = 4
 	minRecordsPerTable = 1 << 16
 
+	// partitionCount is the number of commits over which one scan for obsolete versions is spread.
+	partitionCount = 32
+
 	compactionPollInterval = 20 * time.Millisecond
 )
 
@@ -32,7 +35,7 @@ func (s *Store) Commit(branch recordstore.BranchID, records []*recordstore.Recor
 	fillers := []tableFiller{func(table *sstable.Writer) error { return table.Set([]byte{metadataTag}, metadata) }}
 	tableCount := min(max(len(records)/minRecordsPerTable, 1), maxTablesPerCommit)
 	for index := range tableCount {
-		_, end := recordstore.Partition{Index: index, Count: tableCount}.GetBounds()
+		end := 256 * (index + 1) / tableCount
 		count := sort.Search(len(records), func(i int) bool { return int(records[i].ID[0]) >= end })
 		tableRecords := records[:count]
 		records = records[count:]
@@ -52,9 +55,13 @@ func addRecords(table *sstable.Writer, branch recordstore.BranchID, records []*r
 	return nil
 }
 
-// Prune implements recordstore.Store.
-func (s *Store) Prune(partition recordstore.Partition, isObsolete func([]recordstore.Version, int) bool) error {
-	start, end := partition.GetBounds()
+// ScheduleCompactions implements recordstore.Store. A compaction writes the tombstones of one partition.
+func (s *Store) ScheduleCompactions(bool) int { return 1 }
+
+// Compact implements recordstore.Store.
+func (s *Store) Compact(_ int, isObsolete recordstore.ObsoletePredicate) error {
+	start, end := 256*s.nextPartition/partitionCount, 256*(s.nextPartition+1)/partitionCount
+	s.nextPartition = (s.nextPartition + 1) % partitionCount
 	bounds := &pebble.IterOptions{LowerBound: getBoundaryKey(start), UpperBound: getBoundaryKey(end)}
 	return s.ingestTables(func(table *sstable.Writer) error {
 		return s.runCursor(s.db, bounds, func(cursor *cursor) error { return addTombstones(table, cursor, isObsolete) })

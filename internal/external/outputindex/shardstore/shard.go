@@ -1,0 +1,150 @@
+package shardstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
+	"slices"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/external"
+)
+
+const (
+	// recordsPerBucket costs 2 bytes of heap per record.
+	recordsPerBucket = 2
+	// runEntriesPerBucket is half a cache line.
+	runEntriesPerBucket = 4
+
+	// maxGroupCount limits the merged, undeleted part of the runs to about an eighth.
+	maxGroupCount = 8
+
+	maxRunsPerShard = 1 << 7
+	maxRunRecords   = 1 << 25
+)
+
+// runEntry locates the consecutive records of one run that share a tag. Sizes are in bits.
+//
+//	| tag, 24 | index in shard.runs, 7 | index of the first record, 25 | one bit for each vout modulo 8 that occurs, 8 |
+//
+// A tag has at most one entry per run, however many outputs or ground txids share it.
+type runEntry uint64
+
+// getTag returns the leading bits of a shardKey or a runEntry.
+func getTag[Word shardKey | runEntry](word Word) uint32 { return uint32(word >> 40) }
+
+func newRunEntry(key shardKey, runIndex, recordIndex int) runEntry {
+	return runEntry(getTag(key))<<40 | runEntry(runIndex)<<33 | runEntry(recordIndex)<<8
+}
+
+func getVoutBit(id *external.OutputID) runEntry { return 1 << (id[len(id)-1] % 8) }
+
+// shard is the immutable content of one key range: a base table, and its part of the later runs.
+type shard struct {
+	base        *table
+	baseBuckets bucketDirectory
+	// runEntries are in ascending order: by tag, then from the oldest run to the newest.
+	runEntries []runEntry
+	runBuckets bucketDirectory
+	// runs are oldest first. The shards of a group share the array, which keeps it in the CPU cache.
+	runs []*table
+	// recordCount counts the shard's records in base and in runs.
+	recordCount       int
+	index, shardCount int
+}
+
+func getGroupSize(shardCount int) int { return (shardCount-1)/maxGroupCount + 1 }
+
+// listGroups divides shards into the groups that share the tables of their runs.
+func listGroups[Shard any](shards []Shard) [][]Shard {
+	return slices.Collect(slices.Chunk(shards, getGroupSize(len(shards))))
+}
+
+// listRuns returns the runs that any shard of group needs, oldest first.
+func listRuns(group []shard) []*table {
+	return slices.MaxFunc(group, func(a, b shard) int { return cmp.Compare(len(a.runs), len(b.runs)) }).runs
+}
+
+// loadShard returns a shard without runs. It copies the bucket directory to the heap, where one
+// verification is enough.
+func loadShard(base *table, index, shardCount int) (shard, error) {
+	encoded := slices.Clone(base.data[base.recordCount*recordBytes:])
+	if crc32.Checksum(encoded, castagnoliTable) != base.description.DirectoryChecksum {
+		return shard{}, errkind.Corruptf("the bucket directory of table %s fails its checksum", base.description.Number.getFileName())
+	}
+	emptyBuckets := newBucketDirectory(0, 1)
+	buckets := make(bucketDirectory, max(len(encoded)/4, len(emptyBuckets)))
+	_, err := binary.Decode(encoded, binary.LittleEndian, []uint32(buckets[:len(encoded)/4]))
+	return shard{
+		base: base, baseBuckets: buckets, runBuckets: emptyBuckets,
+		recordCount: base.recordCount, index: index, shardCount: shardCount,
+	}, err
+}
+
+// getFirstID returns the lowest id that locateID assigns to s.
+func (s *shard) getFirstID() *external.OutputID {
+	word, _ := bits.Div64(uint64(s.index), uint64(s.shardCount-1), uint64(s.shardCount))
+	var id external.OutputID
+	binary.BigEndian.PutUint64(id[:], word)
+	return &id
+}
+
+// addRun indexes the shard's records in the last of groupRuns, which s.runs precedes there. It does
+// not modify the slices that copies of s share.
+func (s *shard) addRun(groupRuns []*table) error {
+	run := groupRuns[len(groupRuns)-1]
+	recordIndex, err := run.seekID(s.getFirstID(), 0, run.recordCount)
+	if err != nil {
+		return err
+	}
+	added := make([]runEntry, 0, run.recordCount/getGroupSize(s.shardCount))
+	for ; recordIndex < run.recordCount; recordIndex++ {
+		id := *run.getRecord(recordIndex).getID()
+		if err := run.verifyRecord(recordIndex); err != nil {
+			return err
+		}
+		shardIndex, key := locateID(&id, s.shardCount)
+		if shardIndex != s.index {
+			break
+		}
+		if len(added) == 0 || getTag(added[len(added)-1]) != getTag(key) {
+			added = append(added, newRunEntry(key, len(s.runs), recordIndex))
+		}
+		added[len(added)-1] |= getVoutBit(&id)
+		s.recordCount++
+	}
+	s.runs = groupRuns[len(groupRuns)-len(s.runs)-1:]
+	s.runEntries = mergeRunEntries(s.runEntries, added)
+	s.runBuckets = newBucketDirectory(len(s.runEntries), runEntriesPerBucket)
+	for _, entry := range s.runEntries {
+		s.runBuckets.countKey(truncateToTag(shardKey(entry)))
+	}
+	s.runBuckets.sumCounts()
+	return nil
+}
+
+// truncateToTag returns the key under which runBuckets holds the entries for key.
+func truncateToTag(key shardKey) shardKey { return shardKey(newRunEntry(key, 0, 0)) }
+
+func mergeRunEntries(existing, added []runEntry) []runEntry {
+	merged := make([]runEntry, 0, len(existing)+len(added))
+	for _, entry := range added {
+		for len(existing) > 0 && existing[0] < entry {
+			merged, existing = append(merged, existing[0]), existing[1:]
+		}
+		merged = append(merged, entry)
+	}
+	return append(merged, existing...)
+}
+
+// seekRunEntries returns the entries whose tag is at least that of key.
+func (s *shard) seekRunEntries(key shardKey) []runEntry {
+	start, end := s.runBuckets.getBounds(truncateToTag(key))
+	offset, _ := slices.BinarySearch(s.runEntries[start:end], newRunEntry(key, 0, 0))
+	return s.runEntries[start+offset:]
+}
+
+func (s *shard) locateRunRecords(entry runEntry) (run *table, start int) {
+	return s.runs[entry>>33%maxRunsPerShard], int(entry >> 8 % maxRunRecords)
+}
