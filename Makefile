@@ -1,6 +1,6 @@
 GOLANGCI_LINT := bin/golangci-lint
 
-.PHONY: build demo test lint contracts lint-contracts
+.PHONY: build demo test lint experiments contracts lint-contracts
 
 build:
 	go build -o bin/ ./cmd/...
@@ -19,6 +19,12 @@ lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run ./...
 	go mod tidy -diff
 	cd experiments && go vet ./... && ../$(GOLANGCI_LINT) run ./... && go mod tidy -diff
+
+# Designs that lost are in a module of their own, so that the node does not depend on them.
+experiments: $(GOLANGCI_LINT)
+	go build -C experiments -o ../bin/ ./...
+	go test -C experiments ./...
+	cd experiments && ../$(GOLANGCI_LINT) run ./... && go mod tidy -diff
 
 # The two contract targets need Node.js.
 contracts: contracts/node_modules

@@ -55,5 +55,10 @@ func (c *Client) GetBlockSummaries(ctx context.Context, firstHeight, count uint6
 	return callMethod[[]pinapi.BlockSummary](ctx, c, "pin_getBlockSummaries", firstHeight, count)
 }
 
+// GetEquivocations returns the node's evidence against each validator that it saw equivocate.
+func (c *Client) GetEquivocations(ctx context.Context) ([]pinapi.Equivocation, error) {
+	return callMethod[[]pinapi.Equivocation](ctx, c, "pin_getEquivocations")
+}
+
 // toArray makes a nil slice encode as [], because a node takes null for a missing parameter.
 func toArray[Element any](elements []Element) []Element { return append([]Element{}, elements...) }

@@ -189,3 +189,21 @@ type BlockSummary struct {
 	// QueryCount is the number of external queries that the block's transactions made.
 	QueryCount uint64 `json:"queryCount"`
 }
+
+// Equivocation is an element of the result of pin_getEquivocations: two conflicting consensus
+// votes that one validator signed in one view.
+type Equivocation struct {
+	ValidatorIndex int              `json:"validatorIndex"`
+	View           uint64           `json:"view"`
+	Votes          [2]ConsensusVote `json:"votes"`
+}
+
+// ConsensusVote is a signed vote of the consensus protocol.
+type ConsensusVote struct {
+	// Kind is "notarize", "nullify" or "finalize". With "nullify", Height and Digest are zero.
+	Kind   string      `json:"kind"`
+	Height uint64      `json:"height"`
+	Digest common.Hash `json:"digest"`
+	// Signature is an uncompressed BLS12-381 G1 point.
+	Signature hexutil.Bytes `json:"signature"`
+}

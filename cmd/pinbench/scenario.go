@@ -32,7 +32,8 @@ func newScenarioCommand(verb, description string, run func(*scenarioCommand, *sc
 	flags.Uint32Var(&seed, "seed", 0, "seed of the load, the faults and the simulator (default: the scenario's)")
 	flags.StringArrayVar(&overrides.Assignments, "set", nil, "override a scenario value, such as load.rate=1000 or phase.0.at=5s; repeatable")
 	flags.StringVar(&c.options.Directory, "dir", "", "directory that keeps the dataset for later runs, and the logs")
-	flags.StringVar(&c.options.NodeExecutable, "pinchain", "", "binary of the validators (default: the pinchain beside this program)")
+	flags.StringVar(&c.options.Node.Path, "pinchain", "", "binary of the validators (default: the pinchain beside this program)")
+	flags.BoolVar(&c.options.Node.UsesCometBFT, "cometbft", false, "give --pinchain the addresses that its CometBFT engine needs")
 	flags.StringVar(&c.options.TemplateName, "template", "default", "name of the synchronized validator data in --dir; use one for each storage format")
 	c.RunE = func(_ *cobra.Command, arguments []string) error {
 		if flags.Changed("seed") {
@@ -50,7 +51,7 @@ func newScenarioCommand(verb, description string, run func(*scenarioCommand, *sc
 			return fmt.Errorf("--report: %w", err)
 		}
 		c.options.SimulatorExecutable = filepath.Join(filepath.Dir(executable), "pinchain")
-		c.options.NodeExecutable = cmp.Or(c.options.NodeExecutable, c.options.SimulatorExecutable)
+		c.options.Node.Path = cmp.Or(c.options.Node.Path, c.options.SimulatorExecutable)
 		c.options.Logger = slog.New(slog.NewTextHandler(c.ErrOrStderr(), nil))
 		return run(c, s)
 	}

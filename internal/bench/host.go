@@ -92,7 +92,7 @@ func (h *host) listURLs(scheme string) (urls []string) {
 
 // addValidator makes the validator at index a local one.
 func (h *host) addValidator(index int) (*supervisor.Validator, error) {
-	validator := supervisor.NewValidator(h.NodeExecutable, h.dataset, h.runDirectory, h.topology, index)
+	validator := supervisor.NewValidator(h.Node, h.dataset, h.runDirectory, h.topology, index)
 	validator.Overrides = h.scenario.Node
 	h.validators = append(h.validators, validator)
 	if h.Profile && index == 0 {

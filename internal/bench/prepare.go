@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/load"
 	"github.com/pinchain/pinchain/internal/bench/report"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/bench/template"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/node"
@@ -31,8 +32,9 @@ var namePattern = regexp.MustCompile(`^\w[\w.-]*$`)
 
 // Options holds what a run needs beside its scenario.
 type Options struct {
-	// NodeExecutable and SimulatorExecutable are pinchain binaries.
-	NodeExecutable, SimulatorExecutable string
+	// Node and SimulatorExecutable are pinchain binaries.
+	Node                supervisor.Program
+	SimulatorExecutable string
 	// Directory holds the dataset, and under it the templates and runs by name.
 	Directory             string
 	TemplateName, RunName string
@@ -51,7 +53,7 @@ func (o Options) validate() error {
 			return fmt.Errorf("%s is %q, expected a match of %s", flag, name, namePattern)
 		}
 	}
-	for _, executable := range []string{o.NodeExecutable, o.SimulatorExecutable} {
+	for _, executable := range []string{o.Node.Path, o.SimulatorExecutable} {
 		if _, err := exec.LookPath(executable); err != nil {
 			return fmt.Errorf("find the pinchain binary: %w", err)
 		}
@@ -91,7 +93,7 @@ func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, wit
 	h.Logger.Info("the dataset is ready", "genesis", h.verifier.GenesisHash())
 	if withTemplate {
 		h.template, err = template.Open(ctx, template.Config{
-			Dataset: h.dataset, Name: h.TemplateName, NodeExecutable: h.NodeExecutable, SimulatorExecutable: h.SimulatorExecutable, Logger: h.Logger,
+			Dataset: h.dataset, Name: h.TemplateName, Node: h.Node, SimulatorExecutable: h.SimulatorExecutable, Logger: h.Logger,
 		})
 	}
 	return h, err

@@ -26,7 +26,7 @@ func (h *host) runReplayCommand(ctx context.Context, configPath string, height u
 	resultPath := h.joinPath("replay.json")
 	child, err := process.Start(process.Spec{
 		Name: "replay", LogPath: h.joinPath("replay.log"),
-		Command: []string{h.NodeExecutable, "replay", "--config", configPath, "--to", strconv.FormatUint(height, 10), "--report", resultPath},
+		Command: []string{h.Node.Path, "replay", "--config", configPath, "--to", strconv.FormatUint(height, 10), "--report", resultPath},
 	})
 	if err != nil {
 		return result, err

@@ -5,6 +5,8 @@ package consensus
 import (
 	"context"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -35,4 +37,25 @@ type Engine interface {
 	// NextLeaders returns up to count distinct validators that are expected to propose next,
 	// soonest first. It is safe for concurrent use, also before Run, and never blocks.
 	NextLeaders(count int) []quorum.ValidatorIndex
+	// ListEvidence returns one proof for each validator that was seen to equivocate, by validator
+	// index. It is safe for concurrent use.
+	ListEvidence() ([]Evidence, error)
+	// Close releases the engine's storage, after Run and all other calls have returned.
+	Close() error
+}
+
+// Evidence holds two verified votes of Signer that no honest validator casts in one view.
+type Evidence struct {
+	Signer quorum.ValidatorIndex
+	View   uint64
+	Votes  [2]Vote
+}
+
+// Vote is a signed consensus vote in readable form.
+type Vote struct {
+	Kind string
+	// Height and Digest identify the block, if the vote is for one.
+	Height    protocol.Height
+	Digest    common.Hash
+	Signature quorum.Signature
 }

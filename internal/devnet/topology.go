@@ -13,6 +13,7 @@ import (
 const PortsPerValidator = 3
 
 // Topology holds the host:port addresses of a network. Those of validators are in index order.
+// ConsensusAddresses are only for the CometBFT node that benchmarks compare with.
 type Topology struct {
 	MeshAddresses, ConsensusAddresses, RPCAddresses []string
 	ExternalPeers                                   []string
@@ -41,7 +42,6 @@ func (t Topology) ConfigureValidator(index int) node.Config {
 	config.Name = layout.ValidatorName(index)
 	config.GenesisFile = layout.Directory("..").GenesisPath()
 	config.Validators = node.PeerConfig{ListenAddress: t.MeshAddresses[index], PeerAddresses: slices.Clone(t.MeshAddresses)}
-	config.Consensus.PeerConfig = node.PeerConfig{ListenAddress: t.ConsensusAddresses[index], PeerAddresses: slices.Clone(t.ConsensusAddresses)}
 	config.External.Peers = slices.Clone(t.ExternalPeers)
 	config.RPC.ListenAddress = t.RPCAddresses[index]
 	return config

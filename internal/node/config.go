@@ -24,7 +24,7 @@ type Config struct {
 
 	ClockOffset configfile.Duration `toml:"clock_offset" comment:"Added to the system clock for block timestamps. Fault tests use it to skew the clock."`
 
-	Validators PeerConfig         `toml:"validators" comment:"Links for attestations, checkpoint votes and transactions."`
+	Validators PeerConfig         `toml:"validators" comment:"Links for consensus, attestations, checkpoint votes and transactions."`
 	Consensus  ConsensusConfig    `toml:"consensus"`
 	External   ExternalConfig     `toml:"external"`
 	RPC        RPCConfig          `toml:"rpc"`
@@ -40,8 +40,7 @@ type PeerConfig struct {
 
 // ConsensusConfig configures the consensus engine.
 type ConsensusConfig struct {
-	PeerConfig
-	BlockInterval configfile.Duration `toml:"block_interval" comment:"The least time between two proposals. Use one value on all validators."`
+	BlockInterval configfile.Duration `toml:"block_interval" comment:"The target time between two proposals. Use one value on all validators."`
 }
 
 // ExternalConfig configures the observer.
@@ -82,23 +81,26 @@ func LoadConfig(path string) (Config, error) {
 	if err := configfile.ReadTOML(path, &config); err != nil {
 		return config, err
 	}
-	if err := config.validate(); err != nil {
-		return config, fmt.Errorf("%s: %w", path, err)
+	return config.Resolve(path)
+}
+
+// Resolve validates c, which was read from the file at path, and resolves the paths in it.
+func (c Config) Resolve(path string) (Config, error) {
+	if err := c.validate(); err != nil {
+		return c, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, field := range []*string{&config.GenesisFile, &config.KeyFile, &config.DataDirectory, &config.DerivedDirectory} {
+	for _, field := range []*string{&c.GenesisFile, &c.KeyFile, &c.DataDirectory, &c.DerivedDirectory} {
 		if !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}
-	return config, nil
+	return c, nil
 }
 
 func (c Config) validate() error {
 	switch {
 	case c.Validators.ListenAddress == "":
 		return errors.New("validators.listen_address is missing")
-	case c.Consensus.ListenAddress == "":
-		return errors.New("consensus.listen_address is missing")
 	case c.Consensus.BlockInterval.Duration <= 0:
 		return fmt.Errorf("consensus.block_interval is %s, expected a positive duration", c.Consensus.BlockInterval)
 	case len(c.External.Peers) == 0:

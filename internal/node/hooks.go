@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/consensus"
-	"github.com/pinchain/pinchain/internal/consensus/cometbft"
+	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/p2p"
@@ -46,17 +48,16 @@ type Parts struct {
 
 // NewEngine returns the node's consensus engine, which orders the payloads of parts.Application.
 func NewEngine(parts Parts) (consensus.Engine, error) {
-	settings := parts.Config.Consensus
-	return cometbft.New(cometbft.Config{
-		Network: parts.Network, Self: parts.Signer.Index(), Identity: parts.Keys.Identity, Directory: parts.Config.JoinDataDirectory("cometbft"),
-		ListenAddress: settings.ListenAddress, PeerAddresses: settings.PeerAddresses, BlockInterval: settings.BlockInterval.Duration,
+	return simplex.Open(simplex.Config{
+		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh, BlockInterval: parts.Config.Consensus.BlockInterval.Duration,
+		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"),
 		Application: parts.Application, Logger: parts.Logger.With("component", "consensus"),
 	})
 }
 
 // ListLeaderOrder returns the first rotation of the consensus engine's leaders.
 func ListLeaderOrder(network *protocol.Network) []quorum.ValidatorIndex {
-	return cometbft.ListLeaderOrder(network)
+	return simplex.ComputeLeaderOrder(network)
 }
 
 func (v *validator) getParts() Parts {

@@ -141,10 +141,12 @@ func (v *validator) wireServices() (err error) {
 	if err != nil {
 		return err
 	}
+	v.openedStores = append(v.openedStores, v.engine)
 	v.server, err = rpc.New(rpc.Config{
 		Network: v.network, Self: self, Version: Version, Now: v.config.readClock, GetPublisherStatus: v.anchors.GetStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: v.checkpoints, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
+		ListEvidence: v.engine.ListEvidence,
 	})
 	return err
 }

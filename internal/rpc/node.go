@@ -93,3 +93,23 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 		}, nil
 	})
 }
+
+// GetEquivocations implements pin_getEquivocations.
+func (api pinAPI) GetEquivocations(ctx context.Context) (json.RawMessage, error) {
+	return api.server.serveRequest(ctx, api.server.lookups, func(context.Context) (any, error) {
+		listed, err := api.server.config.ListEvidence()
+		if err != nil {
+			return nil, err
+		}
+		equivocations := make([]pinapi.Equivocation, len(listed))
+		for index, evidence := range listed {
+			equivocations[index] = pinapi.Equivocation{ValidatorIndex: int(evidence.Signer), View: evidence.View}
+			for position, vote := range evidence.Votes {
+				equivocations[index].Votes[position] = pinapi.ConsensusVote{
+					Kind: vote.Kind, Height: uint64(vote.Height), Digest: vote.Digest, Signature: vote.Signature[:],
+				}
+			}
+		}
+		return equivocations, nil
+	})
+}

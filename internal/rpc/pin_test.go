@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/anchor"
+	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/system"
@@ -110,4 +111,19 @@ func TestBlockSummaries(t *testing.T) {
 	}}, mustSucceed(node.client.GetBlockSummaries(ctx, 2, 1))(t))
 	require.Len(t, mustSucceed(node.client.GetBlockSummaries(ctx, 0, pinapi.MaxPageLength))(t), 4)
 	require.Empty(t, mustSucceed(node.client.GetBlockSummaries(ctx, math.MaxUint64, 2))(t))
+}
+
+func TestEquivocationsShowBothVotes(t *testing.T) {
+	votes := [2]consensus.Vote{{Kind: "nullify", Signature: [96]byte{1}}, {Kind: "finalize", Height: 5, Digest: common.Hash{6}, Signature: [96]byte{2}}}
+	node := startNode(t, func(config *Config) {
+		config.ListEvidence = func() ([]consensus.Evidence, error) {
+			return []consensus.Evidence{{Signer: 3, View: 9, Votes: votes}}, nil
+		}
+	})
+	equivocations, err := node.client.GetEquivocations(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []pinapi.Equivocation{{ValidatorIndex: 3, View: 9, Votes: [2]pinapi.ConsensusVote{
+		{Kind: "nullify", Signature: votes[0].Signature[:]},
+		{Kind: "finalize", Height: 5, Digest: common.Hash{6}, Signature: votes[1].Signature[:]},
+	}}}, equivocations)
 }

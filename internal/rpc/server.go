@@ -25,6 +25,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/observer"
@@ -76,13 +77,14 @@ type Config struct {
 	GetPublisherStatus func() pinapi.PublisherStatus
 
 	// Finalized is the last ordered payload. It only shows progress.
-	Finalized   *watch.Value[*protocol.SealedPayload]
-	Chain       *execution.Chain
-	Checkpoints Checkpoints
-	Pool        *mempool.Pool
-	Observer    Observer
-	Mesh        Mesh
-	Logger      *slog.Logger
+	Finalized    *watch.Value[*protocol.SealedPayload]
+	Chain        *execution.Chain
+	Checkpoints  Checkpoints
+	Pool         *mempool.Pool
+	Observer     Observer
+	Mesh         Mesh
+	ListEvidence func() ([]consensus.Evidence, error)
+	Logger       *slog.Logger
 }
 
 // Server is the JSON-RPC endpoint of one node.

@@ -147,7 +147,11 @@ func (i *Injector) routeLinks() error {
 	}
 	for _, validator := range i.Validators {
 		config := &validator.Config
-		for _, addresses := range []*[]string{&config.Validators.PeerAddresses, &config.Consensus.PeerAddresses, &config.External.Peers} {
+		addressLists := []*[]string{&config.Validators.PeerAddresses, &config.External.Peers}
+		if validator.CometBFT != nil {
+			addressLists = append(addressLists, &validator.CometBFT.PeerAddresses)
+		}
+		for _, addresses := range addressLists {
 			*addresses = slices.Clone(*addresses)
 			for position := range *addresses {
 				dialed := edge{validator.Index, position}

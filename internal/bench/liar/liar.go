@@ -65,7 +65,7 @@ func (l *liar) runNode(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	l.stopping = ctx.Done()
 	if l.twin != nil {
-		if err := l.twin.startNode(ctx, group, &l.config, l.logger.With("twin", 2)); err != nil {
+		if err := l.twin.startNode(ctx, group, l.config, l.logger.With("twin", 2)); err != nil {
 			return err
 		}
 	}

@@ -45,20 +45,17 @@ type twin struct {
 }
 
 // startNode starts the second node in group. The first, whose configuration is first, must not run yet.
-func (t *twin) startNode(ctx context.Context, group *errgroup.Group, first *node.Config, logger *slog.Logger) error {
+func (t *twin) startNode(ctx context.Context, group *errgroup.Group, first node.Config, logger *slog.Logger) error {
 	addresses, err := process.ReserveAddresses(3)
 	if err != nil {
 		return err
 	}
-	second, directory, closedAddress := *first, filepath.Clean(first.DataDirectory)+".twin", addresses[0]
+	second, directory, closedAddress := first, filepath.Clean(first.DataDirectory)+".twin", addresses[0]
 	second.DataDirectory, second.DerivedDirectory = filepath.Join(directory, "data"), filepath.Join(directory, "derived")
 	second.Validators = node.PeerConfig{ListenAddress: addresses[1], PeerAddresses: slices.Repeat([]string{closedAddress}, len(first.Validators.PeerAddresses))}
 	second.RPC.ListenAddress, second.ProfileAddress = addresses[2], ""
-	if err := errors.Join(os.RemoveAll(directory), copyNodeData(*first, second)); err != nil {
+	if err := errors.Join(os.RemoveAll(directory), copyNodeData(first, second)); err != nil {
 		return errors.Join(fmt.Errorf("copy the node's data for its twin: %w", err), os.RemoveAll(directory))
-	}
-	if err := splitEngineLinks(ctx, group, &first.Consensus.PeerConfig, &second.Consensus.PeerConfig, closedAddress); err != nil {
-		return errors.Join(err, os.RemoveAll(directory))
 	}
 	group.Go(func() error {
 		return errors.Join(node.RunWithHooks(ctx, second, logger, t.buildHooks()), os.RemoveAll(directory))

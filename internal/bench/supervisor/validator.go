@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync/atomic"
 
 	"github.com/pelletier/go-toml/v2"
@@ -21,6 +22,13 @@ import (
 	"github.com/pinchain/pinchain/internal/process"
 )
 
+// Program is a binary with a node command.
+type Program struct {
+	Path string
+	// UsesCometBFT is set for the baseline and for the node in experiments/.
+	UsesCometBFT bool
+}
+
 // Validator is a validator that can be started repeatedly. A change of its fields takes effect at
 // the next Start. Process and IsRunning are safe for concurrent use.
 type Validator struct {
@@ -28,6 +36,8 @@ type Validator struct {
 	Config node.Config
 	// Overrides is merged into the configuration file. It may hold keys that only the node binary knows.
 	Overrides map[string]any
+	// CometBFT holds the addresses of that engine's own transport. It is nil unless Program.UsesCometBFT.
+	CometBFT *node.PeerConfig
 	// ConfigPath is the file that Spec.Command names.
 	ConfigPath string
 	Spec       process.Spec
@@ -38,9 +48,12 @@ type Validator struct {
 }
 
 // NewValidator returns the validator at index of data, with its files under directory.
-func NewValidator(executable string, data *dataset.Dataset, directory layout.Directory, topology devnet.Topology, index int) *Validator {
+func NewValidator(program Program, data *dataset.Dataset, directory layout.Directory, topology devnet.Topology, index int) *Validator {
 	v := &Validator{Index: index, Config: topology.ConfigureValidator(index)}
-	v.Spec, v.ConfigPath = devnet.NewValidatorSpec(executable, directory, index)
+	v.Spec, v.ConfigPath = devnet.NewValidatorSpec(program.Path, directory, index)
+	if program.UsesCometBFT {
+		v.CometBFT = &node.PeerConfig{ListenAddress: topology.ConsensusAddresses[index], PeerAddresses: slices.Clone(topology.ConsensusAddresses)}
+	}
 	v.Config.GenesisFile, v.Config.KeyFile = data.Directory().GenesisPath(), data.GetKeyPath(index)
 	v.Config.DataDirectory = filepath.Join(directory.ValidatorDirectory(index), v.Config.DataDirectory)
 	v.Config.DerivedDirectory = filepath.Join(directory.ValidatorDirectory(index), v.Config.DerivedDirectory)
@@ -120,6 +133,13 @@ func (v *Validator) writeConfig() error {
 		return err
 	}
 	removeEqualValues(document, defaults)
+	if v.CometBFT != nil {
+		addresses, err := convertToDocument(v.CometBFT)
+		if err != nil {
+			return err
+		}
+		mergeTables(document, map[string]any{"consensus": addresses})
+	}
 	mergeTables(document, v.Overrides)
 	if err := os.MkdirAll(filepath.Dir(v.ConfigPath), 0o700); err != nil {
 		return err
@@ -127,7 +147,7 @@ func (v *Validator) writeConfig() error {
 	return configfile.WriteTOML(v.ConfigPath, document, 0o644)
 }
 
-func convertToDocument(config node.Config) (document map[string]any, err error) {
+func convertToDocument(config any) (document map[string]any, err error) {
 	text, err := toml.Marshal(config)
 	if err == nil {
 		err = toml.Unmarshal(text, &document)

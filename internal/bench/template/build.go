@@ -62,7 +62,7 @@ func synchronizeValidator(ctx context.Context, config Config, directory layout.D
 	if err != nil {
 		return nil, err
 	}
-	validator := supervisor.NewValidator(config.NodeExecutable, data, directory, topology, 0)
+	validator := supervisor.NewValidator(config.Node, data, directory, topology, 0)
 	if err := validator.Start(); err != nil {
 		return nil, err
 	}

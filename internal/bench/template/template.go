@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/configfile"
 	"github.com/pinchain/pinchain/internal/node"
 )
@@ -42,10 +43,11 @@ type Template struct {
 
 // Config names a template, and the binaries that can build it.
 type Config struct {
-	Dataset                             *dataset.Dataset
-	Name                                string
-	NodeExecutable, SimulatorExecutable string
-	Logger                              *slog.Logger
+	Dataset             *dataset.Dataset
+	Name                string
+	Node                supervisor.Program
+	SimulatorExecutable string
+	Logger              *slog.Logger
 }
 
 // Open returns the template of config, after building it if there is none.

@@ -51,7 +51,7 @@ func Open(config Config) (*Engine, error) {
 	return e, nil
 }
 
-// Close closes the store, after Run and all readers have finished.
+// Close implements consensus.Engine.
 func (e *Engine) Close() error { return e.store.db.Close() }
 
 // NextLeaders implements consensus.Engine.
@@ -60,9 +60,22 @@ func (e *Engine) NextLeaders(count int) []quorum.ValidatorIndex {
 	return slices.Clone(leaders[:min(count, len(leaders))])
 }
 
-// ListEvidence returns one proof for each validator that was seen to equivocate, by validator index.
-func (e *Engine) ListEvidence() ([]Evidence, error) {
-	return readValues[Evidence](e.store, evidencePrefix)
+// ListEvidence implements consensus.Engine.
+func (e *Engine) ListEvidence() ([]consensus.Evidence, error) {
+	stored, err := readValues[Evidence](e.store, evidencePrefix)
+	if err != nil {
+		return nil, err
+	}
+	convertVote := func(vote Vote) consensus.Vote {
+		return consensus.Vote{Kind: vote.Kind.String(), Height: vote.Height, Digest: vote.Digest, Signature: vote.Signature}
+	}
+	var converted []consensus.Evidence
+	for _, evidence := range stored {
+		converted = append(converted, consensus.Evidence{
+			Signer: evidence.Signer, View: uint64(evidence.First.View), Votes: [2]consensus.Vote{convertVote(evidence.First), convertVote(evidence.Second)},
+		})
+	}
+	return converted, nil
 }
 
 // Run implements consensus.Engine.

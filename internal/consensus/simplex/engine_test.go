@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -202,7 +203,7 @@ func TestPruningTheLogKeepsEvidenceAndLaterViews(t *testing.T) {
 	engine := newTestCluster(t, 1).openEngine(0)
 	defer engine.Close()
 	records := []Record{{Vote: &Vote{Ballot: NewNullifyBallot(1)}}, {Vote: &Vote{Ballot: NewNullifyBallot(2)}}}
-	evidence := Evidence{Signer: 7, First: *records[0].Vote}
+	evidence := Evidence{Signer: 7, First: *records[0].Vote, Second: Vote{Ballot: Ballot{Finalize, BlockRef{View: 1, Height: 1}}}}
 	require.NoError(t, engine.store.writeEvidence(evidence))
 	require.NoError(t, engine.store.writeLog(WriteLog{Records: records}))
 	require.NoError(t, engine.store.writeLog(WriteLog{PruneBelow: 2}))
@@ -212,7 +213,7 @@ func TestPruningTheLogKeepsEvidenceAndLaterViews(t *testing.T) {
 	require.Equal(t, records[1:], remaining)
 	listed, err := engine.ListEvidence()
 	require.NoError(t, err)
-	require.Equal(t, []Evidence{evidence}, listed)
+	require.Equal(t, []consensus.Evidence{{Signer: 7, View: 1, Votes: [2]consensus.Vote{{Kind: "nullify"}, {Kind: "finalize", Height: 1}}}}, listed)
 }
 
 func TestFullQueueIsBackpressure(t *testing.T) {

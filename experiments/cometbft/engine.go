@@ -24,6 +24,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
@@ -75,6 +76,14 @@ func New(config Config) (*Engine, error) {
 func (e *Engine) NextLeaders(count int) []quorum.ValidatorIndex {
 	return e.schedule.listNextLeaders(count)
 }
+
+// ListEvidence implements consensus.Engine, and always fails.
+func (e *Engine) ListEvidence() ([]consensus.Evidence, error) {
+	return nil, errkind.Unavailablef("the CometBFT engine records no evidence")
+}
+
+// Close implements consensus.Engine. Run has closed the stores.
+func (e *Engine) Close() error { return nil }
 
 // Run implements consensus.Engine.
 func (e *Engine) Run(ctx context.Context) error {
