@@ -39,3 +39,10 @@ Hedging and ranking were measured only together.
 One leader of 4 filled each of its payloads with 16,384 random signatures, the genesis limit. In the same setup without a split, 50 s gave 186 blocks, where the runs
 above gave 247, and the lag reached 4 blocks. At 69 µs for each sender recovery such a payload costs up to 1.1 s of CPU time, and the liar pays no gas.
 `limits.transaction_count` is the only bound on that cost.
+
+## A restart cost a Simplex leader its turns
+
+The first run on Simplex gave no evidence for any lie in a proposal. Replacing the honest process made one of its views time out, and the others then skipped it for
+2,048 views, as they would any restarted validator. A return from silence now clears a first failure, once in 7 minutes.
+
+After that change, on 4 validators, each invalid, equivocating, late or withheld proposal and each set of bad shards was told exactly once before the leader was skipped.

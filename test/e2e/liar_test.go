@@ -137,13 +137,20 @@ func (n *lyingNetwork) checkHonestValidators() {
 func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 	// The value is what an honest validator must log, if anything.
 	for lies, expectedLog := range map[string]string{
-		"unknown_pin":           "signature does not match the pinchain/pin-attestation",
-		"underlagged_pin":       "signature does not match the pinchain/pin-attestation",
-		"backward_pin":          "the parent's pin",
-		"invalid_payloads":      "exceeds the payload's limit",
-		"junk_payloads":         "",
-		"twins":                 "",
-		"frozen_pin,censorship": "",
+		"unknown_pin":            "signature does not match the pinchain/pin-attestation",
+		"underlagged_pin":        "signature does not match the pinchain/pin-attestation",
+		"backward_pin":           "the parent's pin",
+		"invalid_payloads":       "exceeds the payload's limit",
+		"junk_payloads":          "",
+		"twins":                  "signed conflicting votes",
+		"equivocating_proposals": "signed conflicting votes",
+		"equivocating_votes":     "signed conflicting votes",
+		"forged_votes":           "",
+		"bad_shards":             "",
+		"withheld_shards":        "",
+		"withheld_proposals":     "",
+		"late_proposals":         "",
+		"frozen_pin,censorship":  "",
 		"false_attestations,false_checkpoint_votes,false_anchors": "",
 	} {
 		t.Run(lies, func(t *testing.T) {
@@ -151,6 +158,9 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			network.waitForEvidence()
 			network.transferUntil("the log line "+expectedLog, func() bool { return strings.Contains(network.readHonestLogs(), expectedLog) })
 			network.checkHonestValidators()
+			if expectedLog == "" {
+				require.NotRegexp(t, "signed conflicting votes|rejected a proposal", network.readHonestLogs(), "the lie has a side effect")
+			}
 		})
 	}
 }

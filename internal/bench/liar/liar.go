@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/pin"
@@ -40,10 +42,13 @@ type liar struct {
 	twin         *twin
 
 	// These come from the node.
-	stopping <-chan struct{}
-	network  *protocol.Network
-	signer   *quorum.Signer
-	observer pin.Observer
+	stopping    <-chan struct{}
+	network     *protocol.Network
+	signer      *quorum.Signer
+	observer    pin.Observer
+	decoder     *simplex.Decoder
+	codec       *dispersal.Codec
+	leaderOrder []quorum.ValidatorIndex
 	// unfilteredSends bypasses sendFilters, so that one lie cannot suppress the messages of another.
 	unfilteredSends map[p2p.ChannelID]p2p.SendFunc
 }
@@ -75,6 +80,8 @@ func (l *liar) runNode(ctx context.Context) error {
 
 func (l *liar) newEngine(parts node.Parts) (consensus.Engine, error) {
 	l.network, l.signer, l.observer = parts.Network, parts.Signer, parts.Observer
+	l.decoder, l.codec = simplex.NewDecoder(l.network), dispersal.NewCodec(l.network.ValidatorSet)
+	l.leaderOrder = simplex.ComputeLeaderOrder(l.network)
 	return l.proposer.newEngine(parts)
 }
 

@@ -14,6 +14,7 @@ func installCorruptReplies(l *liar, told *counter) {
 		told.countLie()
 		return corruptEncoding(reply, told)
 	})
+	l.filterBlockReplies(func(reply []byte, send func([]byte) bool) { told.countIfSent(send(corruptEncoding(reply, told))) })
 }
 
 // corruptEncoding returns a damaged copy. A change of the last byte leaves an external body, a
@@ -43,5 +44,9 @@ func installSlowReplies(l *liar, told *counter) {
 		case <-l.stopping:
 		}
 		return reply
+	})
+	l.filterBlockReplies(func(reply []byte, send func([]byte) bool) {
+		told.countLie()
+		time.AfterFunc(slowReplyDelay, func() { send(reply) })
 	})
 }

@@ -35,6 +35,13 @@ var installers = map[string]func(*liar, *counter){
 	"false_anchors":          installFalseAnchors,
 	"corrupt_replies":        installCorruptReplies,
 	"slow_replies":           installSlowReplies,
+	"equivocating_proposals": installEquivocatingProposals,
+	"equivocating_votes":     installEquivocatingVotes,
+	"forged_votes":           installForgedVotes,
+	"bad_shards":             installBadShards,
+	"withheld_shards":        installWithheldShards,
+	"withheld_proposals":     installWithheldProposals,
+	"late_proposals":         installLateProposals,
 }
 
 // ListLies returns the names of all lies, sorted.
