@@ -54,6 +54,8 @@ func dialPeer(ctx context.Context, address, userAgent string, network wire.Bitco
 func (c *connection) exchangeVersions(userAgent string) error {
 	version := wire.NewMsgVersion(&wire.NetAddress{}, &wire.NetAddress{}, rand.Uint64(), 0)
 	version.UserAgent, version.DisableRelayTx = userAgent, true
+	// Without this service bit, btcd cannot decode a transaction with a witness (BIP 144).
+	version.Services = wire.SFNodeWitness
 	if err := c.writeMessage(version); err != nil {
 		return err
 	}

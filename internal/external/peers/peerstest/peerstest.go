@@ -56,10 +56,14 @@ func StartPeer(t testing.TB, chain *externaltest.Chain, tip *externaltest.Block)
 
 func (p *Peer) serveSocket(socket net.Conn) {
 	defer socket.Close()
-	for {
-		_, message, _, err := wire.ReadMessageWithEncodingN(socket, wire.ProtocolVersion, p.chain.Params.Net, wire.WitnessEncoding)
+	for encoding := wire.BaseEncoding; ; {
+		_, message, _, err := wire.ReadMessageWithEncodingN(socket, wire.ProtocolVersion, p.chain.Params.Net, encoding)
 		if err != nil {
 			return
+		}
+		// Like btcd, the peer decodes witnesses only from a client that advertises them.
+		if version, isVersion := message.(*wire.MsgVersion); isVersion && version.HasService(wire.SFNodeWitness) {
+			encoding = wire.WitnessEncoding
 		}
 		p.handleMessage(socket, message)
 	}
