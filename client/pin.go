@@ -2,8 +2,12 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 )
@@ -58,6 +62,21 @@ func (c *Client) GetBlockSummaries(ctx context.Context, firstHeight, count uint6
 // GetEquivocations returns the node's evidence against each validator that it saw equivocate.
 func (c *Client) GetEquivocations(ctx context.Context) ([]pinapi.Equivocation, error) {
 	return callMethod[[]pinapi.Equivocation](ctx, c, "pin_getEquivocations")
+}
+
+// GetHeaders is like GetBlockSummaries, for the blocks' headers.
+func (c *Client) GetHeaders(ctx context.Context, firstHeight, count uint64) ([]*types.Header, error) {
+	encodings, err := callMethod[[]hexutil.Bytes](ctx, c, "pin_getHeaders", firstHeight, count)
+	if err != nil {
+		return nil, err
+	}
+	headers := make([]*types.Header, len(encodings))
+	for index, encoding := range encodings {
+		if err := rlp.DecodeBytes(encoding, &headers[index]); err != nil {
+			return nil, fmt.Errorf("pin_getHeaders: %w: %w", errNoReply, err)
+		}
+	}
+	return headers, nil
 }
 
 // toArray makes a nil slice encode as [], because a node takes null for a missing parameter.

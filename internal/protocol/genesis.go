@@ -60,6 +60,10 @@ func (r *ExternalRules) Pin() external.BlockRef {
 	return external.BlockRef{Hash: external.FromDisplayOrder(r.PinHash), Height: r.PinHeight, Work: r.PinWork.ToBig()}
 }
 
+// SuperfinalDepth returns the confirmations at an external tip that give ConfirmationDepth at the
+// highest pin below it.
+func (r *ExternalRules) SuperfinalDepth() uint32 { return r.ConfirmationDepth + r.PinLag }
+
 // BlockLimits caps the transactions of one payload.
 type BlockLimits struct {
 	// Gas caps the sum of the transactions' gas limits, and is the block gas limit.

@@ -64,6 +64,22 @@ type PayloadHeader struct {
 // RawHeader is an external header in wire format.
 type RawHeader [wire.MaxBlockHeaderPayload]byte
 
+// EncodeHeader returns the wire format of header.
+func EncodeHeader(header wire.BlockHeader) RawHeader {
+	var buffer bytes.Buffer
+	_ = header.Serialize(&buffer) // A bytes.Buffer does not fail.
+	return RawHeader(buffer.Bytes())
+}
+
+// DecodeHeaders parses each of rawHeaders.
+func DecodeHeaders(rawHeaders []RawHeader) []wire.BlockHeader {
+	headers := make([]wire.BlockHeader, len(rawHeaders))
+	for index := range headers {
+		_ = headers[index].Deserialize(bytes.NewReader(rawHeaders[index][:])) // Any 80 bytes parse.
+	}
+	return headers
+}
+
 // PinProof justifies a move of the pin.
 type PinProof struct {
 	// Slot is the slot that the attestations in Certificate cover.
@@ -75,19 +91,11 @@ type PinProof struct {
 
 // AppendHeader adds header to the end of p.Headers.
 func (p *PinProof) AppendHeader(header wire.BlockHeader) {
-	var buffer bytes.Buffer
-	_ = header.Serialize(&buffer) // A bytes.Buffer does not fail.
-	p.Headers = append(p.Headers, RawHeader(buffer.Bytes()))
+	p.Headers = append(p.Headers, EncodeHeader(header))
 }
 
 // DecodeHeaders returns the parsed p.Headers.
-func (p *PinProof) DecodeHeaders() []wire.BlockHeader {
-	headers := make([]wire.BlockHeader, len(p.Headers))
-	for index := range headers {
-		_ = headers[index].Deserialize(bytes.NewReader(p.Headers[index][:])) // Any 80 bytes parse.
-	}
-	return headers
-}
+func (p *PinProof) DecodeHeaders() []wire.BlockHeader { return DecodeHeaders(p.Headers) }
 
 // AnchorClaim is a leader's assertion that an external output holds an anchor.
 type AnchorClaim struct {

@@ -4,10 +4,14 @@ import (
 	"context"
 	"encoding/json"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/anchor"
+	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/system"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // GetFinality implements pin_getFinality.
@@ -29,27 +33,41 @@ func (api pinAPI) GetFinality(ctx context.Context, id pinapi.BlockID) (json.RawM
 
 // GetBlockSummaries implements pin_getBlockSummaries.
 func (api pinAPI) GetBlockSummaries(ctx context.Context, firstHeight, count uint64) (json.RawMessage, error) {
+	return api.server.serveHeaders(ctx, firstHeight, count, func(header *execution.Header) any {
+		return pinapi.BlockSummary{
+			Height:           uint64(header.Payload.Height),
+			Hash:             header.Hash(),
+			TimestampMs:      uint64(header.Payload.Timestamp),
+			Pin:              convertPin(header.Payload.Pin),
+			TransactionCount: header.TransactionCount,
+			GasUsed:          header.GasUsed,
+			QueryCount:       header.QueryCount,
+		}
+	})
+}
+
+// GetHeaders implements pin_getHeaders.
+func (api pinAPI) GetHeaders(ctx context.Context, firstHeight, count uint64) (json.RawMessage, error) {
+	return api.server.serveHeaders(ctx, firstHeight, count, func(header *execution.Header) any {
+		return hexutil.Bytes(protocol.MustEncodeRLP(header.Header))
+	})
+}
+
+// serveHeaders replies with one element for each of up to count blocks from firstHeight on.
+func (s *Server) serveHeaders(ctx context.Context, firstHeight, count uint64, convert func(*execution.Header) any) (json.RawMessage, error) {
 	if err := checkLimit("count", count, pinapi.MaxPageLength); err != nil {
 		return nil, err
 	}
-	return api.server.serveScan(ctx, func(_ context.Context, chain snapshot) (any, error) {
-		summaries := []pinapi.BlockSummary{}
+	return s.serveScan(ctx, func(_ context.Context, chain snapshot) (any, error) {
+		page := []any{}
 		for height := firstHeight; height <= uint64(chain.latest) && height-firstHeight < count; height++ {
 			header, err := chain.getHeader(pinapi.AtHeight(height))
 			if err != nil {
 				return nil, err
 			}
-			summaries = append(summaries, pinapi.BlockSummary{
-				Height:           height,
-				Hash:             header.Hash(),
-				TimestampMs:      uint64(header.Payload.Timestamp),
-				Pin:              convertPin(header.Payload.Pin),
-				TransactionCount: header.TransactionCount,
-				GasUsed:          header.GasUsed,
-				QueryCount:       header.QueryCount,
-			})
+			page = append(page, convert(header))
 		}
-		return summaries, nil
+		return page, nil
 	})
 }
 

@@ -110,6 +110,7 @@ func TestBlockSummaries(t *testing.T) {
 		TransactionCount: 2, GasUsed: block.GasUsed(), QueryCount: 3,
 	}}, mustSucceed(node.client.GetBlockSummaries(ctx, 2, 1))(t))
 	require.Len(t, mustSucceed(node.client.GetBlockSummaries(ctx, 0, pinapi.MaxPageLength))(t), 4)
+	require.Equal(t, mustSucceed(node.client.GetBlockSummaries(ctx, 2, 1))(t)[0].Hash, mustSucceed(node.client.GetHeaders(ctx, 1, 9))(t)[1].Hash())
 	require.Empty(t, mustSucceed(node.client.GetBlockSummaries(ctx, math.MaxUint64, 2))(t))
 }
 

@@ -103,6 +103,7 @@ func TestSyncingNodeAnswersOnlyAboutItself(t *testing.T) {
 		"eth_blockNumber": nil, "eth_gasPrice": nil, "eth_getTransactionByHash": {common.Hash{}}, "eth_getTransactionReceipt": {common.Hash{}},
 		"eth_sendRawTransaction": {raw}, "pin_sendRawTransactionWithProof": {raw},
 		"pin_getReorgs": {0, 1}, "pin_getAnchors": {0, 1}, "pin_getAnchorConflicts": {0, 1}, "pin_getBlockSummaries": {0, 1},
+		"pin_getHeaders": {0, 1},
 	}} {
 		for method, parameters := range requests {
 			requireCode(t, pinapi.CodeSyncing, "syncing", getError(node.callMethod(method, parameters...)))
