@@ -44,6 +44,10 @@ func newDevnetCommand() *cobra.Command {
 	flags.IntVar(&config.UnspentOutputCount, "outputs", config.UnspentOutputCount, "unspent outputs in the external history of a new devnet")
 	flags.Uint64Var(&config.SimulatorSeed, "seed", config.SimulatorSeed, "seed of the simulator")
 	flags.StringVar(&config.FirstRPCAddress, "rpc", rpc.DefaultListenAddress, "host:port of the first validator's RPC; empty selects a free port")
+	flags.BoolVar(&config.RunsCustodian, "custodian", false, "also run the custodian, which claims deposits and pays releases")
+	flags.StringSliceVar(&config.ExternalPeers, "external-peer", nil, "host:port of a regtest node, such as btcd, that replaces the simulator; repeatable")
+	command.MarkFlagsMutuallyExclusive("external-peer", "outputs")
+	command.MarkFlagsMutuallyExclusive("external-peer", "seed")
 	return command
 }
 
@@ -74,7 +78,7 @@ func runDevnet(ctx context.Context, directory layout.Directory, config devnet.Le
 	if err := printDevnet(output, network); err != nil {
 		return err
 	}
-	return reportExits(ctx, network.Network, output)
+	return reportExits(ctx, network, output)
 }
 
 func printDevnet(output io.Writer, network *devnet.LendingNetwork) error {
@@ -85,8 +89,11 @@ func printDevnet(output io.Writer, network *devnet.LendingNetwork) error {
 	for index, validator := range network.Validators {
 		fmt.Fprintf(table, "%s\t%s\t%d\n", layout.ValidatorName(index), validator.RPCURL, validator.Process.PID())
 	}
-	for index, child := range network.Simulator.Children() {
-		fmt.Fprintf(table, "simulator-%d\t%s\t%d\n", index, network.Simulator.PeerAddresses()[index], child.PID())
+	if network.Custodian != nil {
+		fmt.Fprintf(table, "custodian\t-\t%d\n", network.Custodian.PID())
+	}
+	if err := printExternalChain(table, network.Network); err != nil {
+		return err
 	}
 	fmt.Fprint(table, "\nFunded account\tAddress\tPrivate key file\n")
 	for _, name := range devnet.AccountNames {
@@ -96,9 +103,28 @@ func printDevnet(output io.Writer, network *devnet.LendingNetwork) error {
 	return table.Flush()
 }
 
+// printExternalChain lists the simulator's processes or, without one, the wallets that the user must fund.
+func printExternalChain(table io.Writer, network *devnet.Network) error {
+	if network.Simulator != nil {
+		for index, child := range network.Simulator.Children() {
+			fmt.Fprintf(table, "simulator-%d\t%s\t%d\n", index, network.Simulator.PeerAddresses()[index], child.PID())
+		}
+		return nil
+	}
+	fmt.Fprint(table, "\nAnchor wallet\tExternal address to fund\n")
+	for index := range network.Validators {
+		address, err := network.GetAnchorAddress(index)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(table, "%s\t%s\n", layout.ValidatorName(index), address)
+	}
+	return nil
+}
+
 // reportExits prints each process that exits before ctx ends. The devnet keeps running while any
 // validator does, so that a user can kill some and watch the rest.
-func reportExits(ctx context.Context, network *devnet.Network, output io.Writer) error {
+func reportExits(ctx context.Context, network *devnet.LendingNetwork, output io.Writer) error {
 	watchExits := func(children []*process.Child) <-chan error {
 		exits := make(chan error, len(children))
 		for _, child := range children {
@@ -106,12 +132,19 @@ func reportExits(ctx context.Context, network *devnet.Network, output io.Writer)
 		}
 		return exits
 	}
-	validatorExits, simulatorExits := watchExits(network.ListProcesses()), watchExits(network.Simulator.Children())
+	var services []*process.Child
+	if network.Simulator != nil {
+		services = append(services, network.Simulator.Children()...)
+	}
+	if network.Custodian != nil {
+		services = append(services, network.Custodian)
+	}
+	validatorExits, serviceExits := watchExits(network.ListProcesses()), watchExits(services)
 	for runningCount := len(network.Validators); runningCount > 0; {
 		select {
 		case <-ctx.Done():
 			return nil
-		case err := <-simulatorExits:
+		case err := <-serviceExits:
 			fmt.Fprintln(output, err)
 		case err := <-validatorExits:
 			fmt.Fprintln(output, err)

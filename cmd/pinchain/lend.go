@@ -41,14 +41,13 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	flags := command.PersistentFlags()
-	flags.StringVar((*string)(&session.directory), "dir", layout.DefaultDirectory, "devnet directory that supplies the defaults of the other flags")
+	session.addNetworkFlags(flags)
 	flags.StringVar(&session.rpcURL, "rpc", "", "RPC URL (default: the devnet's first validator)")
-	flags.StringVar(&session.genesisPath, "genesis", "", "genesis file (default: the devnet's)")
 	flags.StringVar(&session.deploymentPath, "deployment", "", "deployment record (default: the devnet's)")
 	flags.StringVar(&session.contract, "contract", "", "contract address; trusts the node for the custodian keys, unlike --deployment")
 	flags.StringVar(&session.accountName, "account", "", "devnet account that signs (default: 0, or operator for operator commands)")
 	flags.StringVar(&session.keyPath, "key-file", "", "file with the hex private key that signs")
-	flags.DurationVar(&session.timeout, "timeout", time.Minute, "timeout of the whole command")
+	flags.DurationVar(&session.timeout, "timeout", time.Minute, "timeout of the whole command; --wait, wait-payout and reconcile have none unless it is given")
 	command.MarkFlagsMutuallyExclusive("account", "key-file")
 	command.MarkFlagsMutuallyExclusive("contract", "deployment")
 
@@ -64,6 +63,14 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	addGroup("User commands:", "0", session.newUserVerbs())
 	addGroup("Operator commands:", layout.OperatorAccount, session.newOperatorVerbs())
 	return command
+}
+
+const longRunningAnnotation = "long-running"
+
+// markLongRunning removes the default timeout of verb.
+func markLongRunning(verb *cobra.Command) *cobra.Command {
+	verb.Annotations = map[string]string{longRunningAnnotation: ""}
+	return verb
 }
 
 // lendAction runs a verb with its positional arguments.
@@ -95,13 +102,17 @@ func (s *lendSession) newConnectedVerb(usage, summary string, action lendAction)
 			if s.timeout <= 0 {
 				return fmt.Errorf("--timeout is %s, expected a positive duration", s.timeout)
 			}
-			ctx, cancel := context.WithTimeout(command.Context(), s.timeout)
-			defer cancel()
+			s.command = command
+			ctx := command.Context()
+			if _, isLongRunning := command.Annotations[longRunningAnnotation]; command.Flags().Changed("timeout") || (!isLongRunning && !s.isWaiting()) {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, s.timeout)
+				defer cancel()
+			}
 			if err := s.connectNode(ctx); err != nil {
 				return err
 			}
 			defer s.node.Close()
-			s.command = command
 			return action(ctx, args)
 		},
 	}

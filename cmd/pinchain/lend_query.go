@@ -21,6 +21,8 @@ func (s *lendSession) newQueryVerbs() []*cobra.Command {
 		s.newVerb("position [ACCOUNT]", "Show an account's collateral, debt and deposits", s.printPosition),
 		s.newVerb("output OUTPUT", "Show the state of a credited output", s.printOutput),
 		payouts,
+		markLongRunning(s.newVerb("wait-payout OUTPUT", "Show progress until a released or seized output is paid", s.waitForPayment)),
+		s.newReconcileVerb(),
 	}
 }
 

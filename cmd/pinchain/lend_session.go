@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
@@ -22,9 +21,8 @@ import (
 type lendSession struct {
 	dial lendDialer
 
-	directory          layout.Directory
+	endpointFlags
 	rpcURL             string
-	genesisPath        string
 	deploymentPath     string
 	contract           string
 	accountName        string
@@ -39,15 +37,12 @@ type lendSession struct {
 	client  *lend.Client
 }
 
-func (s *lendSession) connectNode(ctx context.Context) (err error) {
-	if s.rpcURL == "" {
-		urls, err := s.directory.ReadRPCURLs()
-		if err != nil {
-			return err
-		}
-		s.rpcURL = urls[0]
+func (s *lendSession) connectNode(ctx context.Context) error {
+	url, err := s.resolveRPCURL(s.rpcURL)
+	if err != nil {
+		return err
 	}
-	s.node, err = s.dial(ctx, s.rpcURL, cmp.Or(s.genesisPath, s.directory.GenesisPath()))
+	s.node, err = s.dial(ctx, url, s.getGenesisPath())
 	return err
 }
 
@@ -123,27 +118,42 @@ func (s *lendSession) findDeposit(ctx context.Context, text string) (contracts.D
 	return s.reader.GetDeposit(ctx, outpoint)
 }
 
-// lendTransaction sends a verb's transaction through lendSession.client.
+// lendTransaction sends a verb's transaction through lendSession.client. It returns no receipt and
+// no error if the transaction has become unnecessary.
 type lendTransaction func(ctx context.Context, args []string) (*types.Receipt, error)
 
 // newTransactionVerb returns a subcommand that runs send and prints the receipt's events.
 func (s *lendSession) newTransactionVerb(usage, summary string, send lendTransaction) *cobra.Command {
-	return s.newVerb(usage, summary, func(ctx context.Context, args []string) error {
-		key, err := s.loadSigningKey()
-		if err != nil {
+	return s.newVerb(usage, summary, func(ctx context.Context, args []string) error { return s.runTransaction(ctx, args, send) })
+}
+
+// newPayoutVerb is newTransactionVerb for a transaction that creates the payout of its first argument.
+func (s *lendSession) newPayoutVerb(usage, summary string, send lendTransaction) *cobra.Command {
+	verb := s.newVerb(usage, summary, func(ctx context.Context, args []string) error {
+		if err := s.runTransaction(ctx, args, send); err != nil || !s.isWaiting() {
 			return err
 		}
-		s.client = lend.NewClient(s.node, s.reader.Deployment, key)
-		receipt, err := send(ctx, args)
-		if err != nil {
-			return err
-		}
-		s.printLine("Transaction %s is final in block %d (receipt verified).", receipt.TxHash, receipt.BlockNumber)
-		for _, line := range s.client.Deployment.DescribeEvents(receipt) {
-			s.printLine("  %s", line)
-		}
-		return nil
+		return s.waitForPayment(ctx, args)
 	})
+	verb.Flags().Bool("wait", false, "show progress until the custodian has paid")
+	return verb
+}
+
+func (s *lendSession) runTransaction(ctx context.Context, args []string, send lendTransaction) error {
+	key, err := s.loadSigningKey()
+	if err != nil {
+		return err
+	}
+	s.client = lend.NewClient(s.node, s.reader.Deployment, key)
+	receipt, err := send(ctx, args)
+	if err != nil || receipt == nil {
+		return err
+	}
+	s.printLine("Transaction %s is final in block %d (receipt verified).", receipt.TxHash, receipt.BlockNumber)
+	for _, line := range s.client.Deployment.DescribeEvents(receipt) {
+		s.printLine("  %s", line)
+	}
+	return nil
 }
 
 func (s *lendSession) printLine(format string, args ...any) {

@@ -26,11 +26,9 @@ type lendFixture struct {
 	directory layout.Directory
 }
 
-func (*lendFixture) Close() {}
-
 func newLendFixture(t *testing.T) *lendFixture {
 	f := &lendFixture{lendtest.NewNode(t), t, layout.Directory(t.TempDir())}
-	require.NoError(t, f.directory.WriteRPCURLs([]string{"unused"}))
+	require.NoError(t, f.directory.WriteEndpoints([]string{"unused"}, nil))
 	require.NoError(t, os.Mkdir(filepath.Dir(f.directory.AccountKeyPath("0")), 0o700))
 	for index, name := range []string{layout.OperatorAccount, "0", "1"} {
 		require.NoError(t, crypto.SaveECDSA(f.directory.AccountKeyPath(name), f.Accounts[index].Key))

@@ -19,7 +19,8 @@ import (
 func (s *lendSession) newUserVerbs() []*cobra.Command {
 	claim := s.newTransactionVerb("claim OUTPUT [ACCOUNT]", "Credit an output that pays an account's deposit address", s.claimDeposit)
 	claim.Flags().Uint8("key-version", 0, "custodian key version of the deposit address (default: the newest)")
-	liquidate := s.newTransactionVerb("liquidate OUTPUT EXTERNAL_ADDRESS", "Repay an unhealthy position's debt and seize one of its deposits", s.liquidateDeposit)
+	claim.Flags().Bool("wait", false, "show progress until the output has enough confirmations, then claim it")
+	liquidate := s.newPayoutVerb("liquidate OUTPUT EXTERNAL_ADDRESS", "Repay an unhealthy position's debt and seize one of its deposits", s.liquidateDeposit)
 	liquidate.Flags().String("max-repayment", "all", `highest AMOUNT to repay, or "all" for the whole debt`)
 	return []*cobra.Command{
 		claim,
@@ -28,7 +29,7 @@ func (s *lendSession) newUserVerbs() []*cobra.Command {
 		s.newTransactionVerb("repay AMOUNT|all [ACCOUNT]", "Repay an account's debt", s.repayDebt),
 		s.newTransactionVerb("check [ACCOUNT]", "Recheck a position and record impaired and restored deposits", s.checkCollateral),
 		s.newTransactionVerb("audit ACCOUNT...", "Recheck several positions in one transaction", s.auditPositions),
-		s.newTransactionVerb("release OUTPUT EXTERNAL_ADDRESS", "Irrevocably order the payout of one of your deposits", s.requestRelease),
+		s.newPayoutVerb("release OUTPUT EXTERNAL_ADDRESS", "Irrevocably order the payout of one of your deposits", s.requestRelease),
 		s.newTransactionVerb("reinstate OUTPUT", "Return an evicted deposit to its position", s.bindDeposit((*lend.Client).ReinstateDeposit)),
 		s.newTransactionVerb("refresh-payout OUTPUT", "Record the block to which a reorg moved a payout's output", s.bindDeposit((*lend.Client).RefreshPayout)),
 		s.newTransactionVerb("transfer AMOUNT ACCOUNT", "Send loan tokens", s.bindAmountAndAccount((*lend.Client).TransferTokens)),
@@ -80,6 +81,9 @@ func (s *lendSession) claimDeposit(ctx context.Context, args []string) (*types.R
 	}
 	if !s.command.Flags().Changed("key-version") {
 		keyVersion = uint8(len(s.client.Deployment.CustodianKeys) - 1)
+	}
+	if s.isWaiting() {
+		return s.claimWhenConfirmed(ctx, account, keyVersion, outpoint)
 	}
 	return s.client.ClaimDeposit(ctx, account, keyVersion, outpoint)
 }

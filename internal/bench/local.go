@@ -97,7 +97,7 @@ func (h *host) addLocalValidators(cores corePartition) (err error) {
 	if h.topology, err = devnet.ReserveTopology(h.scenario.ValidatorCount, h.simulator.PeerAddresses()); err != nil {
 		return err
 	}
-	if err := h.runDirectory.WriteRPCURLs(h.listURLs("http")); err != nil {
+	if err := h.runDirectory.WriteEndpoints(h.listURLs("http"), h.topology.ExternalPeers); err != nil {
 		return err
 	}
 	for index := range h.scenario.ValidatorCount {

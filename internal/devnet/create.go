@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,9 @@ const (
 type CreateConfig struct {
 	ValidatorCount int
 	History        powsim.HistoryConfig
+	// ExternalPeers, if set, lists regtest nodes whose chain replaces History. EditGenesis then gets
+	// a nil history, and the anchor wallets start empty.
+	ExternalPeers []string
 	// EditGenesis adds the accounts. history.PaymentOutpoints starts with those of History.Payments.
 	EditGenesis func(genesis *protocol.Genesis, history *powsim.History) error
 }
@@ -64,16 +68,30 @@ func Create(ctx context.Context, directory layout.Directory, config CreateConfig
 		config.History.Payments = append(config.History.Payments,
 			wire.TxOut{Value: anchorWalletSatoshis, PkScript: publisher.WalletScript(keys.Anchor.PubKey())})
 	}
-	history, err := rebuildHistory(ctx, directory.HistoryDirectory(), config.History)
+	genesis := protocol.NewGenesis(ChainID, 0, external.Regtest, external.BlockRef{Work: new(big.Int)}, validators)
+	history, err := config.prepareExternalChain(ctx, directory, &genesis.External)
 	if err != nil {
-		return fmt.Errorf("build the external history: %w", err)
+		return err
 	}
-	genesis := protocol.NewGenesis(ChainID, protocol.Timestamp(time.Now().UnixMilli()), history.Network, history.Tip(), validators)
-	genesis.External.SetPin(history.BlockAt(history.Tip().Height - external.Height(genesis.External.PinLag)))
+	genesis.Timestamp = protocol.Timestamp(time.Now().UnixMilli())
 	if err := config.EditGenesis(genesis, history); err != nil {
 		return err
 	}
 	return configfile.WriteJSON(directory.GenesisPath(), genesis, 0o644)
+}
+
+// prepareExternalChain sets the network and the genesis pin of rules.
+func (c CreateConfig) prepareExternalChain(ctx context.Context, directory layout.Directory, rules *protocol.ExternalRules) (*powsim.History, error) {
+	if len(c.ExternalPeers) > 0 {
+		return nil, pinExternalChain(ctx, rules, c.ExternalPeers)
+	}
+	history, err := rebuildHistory(ctx, directory.HistoryDirectory(), c.History)
+	if err != nil {
+		return nil, fmt.Errorf("build the external history: %w", err)
+	}
+	rules.Network = history.Network
+	rules.SetPin(history.BlockAt(history.Tip().Height - external.Height(rules.PinLag)))
+	return history, nil
 }
 
 // loadOrGenerateKeys never replaces a key file.

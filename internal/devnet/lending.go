@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -18,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -33,6 +35,8 @@ type LendingConfig struct {
 	// ValidatorCount and UnspentOutputCount apply only to a new devnet.
 	ValidatorCount     int
 	UnspentOutputCount int
+	// RunsCustodian starts `pinchain custodian` beside the validators.
+	RunsCustodian bool
 }
 
 // DefaultLendingConfig returns a small network that runs the current executable.
@@ -50,6 +54,8 @@ type LendingNetwork struct {
 	Deployment lend.Deployment
 	// Keys holds the key of each of AccountNames.
 	Keys map[string]*ecdsa.PrivateKey
+	// Custodian is nil unless LendingConfig.RunsCustodian is set.
+	Custodian *process.Child
 }
 
 // StartLending resumes the devnet in directory, after creating whatever it still lacks.
@@ -65,8 +71,7 @@ func StartLending(ctx context.Context, directory layout.Directory, config Lendin
 		return nil, err
 	}
 	if !Exists(directory) {
-		history := powsim.HistoryConfig{Seed: config.SimulatorSeed, UnspentOutputCount: config.UnspentOutputCount}
-		if err := Create(ctx, directory, CreateConfig{config.ValidatorCount, history, n.fundAccounts}); err != nil {
+		if err := n.createDevnet(ctx, directory, config, custodianKey); err != nil {
 			return nil, err
 		}
 	}
@@ -77,14 +82,52 @@ func StartLending(ctx context.Context, directory layout.Directory, config Lendin
 		n.Stop()
 		return nil, fmt.Errorf("deploy Dolmen Lend: %w", err)
 	}
+	if config.RunsCustodian {
+		if err := n.startCustodian(config.Executable); err != nil {
+			n.Stop()
+			return nil, err
+		}
+	}
 	return n, nil
 }
 
-func (n *LendingNetwork) fundAccounts(genesis *protocol.Genesis, _ *powsim.History) error {
-	for _, name := range AccountNames {
-		genesis.Accounts = append(genesis.Accounts, protocol.Account{Address: crypto.PubkeyToAddress(n.Keys[name].PublicKey), Balance: accountBalance})
+// Stop ends the custodian, then the network.
+func (n *LendingNetwork) Stop() {
+	if n.Custodian != nil {
+		process.Stop(n.Custodian)
 	}
-	return nil
+	n.Network.Stop()
+}
+
+// createDevnet registers the accounts with the custodian, and gives them and custodianKey gas.
+func (n *LendingNetwork) createDevnet(ctx context.Context, directory layout.Directory, config LendingConfig, custodianKey *ecdsa.PrivateKey) error {
+	accounts := []protocol.Account{{Address: crypto.PubkeyToAddress(custodianKey.PublicKey), Balance: accountBalance}}
+	var registrations strings.Builder
+	for _, name := range AccountNames {
+		address := crypto.PubkeyToAddress(n.Keys[name].PublicKey)
+		accounts = append(accounts, protocol.Account{Address: address, Balance: accountBalance})
+		fmt.Fprintf(&registrations, "%s # account %s\n", address, name)
+	}
+	if err := configfile.Write(directory.RegisteredAccountsPath(), []byte(registrations.String()), 0o644); err != nil {
+		return err
+	}
+	return Create(ctx, directory, CreateConfig{
+		ValidatorCount: config.ValidatorCount,
+		History:        powsim.HistoryConfig{Seed: config.SimulatorSeed, UnspentOutputCount: config.UnspentOutputCount},
+		ExternalPeers:  config.ExternalPeers,
+		EditGenesis:    func(genesis *protocol.Genesis, _ *powsim.History) error { genesis.Accounts = accounts; return nil },
+	})
+}
+
+func (n *LendingNetwork) startCustodian(executable string) (err error) {
+	if err := os.MkdirAll(n.Directory.CustodianDirectory(), 0o700); err != nil {
+		return err
+	}
+	n.Custodian, err = process.Start(process.Spec{
+		Name: "custodian", Command: []string{executable, "custodian", "--dir", string(n.Directory)},
+		LogPath: filepath.Join(n.Directory.CustodianDirectory(), "custodian.log"),
+	})
+	return err
 }
 
 func (n *LendingNetwork) loadOrDeployLend(ctx context.Context, custodianKey *ecdsa.PrivateKey) (lend.Deployment, error) {

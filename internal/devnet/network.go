@@ -24,6 +24,8 @@ type StartConfig struct {
 	FirstRPCAddress string
 	SimulatorSeed   uint64
 	Simulator       powsim.Settings
+	// ExternalPeers, if set, lists the nodes that replace the simulator.
+	ExternalPeers []string
 	// EditValidator, if set, may change a validator's configuration and command before it starts.
 	EditValidator func(index int, config *node.Config, spec *process.Spec)
 }
@@ -37,7 +39,8 @@ type Validator struct {
 
 // Network is a running devnet.
 type Network struct {
-	Directory  layout.Directory
+	Directory layout.Directory
+	// Simulator is nil if StartConfig.ExternalPeers is set.
 	Simulator  *powsim.Cluster
 	Validators []*Validator
 }
@@ -49,14 +52,17 @@ func Start(ctx context.Context, directory layout.Directory, config StartConfig) 
 	if err != nil {
 		return nil, err
 	}
-	simulator, err := powsim.StartCluster(ctx, powsim.ClusterConfig{
-		Executable: config.Executable, Directory: directory.SimulatorDirectory(), HistoryDirectory: directory.HistoryDirectory(),
-		Seed: config.SimulatorSeed, Settings: config.Simulator,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("start the simulator: %w", err)
+	network := &Network{Directory: directory}
+	if len(config.ExternalPeers) == 0 {
+		network.Simulator, err = powsim.StartCluster(ctx, powsim.ClusterConfig{
+			Executable: config.Executable, Directory: directory.SimulatorDirectory(), HistoryDirectory: directory.HistoryDirectory(),
+			Seed: config.SimulatorSeed, Settings: config.Simulator,
+		})
+		if err != nil {
+			return nil, fmt.Errorf("start the simulator (no external peer is given): %w", err)
+		}
+		config.ExternalPeers = network.Simulator.PeerAddresses()
 	}
-	network := &Network{Directory: directory, Simulator: simulator}
 	if err = network.startValidators(len(genesis.Validators), config); err == nil {
 		err = network.waitForValidators(ctx)
 	}
@@ -68,7 +74,7 @@ func Start(ctx context.Context, directory layout.Directory, config StartConfig) 
 }
 
 func (n *Network) startValidators(count int, config StartConfig) error {
-	topology, err := ReserveTopology(count, n.Simulator.PeerAddresses())
+	topology, err := ReserveTopology(count, config.ExternalPeers)
 	if err != nil {
 		return err
 	}
@@ -82,7 +88,7 @@ func (n *Network) startValidators(count int, config StartConfig) error {
 		}
 		rpcURLs = append(rpcURLs, n.Validators[index].RPCURL)
 	}
-	return n.Directory.WriteRPCURLs(rpcURLs)
+	return n.Directory.WriteEndpoints(rpcURLs, config.ExternalPeers)
 }
 
 func (n *Network) startValidator(index int, nodeConfig node.Config, config StartConfig) error {
@@ -146,5 +152,7 @@ func (n *Network) Stop() {
 		}
 	}
 	process.Stop(n.ListProcesses()...)
-	n.Simulator.Stop()
+	if n.Simulator != nil {
+		n.Simulator.Stop()
+	}
 }

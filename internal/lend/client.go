@@ -3,7 +3,6 @@ package lend
 import (
 	"context"
 	"crypto/ecdsa"
-	"errors"
 	"fmt"
 	"math/big"
 
@@ -169,7 +168,7 @@ func (c *Client) sendToToken(ctx context.Context, input []byte) (*types.Receipt,
 // operation that the contract refuses leaves no approval.
 func (c *Client) sendWithAllowance(ctx context.Context, maxAmount *big.Int, input []byte) (*types.Receipt, error) {
 	receipt, err := c.sendToLend(ctx, input)
-	if revert, ok := errors.AsType[*RevertError](err); !ok || revert.Name != "ERC20InsufficientAllowance" {
+	if !IsRevert(err, "ERC20InsufficientAllowance") {
 		return receipt, err
 	}
 	if _, err := c.sendToToken(ctx, tokenBinding.PackApprove(c.Deployment.Lend, maxAmount)); err != nil {

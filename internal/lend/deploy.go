@@ -76,15 +76,26 @@ func (d Deployment) Save(path string) error {
 
 // GetDepositScheme returns the scheme of the newest custodian key in d.
 func (d Deployment) GetDepositScheme(chainID uint64) (DepositScheme, error) {
-	keyVersion := len(d.CustodianKeys) - 1
-	if keyVersion < 0 || keyVersion > math.MaxUint8 {
-		return DepositScheme{}, fmt.Errorf("custodian_keys has %d entries, expected 1..%d", len(d.CustodianKeys), math.MaxUint8+1)
-	}
-	key, err := btcec.ParsePubKey(d.CustodianKeys[keyVersion])
+	schemes, err := d.ListDepositSchemes(chainID)
 	if err != nil {
-		return DepositScheme{}, fmt.Errorf("custodian_keys[%d]: %w", keyVersion, err)
+		return DepositScheme{}, err
 	}
-	return DepositScheme{ChainID: chainID, Contract: d.Lend, KeyVersion: uint8(keyVersion), CustodianKey: key}, nil
+	return schemes[len(schemes)-1], nil
+}
+
+// ListDepositSchemes returns the scheme of each key version.
+func (d Deployment) ListDepositSchemes(chainID uint64) (schemes []DepositScheme, err error) {
+	if count := len(d.CustodianKeys); count < 1 || count > math.MaxUint8+1 {
+		return nil, fmt.Errorf("custodian_keys has %d entries, expected 1..%d", count, math.MaxUint8+1)
+	}
+	for keyVersion, encoding := range d.CustodianKeys {
+		key, err := btcec.ParsePubKey(encoding)
+		if err != nil {
+			return nil, fmt.Errorf("custodian_keys[%d]: %w", keyVersion, err)
+		}
+		schemes = append(schemes, DepositScheme{ChainID: chainID, Contract: d.Lend, KeyVersion: uint8(keyVersion), CustodianKey: key})
+	}
+	return schemes, nil
 }
 
 // Call is the recipient and the input of a transaction. A nil To creates a contract.

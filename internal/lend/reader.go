@@ -33,6 +33,11 @@ func (r *Reader) GetDepositScheme() (DepositScheme, error) {
 	return r.Deployment.GetDepositScheme(r.node.Verifier().ChainID().Uint64())
 }
 
+// ListDepositSchemes returns the scheme of each key version, without asking the node.
+func (r *Reader) ListDepositSchemes() ([]DepositScheme, error) {
+	return r.Deployment.ListDepositSchemes(r.node.Verifier().ChainID().Uint64())
+}
+
 // GetPosition returns the position of account at the current pin.
 func (r *Reader) GetPosition(ctx context.Context, account common.Address) (contracts.PositionView, error) {
 	return readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetPosition(account), lendBinding.UnpackGetPosition)

@@ -1,8 +1,10 @@
 package lend
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/ethclient"
@@ -21,6 +23,12 @@ func (e *RevertError) Error() string {
 		return "execution reverted: " + e.Reason
 	}
 	return e.Name + ": " + e.Reason
+}
+
+// IsRevert reports whether err wraps a *RevertError with one of names.
+func IsRevert(err error, names ...string) bool {
+	revert, ok := errors.AsType[*RevertError](err)
+	return ok && slices.Contains(names, revert.Name)
 }
 
 // reasonTemplates maps a Solidity error to its explanation. $name is the argument of that name.

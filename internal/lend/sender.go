@@ -22,6 +22,8 @@ const (
 	// gasMargin is added to 125% of the gas estimate. The pin can move between the estimate and the
 	// execution, and the margin covers recording a change of every deposit of one position.
 	gasMargin = 150_000
+	// maxGasTip bounds, in wei, what a lying node can make the sender pay for each unit of gas.
+	maxGasTip = 10 * params.GWei
 	// resendInterval separates two attempts to send the same signed transaction.
 	resendInterval = 250 * time.Millisecond
 )
@@ -31,6 +33,8 @@ type Node interface {
 	ethereum.ContractCaller
 	ethereum.GasEstimator
 	ethereum.GasPricer1559
+	FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error)
+	GetVerifiedReceipt(ctx context.Context, transactionHash common.Hash) (*types.Receipt, error)
 	HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error)
 	PendingNonceAt(ctx context.Context, account common.Address) (uint64, error)
 	SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error)
@@ -91,6 +95,9 @@ func (s *sender) signTransaction(ctx context.Context, message ethereum.CallMsg, 
 	tip, err := s.node.SuggestGasTipCap(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if limit := big.NewInt(maxGasTip); tip.Cmp(limit) > 0 {
+		tip = limit
 	}
 	header, err := s.node.HeaderByNumber(ctx, nil)
 	if err != nil {

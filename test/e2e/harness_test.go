@@ -70,11 +70,13 @@ type runningDevnet struct {
 	t         *testing.T
 	directory layout.Directory
 	command   *exec.Cmd
-	// childPIDs lists the validators, then the simulator nodes.
+	// childPIDs lists the validators, then the custodian, if any, and the simulator nodes.
 	childPIDs []int
+	// startOutput is what the devnet printed until it was ready.
+	startOutput string
 }
 
-var processRowPattern = regexp.MustCompile(`^(?:validator|simulator)-\d+ +\S+ +(\d+)$`)
+var processRowPattern = regexp.MustCompile(`^(?:validator-\d+|custodian|simulator-\d+) +\S+ +(\d+)$`)
 
 func startDevnet(t *testing.T, directory string, args ...string) *runningDevnet {
 	t.Helper()
@@ -88,6 +90,7 @@ func startDevnet(t *testing.T, directory string, args ...string) *runningDevnet 
 	defer time.AfterFunc(waitTimeout, func() { _ = command.Process.Signal(syscall.SIGTERM) }).Stop()
 
 	for lines := bufio.NewScanner(output); lines.Scan(); {
+		d.startOutput += lines.Text() + "\n"
 		if match := processRowPattern.FindStringSubmatch(lines.Text()); match != nil {
 			pid, err := strconv.Atoi(match[1])
 			require.NoError(t, err)

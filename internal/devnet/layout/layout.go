@@ -37,6 +37,12 @@ func (d Directory) AccountKeyPath(name string) string { return d.join("accounts"
 // CustodianKeyPath returns the path of the hex private key that controls Dolmen Lend's deposits.
 func (d Directory) CustodianKeyPath() string { return d.join("custodian.key") }
 
+// CustodianDirectory returns the directory of the custodian's state and log.
+func (d Directory) CustodianDirectory() string { return d.join("custodian") }
+
+// RegisteredAccountsPath returns the path of the list of accounts whose deposits the custodian claims.
+func (d Directory) RegisteredAccountsPath() string { return d.join("registered-accounts.txt") }
+
 // HistoryDirectory returns the directory of the simulator's seeded history.
 func (d Directory) HistoryDirectory() string { return d.join("history") }
 
@@ -51,24 +57,33 @@ func (d Directory) endpointsPath() string { return d.join("endpoints.json") }
 // ValidatorName returns the name by which the simulator knows the observer of a validator.
 func ValidatorName(index int) string { return fmt.Sprintf("validator-%d", index) }
 
-type endpointsFile struct {
-	FormatVersion uint32   `json:"format_version"`
-	RPCURLs       []string `json:"rpc_urls"`
+// Endpoints holds the addresses of a devnet's last start.
+type Endpoints struct {
+	FormatVersion uint32 `json:"format_version"`
+	// RPCURLs has at least one element, and is in the order of the validators.
+	RPCURLs []string `json:"rpc_urls"`
+	// ExternalPeers has the host:port of each node of the external chain.
+	ExternalPeers []string `json:"external_peers"`
 }
 
-// WriteRPCURLs records the validators' RPC endpoints, in index order.
-func (d Directory) WriteRPCURLs(urls []string) error {
-	return configfile.WriteJSON(d.endpointsPath(), endpointsFile{endpointsFormatVersion, urls}, 0o644)
+// WriteEndpoints records the fields of Endpoints.
+func (d Directory) WriteEndpoints(rpcURLs, externalPeers []string) error {
+	return configfile.WriteJSON(d.endpointsPath(), Endpoints{endpointsFormatVersion, rpcURLs, externalPeers}, 0o644)
 }
 
-// ReadRPCURLs returns the endpoints that the devnet recorded at its last start: at least one.
+// ReadEndpoints returns what WriteEndpoints recorded.
+func (d Directory) ReadEndpoints() (endpoints Endpoints, err error) {
+	if err := configfile.ReadJSON(d.endpointsPath(), &endpoints); err != nil {
+		return Endpoints{}, fmt.Errorf("no devnet found in %q (start one with `pinchain devnet`, or set --dir): %w", d, err)
+	}
+	if endpoints.FormatVersion != endpointsFormatVersion || len(endpoints.RPCURLs) == 0 {
+		return Endpoints{}, fmt.Errorf("%s: expected format_version %d and at least one entry in rpc_urls", d.endpointsPath(), endpointsFormatVersion)
+	}
+	return endpoints, nil
+}
+
+// ReadRPCURLs returns Endpoints.RPCURLs.
 func (d Directory) ReadRPCURLs() ([]string, error) {
-	var file endpointsFile
-	if err := configfile.ReadJSON(d.endpointsPath(), &file); err != nil {
-		return nil, fmt.Errorf("no devnet found in %q (start one with `pinchain devnet`, or set --dir): %w", d, err)
-	}
-	if file.FormatVersion != endpointsFormatVersion || len(file.RPCURLs) == 0 {
-		return nil, fmt.Errorf("%s: expected format_version %d and at least one entry in rpc_urls", d.endpointsPath(), endpointsFormatVersion)
-	}
-	return file.RPCURLs, nil
+	endpoints, err := d.ReadEndpoints()
+	return endpoints.RPCURLs, err
 }

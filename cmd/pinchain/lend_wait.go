@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+const lendPollInterval = 500 * time.Millisecond
+
+// isWaiting reports whether the verb has the flag --wait, and it is set.
+func (s *lendSession) isWaiting() bool {
+	isWaiting, _ := s.command.Flags().GetBool("wait")
+	return isWaiting
+}
+
+// pollProgress calls getProgress until it returns an empty text or an error that is not retryable.
+// It prints each new text to standard error.
+func (s *lendSession) pollProgress(ctx context.Context, getProgress func() (string, error)) error {
+	for lastProgress := ""; ; {
+		progress, err := getProgress()
+		if ctx.Err() == nil && client.IsRetryable(err) {
+			progress = err.Error()
+		} else if err != nil || progress == "" {
+			return err
+		}
+		if progress != lastProgress {
+			fmt.Fprintf(s.command.ErrOrStderr(), "Waiting: %s.\n", progress)
+			lastProgress = progress
+		}
+		select {
+		case <-time.After(lendPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("stopped waiting while %s: %w", progress, ctx.Err())
+		}
+	}
+}
+
+// claimWhenConfirmed returns no receipt if someone else, such as the custodian, credits account first.
+func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (receipt *types.Receipt, err error) {
+	err = s.pollProgress(ctx, func() (progress string, err error) {
+		receipt, err = s.client.ClaimDeposit(ctx, account, keyVersion, outpoint)
+		if lend.IsRevert(err, "OutputNotFound") {
+			return "the pin has not reached the output", nil
+		}
+		if revert, _ := errors.AsType[*lend.RevertError](err); lend.IsRevert(err, "InsufficientConfirmations") {
+			return revert.Reason, nil
+		}
+		if lend.IsRevert(err, "StalePin") {
+			return "the pin is stale", nil
+		}
+		return "", err
+	})
+	if lend.IsRevert(err, "AlreadyCredited") {
+		if deposit, readErr := s.reader.GetDeposit(ctx, outpoint); readErr == nil && deposit.Account == account {
+			s.printLine("The output is already credited to %s.", account)
+			return nil, nil
+		}
+	}
+	return receipt, err
+}
+
+// waitForPayment follows the payout of the argument OUTPUT until it is paid.
+func (s *lendSession) waitForPayment(ctx context.Context, args []string) error {
+	deposit, err := s.findDeposit(ctx, args[0])
+	if err != nil {
+		return err
+	}
+	err = s.pollProgress(ctx, func() (string, error) {
+		payout, err := s.reader.GetPayout(ctx, deposit.OutputId)
+		switch lend.PayoutStatus(payout.Status) {
+		case lend.PayoutPending:
+			return fmt.Sprintf("block %d is not superfinal", payout.LocalHeight), err
+		case lend.PayoutPayable:
+			return "the payout is superfinal, and the pin has not reached the custodian's payment", err
+		case lend.PayoutPaid:
+			return "", err
+		default:
+			return "a reorg has removed the output", err
+		}
+	})
+	if err == nil {
+		s.printLine("The payout of %s is paid.", lend.GetOutpoint(deposit))
+	}
+	return err
+}

@@ -1,0 +1,114 @@
+package custodian
+
+import (
+	"bytes"
+	"context"
+	"math/big"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+// lyingNode edits the replies of an honest node. A nil function edits nothing.
+type lyingNode struct {
+	Node
+	editPayout func(*contracts.PayoutView)
+	// editReceipt stands for another transaction with a valid receipt proof.
+	editReceipt  func(*types.Receipt)
+	hidesPayouts bool
+}
+
+func (n lyingNode) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	output, err := n.Node.CallContract(ctx, message, height)
+	binding := contracts.NewDolmenLend()
+	method, _ := new(binding.GetABI()).MethodById(message.Data)
+	switch {
+	case method.Name == "listPayouts" && n.hidesPayouts:
+		return method.Outputs.Pack([]contracts.PayoutView{})
+	case method.Name == "listPayouts" && n.editPayout != nil:
+		views, _ := binding.UnpackListPayouts(output)
+		for index := range views {
+			n.editPayout(&views[index])
+		}
+		return method.Outputs.Pack(views)
+	case method.Name == "getPayout" && n.editPayout != nil:
+		view, _ := binding.UnpackGetPayout(output)
+		n.editPayout(&view)
+		return method.Outputs.Pack(view)
+	}
+	return output, err
+}
+
+// FilterLogs ignores the block range, which supports a lie about a payout's height.
+func (n lyingNode) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	head, _ := n.HeaderByNumber(ctx, nil)
+	query.FromBlock, query.ToBlock = new(big.Int), head.Number
+	return n.Node.FilterLogs(ctx, query)
+}
+
+func (n lyingNode) GetVerifiedReceipt(ctx context.Context, hash common.Hash) (*types.Receipt, error) {
+	receipt, err := n.Node.GetVerifiedReceipt(ctx, hash)
+	if err != nil || n.editReceipt == nil {
+		return receipt, err
+	}
+	forged := *receipt
+	forged.Logs = nil
+	for _, log := range receipt.Logs {
+		forged.Logs = append(forged.Logs, &types.Log{Address: log.Address, Topics: log.Topics, Data: bytes.ReplaceAll(log.Data, payeeScript, attackerScript)})
+	}
+	n.editReceipt(&forged)
+	return &forged, nil
+}
+
+func (f *fixture) useNodes(liar lyingNode, urls ...string) {
+	liar.Node = f.Node
+	f.nodeByURL["liar"], f.config.RPCURLs = liar, urls
+	require.NoError(f.t, f.custodian.state.save(f.config.Directory))
+	f.restartCustodian()
+}
+
+func TestLyingNodeCannotCauseAPaymentBeforeSuperfinality(t *testing.T) {
+	f := newFixture(t)
+	f.AnchorHead()
+	_, outpoint := f.releaseDeposit()
+	f.useNodes(lyingNode{editPayout: func(view *contracts.PayoutView) {
+		view.Status, view.LocalHeight, view.PayeeScript, view.PayeeValue = uint8(lend.PayoutPayable), 1, attackerScript, coin/2
+	}}, "liar")
+	require.Empty(t, f.runRounds())
+	f.AnchorHead()
+	f.requireRelease(outpoint, firstFee)
+}
+
+func TestLyingNodeCanNeitherRedirectNorSuppressAPayment(t *testing.T) {
+	for name, liar := range map[string]lyingNode{
+		"hidden payout":               {hidesPayouts: true},
+		"already paid":                {editPayout: func(view *contracts.PayoutView) { view.Status = uint8(lend.PayoutPaid) }},
+		"another output":              {editPayout: func(view *contracts.PayoutView) { view.Deposit.Vout++ }},
+		"unknown key version":         {editPayout: func(view *contracts.PayoutView) { view.Deposit.KeyVersion++ }},
+		"receipt of a second history": {editReceipt: func(receipt *types.Receipt) { receipt.BlockHash[0]++ }},
+		"event of another contract":   {editReceipt: func(receipt *types.Receipt) { receipt.Logs[1].Address[0]++ }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, outpoint := f.releaseDeposit()
+			f.AnchorHead()
+			f.useNodes(liar, "liar")
+			require.Empty(t, f.runRounds())
+			f.useNodes(liar, "liar", "honest")
+			f.requireRelease(outpoint, firstFee)
+		})
+	}
+}
+
+func TestSurplusGoesOnlyToTheBorrowersDepositAddress(t *testing.T) {
+	f := newFixture(t)
+	order := lend.PayoutOrder{Account: f.borrower.Address(), SurplusValue: coin}
+	_, err := f.custodian.completeTerms(order, contracts.PayoutView{SurplusScript: f.scheme.BuildOutputScript(f.operator.Address())})
+	require.ErrorContains(t, err, "is no deposit address of")
+}

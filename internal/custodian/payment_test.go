@@ -1,0 +1,52 @@
+package custodian
+
+import (
+	"testing"
+
+	"github.com/btcsuite/btcd/blockchain"
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+func TestFeeAndDustRules(t *testing.T) {
+	key, publicKey := btcec.PrivKeyFromBytes([]byte{1})
+	scheme, account := lend.DepositScheme{CustodianKey: publicKey}, common.Address{}
+	for name, test := range map[string]struct {
+		payeeValue, surplusValue uint64
+		sendCount                int
+		expectedValues           []int64
+		expectedFee              int64
+	}{
+		"first attempt":           {10_000, 5000, 0, []int64{9650, 5000}, 350},
+		"maximum fee":             {coin, 0, 1000, []int64{coin - 50_000}, 50_000},
+		"half of the payee value": {10_000, 5000, 1000, []int64{5000, 5000}, 5000},
+		"payee stays above dust":  {1000, 0, 1000, []int64{546}, 454},
+		"dust surplus":            {10_000, 100, 0, []int64{9750}, 350},
+		"dust payee value":        {100, 5000, 0, []int64{4750}, 350},
+		"dust after the fee":      {895, 5000, 0, []int64{5000}, 895},
+		"no output":               {895, 0, 0, nil, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script := scheme.BuildOutputScript(account)
+			order := lend.PayoutOrder{PayeeScript: script, PayeeValue: test.payeeValue, SurplusValue: test.surplusValue}
+			terms := paymentTerms{PayoutOrder: order, witnessScript: scheme.BuildWitnessScript(account), surplusScript: script}
+			transaction, fee, err := terms.signPayment(key, DefaultFeePolicy(), test.sendCount)
+			if test.expectedValues == nil {
+				require.ErrorContains(t, err, "does not cover the fee")
+				return
+			}
+			require.NoError(t, err)
+			var values []int64
+			for _, output := range transaction.TxOut {
+				values = append(values, output.Value)
+			}
+			require.Equal(t, test.expectedValues, values)
+			require.Equal(t, test.expectedFee, fee)
+			require.LessOrEqual(t, blockchain.GetTransactionWeight(btcutil.NewTx(transaction)), int64(blockchain.WitnessScaleFactor*paymentVirtualBytes))
+		})
+	}
+}
