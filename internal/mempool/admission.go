@@ -74,7 +74,13 @@ func (p *Pool) insertEntry(candidate *entry, origin *origin, sender senderState)
 	if err := checkSenderLimits(nonceOffset, otherBytes+len(candidate.Raw)); err != nil {
 		return err
 	}
-	if err := p.reserveCapacity(origin, candidate.measureUsage(), nonceOffset < priorityNonceCount); err != nil {
+	hasPriority := nonceOffset < priorityNonceCount
+	if origin.isLocal {
+		if err := p.reserveBacklog(hasPriority); err != nil {
+			return err
+		}
+	}
+	if err := p.reserveCapacity(origin, candidate.measureUsage(), hasPriority); err != nil {
 		return err
 	}
 	// reserveCapacity may have evicted it.

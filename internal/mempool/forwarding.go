@@ -49,8 +49,8 @@ func (p *Pool) takeUnsent() (transactions [][]byte) {
 	return transactions
 }
 
-// retrySubmissions forwards the submissions that their leaders did not order. It also reads their
-// senders' nonces again, which an EIP-7702 authorization can advance without a transaction.
+// retrySubmissions forwards the submissions that their leaders did not order. It also reads the
+// nonce of a sender with a gap again, which an EIP-7702 authorization can advance without a transaction.
 func (p *Pool) retrySubmissions() error {
 	transactions, senders := p.takeOverdue()
 	p.sendToLeaders(transactions)
@@ -76,7 +76,10 @@ func (p *Pool) takeOverdue() (transactions [][]byte, senders []common.Address) {
 			if !p.retryLimiter.AllowN(now, len(entry.Raw)) {
 				break
 			}
-			transactions, senders = append(transactions, entry.Raw), append(senders, entry.Sender)
+			transactions = append(transactions, entry.Raw)
+			if entry.account.hasLeadingGap() {
+				senders = append(senders, entry.Sender)
+			}
 		}
 		p.table.markSent(entry, now, height)
 	}

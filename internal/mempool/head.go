@@ -62,7 +62,7 @@ func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, block := range blocks {
-		p.table.applyBlock(block)
+		p.congestion.recordExecutions(p.getTime(), p.table.applyBlock(block))
 	}
 	p.payloads.setExecutedHeight(head.height)
 	p.head.Store(head)
@@ -84,10 +84,14 @@ func (p *Pool) listBlocksAfter(previous *chainHead, latest *execution.Block) ([]
 	return append(blocks, latest), nil
 }
 
-// applyBlock removes the entries that block executed or ruled out. It reads no state.
-func (t *table) applyBlock(block *execution.Block) {
+// applyBlock removes the entries that block executed or ruled out. It reads no state, and returns
+// the number of local submissions that were executed.
+func (t *table) applyBlock(block *execution.Block) (submissionCount int) {
 	for index, transaction := range block.Transactions() {
 		if executed := t.entryByHash[transaction.Hash()]; executed != nil {
+			if executed.submission != nil {
+				submissionCount++
+			}
 			t.removeEntry(executed, nil)
 		}
 		t.advanceNonce(block.Senders[index], transaction.Nonce()+1)
@@ -97,6 +101,7 @@ func (t *table) applyBlock(block *execution.Block) {
 			t.removeEntry(entry, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
 		}
 	}
+	return submissionCount
 }
 
 // isTransientSkip reports whether reason depends on where a leader, perhaps a lying one, ordered

@@ -25,6 +25,9 @@ const (
 	sharedEntries = 65536
 	sharedBytes   = 64 << 20
 
+	// maxQueuedAdmissions is about 0.4 s of sender recovery and state reads on one core.
+	maxQueuedAdmissions = 4096
+
 	submissionLifetime = 2 * time.Minute
 	// forwardedLifetime is renewed by each retry of the entry node.
 	forwardedLifetime = 5 * time.Second
@@ -33,8 +36,9 @@ const (
 )
 
 var (
-	errPoolFull = fmt.Errorf("%w: it is full", ErrOverloaded)
-	errEvicted  = fmt.Errorf("%w: the transaction was evicted after %s without being ordered", ErrOverloaded, minEvictionAge)
+	errPoolFull           = fmt.Errorf("%w: it is full", ErrOverloaded)
+	errAdmissionQueueFull = fmt.Errorf("%w: %d transactions wait for validation", ErrOverloaded, maxQueuedAdmissions)
+	errEvicted            = fmt.Errorf("%w: the transaction was evicted after %s without being ordered", ErrOverloaded, minEvictionAge)
 )
 
 // usage is an amount of pool capacity.
@@ -95,8 +99,6 @@ func (p *Pool) reserveCapacity(origin *origin, required usage, hasPriority bool)
 }
 
 func (p *Pool) expireEntries() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	for _, origin := range p.table.origins {
 		lifetime := forwardedLifetime
 		if origin.isLocal {

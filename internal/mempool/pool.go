@@ -23,6 +23,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/execution"
@@ -56,7 +57,9 @@ type Config struct {
 	Transactions *execution.TransactionCache
 	// NextLeaders is consensus.Engine.NextLeaders. It is called only from Run.
 	NextLeaders func(count int) []quorum.ValidatorIndex
-	Logger      *slog.Logger
+	// Now is a monotonic clock.
+	Now    func() time.Time
+	Logger *slog.Logger
 }
 
 // Pool is one validator's transaction pool. It is safe for concurrent use.
@@ -69,7 +72,10 @@ type Pool struct {
 
 	// recoverySlots limits forwarded transactions to half of the cores, which peers get in turn.
 	recoverySlots chan struct{}
-	retryLimiter  *rate.Limiter
+	// admissionSlots does the same for local submissions, and admissionQueue bounds those that wait.
+	admissionSlots chan struct{}
+	admissionQueue *semaphore.Weighted
+	retryLimiter   *rate.Limiter
 	// hasUnsent and hasNewPayload wake the goroutines of Run.
 	hasUnsent, hasNewPayload chan struct{}
 
@@ -78,25 +84,28 @@ type Pool struct {
 	// head is the last block applied to table. It is stored only under mutex.
 	head atomic.Pointer[chainHead]
 
-	mutex    sync.Mutex
-	table    *table
-	payloads *payloadTracker
+	mutex      sync.Mutex
+	table      *table
+	payloads   *payloadTracker
+	congestion congestionControl
 }
 
 // New returns an empty pool. It opens a channel, so it must precede config.Mesh.Run.
 func New(config Config) *Pool {
 	chainConfig := execution.NewChainConfig(config.Network)
 	pool := &Pool{
-		config:        config,
-		chainConfig:   chainConfig,
-		signer:        types.LatestSigner(chainConfig),
-		getTime:       time.Now,
-		recoverySlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
-		retryLimiter:  rate.NewLimiter(retryBytesPerSecond, retryBytesPerSecond),
-		hasUnsent:     make(chan struct{}, 1),
-		hasNewPayload: make(chan struct{}, 1),
-		table:         newTable(config.Network.ValidatorSet.Size(), config.Self),
-		payloads:      newPayloadTracker(config.Network.Limits.Gas),
+		config:         config,
+		chainConfig:    chainConfig,
+		signer:         types.LatestSigner(chainConfig),
+		getTime:        config.Now,
+		recoverySlots:  make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		admissionSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		admissionQueue: semaphore.NewWeighted(maxQueuedAdmissions),
+		retryLimiter:   rate.NewLimiter(retryBytesPerSecond, retryBytesPerSecond),
+		hasUnsent:      make(chan struct{}, 1),
+		hasNewPayload:  make(chan struct{}, 1),
+		table:          newTable(config.Network.ValidatorSet.Size(), config.Self),
+		payloads:       newPayloadTracker(config.Network.Limits.Gas),
 	}
 	pool.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelTransactions, MaxMessageBytes: maxBatchMessageBytes, Bulk: true, Handle: pool.receiveBatch,
@@ -135,7 +144,10 @@ func (p *Pool) maintainEntries() error {
 	if _, err := p.syncHead(); err != nil {
 		return err
 	}
+	p.mutex.Lock()
 	p.expireEntries()
+	p.updateCongestion()
+	p.mutex.Unlock()
 	return p.retrySubmissions()
 }
 

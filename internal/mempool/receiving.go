@@ -57,7 +57,7 @@ func (p *Pool) renewRetried(origin *origin, transactions [][]byte) (unknown [][]
 		if known.origin == origin {
 			p.table.setOrigin(known, origin, now)
 		}
-		if known.account.entryByNonce[known.account.nonce] == nil {
+		if known.account.hasLeadingGap() {
 			gappedSenders = append(gappedSenders, known.Sender)
 		}
 	}

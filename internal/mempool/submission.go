@@ -74,9 +74,17 @@ func (p *Pool) admitSubmission(raw []byte) (submission *Submission, err error) {
 	if err != nil {
 		return nil, err
 	}
-	// This refusal precedes sender recovery, so that it takes little CPU time from execution.
-	if p.payloads.isExecutionBehind.Load() && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) == nil {
-		return nil, errExecutionBehind
+	if err := p.checkLoad(raw); err != nil {
+		return nil, err
+	}
+	if !p.admissionQueue.TryAcquire(1) {
+		return nil, errAdmissionQueueFull
+	}
+	defer p.admissionQueue.Release(1)
+	p.admissionSlots <- struct{}{}
+	defer func() { <-p.admissionSlots }()
+	if err := p.checkLoad(raw); err != nil { // The submissions ahead may have reached the limit.
+		return nil, err
 	}
 	candidate, err := p.newCandidate(raw, head)
 	if err != nil {
@@ -92,9 +100,22 @@ func (p *Pool) admitSubmission(raw []byte) (submission *Submission, err error) {
 	return submission, err
 }
 
+// checkLoad refuses a new transaction before it is decoded, so that overload takes little CPU time
+// from execution.
+func (p *Pool) checkLoad(raw []byte) error {
+	err := p.congestion.checkOpen()
+	if p.payloads.isExecutionBehind.Load() {
+		err = errExecutionBehind
+	}
+	if err != nil && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) != nil {
+		return nil
+	}
+	return err
+}
+
 func (p *Pool) trackSubmission(entry *entry) *Submission {
 	if entry.submission == nil {
-		entry.submission = newSubmission(entry.hash)
+		entry.submission, entry.submittedAt, entry.submittedHeight = newSubmission(entry.hash), p.getTime(), p.payloads.finalizedHeight
 		entry.forwardElement = p.table.unsent.PushBack(entry)
 		signalEvent(p.hasUnsent)
 	}

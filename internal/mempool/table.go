@@ -29,7 +29,10 @@ type entry struct {
 	renewedNonce uint64
 
 	// The remaining fields are set only if origin is local.
-	submission *Submission
+	submission  *Submission
+	submittedAt time.Time
+	// submittedHeight is the finalized height at submittedAt.
+	submittedHeight protocol.Height
 	// forwardElement is in table.unsent or table.sent.
 	forwardElement *list.Element
 	sentAt         time.Time
@@ -58,6 +61,8 @@ type account struct {
 	totalBytes   int
 	queueElement *list.Element
 }
+
+func (a *account) hasLeadingGap() bool { return a.entryByNonce[a.nonce] == nil }
 
 // origin is a source that is charged for entries: the local clients, or one forwarding peer.
 type origin struct {

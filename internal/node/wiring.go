@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -124,7 +125,7 @@ func (v *validator) wireServices() (err error) {
 	})
 	v.pool = mempool.New(mempool.Config{
 		Network: v.network, Self: self, Mesh: v.mesh, Chain: v.chain, Transactions: v.transactions, Logger: v.getLogger("mempool"),
-		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) },
+		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }, Now: time.Now,
 	})
 	v.anchors, err = anchoring.New(anchoring.Config{
 		Network: v.network, Self: self, Key: v.keys.Anchor, Settings: v.config.Anchor, FS: vfs.Default, Directory: v.config.JoinDataDirectory("anchor"),

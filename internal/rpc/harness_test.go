@@ -85,6 +85,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	node.pool = mempool.New(mempool.Config{
 		Network: node.Network, Self: 1, Mesh: mesh, Chain: node.Chain, Transactions: node.Config.Transactions, Logger: logger,
 		NextLeaders: func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
+		Now:         sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
 	})
 	config := Config{
 		Now:     func() time.Time { return time.UnixMilli(1234) },

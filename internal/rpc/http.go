@@ -1,7 +1,10 @@
 package rpc
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/gorilla/websocket"
 	"github.com/rs/cors"
+	"golang.org/x/sync/semaphore"
 )
 
 // wildcard in Config.AllowedHosts or Config.AllowedOrigins allows every value.
@@ -37,7 +41,7 @@ func (s *Server) newHandler() http.Handler {
 	isOriginAllowed := func(origin string) bool { return isListed(s.config.AllowedOrigins, origin) }
 	httpHandler := cors.New(cors.Options{
 		AllowOriginFunc: isOriginAllowed, AllowedMethods: []string{http.MethodPost}, AllowedHeaders: []string{wildcard},
-	}).Handler(s.methods)
+	}).Handler(limitRequestMemory(s.methods))
 	webSocketHandler := s.methods.WebsocketHandler([]string{wildcard}) // the origin is checked below
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		host, origin := (&url.URL{Host: request.Host}).Hostname(), request.Header.Get("Origin")
@@ -51,6 +55,29 @@ func (s *Server) newHandler() http.Handler {
 		default:
 			httpHandler.ServeHTTP(writer, request)
 		}
+	})
+}
+
+// limitRequestMemory refuses a request past maxLargeRequestBytes before it reads the body.
+func limitRequestMemory(next http.Handler) http.Handler {
+	budget := semaphore.NewWeighted(maxLargeRequestBytes)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		byteCount := min(request.ContentLength, maxRequestBytes)
+		if byteCount < 0 { // A chunked body has no declared length: it is small, or counts as the largest.
+			body := bufio.NewReaderSize(request.Body, smallRequestBytes)
+			if _, err := body.Peek(smallRequestBytes); !errors.Is(err, io.EOF) {
+				byteCount = maxRequestBytes
+			}
+			request.Body = io.NopCloser(body)
+		}
+		if byteCount > smallRequestBytes {
+			if !budget.TryAcquire(byteCount) {
+				http.Error(writer, fmt.Sprintf("node is overloaded: requests in progress hold %d bytes", maxLargeRequestBytes), http.StatusServiceUnavailable)
+				return
+			}
+			defer budget.Release(byteCount)
+		}
+		next.ServeHTTP(writer, request)
 	})
 }
 

@@ -14,6 +14,10 @@ const (
 	maxRequestBytes    = 5 << 20
 	maxBatchLength     = 1000
 	maxBatchReplyBytes = 25_000_000
+	// maxLargeRequestBytes bounds the summed sizes of the HTTP requests in progress that exceed
+	// smallRequestBytes. maxConnections bounds the others, so large requests cannot exclude them.
+	maxLargeRequestBytes = 256 << 20
+	smallRequestBytes    = 8 << 10
 
 	httpReadTimeout = 30 * time.Second
 	// httpWriteTimeout includes the time in the handler.

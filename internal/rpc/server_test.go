@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -172,4 +174,27 @@ func TestFailedReadIsNoAnswerAndCorruptionStopsTheServer(t *testing.T) {
 	node.viewError.Store(errkind.Corruptf("checksum mismatch"))
 	require.True(t, client.IsRetryable(getError(node.client.GetOutputs(ctx, queries, pinapi.AtLatest()))))
 	require.ErrorIs(t, node.waitForServer(), errkind.ErrCorrupt)
+}
+
+func TestLargeRequestsInProgressAreBoundedAndExcludeNoSmallOne(t *testing.T) {
+	var handler http.Handler
+	postChunked := func(byteCount int) int {
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/", io.MultiReader(bytes.NewReader(make([]byte, byteCount)))))
+		return recorder.Code
+	}
+	largeCount := 0
+	// Each large request stays in progress while it posts the next.
+	handler = limitRequestMemory(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if len(mustSucceed(io.ReadAll(request.Body))(t)) > smallRequestBytes {
+			largeCount++
+			if postChunked(2*smallRequestBytes) == http.StatusServiceUnavailable {
+				require.Equal(t, http.StatusOK, postChunked(100))
+			}
+		}
+	}))
+	for round := 1; round <= 2; round++ {
+		require.Equal(t, http.StatusOK, postChunked(2*smallRequestBytes))
+		require.Equal(t, round*(maxLargeRequestBytes/maxRequestBytes), largeCount)
+	}
 }

@@ -1,0 +1,174 @@
+package mempool
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	// targetDelay is the time that a submission spends in a congested pool: by Little's law, the
+	// backlog is limited to the submissions that were executed in the last targetDelay.
+	targetDelay = 2 * time.Second
+	// minBacklogLimit lets an idle or stalled entry node accept transactions.
+	minBacklogLimit = 128
+	// A backlog above the limit is congestion once a part of it has waited for congestionDelay and
+	// for congestionBlockCount blocks. So a burst, or a gap between blocks, refuses nothing.
+	congestionDelay      = time.Second
+	congestionBlockCount = 4
+	// A shortage of CPU also stops the blocks. So without them, a delayed backlog is congestion once
+	// it exceeds both the executions of the last historyDuration and minStallBacklog. Steady traffic
+	// reaches that in a gap of half of historyDuration.
+	historyDuration = 10 * time.Second
+	minStallBacklog = 1024
+	// limitUpdateInterval is the longest time between updates while submissions arrive.
+	limitUpdateInterval = 100 * time.Millisecond
+	// congestionHoldTime keeps the limit in force after the last refusal. Without it, each end of
+	// congestion would admit another congestionDelay of overload.
+	congestionHoldTime = 10 * time.Second
+)
+
+var errCongested = fmt.Errorf("%w: transactions arrive faster than the network executes them", ErrOverloaded)
+
+// backlog counts the local submissions that wait only for the network: those without a nonce gap
+// that pay the base fee. Other submissions cost their senders nothing, so they must not cause refusals.
+type backlog struct {
+	totalCount int
+	// priorityCount covers the first priorityNonceCount nonces of each sender.
+	priorityCount int
+	// maxDelay and maxBlockCount are the longest wait so far.
+	maxDelay      time.Duration
+	maxBlockCount protocol.Height
+}
+
+type executionSample struct {
+	time  time.Time
+	count int
+}
+
+// congestionControl limits the admission of local submissions to the rate at which they are
+// executed, whichever resource bounds that rate. The pool's mutex guards it.
+type congestionControl struct {
+	// executions covers the last historyDuration.
+	executions              []executionSample
+	updatedAt, limitedUntil time.Time
+	isLimited               bool
+	limit                   int
+	backlog                 backlog
+
+	// isClosed means that a new transaction is refused whoever sent it. It and hasRefused need no mutex.
+	isClosed, hasRefused atomic.Bool
+}
+
+func (c *congestionControl) recordExecutions(now time.Time, count int) {
+	if count > 0 {
+		c.executions = append(c.executions, executionSample{now, count})
+	}
+}
+
+func (c *congestionControl) countExecutionsAfter(start time.Time) (count int) {
+	for _, sample := range c.executions {
+		if sample.time.After(start) {
+			count += sample.count
+		}
+	}
+	return count
+}
+
+func (c *congestionControl) isCongested(now time.Time) bool {
+	limit := c.limit
+	if c.backlog.maxBlockCount < congestionBlockCount {
+		limit = max(c.countExecutionsAfter(now.Add(-historyDuration)), minStallBacklog)
+	}
+	return c.backlog.maxDelay >= congestionDelay && c.backlog.totalCount > limit
+}
+
+// updateLimit calls measureBacklog only if localCount, its upper bound, could matter.
+func (c *congestionControl) updateLimit(now time.Time, localCount int, measureBacklog func() backlog) {
+	c.executions = slices.DeleteFunc(c.executions, func(sample executionSample) bool { return now.Sub(sample.time) >= historyDuration })
+	// The mean holds the limit while a large block executes, and the recent count lets it rise quickly.
+	meanCount := c.countExecutionsAfter(now.Add(-historyDuration)) / int(historyDuration/targetDelay)
+	c.updatedAt, c.limit, c.backlog = now, max(c.countExecutionsAfter(now.Add(-targetDelay)), meanCount, minBacklogLimit), backlog{}
+	if c.isLimited || localCount > c.limit {
+		c.backlog = measureBacklog()
+	}
+	if c.hasRefused.Swap(false) || c.isCongested(now) {
+		c.limitedUntil = now.Add(congestionHoldTime)
+	}
+	c.isLimited = now.Before(c.limitedUntil)
+	c.publishState()
+}
+
+func (c *congestionControl) publishState() {
+	c.isClosed.Store(c.isLimited && c.backlog.priorityCount >= c.limit)
+}
+
+// checkOpen is the part of admitSubmission that needs neither the sender nor the mutex.
+func (c *congestionControl) checkOpen() error {
+	if c.isClosed.Load() {
+		return c.refuseSubmission()
+	}
+	return nil
+}
+
+// admitSubmission lets a sender's first nonces pass the backlog of hot senders.
+func (c *congestionControl) admitSubmission(hasPriority bool) error {
+	if c.isClosed.Load() || (c.isLimited && !hasPriority && c.backlog.totalCount >= c.limit) {
+		return c.refuseSubmission()
+	}
+	c.backlog.totalCount++
+	if hasPriority {
+		c.backlog.priorityCount++
+		c.publishState()
+	}
+	return nil
+}
+
+func (c *congestionControl) refuseSubmission() error {
+	c.hasRefused.Store(true)
+	return errCongested
+}
+
+// reserveBacklog does not rely on the updates of Run, whose goroutine an overload delays.
+func (p *Pool) reserveBacklog(hasPriority bool) error {
+	if p.getTime().Sub(p.congestion.updatedAt) >= limitUpdateInterval {
+		p.updateCongestion()
+	}
+	return p.congestion.admitSubmission(hasPriority)
+}
+
+// updateCongestion requires the mutex.
+func (p *Pool) updateCongestion() {
+	wasLimited := p.congestion.isLimited
+	p.congestion.updateLimit(p.getTime(), p.table.origins[p.config.Self].usage.entryCount, p.measureBacklog)
+	if c := &p.congestion; c.isLimited != wasLimited {
+		p.config.Logger.Info("congestion changed", "is_congested", c.isLimited, "backlog", c.backlog.totalCount, "limit", c.limit)
+	}
+}
+
+func (p *Pool) measureBacklog() (measured backlog) {
+	now, baseFee := p.getTime(), p.head.Load().nextBaseFee
+	isVisited := make(map[*account]bool)
+	for element := p.table.origins[p.config.Self].entries.Front(); element != nil; element = element.Next() {
+		account := element.Value.(*entry).account
+		if isVisited[account] {
+			continue
+		}
+		isVisited[account] = true
+		for e := account.entryByNonce[account.nonce]; e != nil && e.GasFeeCapIntCmp(baseFee) >= 0; e = account.entryByNonce[e.Nonce()+1] {
+			if e.submission == nil {
+				continue
+			}
+			measured.totalCount++
+			if e.Nonce()-account.nonce < priorityNonceCount {
+				measured.priorityCount++
+			}
+			measured.maxDelay = max(measured.maxDelay, now.Sub(e.submittedAt))
+			measured.maxBlockCount = max(measured.maxBlockCount, p.payloads.finalizedHeight-e.submittedHeight)
+		}
+	}
+	return measured
+}

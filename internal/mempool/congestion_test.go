@@ -1,0 +1,87 @@
+package mempool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const blockInterval = congestionDelay / congestionBlockCount
+
+func (n *testNode) submitNonces(sender int, first, count uint64) {
+	for nonce := first; nonce < first+count; nonce++ {
+		n.submitTransaction(n.signTransfer(sender, nonce))
+	}
+}
+
+func (n *testNode) commitBlocks(duration time.Duration) {
+	for range duration / blockInterval {
+		n.advanceTime(blockInterval)
+		n.commitPayload(n.proposePayload(n.GetHeadPayload()))
+	}
+}
+
+func newSlowNode(t *testing.T) *testNode {
+	return newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.TransactionCount = 8 })
+}
+
+func TestCongestionRefusesAHotSenderButNoOtherAndThenEnds(t *testing.T) {
+	const hotCount = 2 * minBacklogLimit
+	node := newSlowNode(t)
+	node.submitNonces(0, 0, hotCount)
+	node.commitBlocks(congestionDelay)
+	node.requireRefusal(node.signTransfer(0, hotCount), errCongested)
+
+	other := node.submitTransaction(node.signTransfer(1, 0))
+	node.commitBlocks(blockInterval)
+	requireOutcome(t, other, nil)
+
+	node.commitBlocks(3 * congestionHoldTime)
+	node.submitNonces(0, hotCount, hotCount)
+}
+
+func TestCongestionFromManySendersRefusesBeforeDecoding(t *testing.T) {
+	node := newSlowNode(t)
+	node.submitNonces(0, 0, 2*minBacklogLimit)
+	node.commitBlocks(congestionDelay)
+	admittedCount := priorityNonceCount
+	for node.pool.congestion.admitSubmission(true) == nil {
+		admittedCount++
+	}
+	require.Equal(t, minBacklogLimit, admittedCount)
+	node.requireRefusal([]byte("not a transaction"), errCongested)
+	node.submitNonces(0, 0, 2*minBacklogLimit) // Each is executed or pooled.
+}
+
+func TestGapBetweenBlocksIsNotCongestion(t *testing.T) {
+	node := newTestNode(t)
+	for second := range uint64(5) {
+		node.submitNonces(0, second*minBacklogLimit, minBacklogLimit)
+		node.advanceTime(time.Second)
+	}
+	node.commitBlocks(congestionDelay)
+	require.False(t, node.pool.congestion.isLimited)
+}
+
+func TestTransactionsBehindANonceGapAreNotCongestion(t *testing.T) {
+	node := newTestNode(t)
+	node.submitNonces(0, 1, 2*minBacklogLimit)
+	node.commitBlocks(2 * congestionDelay)
+	node.submitNonces(1, 0, 2*minBacklogLimit)
+}
+
+func TestFullAdmissionQueueRefusesBeforeDecoding(t *testing.T) {
+	node := newTestNode(t)
+	require.True(t, node.pool.admissionQueue.TryAcquire(maxQueuedAdmissions))
+	node.requireRefusal([]byte("not a transaction"), errAdmissionQueueFull)
+}
+
+func TestLargeBacklogIsCongestionWithoutAnyBlock(t *testing.T) {
+	node := newTestNode(t)
+	node.submitNonces(0, 0, minStallBacklog+1)
+	node.now = node.now.Add(congestionDelay)
+	node.requireRefusal(node.signTransfer(0, minStallBacklog+1), errCongested)
+}

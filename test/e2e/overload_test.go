@@ -1,0 +1,25 @@
+package e2e
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The scenario's windows, which bound speed, are replaced. The promises are checked as in any run.
+func TestOverloadIsRefusedExplicitlyAndEveryTransactionIsAnswered(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "1")
+	reportPath := filepath.Join(t.TempDir(), "report.json")
+	runProgram(t, "pinbench", "run", "../../scenarios/overload.toml", "--report", reportPath,
+		"--set", "dataset={unspent_outputs=20000, accounts=35000, deposits=30000, max_position_deposits=1, claimable_deposits=3000}",
+		"--set", "load.rate=50", "--set", `phase=[{at="1s", load={rate=3000}}, {at="9s", load={rate=50}}]`,
+		"--set", "duration=20s", "--set", "drain=3m", "--set", `window=[{name="all"}]`)
+	result := readReport(t, reportPath)
+	require.Equal(t, result.Windows[0].RefusedCount, result.Windows[0].FailedCount, "every transaction without a receipt was refused")
+	messages := slices.Collect(maps.Keys(result.ErrorCounts))
+	require.Contains(t, strings.Join(messages, "\n"), "transaction pool is overloaded")
+}
