@@ -11,10 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -25,6 +25,9 @@ type Client struct {
 	*ethclient.Client
 	verifier  *Verifier
 	transport *http.Transport
+
+	proofs        proofTransport
+	lastRequestID atomic.Uint64
 }
 
 // Dial connects to the node at url (http, https, ws or wss), and checks that it belongs to the
@@ -41,11 +44,11 @@ func Dial(ctx context.Context, url, genesisPath string) (*Client, error) {
 // between them.
 func DialWithVerifier(ctx context.Context, url string, verifier *Verifier) (*Client, error) {
 	transport := newTransport()
-	connection, err := dialRPC(ctx, url, transport)
+	connection, proofs, err := dialRPC(ctx, url, transport)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", url, err)
 	}
-	client := &Client{Client: ethclient.NewClient(connection), verifier: verifier, transport: transport}
+	client := &Client{Client: ethclient.NewClient(connection), verifier: verifier, transport: transport, proofs: proofs}
 	status, err := client.GetStatus(ctx)
 	if err == nil && status.GenesisHash != verifier.GenesisHash() {
 		err = fmt.Errorf("%w: its genesis hash is %s, expected %s", ErrWrongNetwork, status.GenesisHash, verifier.GenesisHash())
@@ -60,6 +63,7 @@ func DialWithVerifier(ctx context.Context, url string, verifier *Verifier) (*Cli
 // Close releases the connections of c.
 func (c *Client) Close() {
 	c.Client.Close()
+	c.proofs.close()
 	c.transport.CloseIdleConnections()
 }
 
@@ -78,7 +82,7 @@ func (c *Client) SendTransactionVerified(ctx context.Context, transaction *types
 	if err != nil {
 		return nil, err
 	}
-	proof, err := callMethod[[]byte](ctx, c, "pin_sendRawTransactionWithProof", hexutil.Bytes(raw))
+	proof, err := c.callForProof(ctx, "pin_sendRawTransactionWithProof", raw)
 	if err != nil && !errors.Is(err, ethereum.NotFound) { // a null result fails as an empty proof
 		return nil, err
 	}
@@ -98,7 +102,7 @@ func (c *Client) GetVerifiedReceipt(ctx context.Context, transactionHash common.
 // GetReceiptProof returns the unverified proof of a transaction's receipt, or ethereum.NotFound.
 // Anyone with the genesis file can check it offline with Verifier.VerifyReceipt.
 func (c *Client) GetReceiptProof(ctx context.Context, transactionHash common.Hash) ([]byte, error) {
-	return callMethod[[]byte](ctx, c, "pin_getReceiptProof", transactionHash)
+	return c.callForProof(ctx, "pin_getReceiptProof", transactionHash[:])
 }
 
 // callMethod returns the result of a JSON-RPC method, or ethereum.NotFound if it is null.
@@ -112,8 +116,13 @@ func callMethod[Result any](ctx context.Context, c *Client, method string, param
 	if err == nil {
 		return zero, ethereum.NotFound
 	}
+	return zero, classifyCallError(method, err)
+}
+
+// classifyCallError adds errNoReply to an error that is not the node's own.
+func classifyCallError(method string, err error) error {
 	if _, isNodeError := errors.AsType[rpc.Error](err); isNodeError {
-		return zero, err
+		return err
 	}
-	return zero, fmt.Errorf("%s: %w: %w", method, errNoReply, err)
+	return fmt.Errorf("%s: %w: %w", method, errNoReply, err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -29,17 +30,33 @@ func newTransport() *http.Transport {
 	}
 }
 
-func dialRPC(ctx context.Context, url string, transport http.RoundTripper) (*rpc.Client, error) {
+func dialRPC(ctx context.Context, rawURL string, transport http.RoundTripper) (*rpc.Client, proofTransport, error) {
 	// go-ethereum would open any other string as the path of an IPC socket.
-	if scheme, _, _ := strings.Cut(url, "://"); !slices.Contains([]string{"http", "https", "ws", "wss"}, strings.ToLower(scheme)) {
-		return nil, errors.New("the URL must start with http://, https://, ws:// or wss://")
+	if scheme, _, _ := strings.Cut(rawURL, "://"); !slices.Contains([]string{"http", "https", "ws", "wss"}, strings.ToLower(scheme)) {
+		return nil, nil, errors.New("the URL must start with http://, https://, ws:// or wss://")
+	}
+	address, err := url.Parse(rawURL)
+	if err != nil {
+		return nil, nil, err
 	}
 	httpClient := &http.Client{
 		Transport: replyLimiter{transport},
 		// A node is not trusted to direct requests to another host.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return rpc.DialOptions(ctx, url, rpc.WithHTTPClient(httpClient), rpc.WithWebsocketMessageSizeLimit(maxReplyBytes))
+	connection, err := rpc.DialOptions(ctx, rawURL, rpc.WithHTTPClient(httpClient), rpc.WithWebsocketMessageSizeLimit(maxReplyBytes))
+	if err != nil {
+		return nil, nil, err
+	}
+	if strings.HasPrefix(address.Scheme, "http") {
+		return connection, httpTransport{url: rawURL, client: httpClient}, nil
+	}
+	proofs, err := dialWebSocket(ctx, address)
+	if err != nil {
+		connection.Close()
+		return nil, nil, err
+	}
+	return connection, proofs, nil
 }
 
 // replyLimiter fails the read of a response body at maxReplyBytes.

@@ -51,7 +51,7 @@ func (s *Server) newHandler() http.Handler {
 		case origin != "" && !isOriginAllowed(origin):
 			http.Error(writer, fmt.Sprintf("origin %q is not among the node's allowed RPC origins", origin), http.StatusForbidden)
 		case websocket.IsWebSocketUpgrade(request):
-			webSocketHandler.ServeHTTP(writer, request)
+			webSocketHandler.ServeHTTP(coalescingHijacker{writer}, request)
 		default:
 			httpHandler.ServeHTTP(writer, request)
 		}

@@ -23,6 +23,11 @@ const (
 	// httpWriteTimeout includes the time in the handler.
 	httpWriteTimeout = maxReceiptTimeout + 30*time.Second
 	httpIdleTimeout  = 2 * time.Minute
+	// maxUnsentBytes bounds the replies that a WebSocket queues for its next system call. Once a call
+	// has taken maxFlushStall, the socket's requests are not read; after flushTimeout it is closed.
+	maxUnsentBytes = 256 << 10
+	maxFlushStall  = time.Second
+	flushTimeout   = 10 * time.Second
 	// shutdownTimeout is the time in which clients may read their last replies.
 	shutdownTimeout = time.Second
 )

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -63,10 +62,7 @@ func buildListTrie(list types.DerivableList) listTrie {
 func (t listTrie) collectNodes(indexes ...uint32) [][]byte {
 	var nodes [][]byte
 	for _, index := range indexes {
-		var nibbles []byte
-		for _, keyByte := range encodeKey(index) {
-			nibbles = append(nibbles, keyByte>>4, keyByte&0x0f)
-		}
+		nibbles := appendKeyNibbles(make([]byte, 0, 16), index)
 		for length := range len(nibbles) + 1 {
 			node, exists := t.nodeByPath[string(nibbles[:length])]
 			if exists && !slices.ContainsFunc(nodes, func(other []byte) bool { return bytes.Equal(node, other) }) {
@@ -76,5 +72,3 @@ func (t listTrie) collectNodes(indexes ...uint32) [][]byte {
 	}
 	return nodes
 }
-
-func encodeKey(index uint32) []byte { return rlp.AppendUint64(nil, uint64(index)) }

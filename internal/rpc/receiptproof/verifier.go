@@ -1,16 +1,14 @@
 package receiptproof
 
 import (
-	"errors"
+	"hash/maphash"
 	"math/big"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
-	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -31,6 +29,7 @@ type ValidatorSet interface {
 type Verifier struct {
 	validators ValidatorSet
 	signer     types.Signer
+	hashes     hashCache
 
 	mutex       sync.Mutex
 	checkpoints lru.BasicLRU[protocol.Checkpoint, *checkpointState]
@@ -48,6 +47,7 @@ func NewVerifier(validators ValidatorSet, chainID uint64) *Verifier {
 	return &Verifier{
 		validators:  validators,
 		signer:      types.LatestSignerForChainID(new(big.Int).SetUint64(chainID)),
+		hashes:      hashCache{seed: maphash.MakeSeed()},
 		checkpoints: lru.NewBasicLRU[protocol.Checkpoint, *checkpointState](checkpointCacheLength),
 	}
 }
@@ -65,8 +65,8 @@ func (v *Verifier) VerifyReceipt(transactionHash common.Hash, encoding []byte) (
 		return nil, err
 	}
 	nodes := make(nodeSet, len(proof.Nodes))
-	for _, node := range proof.Nodes {
-		nodes[crypto.Keccak256Hash(node)] = node
+	for position, node := range proof.Nodes {
+		nodes[position] = hashedNode{v.hashes.computeHash(node), node}
 	}
 	transaction := new(types.Transaction)
 	if err := nodes.decodeLeaf(header.TxHash, proof.Index, transaction.UnmarshalBinary); err != nil {
@@ -108,7 +108,7 @@ func (v *Verifier) verifyHeaders(proof *Proof) (first *types.Header, firstHash c
 		if err := rlp.DecodeBytes(encoding, header); err != nil {
 			return nil, firstHash, errkind.Invalidf("decode header %d: %w", position, err)
 		}
-		hash := crypto.Keccak256Hash(encoding)
+		hash := v.hashes.computeHash(encoding)
 		if position == 0 {
 			first, firstHash = header, hash
 		} else if header.ParentHash != last.BlockHash {
@@ -139,20 +139,11 @@ func (v *Verifier) verifyCheckpoint(checkpoint protocol.Checkpoint, certificate 
 	return err
 }
 
-// nodeSet maps the Keccak-256 hash of a trie node to its encoding. It is an ethdb.KeyValueReader.
-type nodeSet map[common.Hash][]byte
-
-func (s nodeSet) Has(hash []byte) (bool, error)   { return s[common.Hash(hash)] != nil, nil }
-func (s nodeSet) Get(hash []byte) ([]byte, error) { return s[common.Hash(hash)], nil }
-
 // decodeLeaf calls decode with the value at index of the list whose trie has root.
 func (s nodeSet) decodeLeaf(root common.Hash, index uint32, decode func([]byte) error) error {
-	value, err := trie.VerifyProof(root, encodeKey(index), s)
+	value, err := s.findValue(root, index)
 	if err != nil {
 		return err
-	}
-	if value == nil {
-		return errors.New("the block has no such index")
 	}
 	return decode(value)
 }
