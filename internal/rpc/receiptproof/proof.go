@@ -8,12 +8,13 @@
 package receiptproof
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
@@ -48,36 +49,61 @@ type Proof struct {
 
 // Encode returns the wire format of p.
 func (p *Proof) Encode() []byte {
-	return append([]byte{formatVersion}, protocol.MustEncodeRLP(p)...)
+	writer := rlp.NewEncoderBuffer(nil)
+	defer writer.Flush()      //nolint:errcheck // without a destination, it only releases the buffer
+	_ = rlp.Encode(writer, p) // No field of Proof can fail.
+	return writer.AppendToBytes([]byte{formatVersion})
 }
 
-// Decode parses encoding and checks its limits. Every error wraps errkind.ErrInvalid.
+// Decode parses encoding and checks its limits. The headers and nodes are slices of encoding.
+// Every error wraps errkind.ErrInvalid.
 func Decode(encoding []byte) (*Proof, error) {
 	if len(encoding) == 0 || encoding[0] != formatVersion {
 		return nil, errkind.Invalidf("proof does not start with format version %d", formatVersion)
 	}
-	// The lists stay encoded until their lengths are checked: a one-byte item decodes to 24 bytes.
-	var fields struct {
-		Block struct {
-			Certificate quorum.Certificate
-			Headers     rlp.RawList[[]byte]
-		}
-		Index uint32
-		Nodes rlp.RawList[[]byte]
-	}
-	if err := rlp.DecodeBytes(encoding[1:], &fields); err != nil {
+	proof := new(Proof)
+	if err := proof.decodeFields(encoding[1:]); err != nil {
 		return nil, errkind.Invalidf("decode proof: %w", err)
 	}
-	if count := fields.Block.Headers.Len(); count == 0 || count > MaxHeaders {
-		return nil, errkind.Invalidf("proof has %d headers, expected 1..%d", count, MaxHeaders)
+	return proof, nil
+}
+
+func (p *Proof) decodeFields(encoding []byte) error {
+	fields, err := splitList(encoding, "fields", 3, 3)
+	if err != nil {
+		return err
 	}
-	if count := fields.Nodes.Len(); count > maxNodes {
-		return nil, errkind.Invalidf("proof has %d trie nodes, expected at most %d", count, maxNodes)
+	blockFields, err := splitList(fields[0], "block fields", 2, 2)
+	if err != nil {
+		return err
 	}
-	headers, headersErr := fields.Block.Headers.Items()
-	nodes, nodesErr := fields.Nodes.Items()
-	if err := errors.Join(headersErr, nodesErr); err != nil {
-		return nil, errkind.Invalidf("decode proof: %w", err)
+	if p.Headers, err = splitStrings(blockFields[1], "headers", 1, MaxHeaders); err != nil {
+		return err
 	}
-	return &Proof{BlockProof: BlockProof{Certificate: fields.Block.Certificate, Headers: headers}, Index: fields.Index, Nodes: nodes}, nil
+	if p.Nodes, err = splitStrings(fields[2], "trie nodes", 0, maxNodes); err != nil {
+		return err
+	}
+	return errors.Join(rlp.DecodeBytes(blockFields[0], &p.Certificate), rlp.DecodeBytes(fields[1], &p.Index))
+}
+
+// splitList checks the length of a list before it allocates: a one-byte item takes 24 bytes.
+func splitList(encoding []byte, name string, minCount, maxCount int) ([][]byte, error) {
+	content, trailing, err := rlp.SplitList(encoding)
+	if err != nil || len(trailing) > 0 {
+		return nil, cmp.Or(err, rlp.ErrMoreThanOneValue)
+	}
+	if count, err := rlp.CountValues(content); err != nil {
+		return nil, err
+	} else if count < minCount || count > maxCount {
+		return nil, fmt.Errorf("it has %d %s, expected %d..%d", count, name, minCount, maxCount)
+	}
+	return rlp.SplitListValues(encoding)
+}
+
+func splitStrings(encoding []byte, name string, minCount, maxCount int) ([][]byte, error) {
+	items, err := splitList(encoding, name, minCount, maxCount)
+	for index := 0; err == nil && index < len(items); index++ {
+		items[index], _, err = rlp.SplitString(items[index])
+	}
+	return items, err
 }
