@@ -90,6 +90,7 @@ func (t *table) applyBlock(block *execution.Block) (submissionCount int) {
 	for index, transaction := range block.Transactions() {
 		if executed := t.entryByHash[transaction.Hash()]; executed != nil {
 			if executed.submission != nil {
+				executed.submission.location = &execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
 				submissionCount++
 			}
 			t.removeEntry(executed, nil)

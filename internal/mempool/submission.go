@@ -8,15 +8,18 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/pinchain/pinchain/internal/execution"
 )
 
 var errExecutionBehind = fmt.Errorf("%w: execution is behind ordering", ErrOverloaded)
 
 // Submission reports the outcome of a transaction that this validator accepted from a client.
 type Submission struct {
-	hash common.Hash
-	done chan struct{}
-	err  error
+	hash     common.Hash
+	done     chan struct{}
+	err      error
+	location *execution.TransactionLocation
 }
 
 func newSubmission(hash common.Hash) *Submission {
@@ -33,6 +36,9 @@ func (s *Submission) Done() <-chan struct{} { return s.done }
 // and otherwise an error that wraps ErrReplaced, ErrExpired, ErrSkipped, ErrOverloaded or
 // core.ErrNonceTooLow.
 func (s *Submission) Err() error { return s.err }
+
+// Location may be called once Done is closed. It is nil unless the pool saw the transaction executed.
+func (s *Submission) Location() *execution.TransactionLocation { return s.location }
 
 func (s *Submission) complete(err error) {
 	s.err = err

@@ -101,6 +101,9 @@ func (s *Server) waitForExecution(ctx context.Context, submission *mempool.Submi
 	case <-ctx.Done():
 		return execution.TransactionLocation{}, ctx.Err()
 	}
+	if location := submission.Location(); location != nil {
+		return *location, nil
+	}
 	// The chain decides: a transaction that the mempool dropped may have executed from a leader's copy.
 	location, found, err := s.config.Chain.GetTransactionLocation(submission.Hash())
 	if err != nil || found {
