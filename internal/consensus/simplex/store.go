@@ -43,7 +43,7 @@ func openStore(filesystem vfs.FS, directory string, network *protocol.Network, l
 	identity := kvstore.Identity{FormatVersion: storeFormatVersion, NetworkHash: network.GenesisHash}
 	db, err := kvstore.Open(directory, identity, &pebble.Options{FS: filesystem, MemTableSize: memTableBytes}, logger)
 	if err != nil {
-		return nil, err
+		return nil, errkind.MarkIrreplaceable(err)
 	}
 	return &store{db: db}, nil
 }
@@ -99,7 +99,7 @@ func (s *store) readArchiveEntry(height protocol.Height) (entry ArchiveEntry, er
 	key := encodeKey(archivePrefix, height)
 	value, found, err := kvstore.Get(s.db, key)
 	if err != nil {
-		return entry, fmt.Errorf("read header %d: %w", height, err)
+		return entry, fmt.Errorf("read header %d: %w", height, errkind.MarkIrreplaceable(err))
 	}
 	if !found {
 		return entry, errkind.Unavailablef("header %d is not in the archive", height)
@@ -114,7 +114,7 @@ func (s *store) writeEvidence(evidence Evidence) error {
 
 func decodeValue[T any](key, encoding []byte) (value T, err error) {
 	if err := rlp.DecodeBytes(encoding, &value); err != nil {
-		return value, errkind.Corruptf("consensus record %x: %w", key, err)
+		return value, errkind.MarkIrreplaceable(errkind.Corruptf("consensus record %x: %w", key, err))
 	}
 	return value, nil
 }
@@ -133,5 +133,5 @@ func readValues[T any](s *store, prefix byte) ([]T, error) {
 		}
 		values = append(values, value)
 	}
-	return values, kvstore.ClassifyError(iterator.Close())
+	return values, errkind.MarkIrreplaceable(kvstore.ClassifyError(iterator.Close()))
 }
