@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -167,4 +168,20 @@ func TestCertificateWakesOnlyTheWaitersThatItCovers(t *testing.T) {
 		}
 		require.Empty(t, waiters.reachedByHeight)
 	})
+}
+
+func TestWebSocketClientFailsRetryablyAndReconnectsAfterARestart(t *testing.T) {
+	node := startNode(t)
+	c, transaction := node.dial("ws"), node.signTransfer(0)
+	waitForReceipt := node.startSend(c, transaction)
+	node.waitUntilPooled(transaction)
+	node.stopServer()
+	require.NoError(t, node.waitForServer())
+	require.True(t, client.IsRetryable(getError(waitForReceipt())))
+	require.True(t, client.IsRetryable(getError(c.GetReceiptProof(t.Context(), transaction.Hash()))))
+
+	startNode(t, func(config *Config) { config.ListenAddress = node.server.Address() })
+	require.ErrorIs(t, getError(c.GetReceiptProof(t.Context(), transaction.Hash())), ethereum.NotFound)
+	c.Close()
+	require.ErrorIs(t, getError(c.GetReceiptProof(t.Context(), transaction.Hash())), ethrpc.ErrClientQuit)
 }
