@@ -1,6 +1,6 @@
 GOLANGCI_LINT := bin/golangci-lint
 
-.PHONY: build demo test lint experiments contracts lint-contracts
+.PHONY: build demo test lint experiments contracts lint-contracts lint-js
 
 build:
 	go build -o bin/ ./cmd/...
@@ -26,15 +26,18 @@ experiments: $(GOLANGCI_LINT)
 	go test -C experiments ./...
 	cd experiments && ../$(GOLANGCI_LINT) run ./... && go mod tidy -diff
 
-# The two contract targets need Node.js.
-contracts: contracts/node_modules
+# The targets that depend on node_modules need Node.js 20.
+contracts: node_modules
 	go generate ./contracts
 
-lint-contracts: contracts/node_modules
-	npm --prefix contracts run lint
+lint-contracts: node_modules
+	npm run lint-contracts
 
-contracts/node_modules: contracts/package-lock.json
-	npm --prefix contracts ci --no-audit --no-fund
+lint-js: node_modules
+	npm run lint
+
+node_modules: package-lock.json
+	npm ci --no-audit --no-fund
 	touch $@
 
 $(GOLANGCI_LINT): tools/go.mod

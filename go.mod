@@ -116,3 +116,5 @@ require (
 )
 
 tool github.com/btcsuite/btcd
+
+ignore node_modules

@@ -2,7 +2,7 @@
 // Dolmen Lend, with their generated Go bindings.
 //
 // The bindings contain the compiled code and are committed, so building needs no Solidity
-// compiler. After editing a source file, run "npm ci" in this directory and "go generate".
+// compiler. After editing a source file, run "make contracts".
 package contracts
 
 //go:generate go run ./internal/generate

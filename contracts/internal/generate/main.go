@@ -1,5 +1,5 @@
 // Command generate compiles the Solidity sources and writes their Go bindings. It runs in the
-// contracts directory, after "npm ci".
+// contracts directory, after "npm ci" in the repository root.
 package main
 
 import (

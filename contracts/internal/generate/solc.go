@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 )
 
@@ -27,9 +26,11 @@ func compileSources(sourcePaths []string) (artifactsBySource, error) {
 	if err != nil {
 		return nil, err
 	}
-	encodedOutput, err := runCompiler(input)
+	command := exec.Command("../tools/solc.js", "--standard-json")
+	command.Stdin, command.Stderr = bytes.NewReader(input), os.Stderr
+	encodedOutput, err := command.Output()
 	if err != nil {
-		return nil, fmt.Errorf(`run solcjs (installed by "npm ci"): %w`, err)
+		return nil, fmt.Errorf(`run solc (installed by "npm ci"): %w`, err)
 	}
 	var output struct {
 		Contracts artifactsBySource
@@ -40,7 +41,7 @@ func compileSources(sourcePaths []string) (artifactsBySource, error) {
 		}
 	}
 	if err := json.Unmarshal(encodedOutput, &output); err != nil {
-		return nil, fmt.Errorf("decode solcjs output: %w", err)
+		return nil, fmt.Errorf("decode solc output: %w", err)
 	}
 	for _, diagnostic := range output.Errors {
 		if diagnostic.Severity == "error" || !strings.HasPrefix(diagnostic.SourceLocation.File, "@openzeppelin/") {
@@ -73,28 +74,4 @@ func encodeCompilerInput(sourcePaths []string) ([]byte, error) {
 			"outputSelection": outputSelection,
 		},
 	})
-}
-
-// runCompiler redirects solcjs from and to files. With pipes it can fail to read its input, and
-// exits before it has flushed its output.
-func runCompiler(input []byte) (output []byte, err error) {
-	directory, err := os.MkdirTemp("", "solcjs")
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	inputPath, outputPath := filepath.Join(directory, "input.json"), filepath.Join(directory, "output.json")
-	if err := os.WriteFile(inputPath, input, 0o600); err != nil {
-		return nil, err
-	}
-	const script = `node_modules/.bin/solcjs --standard-json --base-path . --include-path node_modules <"$1" >"$2"`
-	command := exec.Command("sh", "-c", script, "sh", inputPath, outputPath)
-	command.Stderr = os.Stderr
-	if err := command.Run(); err != nil {
-		return nil, err
-	}
-	output, err = os.ReadFile(outputPath)
-	// The JSON document is the last line. Notices about SMT solvers precede it.
-	output = bytes.TrimSpace(output)
-	return output[bytes.LastIndexByte(output, '\n')+1:], err
 }
