@@ -67,8 +67,6 @@ The saturated runs vary too much to rank, and in the last one consensus itself w
 
 ## Limits
 
-- Unexecuted gas detects only an overload of execution. When admission saturates the CPU first, as in the saturated runs, only the pool's size bounds latency, and a refusal still costs
-  a sender recovery and a state read. That needs a limit in front of the pool, or a signal from queueing delay.
-- Latency under overload is the time to execute two to three full blocks, so it follows from the genesis gas limit.
+- Unexecuted gas detects only an overload of execution, and only after two to three full blocks. [Overload](overload.md) describes the limit that was added for that.
 - A refused or evicted nonce blocks the sender's later ones until the client resubmits it.
 - Retries share 2 MiB/s in arrival order, so many transactions behind gaps slow the retries of others. First attempts are not affected.
