@@ -43,7 +43,7 @@ func (n exampleNode) SendRawTransactionWithProof(raw hexutil.Bytes) []byte {
 
 func startExampleNode() (url, genesisPath string, accountKey *ecdsa.PrivateKey, stopNode func()) {
 	keys := protocol.DeriveValidatorKeys([32]byte{})
-	genesis := protocol.NewGenesis(1337, 1, external.Regtest, external.BlockRef{Work: common.Big1}, []protocol.Validator{keys.Validator()})
+	genesis := protocol.NewGenesis(1337, 1, external.Regtest, external.BlockRef{Hash: [32]byte{1}, Work: common.Big1}, []protocol.Validator{keys.Validator()})
 	network, err := protocol.NewNetwork(genesis)
 	panicOnError(err)
 	signer, err := network.ValidatorSet.NewSigner(keys.BLS)

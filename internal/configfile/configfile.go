@@ -20,7 +20,7 @@ import (
 	"golang.org/x/text/transform"
 )
 
-func readText(path string) (*bytes.Reader, error) {
+func readText(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -29,7 +29,22 @@ func readText(path string) (*bytes.Reader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return bytes.NewReader(text), nil
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil, fmt.Errorf("%s is empty", path)
+	}
+	return text, nil
+}
+
+// CheckPrivate returns an error unless only its owner can access the file at path.
+func CheckPrivate(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if info.Mode().Perm()&0o077 != 0 {
+		return fmt.Errorf("%s has mode %#o and is accessible to other users: run chmod 600 on it", path, info.Mode().Perm())
+	}
+	return nil
 }
 
 // ReadJSON decodes the file at path into target. Fields that the file omits keep their values.
@@ -38,15 +53,29 @@ func ReadJSON(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(text)
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", locateJSONError(path, text, err), err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: unexpected content after the JSON value", path)
 	}
 	return nil
+}
+
+// locateJSONError returns path, with the line number if err has an offset in text.
+func locateJSONError(path string, text []byte, err error) string {
+	var offset int64
+	if malformed, ok := errors.AsType[*json.SyntaxError](err); ok {
+		offset = malformed.Offset
+	} else if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		offset = mistyped.Offset
+	}
+	if offset < 1 || offset > int64(len(text)) {
+		return path
+	}
+	return fmt.Sprintf("%s:%d", path, 1+bytes.Count(text[:offset-1], []byte("\n")))
 }
 
 // ReadTOML decodes the file at path into target. Fields that the file omits keep their values.
@@ -55,7 +84,7 @@ func ReadTOML(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	err = toml.NewDecoder(text).DisallowUnknownFields().Decode(target)
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))

@@ -26,6 +26,9 @@ func TestRead(t *testing.T) {
 		"duration without unit":              {ReadTOML, "timeout = '2'", "missing unit"},
 		"malformed TOML":                     {ReadTOML, "name = ", "settings:1:"},
 		"second JSON value":                  {ReadJSON, "{} {}", "unexpected content"},
+		"trailing comma in JSON":             {ReadJSON, "{\n\"name\": \"a\",\n}", "settings:3: invalid character"},
+		"wrong JSON type":                    {ReadJSON, "{\n\"name\": 1\n}", "settings:2: json: cannot unmarshal number"},
+		"empty file":                         {ReadTOML, "\r\n", "settings is empty"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "settings")

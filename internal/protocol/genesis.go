@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -17,6 +18,8 @@ const (
 	genesisFormatVersion = 1
 	// EVMForkOsaka is the only EVM fork of rules version 1.
 	EVMForkOsaka = "osaka"
+	// DevnetChainID is reserved for devnets and benchmarks.
+	DevnetChainID = 1337
 )
 
 // Genesis is the content of a genesis file. The genesis hash covers every field.
@@ -94,12 +97,23 @@ func NewGenesis(chainID uint64, timestamp Timestamp, network external.Network, p
 	return genesis
 }
 
+// IsDevnet reports whether keys that are not secret may be used on the network.
+func (g *Genesis) IsDevnet() bool {
+	return g.ChainID == DevnetChainID && g.External.Network != external.Mainnet
+}
+
 func (g *Genesis) validate() error {
 	if g.FormatVersion != genesisFormatVersion {
 		return fmt.Errorf("format_version is %d, expected %d", g.FormatVersion, genesisFormatVersion)
 	}
 	if g.EVMFork != EVMForkOsaka {
 		return fmt.Errorf("evm_fork is %q, expected %q", g.EVMFork, EVMForkOsaka)
+	}
+	if g.External.PinHash == (common.Hash{}) {
+		return errors.New("external.pin_hash is missing or zero")
+	}
+	if index := slices.IndexFunc(g.Accounts, func(account Account) bool { return account.Address == common.Address{} }); index >= 0 {
+		return fmt.Errorf("account %d: address is missing or zero", index)
 	}
 	if g.External.PinWork == nil || g.External.PinWork.IsZero() {
 		return errors.New("external.pin_work is missing or zero")

@@ -87,6 +87,8 @@ func TestLoadNetworkNamesTheBadField(t *testing.T) {
 		{`"pin_lag"`, `"pin_lagg"`, `unknown field "pin_lagg"`},
 		{`"format_version": 1`, `"format_version": 2`, "format_version is 2"},
 		{`"osaka"`, `"london"`, `evm_fork is "london"`},
+		{`"accounts": null`, `"accounts": [{"balance": "1"}]`, "account 0: address is missing"},
+		{network.External.PinHash.Hex(), common.Hash{}.Hex(), "external.pin_hash is missing"},
 		{`"regtest"`, `"testnet"`, `unknown external network "testnet"`},
 		{secondKey, firstKey, "validators 0 and 1 have the same identity_key"},
 		{secondKey, "0x00", "validator 1: identity_key has 1 bytes"},
