@@ -1,12 +1,21 @@
 GOLANGCI_LINT := bin/golangci-lint
+VERSION = $(shell sed -n 's/^const Version = "\(.*\)"/\1/p' internal/node/node.go)
+DIST_NAME = pinchain-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build demo test lint experiments contracts lint-contracts lint-js
+.PHONY: build demo dist test lint experiments contracts lint-contracts lint-js test-dashboard test-alerts
 
 build:
 	go build -o bin/ ./cmd/...
 
 demo: build
 	bin/pinchain demo
+
+dist:
+	rm -rf dist/$(DIST_NAME)
+	go build -trimpath -ldflags=-w -o dist/$(DIST_NAME)/bin/ ./cmd/...
+	cp -R --parents README.md docs journal deploy scenarios contracts/package.json contracts/src dist/$(DIST_NAME)
+	tar -C dist --owner=0 --group=0 -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
+	rm -r dist/$(DIST_NAME)
 
 # The end-to-end tests start whole networks, so they run after the other packages, not beside them.
 test:
@@ -35,6 +44,13 @@ lint-contracts: node_modules
 
 lint-js: node_modules
 	npm run lint
+
+# Also needs Chromium.
+test-dashboard: build node_modules
+	node --test --test-reporter=spec internal/dashboard/browser/*.test.js
+
+test-alerts:
+	promtool test rules deploy/alerts_test.yml
 
 node_modules: package-lock.json
 	npm ci --no-audit --no-fund

@@ -23,9 +23,10 @@ import (
 // Client is a connection to one node. It is safe for concurrent use.
 type Client struct {
 	*ethclient.Client
-	verifier  *Verifier
-	transport *http.Transport
+	verifier *Verifier
 
+	// transport and proofs are nil after NewClient.
+	transport     *http.Transport
 	proofs        proofTransport
 	lastRequestID atomic.Uint64
 }
@@ -60,11 +61,18 @@ func DialWithVerifier(ctx context.Context, url string, verifier *Verifier) (*Cli
 	return client, nil
 }
 
+// NewClient returns a Client on an open connection. It does not check the node's genesis hash.
+func NewClient(connection *rpc.Client, verifier *Verifier) *Client {
+	return &Client{Client: ethclient.NewClient(connection), verifier: verifier}
+}
+
 // Close releases the connections of c.
 func (c *Client) Close() {
 	c.Client.Close()
-	c.proofs.close()
-	c.transport.CloseIdleConnections()
+	if c.proofs != nil {
+		c.proofs.close()
+		c.transport.CloseIdleConnections()
+	}
 }
 
 // Verifier returns the verifier of c, which also gives the chain ID and the transaction signer.

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 )
 
@@ -27,6 +28,9 @@ var replyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // callForProof is callMethod for a method with one hex parameter and a base64 result.
 func (c *Client) callForProof(ctx context.Context, method string, parameter []byte) ([]byte, error) {
+	if c.proofs == nil {
+		return callMethod[[]byte](ctx, c, method, hexutil.Bytes(parameter))
+	}
 	const envelopeBytes = 128
 	requestID := c.lastRequestID.Add(1)
 	request := fmt.Appendf(make([]byte, 0, envelopeBytes+2*len(parameter)), `{"jsonrpc":"2.0","id":%d,"method":"%s","params":["0x`, requestID, method)

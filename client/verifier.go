@@ -26,7 +26,12 @@ func LoadVerifier(genesisPath string) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Verifier{network: network, proofs: receiptproof.NewVerifier(network.ValidatorSet, network.ChainID)}, nil
+	return NewVerifier(network), nil
+}
+
+// NewVerifier is LoadVerifier for a program of this module that has already loaded the genesis file.
+func NewVerifier(network *protocol.Network) *Verifier {
+	return &Verifier{network: network, proofs: receiptproof.NewVerifier(network.ValidatorSet, network.ChainID)}
 }
 
 // GenesisHash returns the hash that identifies the network.

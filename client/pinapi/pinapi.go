@@ -56,6 +56,10 @@ type NodeStatus struct {
 	SuperfinalHeight uint64 `json:"superfinalHeight"`
 	AnchoredHeight   uint64 `json:"anchoredHeight"`
 	Pin              Pin    `json:"pin"`
+	// AnchorCount and AnchorConflictCount are the lengths of the lists of pin_getAnchors and
+	// pin_getAnchorConflicts, from the same state as SuperfinalHeight.
+	AnchorCount         uint64 `json:"anchorCount"`
+	AnchorConflictCount uint64 `json:"anchorConflictCount"`
 	// ObserverTip is the tip of the external chain that this node has validated and indexed.
 	ObserverTip          ExternalBlock `json:"observerTip"`
 	ObserverHeaderHeight uint32        `json:"observerHeaderHeight"`

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -36,7 +35,7 @@ func newLiarCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: nodeConfig.LogLevel}))
+			logger := nodeConfig.NewLogger(command.ErrOrStderr())
 			return liar.Run(command.Context(), config, nodeConfig, logger)
 		},
 	}

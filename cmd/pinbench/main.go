@@ -4,13 +4,15 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/process"
 )
 
 func main() {
 	root := &cobra.Command{
-		Use:   "pinbench",
-		Short: "Measure a Pinchain network under load and faults, and check its promises",
+		Use:     "pinbench",
+		Version: node.DescribeBuild(),
+		Short:   "Measure a Pinchain network under load and faults, and check its promises",
 	}
 	root.AddCommand(subcommands...)
 	process.RunCommand(root)

@@ -4,13 +4,15 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/process"
 )
 
 func main() {
 	root := &cobra.Command{
-		Use:   "pinchain",
-		Short: "A validator network whose contracts read an external proof-of-work chain",
+		Use:     "pinchain",
+		Version: node.DescribeBuild(),
+		Short:   "A validator network whose contracts read an external proof-of-work chain",
 	}
 	root.AddCommand(subcommands...)
 	process.RunCommand(root)

@@ -1,7 +1,9 @@
 package main
 
 import (
-	"log/slog"
+	"errors"
+	"fmt"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -18,11 +20,12 @@ func newNodeCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := node.LoadConfig(configPath)
-			if err != nil {
+			if errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%w (create it with `pinchain init`, or set --config)", err)
+			} else if err != nil {
 				return err
 			}
-			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: config.LogLevel}))
-			return node.Run(command.Context(), config, logger)
+			return node.Run(command.Context(), config, config.NewLogger(command.ErrOrStderr()))
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "node.toml", "configuration file")

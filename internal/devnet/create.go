@@ -27,7 +27,7 @@ import (
 
 const (
 	// ChainID is the chain ID of every devnet.
-	ChainID = 1337
+	ChainID = protocol.DevnetChainID
 	// anchorWalletSatoshis pays for about 200,000 anchors.
 	anchorWalletSatoshis = btcutil.SatoshiPerBitcoin
 )

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,10 +17,12 @@ import (
 type Config struct {
 	Name             string     `toml:"name"              comment:"Shown to external peers in the user agent."`
 	GenesisFile      string     `toml:"genesis_file"      comment:"Relative paths start at this file's directory."`
-	KeyFile          string     `toml:"key_file"`
+	KeyFile          string     `toml:"key_file"          comment:"The validator's only secret. Its mode must be 0600."`
 	DataDirectory    string     `toml:"data_directory"    comment:"Votes, payloads, external blocks and the anchor wallet."`
 	DerivedDirectory string     `toml:"derived_directory" comment:"The output index and the EVM state, which the node can recompute."`
 	LogLevel         slog.Level `toml:"log_level"         comment:"DEBUG, INFO, WARN or ERROR."`
+	LogFormat        string     `toml:"log_format"        comment:"text or json."`
+	MetricsAddress   string     `toml:"metrics_address"   comment:"Serves /metrics, /healthz and /readyz without authentication. Empty serves /metrics on the RPC address."`
 	ProfileAddress   string     `toml:"profile_address"   comment:"Serves /debug/pprof without authentication. Empty disables it."`
 
 	ClockOffset configfile.Duration `toml:"clock_offset" comment:"Added to the system clock for block timestamps. Fault tests use it to skew the clock."`
@@ -27,15 +30,15 @@ type Config struct {
 	Validators PeerConfig         `toml:"validators" comment:"Links for consensus, attestations, checkpoint votes and transactions."`
 	Consensus  ConsensusConfig    `toml:"consensus"`
 	External   ExternalConfig     `toml:"external"`
-	RPC        RPCConfig          `toml:"rpc"`
+	RPC        RPCConfig          `toml:"rpc"        comment:"JSON-RPC and the dashboard, without authentication."`
 	Cache      CacheConfig        `toml:"cache"`
-	Anchor     publisher.Settings `toml:"anchor"`
+	Anchor     publisher.Settings `toml:"anchor"     comment:"Checkpoints that this validator publishes on the external chain."`
 }
 
 // PeerConfig locates this validator and the others.
 type PeerConfig struct {
 	ListenAddress string   `toml:"listen_address"`
-	PeerAddresses []string `toml:"peer_addresses" comment:"One host:port for each validator, in genesis order."`
+	PeerAddresses []string `toml:"peer_addresses" comment:"One host:port for each validator, in genesis order. Empty reads peers.json beside the genesis file."`
 }
 
 // ConsensusConfig configures the consensus engine.
@@ -68,6 +71,7 @@ func DefaultConfig() Config {
 		KeyFile:          "key.json",
 		DataDirectory:    "data",
 		DerivedDirectory: "derived",
+		LogFormat:        logFormatText,
 		Consensus:        ConsensusConfig{BlockInterval: configfile.Duration{Duration: 200 * time.Millisecond}},
 		RPC:              RPCConfig{ListenAddress: rpc.DefaultListenAddress},
 		Cache:            CacheConfig{StateMiB: 2048},
@@ -106,7 +110,10 @@ func (c Config) validate() error {
 	case len(c.External.Peers) == 0:
 		return errors.New("external.peers is empty: the observer needs at least one full node")
 	}
-	return c.Anchor.Validate()
+	if err := c.Anchor.Validate(); err != nil {
+		return fmt.Errorf("anchor.%w", err)
+	}
+	return cmp.Or(c.checkPaths(), c.checkAddresses(), c.checkLogFormat())
 }
 
 // readClock is the only source of wall-clock time for the local chain.

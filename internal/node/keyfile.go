@@ -3,7 +3,6 @@ package node
 import (
 	"crypto/rand"
 	"fmt"
-	"os"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -16,29 +15,45 @@ const keyFileFormatVersion = 1
 type keyFile struct {
 	FormatVersion uint32      `json:"format_version"`
 	Seed          common.Hash `json:"seed"`
+	// IsProduction is absent from the keys of a devnet, which one party holds, and from those of a
+	// benchmark, which anyone can derive.
+	IsProduction bool `json:"production,omitempty"`
 }
 
-// GenerateKeyFile writes a random validator seed to path, and returns its keys.
+// GenerateProductionKeyFile writes a random validator seed to path, and returns its keys.
+func GenerateProductionKeyFile(path string) (protocol.ValidatorKeys, error) {
+	return keyFile{Seed: generateSeed(), IsProduction: true}.write(path)
+}
+
+// GenerateKeyFile is like GenerateProductionKeyFile, for a key that nodes accept only in a devnet.
 func GenerateKeyFile(path string) (protocol.ValidatorKeys, error) {
-	var seed [32]byte
-	rand.Read(seed[:])
-	return WriteKeyFile(path, seed)
+	return WriteKeyFile(path, generateSeed())
 }
 
-// WriteKeyFile writes the validator seed to path, and returns its keys.
+// WriteKeyFile is like GenerateKeyFile, with a given seed.
 func WriteKeyFile(path string, seed [32]byte) (protocol.ValidatorKeys, error) {
-	return protocol.DeriveValidatorKeys(seed), configfile.WriteJSON(path, keyFile{keyFileFormatVersion, seed}, 0o600)
+	return keyFile{Seed: seed}.write(path)
 }
 
-// LoadKeyFile returns the keys in the file that GenerateKeyFile wrote. It refuses a file that
-// other users can access.
-func LoadKeyFile(path string) (keys protocol.ValidatorKeys, err error) {
-	info, err := os.Stat(path)
-	if err != nil {
+func generateSeed() (seed [32]byte) {
+	rand.Read(seed[:])
+	return seed
+}
+
+func (f keyFile) write(path string) (protocol.ValidatorKeys, error) {
+	f.FormatVersion = keyFileFormatVersion
+	return protocol.DeriveValidatorKeys(f.Seed), configfile.WriteJSON(path, f, 0o600)
+}
+
+// LoadKeyFile returns the keys in the file at path. It refuses a file that other users can access.
+func LoadKeyFile(path string) (protocol.ValidatorKeys, error) { return loadKeys(path, true) }
+
+// LoadProductionKeyFile is like LoadKeyFile, but refuses a devnet or benchmark key.
+func LoadProductionKeyFile(path string) (protocol.ValidatorKeys, error) { return loadKeys(path, false) }
+
+func loadKeys(path string, isDevnet bool) (keys protocol.ValidatorKeys, err error) {
+	if err := configfile.CheckPrivate(path); err != nil {
 		return keys, err
-	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return keys, fmt.Errorf("%s has mode %#o and is accessible to other users: run chmod 600 on it", path, info.Mode().Perm())
 	}
 	var file keyFile
 	if err := configfile.ReadJSON(path, &file); err != nil {
@@ -46,6 +61,9 @@ func LoadKeyFile(path string) (keys protocol.ValidatorKeys, err error) {
 	}
 	if file.FormatVersion != keyFileFormatVersion || file.Seed == (common.Hash{}) {
 		return keys, fmt.Errorf("%s: expected format_version %d and a non-zero seed", path, keyFileFormatVersion)
+	}
+	if !file.IsProduction && !isDevnet {
+		return keys, fmt.Errorf("%s is a devnet or benchmark key, which is refused outside a devnet: create a key with `pinchain init` in a new directory", path)
 	}
 	return protocol.DeriveValidatorKeys(file.Seed), nil
 }

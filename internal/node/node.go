@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -30,11 +31,13 @@ func RunWithHooks(ctx context.Context, config Config, logger *slog.Logger, hooks
 	if hooks.NewEngine == nil {
 		hooks.NewEngine = NewEngine
 	}
-	lock, err := process.LockDirectory(config.DataDirectory)
-	if err != nil {
-		return err
+	for _, directory := range slices.Compact([]string{config.DataDirectory, config.DerivedDirectory}) {
+		lock, err := process.LockDirectory(directory)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 	}
-	defer lock.Close()
 	isDiscarded := make(map[string]bool)
 	for {
 		err := runValidator(ctx, config, logger, hooks)
@@ -62,7 +65,7 @@ func RunWithHooks(ctx context.Context, config Config, logger *slog.Logger, hooks
 func runValidator(ctx context.Context, config Config, logger *slog.Logger, hooks Hooks) (err error) {
 	v := &validator{config: config, logger: logger, hooks: hooks}
 	defer func() { err = errors.Join(err, v.closeStores()) }()
-	for _, step := range []func() error{v.loadIdentity, v.openStores, v.wireServices} {
+	for _, step := range []func() error{v.loadIdentity, v.openStores, v.wireServices, v.wireMonitoring} {
 		if err := step(); err != nil {
 			return err
 		}

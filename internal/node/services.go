@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	_ "net/http/pprof" // Registers with http.DefaultServeMux, which only serveProfiles uses.
+	_ "net/http/pprof" // Registers with http.DefaultServeMux, which only the profiler uses.
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	progressLogInterval  = 10 * time.Second
-	profileHeaderTimeout = 10 * time.Second
+	progressLogInterval = 10 * time.Second
+	httpReadTimeout     = 10 * time.Second
 )
 
 // runServices returns once every service has. The first failure stops the others.
@@ -34,7 +34,9 @@ func (v *validator) runServices(ctx context.Context) error {
 		"anchor":     v.anchors.Run,
 		"rpc":        v.server.Run,
 		"progress":   v.logProgress,
-		"profiler":   v.serveProfiles,
+		"stages":     v.measureStages,
+		"metrics":    newHTTPService(v.config.MetricsAddress, &v.metricsPages),
+		"profiler":   newHTTPService(v.config.ProfileAddress, http.DefaultServeMux),
 		"hook":       v.runHookService,
 	} {
 		group.Go(func() error {
@@ -52,6 +54,9 @@ func (v *validator) runServices(ctx context.Context) error {
 func (v *validator) runConsensus(ctx context.Context) error {
 	expected := v.network.External.Pin()
 	isKnown := func(*headertree.Node) bool { return v.observer.Headers().Get(expected.Hash) != nil }
+	if !isKnown(nil) {
+		v.logger.Info("consensus starts once an external peer delivers the genesis pin", "pin", expected.String())
+	}
 	if _, err := v.observer.Tip().WaitUntil(ctx, isKnown); err != nil {
 		return err
 	}
@@ -69,9 +74,11 @@ func (v *validator) executePayloads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if _, err := v.chain.Execute(ctx, payload); err != nil {
+		block, err := v.chain.Execute(ctx, payload)
+		if err != nil {
 			return err
 		}
+		v.metrics.ObserveExecuted(block)
 		v.observer.SetExecutedPin(v.chain.DurablePin())
 	}
 	return nil
@@ -92,14 +99,17 @@ func (v *validator) logProgress(ctx context.Context) error {
 	}
 }
 
-func (v *validator) serveProfiles(ctx context.Context) error {
-	if v.config.ProfileAddress == "" {
+// newHTTPService returns a service that serves handler on address, or nothing if address is empty.
+func newHTTPService(address string, handler http.Handler) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if address == "" {
+			return nil
+		}
+		server := &http.Server{Addr: address, Handler: handler, ReadHeaderTimeout: httpReadTimeout, IdleTimeout: httpReadTimeout}
+		context.AfterFunc(ctx, func() { _ = server.Close() })
+		if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
 		return nil
 	}
-	server := &http.Server{Addr: v.config.ProfileAddress, ReadHeaderTimeout: profileHeaderTimeout}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }

@@ -3,8 +3,10 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"slices"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/mempool"
+	"github.com/pinchain/pinchain/internal/metrics"
 	"github.com/pinchain/pinchain/internal/ordering"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/payloadlog"
@@ -50,6 +53,11 @@ type validator struct {
 	anchors      *anchoring.Service
 	server       *rpc.Server
 
+	validatorNames []string
+	metrics        *metrics.Recorder
+	// pages is served on the RPC address, and metricsPages on Config.MetricsAddress.
+	pages, metricsPages http.ServeMux
+
 	openedStores []io.Closer
 }
 
@@ -61,10 +69,13 @@ func (v *validator) loadIdentity() (err error) {
 	if v.network, err = protocol.LoadNetwork(v.config.GenesisFile); err != nil {
 		return err
 	}
-	if v.keys, err = LoadKeyFile(v.config.KeyFile); err != nil {
+	if v.keys, err = loadKeys(v.config.KeyFile, v.network.IsDevnet()); err != nil {
 		return err
 	}
 	if v.signer, err = v.network.ValidatorSet.NewSigner(v.keys.BLS); err != nil {
+		return fmt.Errorf("%s and %s: %w", v.config.KeyFile, v.config.GenesisFile, err)
+	}
+	if err := v.loadPeers(); err != nil {
 		return err
 	}
 	v.mesh, err = p2p.New(p2p.Config{
@@ -120,6 +131,7 @@ func (v *validator) closeStores() (err error) {
 
 func (v *validator) wireServices() (err error) {
 	self := v.signer.Index()
+	v.metrics = metrics.NewRecorder(v.config.readClock)
 	v.pins = pin.NewService(pin.Config{
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Observer: v.observer, Finalized: v.payloads.Last(), Logger: v.getLogger("pin"),
 	})
@@ -136,7 +148,7 @@ func (v *validator) wireServices() (err error) {
 		return err
 	}
 	v.application = &ordering.Application{
-		Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: v.chain, Now: v.config.readClock,
+		Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: measuredExecutor{v.chain, v.metrics}, Now: v.config.readClock,
 	}
 	v.engine, err = v.hooks.NewEngine(v.getParts())
 	if err != nil {
@@ -146,6 +158,7 @@ func (v *validator) wireServices() (err error) {
 	v.server, err = rpc.New(rpc.Config{
 		Network: v.network, Self: self, Version: Version, Now: v.config.readClock, GetPublisherStatus: v.anchors.GetStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
+		Pages: &v.pages, ObserveSubmission: v.metrics.ObserveSubmission,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: v.checkpoints, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
 		ListEvidence: v.engine.ListEvidence,
 	})

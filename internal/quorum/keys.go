@@ -45,6 +45,12 @@ type Member struct {
 	PossessionProof CompressedSignature `json:"bls_possession_proof"`
 }
 
+// VerifyPossession checks that the public key is valid, and that the proof matches it.
+func (m Member) VerifyPossession() error {
+	_, err := m.decodeVerifiedKey()
+	return err
+}
+
 func (m Member) decodeVerifiedKey() (*blst.P2Affine, error) {
 	key := new(blst.P2Affine).Uncompress(m.PublicKey[:])
 	if key == nil || !key.KeyValidate() {

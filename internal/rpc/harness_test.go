@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/big"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -92,6 +93,8 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 		Network: node.Network, Self: 1, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,
 		Chain: node.Chain, Checkpoints: node, Pool: node.pool, Observer: node, Mesh: mesh, Logger: logger,
 		GetPublisherStatus: func() pinapi.PublisherStatus { return pinapi.PublisherStatus{Balance: 77} },
+		Pages:              http.NotFoundHandler(),
+		ObserveSubmission:  func(time.Duration, error) {},
 	}
 	for _, edit := range edits {
 		edit(&config)

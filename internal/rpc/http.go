@@ -48,6 +48,8 @@ func (s *Server) newHandler() http.Handler {
 		switch {
 		case !s.isHostAllowed(host):
 			http.Error(writer, fmt.Sprintf("host %q is not among the node's allowed RPC hosts", host), http.StatusForbidden)
+		case (request.Method == http.MethodGet || request.Method == http.MethodHead) && !websocket.IsWebSocketUpgrade(request):
+			s.config.Pages.ServeHTTP(writer, request) // Without CORS headers, no other origin can read the reply.
 		case origin != "" && !isOriginAllowed(origin):
 			http.Error(writer, fmt.Sprintf("origin %q is not among the node's allowed RPC origins", origin), http.StatusForbidden)
 		case websocket.IsWebSocketUpgrade(request):

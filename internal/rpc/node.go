@@ -12,7 +12,10 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // Each exported method of these types is a JSON-RPC method of the type's namespace.
@@ -64,9 +67,14 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 			return nil, err
 		}
 		// During catch-up, execution runs far ahead of the last certificate.
-		superfinal, anchored, err := chain.getAnchorHeights()
+		var superfinal, anchored protocol.Height
+		var anchorCount, conflictCount uint64
+		err = chain.readRecords(func(records system.Records) {
+			superfinal, anchored = anchor.GetSuperfinalHeight(records), anchor.GetAnchoredHeight(records)
+			anchorCount, conflictCount = anchor.CountRecords(records), anchor.CountConflicts(records)
+		})
 		if errors.Is(err, execution.ErrStatePruned) {
-			isSyncing = true
+			isSyncing, superfinal, anchored, anchorCount, conflictCount = true, 0, 0, 0, 0
 		} else if err != nil {
 			return nil, err
 		}
@@ -84,6 +92,8 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 			SuperfinalHeight:     uint64(superfinal),
 			AnchoredHeight:       uint64(anchored),
 			Pin:                  convertPin(header.Payload.Pin),
+			AnchorCount:          anchorCount,
+			AnchorConflictCount:  conflictCount,
 			ObserverTip:          convertExternalBlock(observed.Tip.Height, observed.Tip.Hash),
 			ObserverHeaderHeight: uint32(observed.HeaderHeight),
 			ValidatorPeerCount:   len(config.Mesh.ListConnectedPeers()),

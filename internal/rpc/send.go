@@ -64,7 +64,9 @@ func (s *Server) serveSend(ctx context.Context, raw []byte, getResult func(conte
 // resultWaiter returns the reply for an executed transaction, once its block is certified.
 type resultWaiter func(context.Context, execution.TransactionLocation) (any, error)
 
-func (s *Server) serveSynchronousSend(ctx context.Context, raw []byte, timeout time.Duration, waitForResult resultWaiter) (json.RawMessage, error) {
+func (s *Server) serveSynchronousSend(ctx context.Context, raw []byte, timeout time.Duration, waitForResult resultWaiter) (_ json.RawMessage, err error) {
+	startTime := time.Now()
+	defer func() { s.config.ObserveSubmission(time.Since(startTime), err) }()
 	return s.serveSend(ctx, raw, func(ctx context.Context, submission *mempool.Submission) (any, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

@@ -75,6 +75,10 @@ type Config struct {
 	Now func() time.Time
 	// GetPublisherStatus is anchoring.Service.GetStatus.
 	GetPublisherStatus func() pinapi.PublisherStatus
+	// Pages serves the GET and HEAD requests that pass the Host check. It must change no state.
+	Pages http.Handler
+	// ObserveSubmission receives the duration and the error of each synchronous send.
+	ObserveSubmission func(duration time.Duration, err error)
 
 	// Finalized is the last ordered payload. It only shows progress.
 	Finalized    *watch.Value[*protocol.SealedPayload]
@@ -147,6 +151,9 @@ func New(config Config) (*Server, error) {
 func (s *Server) RegisterAPI(namespace string, api any) error {
 	return s.methods.RegisterName(namespace, api)
 }
+
+// DialInProcess returns a connection without a socket, under the same limits as any other.
+func (s *Server) DialInProcess() *ethrpc.Client { return ethrpc.DialInProc(s.methods) }
 
 // Address returns the bound host and port.
 func (s *Server) Address() string { return s.listener.Addr().String() }

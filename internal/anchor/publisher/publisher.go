@@ -16,7 +16,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/btcsuite/btcd/address/v2"
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -109,7 +108,7 @@ func New(config Config, saved Snapshot) (*Publisher, error) {
 	if err := config.Settings.Validate(); err != nil {
 		return nil, fmt.Errorf("anchor settings: %w", err)
 	}
-	walletAddress, err := address.NewAddressWitnessPubKeyHash(hashPublicKey(config.Key.PubKey()), config.Network.ExternalParams)
+	walletAddress, err := DeriveWalletAddress(config.Key.PubKey(), config.Network.ExternalParams)
 	if err != nil {
 		return nil, fmt.Errorf("derive anchor wallet address: %w", err)
 	}

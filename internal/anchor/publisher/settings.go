@@ -13,13 +13,13 @@ import (
 // BackupDelay; a difference costs duplicate anchors or latency, never safety.
 type Settings struct {
 	// IntervalBlocks is the number of external blocks for each anchor.
-	IntervalBlocks uint32 `toml:"interval_blocks"`
+	IntervalBlocks uint32 `toml:"interval_blocks" comment:"External blocks for each anchor. Use one value on all validators."`
 	// BackupDelay separates the turns of consecutive publishers within an interval.
-	BackupDelay configfile.Duration `toml:"backup_delay"`
+	BackupDelay configfile.Duration `toml:"backup_delay" comment:"Time between the turns of backup publishers. Use one value on all validators."`
 	// MinFeeRate is the lowest fee rate of an anchor, in satoshis per virtual byte.
-	MinFeeRate int64 `toml:"min_fee_rate"`
+	MinFeeRate int64 `toml:"min_fee_rate" comment:"In satoshis per virtual byte."`
 	// MaxFee caps the fee of an anchor, including all its replacements, in satoshis.
-	MaxFee int64 `toml:"max_fee"`
+	MaxFee int64 `toml:"max_fee" comment:"Caps the fee of one anchor, in satoshis."`
 }
 
 // DefaultSettings returns the settings that journal/lag-and-anchoring.md measures.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/address/v2"
 	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -29,6 +30,11 @@ const (
 // WalletScript returns the P2WPKH output script that funds the anchors of publicKey.
 func WalletScript(publicKey *btcec.PublicKey) []byte {
 	return append([]byte{txscript.OP_0, txscript.OP_DATA_20}, hashPublicKey(publicKey)...)
+}
+
+// DeriveWalletAddress returns the address of WalletScript on the external network of params.
+func DeriveWalletAddress(publicKey *btcec.PublicKey, params *chaincfg.Params) (address.Address, error) {
+	return address.NewAddressWitnessPubKeyHash(hashPublicKey(publicKey), params)
 }
 
 func hashPublicKey(publicKey *btcec.PublicKey) []byte {

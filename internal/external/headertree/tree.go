@@ -16,6 +16,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/external"
 )
 
 // Tree is a set of headers that descend from one genesis header. It is safe for concurrent use.
@@ -25,6 +26,8 @@ type Tree struct {
 
 	mutex sync.RWMutex
 	nodes map[chainhash.Hash]*Node
+	// tips holds the nodes that have no child.
+	tips map[*Node]struct{}
 }
 
 // New returns a tree that holds only the genesis header of params.
@@ -34,6 +37,7 @@ func New(params *chaincfg.Params) *Tree {
 		rules:   chainRules{params},
 		genesis: genesis,
 		nodes:   map[chainhash.Hash]*Node{genesis.Hash(): genesis},
+		tips:    map[*Node]struct{}{genesis: {}},
 	}
 }
 
@@ -45,6 +49,18 @@ func (t *Tree) Get(hash chainhash.Hash) *Node {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.nodes[hash]
+}
+
+// ListTips returns the nodes at or above minHeight that have no child, in no particular order.
+func (t *Tree) ListTips(minHeight external.Height) (tips []*Node) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for tip := range t.tips {
+		if tip.Height() >= minHeight {
+			tips = append(tips, tip)
+		}
+	}
+	return tips
 }
 
 // VerifyHeaders checks that headers form a valid chain on parent, and returns one node for each.
@@ -68,7 +84,10 @@ func (t *Tree) AddHeaders(headers []wire.BlockHeader) ([]*Node, error) {
 	}
 	nodes, err := t.buildNodes(parent, headers, func(hash chainhash.Hash) *Node { return t.nodes[hash] })
 	for _, node := range nodes {
-		t.nodes[node.Hash()] = node
+		if t.nodes[node.Hash()] == nil {
+			t.nodes[node.Hash()], t.tips[node] = node, struct{}{}
+			delete(t.tips, node.Parent())
+		}
 	}
 	return nodes, err
 }

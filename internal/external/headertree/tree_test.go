@@ -50,6 +50,19 @@ func TestAncestorQueriesMatchParentWalk(t *testing.T) {
 	})
 }
 
+func TestListTipsReturnsChildlessNodes(t *testing.T) {
+	chain := externaltest.NewChain(1)
+	tree := headertree.New(chain.Params)
+	fork := chain.MineEmptyBlocks(chain.Genesis, 2)
+	short, long := chain.MineEmptyBlocks(fork, 1), chain.MineEmptyBlocks(fork, 2)
+	for _, tip := range []*externaltest.Block{fork, short, long, fork} {
+		_, err := tree.AddHeaders(tip.ListHeadersAbove(0))
+		require.NoError(t, err)
+	}
+	require.ElementsMatch(t, []*headertree.Node{tree.Get(short.Ref.Hash), tree.Get(long.Ref.Hash)}, tree.ListTips(0))
+	require.Equal(t, []*headertree.Node{tree.Get(long.Ref.Hash)}, tree.ListTips(4))
+}
+
 func TestVerifyHeadersDoesNotInsertOrReadClock(t *testing.T) {
 	chain := externaltest.NewChain(1)
 	tree := headertree.New(chain.Params)

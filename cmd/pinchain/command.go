@@ -1,0 +1,20 @@
+package main
+
+import (
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+)
+
+// newTable returns a writer that aligns tab-separated columns on the output of command.
+func newTable(command *cobra.Command) *tabwriter.Writer {
+	return tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/rpc"
+)
+
+const statusTimeout = 10 * time.Second
+
+func init() { subcommands = append(subcommands, newStatusCommand()) }
+
+func newStatusCommand() *cobra.Command {
+	var url, configPath string
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show a running node's heights, pin, peers and anchor wallet; fail unless it is ready",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if configPath != "" {
+				if url, err = readRPCURL(configPath); err != nil {
+					return err
+				}
+			}
+			status, err := fetchStatus(command.Context(), url)
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(status)
+			} else {
+				err = printStatus(command, status)
+			}
+			if err == nil && status.Syncing {
+				return errors.New("the node is not ready: it is catching up or cut off, or the network has no quorum")
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&url, "rpc", "http://"+rpc.DefaultListenAddress, "URL of the node")
+	flags.StringVar(&configPath, "config", "", "configuration file of a node on this machine, instead of --rpc")
+	flags.BoolVar(&isJSON, "json", false, "print the result of pin_getStatus")
+	command.MarkFlagsMutuallyExclusive("rpc", "config")
+	return command
+}
+
+func readRPCURL(configPath string) (string, error) {
+	config, err := node.LoadConfig(configPath)
+	if err != nil {
+		return "", err
+	}
+	host, port, err := net.SplitHostPort(cmp.Or(config.RPC.ListenAddress, rpc.DefaultListenAddress))
+	return "http://" + net.JoinHostPort(cmp.Or(host, "localhost"), port), err
+}
+
+func fetchStatus(ctx context.Context, url string) (status pinapi.NodeStatus, err error) {
+	if !strings.Contains(url, "://") {
+		url = "http://" + url
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	connection, err := ethrpc.DialContext(ctx, url)
+	if err == nil {
+		defer connection.Close()
+		err = connection.CallContext(ctx, &status, "pin_getStatus")
+	}
+	if err != nil {
+		return status, fmt.Errorf("no status from %s (is the node running? see --rpc and --config): %w", url, err)
+	}
+	return status, nil
+}
+
+func printStatus(command *cobra.Command, status pinapi.NodeStatus) error {
+	table, state := newTable(command), "ready"
+	if status.Syncing {
+		state = "syncing: the values below may be old"
+	}
+	printRow := func(label, format string, values ...any) {
+		fmt.Fprintf(table, "%s\t%s\n", label, fmt.Sprintf(format, values...))
+	}
+	printRow("State", "%s", state)
+	printRow("Network", "chain ID %d, genesis hash %s", status.ChainID, status.GenesisHash)
+	printRow("Validator", "index %d of %d", status.ValidatorIndex, status.ValidatorCount)
+	printRow("Peers", "%d of %d validators, %d external", status.ValidatorPeerCount, status.ValidatorCount-1, status.ExternalPeerCount)
+	printRow("Blocks", "finalized %d, executed %d, certified %d", status.OrderedHeight, status.ExecutedHeight, status.CertifiedHeight)
+	printRow("Superfinal", "%d (anchored %d)", status.SuperfinalHeight, status.AnchoredHeight)
+	printRow("External tip", "%d:%x (headers to %d)", status.ObserverTip.Height, status.ObserverTip.Hash[:], status.ObserverHeaderHeight)
+	printRow("Pin", "%d:%x (reorg count %d)", status.Pin.Height, status.Pin.Hash[:], status.Pin.ReorgCount)
+	publisher := status.AnchorPublisher
+	printRow("Anchor wallet", "%s, %d satoshis", publisher.Address, publisher.Balance)
+	printRow("Anchors", "%d published, %d confirming, %d skipped for lack of funds", publisher.PublishedCount, publisher.ConfirmingCount, publisher.UnfundedCount)
+	if publisher.Rejection != nil {
+		printRow("Anchor refused", "by %s: %q", publisher.Rejection.Peer, publisher.Rejection.Reason)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,105 @@
+# Prometheus rules for nodes that are scraped as job "pinchain". The thresholds on the external chain
+# suit 2-second external blocks: scale them for a slower chain.
+groups:
+  - name: pinchain
+    rules:
+      - alert: PinchainNodeDown
+        expr: up{job="pinchain"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The node does not answer scrapes.
+          runbook: docs/operations.md#restart
+
+      - alert: PinchainNodeNotReady
+        expr: pinchain_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The node is catching up or cut off, and refuses reads.
+          runbook: docs/operations.md#not-ready
+
+      - alert: PinchainBlocksStalled
+        expr: changes(pinchain_finalized_height[1m]) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The node finalizes no blocks.
+          runbook: docs/operations.md#not-ready
+
+      - alert: PinchainQuorumAtRisk
+        expr: pinchain_validator_peers + 1 <= pinchain_quorum_validators and pinchain_validator_peers + 1 < pinchain_validators
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The node reaches {{ $value }} validators, itself included, which is no more than a quorum.
+          runbook: docs/operations.md#not-ready
+
+      - alert: PinchainNoExternalPeers
+        expr: pinchain_external_peers == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The node reaches none of its external peers.
+          runbook: docs/operations.md#stalled-pin
+
+      - alert: PinchainExternalTipStalled
+        expr: changes(pinchain_external_tip_height[2m]) == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The external tip has not moved for 3 minutes.
+          runbook: docs/operations.md#stalled-pin
+
+      - alert: PinchainPinStalled
+        expr: pinchain_external_tip_height - pinchain_pin_height > 18
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The pin is {{ $value }} blocks below the external tip.
+          runbook: docs/operations.md#stalled-pin
+
+      - alert: PinchainDeepReorg
+        expr: increase(pinchain_deep_reorgs_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A deep reorg may have removed credited deposits and anchors.
+          runbook: docs/operations.md#deep-reorg
+
+      - alert: PinchainSuperfinalityStalled
+        expr: changes(pinchain_superfinal_height[5m]) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: No block has become superfinal for 7 minutes.
+          runbook: docs/operations.md#empty-anchor-wallet
+
+      - alert: PinchainAnchorWalletLow
+        expr: pinchain_anchor_wallet_satoshis < 1000000
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The anchor wallet holds {{ $value }} satoshis.
+          runbook: docs/operations.md#empty-anchor-wallet
+
+      - alert: PinchainAnchorConflict
+        expr: pinchain_anchor_conflicts > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A quorum has signed and anchored a second history.
+          runbook: docs/operations.md#anchor-conflict
+
+      - alert: PinchainEquivocation
+        expr: delta(pinchain_equivocating_validators[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A validator has signed conflicting votes.
+          runbook: docs/operations.md#equivocation
+
+      - alert: PinchainSlowReceipts
+        expr: histogram_quantile(0.99, rate(pinchain_receipt_latency_seconds_bucket[5m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 time from submission to receipt is {{ $value | humanizeDuration }}.
+          runbook: docs/operations.md#slow-receipts

@@ -1,0 +1,42 @@
+# Run with `promtool test rules deploy/alerts_test.yml`.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy node fires nothing
+    interval: 15s
+    input_series:
+      - { series: 'up{job="pinchain"}', values: 1x60 }
+      - { series: pinchain_ready, values: 1x60 }
+      - { series: pinchain_finalized_height, values: 0+75x60 }
+      - { series: pinchain_superfinal_height, values: 0+75x60 }
+      - { series: pinchain_external_tip_height, values: 103+7x60 }
+      - { series: pinchain_pin_height, values: 100+7x60 }
+      - { series: pinchain_external_peers, values: 3x60 }
+      - { series: pinchain_validator_peers, values: 3x60 }
+      - { series: pinchain_quorum_validators, values: 3x60 }
+      - { series: pinchain_validators, values: 4x60 }
+      - { series: pinchain_anchor_wallet_satoshis, values: 100000000x60 }
+      - { series: pinchain_anchor_conflicts, values: 0x60 }
+      # The gap is a restart, across which an old deep reorg must not fire again.
+      - { series: pinchain_deep_reorgs_total, values: 1x30 stale _x5 1x22 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 14m, exp_samples: [] }
+
+  - name: a deep reorg, a stalled pin, a lost validator and an empty wallet each fire
+    interval: 15s
+    input_series:
+      - { series: pinchain_deep_reorgs_total, values: 0x30 1x30 }
+      - { series: pinchain_external_tip_height, values: 103+7x60 }
+      - { series: pinchain_pin_height, values: 100x60 }
+      - { series: pinchain_validator_peers, values: 2x60 }
+      - { series: pinchain_quorum_validators, values: 3x60 }
+      - { series: pinchain_validators, values: 4x60 }
+      - { series: pinchain_anchor_wallet_satoshis, values: 0x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - { labels: '{alertname="PinchainDeepReorg"}', value: 1 }
+          - { labels: '{alertname="PinchainPinStalled"}', value: 1 }
+          - { labels: '{alertname="PinchainQuorumAtRisk"}', value: 1 }
+          - { labels: '{alertname="PinchainAnchorWalletLow"}', value: 1 }

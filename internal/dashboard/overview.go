@@ -1,0 +1,103 @@
+package dashboard
+
+import (
+	"context"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/metrics"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	maxListedReorgs  = 8
+	maxListedAnchors = 96
+	// maxSummarizedBlocks covers one minute at the default block interval.
+	maxSummarizedBlocks  = 320
+	maxThroughputSeconds = 60
+)
+
+// overview is the reply of /api/overview. assets/types.js mirrors it.
+type overview struct {
+	Version           string            `json:"version"`
+	ExternalNetwork   external.Network  `json:"externalNetwork"`
+	Quorum            int               `json:"quorum"`
+	PinLag            uint32            `json:"pinLag"`
+	ConfirmationDepth uint32            `json:"confirmationDepth"`
+	Status            pinapi.NodeStatus `json:"status"`
+	Branches          []branch          `json:"branches"`
+	Validators        []validator       `json:"validators"`
+	Latencies         metrics.Latencies `json:"latencies"`
+	// Reorgs and Throughput are oldest first, and empty while the node is syncing.
+	Reorgs     []pinapi.Reorg     `json:"reorgs"`
+	Throughput []throughputSample `json:"throughput"`
+}
+
+// throughputSample sums the blocks of one second of block time.
+type throughputSample struct {
+	BlockCount       uint64 `json:"blockCount"`
+	TransactionCount uint64 `json:"transactionCount"`
+	QueryCount       uint64 `json:"queryCount"`
+}
+
+func (s *server) buildOverview(ctx context.Context) (*overview, error) {
+	status, err := s.Client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rules := s.Network.External
+	result := &overview{
+		Version: s.Version, ExternalNetwork: rules.Network, Quorum: s.Network.ValidatorSet.Quorum(),
+		PinLag: rules.PinLag, ConfirmationDepth: rules.ConfirmationDepth,
+		Status: status, Latencies: s.ReadLatencies(), Reorgs: []pinapi.Reorg{},
+	}
+	var anchors []pinapi.Anchor
+	var blocks []pinapi.BlockSummary
+	if !status.Syncing {
+		if result.Reorgs, err = readLastPage(ctx, s.Client.GetReorgs, status.Pin.ReorgCount, maxListedReorgs); err != nil {
+			return nil, err
+		}
+		if anchors, err = readLastPage(ctx, s.Client.GetAnchors, status.AnchorCount, maxListedAnchors); err != nil {
+			return nil, err
+		}
+		if blocks, err = readLastPage(ctx, s.Client.GetBlockSummaries, status.CertifiedHeight+1, maxSummarizedBlocks); err != nil {
+			return nil, err
+		}
+	}
+	result.Throughput = sumThroughput(blocks)
+
+	attestedHashes := s.ListAttestedHeaders()
+	graph := newForkGraph(s.Headers, status.ObserverTip, status.Pin.ExternalBlock, attestedHashes)
+	graph.addAnchors(anchors, result.Reorgs)
+	result.Branches = graph.listBranches()
+	connected := append(s.ListConnectedPeers(), quorum.ValidatorIndex(status.ValidatorIndex))
+	result.Validators = graph.classifyValidators(s.ValidatorNames, attestedHashes, connected)
+	return result, nil
+}
+
+// readLastPage returns up to limit records from the end of a list of totalCount.
+func readLastPage[Record any](
+	ctx context.Context, readPage func(ctx context.Context, firstIndex, count uint64) ([]Record, error), totalCount, limit uint64,
+) ([]Record, error) {
+	count := min(totalCount, limit)
+	return readPage(ctx, totalCount-count, count)
+}
+
+// sumThroughput omits the seconds of the first and the last block, which may be incomplete.
+func sumThroughput(blocks []pinapi.BlockSummary) []throughputSample {
+	if len(blocks) == 0 {
+		return []throughputSample{}
+	}
+	getSecond := func(block pinapi.BlockSummary) int { return int(block.TimestampMs / 1000) }
+	endSecond := getSecond(blocks[len(blocks)-1])
+	firstSecond := max(getSecond(blocks[0])+1, endSecond-maxThroughputSeconds)
+	samples := make([]throughputSample, max(endSecond-firstSecond, 0))
+	for _, block := range blocks {
+		if index := getSecond(block) - firstSecond; index >= 0 && index < len(samples) {
+			samples[index].BlockCount++
+			samples[index].TransactionCount += block.TransactionCount
+			samples[index].QueryCount += block.QueryCount
+		}
+	}
+	return samples
+}

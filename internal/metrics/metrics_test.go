@@ -1,0 +1,133 @@
+package metrics
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+type fakeNode struct {
+	status         pinapi.NodeStatus
+	statusError    error
+	reorgs         []pinapi.Reorg
+	readReorgCount int
+}
+
+func (n *fakeNode) GetStatus(context.Context) (pinapi.NodeStatus, error) {
+	n.status.Pin.ReorgCount = uint64(len(n.reorgs))
+	return n.status, n.statusError
+}
+
+func (n *fakeNode) GetReorgs(_ context.Context, firstIndex, count uint64) ([]pinapi.Reorg, error) {
+	page := n.reorgs[firstIndex:min(int(firstIndex+count), len(n.reorgs))]
+	n.readReorgCount += len(page)
+	return page, nil
+}
+
+func (*fakeNode) GetEquivocations(context.Context) ([]pinapi.Equivocation, error) {
+	return make([]pinapi.Equivocation, 2), nil
+}
+
+func scrapeMetrics(t *testing.T, handler http.Handler) string {
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	require.Equal(t, http.StatusOK, response.Code, response.Body.String())
+	return response.Body.String()
+}
+
+func requireSamples(t *testing.T, handler http.Handler, samples ...string) {
+	t.Helper()
+	text := scrapeMetrics(t, handler)
+	for _, sample := range samples {
+		require.Contains(t, text, "\npinchain_"+sample+"\n")
+	}
+}
+
+func TestReorgRecordsAreReadOnce(t *testing.T) {
+	node := &fakeNode{reorgs: append(make([]pinapi.Reorg, pinapi.MaxPageLength), pinapi.Reorg{Depth: 9, Deep: true})}
+	handler := NewHandler(NewRecorder(time.Now), node, 3, "test")
+	requireSamples(t, handler, "reorgs_total 1001", "deep_reorgs_total 1", "last_reorg_depth 9")
+	node.reorgs = append(node.reorgs, pinapi.Reorg{Depth: 2})
+	requireSamples(t, handler, "reorgs_total 1002", "deep_reorgs_total 1", "last_reorg_depth 2")
+	require.Equal(t, len(node.reorgs), node.readReorgCount)
+}
+
+func TestSyncingNodeExportsNoOldChainValues(t *testing.T) {
+	node := &fakeNode{status: pinapi.NodeStatus{OrderedHeight: 9, SuperfinalHeight: 4}}
+	handler := NewHandler(NewRecorder(time.Now), node, 3, "test")
+	requireSamples(t, handler, "ready 1", "superfinal_height 4")
+	node.status.Syncing = true
+	requireSamples(t, handler, "ready 0", "finalized_height 9", "equivocating_validators 2")
+	require.NotRegexp(t, "superfinal_height|reorgs_total", scrapeMetrics(t, handler))
+	node.status.Syncing, node.statusError = false, errors.New("node is stopping")
+	requireSamples(t, handler, "ready 0")
+}
+
+func TestStagesAreTimedFromTheLastProposalOfAHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := NewRecorder(time.Now)
+		var finalized watch.Value[*protocol.SealedPayload]
+		var certified watch.Value[protocol.CertifiedCheckpoint]
+		finalized.Store(&protocol.SealedPayload{})
+		go recorder.FollowBlocks(t.Context(), &finalized, &certified)
+
+		header := protocol.PayloadHeader{Height: 1, Timestamp: protocol.Timestamp(time.Now().Add(time.Second).UnixMilli())}
+		recorder.ObserveVerified(header) // The timestamp is ahead of the clock.
+		time.Sleep(2 * time.Second)
+		recorder.ObserveVerified(header)
+		time.Sleep(2 * time.Second)
+		finalized.Store(&protocol.SealedPayload{Payload: protocol.Payload{PayloadHeader: header}})
+		time.Sleep(3 * time.Second)
+		recorder.ObserveVerified(header) // The height is already finalized.
+		block := types.NewBlockWithHeader(&types.Header{GasUsed: 7})
+		recorder.ObserveExecuted(&execution.Block{Block: block, Payload: header, Receipts: make(types.Receipts, 2), QueryCount: 5})
+		time.Sleep(4 * time.Second)
+		certified.Store(protocol.CertifiedCheckpoint{Checkpoint: protocol.Checkpoint{Height: 3}})
+		synctest.Wait()
+
+		requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"),
+			`block_stage_seconds_sum{stage="verified"} 1`, `block_stage_seconds_sum{stage="finalized"} 2`,
+			`block_stage_seconds_sum{stage="executed"} 3`, `block_stage_seconds_sum{stage="certified"} 4`,
+			`block_stage_seconds_count{stage="certified"} 1`, "executed_transactions_total 2", "executed_queries_total 5", "executed_gas_total 7")
+	})
+}
+
+func TestOnlyReceiptsEnterTheLatencyHistogram(t *testing.T) {
+	recorder := NewRecorder(time.Now)
+	recorder.ObserveSubmission(450*time.Millisecond, nil)
+	recorder.ObserveSubmission(time.Millisecond, errors.New("nonce too low"))
+	requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"),
+		`receipt_latency_seconds_bucket{le="0.4"} 0`, `receipt_latency_seconds_bucket{le="0.5"} 1`, "failed_submissions_total 1")
+	latencies := recorder.ReadLatencies()
+	require.Len(t, latencies.Receipt.CumulativeCounts, len(latencies.BucketSeconds))
+	require.EqualValues(t, 1, latencies.Receipt.Count)
+}
+
+func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
+	text := scrapeMetrics(t, NewHandler(NewRecorder(time.Now), &fakeNode{}, 3, "test"))
+	problems, err := promlint.New(strings.NewReader(text)).Lint()
+	require.NoError(t, err)
+	require.Empty(t, problems)
+	namePattern := regexp.MustCompile(`\bpinchain_\w+`)
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/operations.md"} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Subset(t, namePattern.FindAllString(text, -1), namePattern.FindAllString(string(content), -1), path)
+	}
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+)
+
+// loadConfigText loads the required keys and then line.
+func loadConfigText(t *testing.T, line string) (Config, error) {
+	path := filepath.Join(t.TempDir(), "node.toml")
+	text := "validators.listen_address = '127.0.0.1:0'\nexternal.peers = ['bitcoin.invalid:18444']\n" + line
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return LoadConfig(path)
+}
+
+func TestDefaultsServeOnlyLoopbackAndNoWebOrigin(t *testing.T) {
+	config, err := loadConfigText(t, "")
+	require.NoError(t, err)
+	require.Equal(t, RPCConfig{ListenAddress: "127.0.0.1:8545"}, config.RPC)
+	require.Empty(t, config.MetricsAddress+config.ProfileAddress)
+}
+
+func TestConfigErrorsNameTheKey(t *testing.T) {
+	for line, expected := range map[string]string{
+		`rpc.listen_addr = ":8545"`:                  `node.toml:3: unknown key "rpc.listen_addr"`,
+		`rpc.listen_address = "8545"`:                `rpc.listen_address is "8545", expected host:port`,
+		`metrics_address = "localhost:91000"`:        `metrics_address is "localhost:91000"`,
+		`validators.peer_addresses = [" a:1","b:1"]`: `validators.peer_addresses is " a:1"`,
+		`log_format = "yaml"`:                        `log_format is "yaml", expected "text" or "json"`,
+		`data_directory = ""`:                        "data_directory is empty",
+		`anchor.max_fee = 0`:                         "anchor.max_fee is 0",
+	} {
+		_, err := loadConfigText(t, line)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestLoggerFollowsFormatAndLevel(t *testing.T) {
+	for format, expected := range map[string]string{"text": "msg=shown height=7\n", "JSON": `"msg":"shown","height":7}`} {
+		config, err := loadConfigText(t, "log_level = 'warn'\nlog_format = '"+format+"'")
+		require.NoError(t, err)
+		var output strings.Builder
+		config.NewLogger(&output).Info("hidden")
+		config.NewLogger(&output).Warn("shown", "height", 7)
+		require.Contains(t, output.String(), expected)
+		require.NotContains(t, output.String(), "hidden")
+	}
+}
+
+func TestKeyFileMustBePrivate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key.json")
+	_, err := GenerateProductionKeyFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(path, 0o640))
+	_, err = LoadKeyFile(path)
+	require.ErrorContains(t, err, "chmod 600")
+}
+
+func TestDevnetKeyIsRefusedOutsideADevnet(t *testing.T) {
+	for _, edit := range []func(*protocol.Genesis){
+		func(genesis *protocol.Genesis) { genesis.ChainID++ },
+		func(genesis *protocol.Genesis) { genesis.External.Network = external.Mainnet },
+	} {
+		config, err := loadConfigText(t, "")
+		require.NoError(t, err)
+		require.NoError(t, configfile.WriteJSON(config.GenesisFile, protocoltest.NewFixture(t, 1, edit).Network.Genesis, 0o600))
+		_, err = WriteKeyFile(config.KeyFile, [32]byte{1})
+		require.NoError(t, err)
+		v := &validator{config: config, logger: slog.New(slog.DiscardHandler)}
+		require.ErrorContains(t, v.loadIdentity(), "is a devnet or benchmark key")
+	}
+}
+
+func TestValidatorLinksNoSimulatorOrBenchmarkCode(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", ".").Output()
+	require.NoError(t, err)
+	require.NotRegexp(t, `pinchain/internal/(powsim|bench|devnet\n)`, string(output))
+}
+
+func TestPeerFileEntriesAreMatchedByIdentityKey(t *testing.T) {
+	validators, path := protocoltest.NewFixture(t, 2).Network.Validators, filepath.Join(t.TempDir(), "peers.json")
+	first, second := Peer{"a", "a.invalid:1", validators[0].IdentityKey}, Peer{"b", "b.invalid:1", validators[1].IdentityKey}
+	reloadPeers := func(peers ...Peer) ([]Peer, error) {
+		require.NoError(t, WritePeerFile(path, peers))
+		return readPeerFile(path, validators)
+	}
+	peers, err := reloadPeers(second, first)
+	require.NoError(t, err)
+	require.Equal(t, []Peer{first, second}, peers)
+	_, err = reloadPeers(first)
+	require.ErrorContains(t, err, "no entry for genesis validator 1")
+	second.Address = "b.invalid"
+	_, err = reloadPeers(first, second)
+	require.ErrorContains(t, err, `the address of "b" is "b.invalid"`)
+}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/dashboard"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/metrics"
+	"github.com/pinchain/pinchain/internal/ordering"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// wireMonitoring routes the dashboard, the metrics and the health checks. They read the chain
+// through the RPC server, so its limits and its visibility rule apply to them.
+func (v *validator) wireMonitoring() error {
+	connection := client.NewClient(v.server.DialInProcess(), client.NewVerifier(v.network))
+	v.openedStores = append(v.openedStores, clientCloser{connection})
+	v.pages.Handle("GET /", dashboard.NewHandler(dashboard.Config{
+		Network: v.network, Version: Version, ValidatorNames: v.validatorNames,
+		LendPath: layout.Directory(filepath.Dir(v.config.GenesisFile)).LendPath(),
+		Client:   connection, Headers: v.observer.Headers(), ReadLatencies: v.metrics.ReadLatencies,
+		ListAttestedHeaders: v.pins.ListAttestedHeaders, ListConnectedPeers: v.mesh.ListConnectedPeers,
+	}))
+	metricsPages := &v.pages
+	if v.config.MetricsAddress != "" {
+		metricsPages = &v.metricsPages
+	}
+	metricsPages.Handle("GET /metrics", metrics.NewHandler(v.metrics, connection, v.network.ValidatorSet.Quorum(), Version))
+	for _, pages := range []*http.ServeMux{&v.pages, &v.metricsPages} {
+		pages.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "running") })
+		pages.HandleFunc("GET /readyz", v.serveReadiness)
+	}
+	return nil
+}
+
+func (v *validator) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if err := v.checkpoints.CheckCurrent(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ready")
+}
+
+func (v *validator) measureStages(ctx context.Context) error {
+	v.metrics.FollowBlocks(ctx, v.payloads.Last(), v.checkpoints.Certified())
+	return nil
+}
+
+// measuredExecutor records the time at which each proposal was built or verified.
+type measuredExecutor struct {
+	executor ordering.Executor
+	recorder *metrics.Recorder
+}
+
+func (e measuredExecutor) Speculate(payload *protocol.SealedPayload) {
+	e.recorder.ObserveVerified(payload.PayloadHeader)
+	e.executor.Speculate(payload)
+}
+
+type clientCloser struct{ connection *client.Client }
+
+func (c clientCloser) Close() error {
+	c.connection.Close()
+	return nil
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const peerFileFormatVersion = 1
+
+// Peer locates one validator. It is outside the genesis hash, so a validator can move.
+type Peer struct {
+	Name        string        `json:"name"`
+	Address     string        `json:"address"`
+	IdentityKey hexutil.Bytes `json:"identity_key"`
+}
+
+type peerFile struct {
+	FormatVersion uint32 `json:"format_version"`
+	Validators    []Peer `json:"validators"`
+}
+
+// GetPeerFilePath returns the path of the peer file that belongs to the genesis file at genesisPath.
+func GetPeerFilePath(genesisPath string) string {
+	return filepath.Join(filepath.Dir(genesisPath), "peers.json")
+}
+
+// WritePeerFile stores peers at path.
+func WritePeerFile(path string, peers []Peer) error {
+	return configfile.WriteJSON(path, peerFile{peerFileFormatVersion, peers}, 0o644)
+}
+
+// readPeerFile returns the entry of each of validators, in their order.
+func readPeerFile(path string, validators []protocol.Validator) ([]Peer, error) {
+	var file peerFile
+	if err := configfile.ReadJSON(path, &file); err != nil {
+		return nil, err
+	}
+	if file.FormatVersion != peerFileFormatVersion {
+		return nil, fmt.Errorf("%s: format_version is %d, expected %d", path, file.FormatVersion, peerFileFormatVersion)
+	}
+	peers := make([]Peer, len(validators))
+	for index, validator := range validators {
+		entryIndex := slices.IndexFunc(file.Validators, func(peer Peer) bool { return bytes.Equal(peer.IdentityKey, validator.IdentityKey) })
+		if entryIndex < 0 {
+			return nil, fmt.Errorf("%s has no entry for genesis validator %d, whose identity_key is %s", path, index, validator.IdentityKey)
+		}
+		peers[index] = file.Validators[entryIndex]
+		if err := CheckAddress(fmt.Sprintf("the address of %q", peers[index].Name), peers[index].Address); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return peers, nil
+}
+
+// loadPeers sets the validators' names and, unless the configuration lists them, their addresses.
+func (v *validator) loadPeers() error {
+	if len(v.config.Validators.PeerAddresses) > 0 {
+		for index := range v.network.Validators {
+			v.validatorNames = append(v.validatorNames, layout.ValidatorName(index))
+		}
+		return nil
+	}
+	peers, err := readPeerFile(GetPeerFilePath(v.config.GenesisFile), v.network.Validators)
+	if err != nil {
+		return fmt.Errorf("validators.peer_addresses is empty, so the node needs the peer file of `pinchain genesis`: %w", err)
+	}
+	for _, peer := range peers {
+		v.validatorNames = append(v.validatorNames, peer.Name)
+		v.config.Validators.PeerAddresses = append(v.config.Validators.PeerAddresses, peer.Address)
+	}
+	return nil
+}
