@@ -13,8 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/btcsuite/btcd/blockchain"
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -23,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/external/rawblock"
 )
 
 var (
@@ -223,9 +222,7 @@ func (c *comparison) measureReorgs() {
 	mineBranch := func() {
 		c.tip, c.unspent = fork, slices.Clone(forkUnspent)
 		for index, block := range c.mineBlocks(c, len(bodies), 2, 2) {
-			var err error
-			bodies[index], err = block.Bytes()
-			require.NoError(c, err)
+			bodies[index] = block.Raw
 		}
 		runtime.GC()
 	}
@@ -237,21 +234,23 @@ func (c *comparison) measureReorgs() {
 
 // connectBodies parses and hashes bodies in parallel, as the observer does.
 func (c *comparison) connectBodies(s *subject, bodies [][]byte) {
-	blocks := make([]*btcutil.Block, len(bodies))
+	blocks := make([]*outputindex.PreparedBlock, len(bodies))
 	parsers := make([]errgroup.Group, len(bodies))
 	const readAheadCount = 3
 	for step := range len(bodies) + readAheadCount {
 		if step < len(bodies) {
 			parsers[step].Go(func() (err error) {
-				if blocks[step], err = btcutil.NewBlockFromBytes(bodies[step]); err == nil {
-					blockchain.CalcMerkleRoot(blocks[step].Transactions(), false)
+				block, err := rawblock.Parse(bodies[step])
+				if err == nil {
+					_ = block.CheckCommitment() // The workload's Merkle roots are wrong, but the check costs the same.
+					blocks[step] = outputindex.PrepareBlock(c.config.Headers.Get(block.Hash), block)
 				}
 				return err
 			})
 		}
 		if index := step - readAheadCount; index >= 0 {
 			require.NoError(c, parsers[index].Wait())
-			require.NoError(c, s.ConnectBlock(c.config.Headers.Get(*blocks[index].Hash()), blocks[index], outputindex.Validate))
+			require.NoError(c, s.ConnectBlock(blocks[index], outputindex.Validate))
 		}
 	}
 	view, err := s.GetView(c.config.Headers.Get(c.tip.Ref.Hash))

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
@@ -72,7 +71,7 @@ func (w *workload) mineRandomBranch(t *testing.T, outpoints []wire.OutPoint) []w
 func (s *subject) movePin(t *testing.T, pin *externaltest.Block) external.View {
 	node := s.config.Headers.Get(pin.Ref.Hash)
 	for _, block := range pin.ListBlocksAbove(s.FindConnectedAncestor(node).Height()) {
-		require.NoError(t, s.ConnectBlock(node.Ancestor(block.Ref.Height), btcutil.NewBlock(block.MsgBlock), outputindex.Certified))
+		require.NoError(t, s.ConnectBlock(outputindex.PrepareBlock(node.Ancestor(block.Ref.Height), externaltest.ParseBlock(block.MsgBlock)), outputindex.Certified))
 	}
 	require.NoError(t, s.SetExecutedPin(node))
 	view, err := s.GetView(node)

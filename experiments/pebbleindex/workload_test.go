@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/external/rawblock"
 )
 
 const transactionsPerBlock = 4000
@@ -49,10 +49,10 @@ func (s *subject) openIndex(tb testing.TB) {
 }
 
 // executeBlocks connects blocks, and makes each the executed pin.
-func (s *subject) executeBlocks(tb testing.TB, blocks []*btcutil.Block) {
+func (s *subject) executeBlocks(tb testing.TB, blocks []*rawblock.Block) {
 	for _, block := range blocks {
-		node := s.config.Headers.Get(*block.Hash())
-		require.NoError(tb, s.ConnectBlock(node, block, outputindex.Validate))
+		node := s.config.Headers.Get(block.Hash)
+		require.NoError(tb, s.ConnectBlock(outputindex.PrepareBlock(node, block), outputindex.Validate))
 		require.NoError(tb, s.SetExecutedPin(node))
 	}
 }
@@ -91,21 +91,20 @@ func (w *workload) extendTip(tb testing.TB, transactions ...*wire.MsgTx) {
 	require.NoError(tb, err)
 }
 
-// mineBlocks returns blocks with cached txids, as the observer's Merkle check leaves them. The index
-// does not check Merkle roots, so they cover only the coinbase.
-func (w *workload) mineBlocks(tb testing.TB, blockCount, inputCount, outputCount int) []*btcutil.Block {
+// mineBlocks returns parsed blocks. The index does not check Merkle roots, so they cover only the coinbase.
+func (w *workload) mineBlocks(tb testing.TB, blockCount, inputCount, outputCount int) []*rawblock.Block {
 	outputs := slices.Repeat([]*wire.TxOut{wire.NewTxOut(0, make([]byte, 22))}, outputCount)
-	blocks := make([]*btcutil.Block, blockCount)
+	blocks := make([]*rawblock.Block, blockCount)
 	for index := range blocks {
 		w.extendTip(tb)
 		body := w.tip.Copy()
 		for len(body.Transactions) <= transactionsPerBlock && len(w.unspent) >= inputCount {
 			body.Transactions = append(body.Transactions, &wire.MsgTx{TxIn: w.drawInputs(inputCount), TxOut: outputs})
 		}
-		blocks[index] = btcutil.NewBlock(body)
-		for _, transaction := range blocks[index].Transactions() {
-			for vout := range transaction.MsgTx().TxOut {
-				w.unspent = append(w.unspent, wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)})
+		blocks[index] = externaltest.ParseBlock(body)
+		for _, transaction := range blocks[index].Transactions {
+			for vout := range blocks[index].GetOutputs(&transaction) {
+				w.unspent = append(w.unspent, wire.OutPoint{Hash: transaction.Txid, Index: uint32(vout)})
 			}
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -85,7 +84,7 @@ func indexOutputs(b *testing.B, chain *externaltest.Chain) (viewsFunc, *external
 		}
 		nodes, err := headers.AddHeaders([]wire.BlockHeader{pin.Header})
 		require.NoError(b, err)
-		require.NoError(b, index.ConnectBlock(nodes[0], btcutil.NewBlock(body), outputindex.Certified))
+		require.NoError(b, index.ConnectBlock(outputindex.PrepareBlock(nodes[0], externaltest.ParseBlock(body)), outputindex.Certified))
 	}
 	return func(_ context.Context, hash chainhash.Hash) (external.View, error) {
 		return index.GetView(headers.Get(hash))

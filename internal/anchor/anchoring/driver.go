@@ -7,6 +7,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"github.com/btcsuite/btcd/txscript/v2"
+
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/anchor/publisher"
@@ -184,9 +186,11 @@ func (d *driver) findScanStart(tip *headertree.Node) *headertree.Node {
 	return tip.Ancestor(min(walletHeight, d.tracker.GetRetentionFloor()))
 }
 
-// scanBlock reads and parses a block once for both state machines. It skips a pruned body.
+// scanBlock reads a block once for both state machines. It skips a pruned body.
 func (d *driver) scanBlock(node *headertree.Node) error {
-	block, err := d.config.Observer.GetBlock(node.Hash())
+	block, err := d.config.Observer.FilterBlock(node.Hash(), func(script []byte) bool {
+		return d.publisher.IsWalletScript(script) || (len(script) > 0 && script[0] == txscript.OP_RETURN)
+	})
 	if errors.Is(err, errkind.ErrUnavailable) {
 		return nil
 	}

@@ -37,7 +37,7 @@ type Observer interface {
 	Headers() *headertree.Tree
 	Tip() *watch.Value[*headertree.Node]
 	GetView(hash chainhash.Hash) (external.View, error)
-	GetBlock(hash chainhash.Hash) (*wire.MsgBlock, error)
+	FilterBlock(hash chainhash.Hash, matchScript func([]byte) bool) (*wire.MsgBlock, error)
 	BroadcastTransaction(transaction *wire.MsgTx) error
 	// Rejections must have no other reader.
 	Rejections() <-chan observer.Rejection

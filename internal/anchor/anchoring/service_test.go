@@ -45,7 +45,7 @@ func (o *channelObserver) Headers() *headertree.Tree             { return o.head
 func (o *channelObserver) Tip() *watch.Value[*headertree.Node]   { return &o.tip }
 func (o *channelObserver) Rejections() <-chan observer.Rejection { return o.rejections }
 
-func (o *channelObserver) GetBlock(hash chainhash.Hash) (*wire.MsgBlock, error) {
+func (o *channelObserver) FilterBlock(hash chainhash.Hash, _ func([]byte) bool) (*wire.MsgBlock, error) {
 	return o.Chain.GetBlock(hash).MsgBlock, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/quorum"
@@ -99,13 +100,13 @@ func (v *validator) GetView(hash chainhash.Hash) (external.View, error) {
 	return v.simulation.getView(hash), nil
 }
 
-func (v *validator) GetBlock(hash chainhash.Hash) (*wire.MsgBlock, error) {
+func (v *validator) FilterBlock(hash chainhash.Hash, matchScript func([]byte) bool) (*wire.MsgBlock, error) {
 	block := v.simulation.External.GetBlock(hash)
 	if block.Ref.Height <= v.simulation.prunedHeight {
 		return nil, errkind.Unavailablef("body %s is pruned", hash)
 	}
 	v.readCounts[hash]++
-	return block.MsgBlock, nil
+	return externaltest.ParseBlock(block.MsgBlock).FilterTransactions(matchScript), nil
 }
 
 func (v *validator) BroadcastTransaction(transaction *wire.MsgTx) error {

@@ -12,6 +12,7 @@
 package publisher
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -133,6 +134,9 @@ func New(config Config, saved Snapshot) (*Publisher, error) {
 	}
 	return publisher, nil
 }
+
+// IsWalletScript reports whether ScanBlock needs a transaction that pays to script.
+func (p *Publisher) IsWalletScript(script []byte) bool { return bytes.Equal(script, p.wallet.script) }
 
 // ScanBlock finds the wallet's coins in block. The caller passes the live chain's blocks in
 // ascending order, from the fork point after a reorg, and may omit pruned ones.

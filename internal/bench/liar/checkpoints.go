@@ -8,6 +8,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/btcsuite/btcd/txscript/v2"
+
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/execution"
@@ -89,7 +91,7 @@ func findUncertifiedAnchor(parts node.Parts, pin external.BlockRef) *protocol.An
 	if header == nil || pin.Height < depth {
 		return nil
 	}
-	block, err := parts.Observer.GetBlock(header.Ancestor(pin.Height - depth + 1).Hash())
+	block, err := parts.Observer.FilterBlock(header.Ancestor(pin.Height-depth+1).Hash(), txscript.IsUnspendable)
 	if err != nil {
 		return nil
 	}

@@ -6,6 +6,7 @@
 package follower
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"slices"
@@ -19,8 +20,8 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/headertree"
-	"github.com/pinchain/pinchain/internal/external/merkle"
 	"github.com/pinchain/pinchain/internal/external/peers"
+	"github.com/pinchain/pinchain/internal/external/rawblock"
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
@@ -219,12 +220,17 @@ func (h peerHandler) HandleHeaders(peer peers.ID, headers []wire.BlockHeader) er
 	return nil
 }
 
-func (h peerHandler) HandleBlock(_ context.Context, peer peers.ID, message *wire.MsgBlock, raw []byte) {
-	block, hash := btcutil.NewBlockFromBlockAndBytes(message, raw), message.BlockHash()
-	if merkle.CheckCommitment(block) != nil {
-		block = nil
+// HandleBlock leaves the request for a malformed block to its timeout.
+func (h peerHandler) HandleBlock(_ context.Context, peer peers.ID, raw []byte) {
+	parsed, err := rawblock.Parse(raw)
+	if err != nil {
+		return
 	}
-	h.completeRequests(block, func(request *blockRequest) bool { return request.peer == peer && request.hash == hash })
+	var block *btcutil.Block
+	if message := new(wire.MsgBlock); parsed.CheckCommitment() == nil && message.DeserializeNoWitness(bytes.NewReader(raw)) == nil {
+		block = btcutil.NewBlockFromBlockAndBytes(message, raw)
+	}
+	h.completeRequests(block, func(request *blockRequest) bool { return request.peer == peer && request.hash == parsed.Hash })
 }
 
 func (h peerHandler) HandleNotFound(peer peers.ID, hash chainhash.Hash) {

@@ -13,9 +13,11 @@ import (
 
 func TestRootAndBranchesMatchBtcd(t *testing.T) {
 	var transactions []*btcutil.Tx
+	var txids []chainhash.Hash
 	for version := range int32(70) {
 		transactions = append(transactions, btcutil.NewTx(wire.NewMsgTx(version)))
-		root, mutated := computeRoot(transactions)
+		txids = append(txids, *transactions[version].Hash())
+		root, mutated := ComputeRoot(slices.Clone(txids))
 		require.Equal(t, blockchain.CalcMerkleRoot(transactions, false), root)
 		require.False(t, mutated)
 		for index := range uint32(len(transactions)) {
@@ -25,7 +27,7 @@ func TestRootAndBranchesMatchBtcd(t *testing.T) {
 			require.False(t, VerifyBranch(root, chainhash.Hash{}, index, branch))
 		}
 	}
-	root, mutated := computeRoot(slices.Concat(transactions[:6], transactions[4:6]))
+	root, mutated := ComputeRoot(slices.Concat(txids[:6], txids[4:6]))
 	require.Equal(t, blockchain.CalcMerkleRoot(transactions[:6], false), root)
 	require.True(t, mutated)
 }

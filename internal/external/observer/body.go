@@ -1,72 +1,72 @@
 package observer
 
 import (
-	"bytes"
+	"errors"
 	"time"
 
-	"github.com/btcsuite/btcd/blockchain"
-	"github.com/btcsuite/btcd/btcutil/v2"
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/external/merkle"
+	"github.com/pinchain/pinchain/internal/external/rawblock"
 )
 
 // MaxRawBlockBytes bounds the results of GetRawBlock and Config.FetchFromValidators.
-const MaxRawBlockBytes = wire.MaxBlockPayload
+const MaxRawBlockBytes = rawblock.MaxBytes
 
-// decodeBlock parses a block without witnesses. Only scripts need those, so the observer neither
-// requests nor stores them.
-func decodeBlock(raw []byte) (*wire.MsgBlock, error) {
-	if len(raw) > MaxRawBlockBytes {
-		return nil, errkind.Invalidf("block has %d bytes, limit %d", len(raw), MaxRawBlockBytes)
-	}
-	var block wire.MsgBlock
-	reader := bytes.NewReader(raw)
-	if err := block.DeserializeNoWitness(reader); err != nil {
-		return nil, errkind.Invalidf("decode block: %w", err)
-	}
-	if reader.Len() > 0 {
-		return nil, errkind.Invalidf("block has %d trailing bytes", reader.Len())
-	}
-	return &block, nil
-}
-
-// decodeBlockWithHash is decodeBlock for a block whose header must have hash.
-func decodeBlockWithHash(hash chainhash.Hash, raw []byte) (*wire.MsgBlock, error) {
-	block, err := decodeBlock(raw)
-	if err == nil && block.BlockHash() != hash {
-		return nil, errkind.Invalidf("block has hash %s, expected %s", block.BlockHash(), hash)
+// parseBlockWithHash parses a block whose header must have hash.
+func parseBlockWithHash(hash chainhash.Hash, raw []byte) (*rawblock.Block, error) {
+	block, err := rawblock.Parse(raw)
+	if err == nil && block.Hash != hash {
+		return nil, errkind.Invalidf("block has hash %s, expected %s", block.Hash, hash)
 	}
 	return block, err
 }
 
 // VerifyRawBlock checks that raw is the block of hash, with the transactions to which it commits.
 func VerifyRawBlock(hash chainhash.Hash, raw []byte) error {
-	block, err := decodeBlockWithHash(hash, raw)
+	block, err := parseBlockWithHash(hash, raw)
 	if err != nil {
 		return err
 	}
-	return merkle.CheckCommitment(btcutil.NewBlockFromBlockAndBytes(block, raw))
+	return block.CheckCommitment()
 }
 
-// checkStructure applies the rules that need no other block. After merkle.CheckCommitment, a failure
-// makes the block itself invalid.
-func checkStructure(block *btcutil.Block, params *chaincfg.Params) error {
-	if err := blockchain.CheckBlockSanity(block, params.PowLimit, fixedTime(block.MsgBlock().Header.Timestamp)); err != nil {
-		return errkind.Invalidf("%w", err)
+// GetRawBlock returns the block of hash, or errkind.ErrUnavailable if it is not held. A damaged body is not
+// held, and is fetched again. Only scripts need witnesses, so the observer neither requests nor stores them.
+func (o *Observer) GetRawBlock(hash chainhash.Hash) ([]byte, error) {
+	raw, err := o.store.GetBody(hash)
+	if errors.Is(err, errkind.ErrCorrupt) {
+		o.config.Logger.Error("stored external body is damaged; fetching it again", "error", err)
+		o.updateScheduler(func(s *scheduler) { s.addExpiringBranch(damaged, hash, time.Now()) })
+		return nil, errkind.Unavailablef("body %s was damaged", hash)
 	}
-	return nil
+	return raw, err
 }
 
-// fixedTime is a blockchain.MedianTimeSource. Set to the timestamp of a block, it disables the
-// future-timestamp rule for that block.
-type fixedTime time.Time
+// FilterBlock is rawblock.Block.FilterTransactions for the block of hash. It fails as GetRawBlock does.
+func (o *Observer) FilterBlock(hash chainhash.Hash, matchScript func([]byte) bool) (*wire.MsgBlock, error) {
+	block, err := o.loadBlock(hash)
+	if err != nil {
+		return nil, err
+	}
+	return block.FilterTransactions(matchScript), nil
+}
 
-func (t fixedTime) AdjustedTime() time.Time { return time.Time(t) }
-
-func (fixedTime) AddTimeSample(string, time.Time) {}
-
-func (fixedTime) Offset() time.Duration { return 0 }
+func (o *Observer) loadBlock(hash chainhash.Hash) (*rawblock.Block, error) {
+	block, isCached := o.unindexedBlocks.Peek(hash)
+	if !isCached {
+		block, isCached = o.indexedBlocks.Peek(hash)
+	}
+	if isCached && o.store.HasBody(hash) {
+		return block, nil
+	}
+	raw, err := o.GetRawBlock(hash)
+	if err != nil {
+		return nil, err
+	}
+	if block, err = parseBlockWithHash(hash, raw); err != nil {
+		return nil, errkind.Corruptf("stored body %s has a valid checksum but holds other data", hash)
+	}
+	return block, nil
+}

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/external/merkle"
+	"github.com/pinchain/pinchain/internal/external/rawblock"
 )
 
 const (
@@ -22,14 +20,13 @@ const (
 	validatorFetcherCount = 8
 	// maxQueuedValidatorRequests bounds the requests that wait for a fetcher. Further ones fail.
 	maxQueuedValidatorRequests = 64
-	// maxRecentBlocks bounds the cache of parsed blocks, of about 4 MB each.
-	maxRecentBlocks = 16
+	// maxIndexedBlocks bounds the parsed blocks, of about 1.5 MB each, that are kept after their indexing.
+	maxIndexedBlocks = 32
 )
 
 // delivery is a received body that is not yet checked against its header.
 type delivery struct {
 	source sourceID
-	block  *wire.MsgBlock
 	raw    []byte
 }
 
@@ -109,80 +106,51 @@ func (o *Observer) fetchFromValidators(ctx context.Context, hash chainhash.Hash)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var block *wire.MsgBlock
+	var block *rawblock.Block
 	raw, err := o.config.FetchFromValidators(ctx, hash)
 	if err == nil {
-		block, err = decodeBlockWithHash(hash, raw)
+		block, err = parseBlockWithHash(hash, raw)
 	}
 	if err != nil {
 		o.config.Logger.Debug("fetching a body from validators failed", "block", hash, "error", err)
 		o.failRequest(request{validatorSource, hash})
 		return nil
 	}
-	return o.acceptBody(delivery{validatorSource, block, raw})
+	return o.acceptBody(validatorSource, block)
+}
+
+// acceptDelivery leaves the request for a malformed body to its timeout. It returns only local failures.
+func (o *Observer) acceptDelivery(received delivery) error {
+	block, err := rawblock.Parse(received.raw)
+	if err != nil {
+		o.logDroppedBody(received.source, err)
+		return nil
+	}
+	return o.acceptBody(received.source, block)
 }
 
 // acceptBody stores a needed body that matches its header. It returns only local failures.
-func (o *Observer) acceptBody(received delivery) error {
-	hash := received.block.BlockHash()
-	if !o.acceptsBody(hash) {
+func (o *Observer) acceptBody(source sourceID, block *rawblock.Block) error {
+	if !o.acceptsBody(block.Hash) {
 		return nil
 	}
-	block := btcutil.NewBlockFromBlockAndBytes(received.block, received.raw)
-	if err := merkle.CheckCommitment(block); err != nil {
-		o.config.Logger.Warn("dropped an external body", "source", o.describeSource(received.source), "error", err)
-		o.failRequest(request{received.source, hash})
+	if err := block.CheckCommitment(); err != nil {
+		o.logDroppedBody(source, err)
+		o.failRequest(request{source, block.Hash})
 		return nil
 	}
-	o.recentBlocks.Add(hash, block)
-	if err := o.store.PutBody(hash, received.raw); err != nil {
+	o.unindexedBlocks.Add(block.Hash, block)
+	if err := o.store.PutBody(block.Hash, block.Raw); err != nil {
 		return err
 	}
-	o.updateScheduler(func(s *scheduler) { s.recordBody(received.source, received.block.Header, time.Now()) })
+	o.updateScheduler(func(s *scheduler) { s.recordBody(source, block.Header, time.Now()) })
 	return nil
 }
 
-func (o *Observer) describeSource(source sourceID) string {
-	if source == validatorSource {
-		return "validators"
+func (o *Observer) logDroppedBody(source sourceID, cause error) {
+	name := "validators"
+	if source != validatorSource {
+		name = o.config.Peers[source]
 	}
-	return o.config.Peers[source]
-}
-
-// GetRawBlock returns the block of hash, serialized without witnesses, or errkind.ErrUnavailable
-// if it is not held. A damaged body is not held, and is fetched again.
-func (o *Observer) GetRawBlock(hash chainhash.Hash) ([]byte, error) {
-	raw, err := o.store.GetBody(hash)
-	if errors.Is(err, errkind.ErrCorrupt) {
-		o.config.Logger.Error("stored external body is damaged; fetching it again", "error", err)
-		o.updateScheduler(func(s *scheduler) { s.addExpiringBranch(damaged, hash, time.Now()) })
-		return nil, errkind.Unavailablef("body %s was damaged", hash)
-	}
-	return raw, err
-}
-
-// GetBlock is GetRawBlock with a parsed result, which the caller must not modify.
-func (o *Observer) GetBlock(hash chainhash.Hash) (*wire.MsgBlock, error) {
-	block, err := o.loadBlock(hash)
-	if err != nil {
-		return nil, err
-	}
-	return block.MsgBlock(), nil
-}
-
-// loadBlock returns a shared block. Its lazy accessors are not synchronized, so only the indexer
-// may call a method other than MsgBlock.
-func (o *Observer) loadBlock(hash chainhash.Hash) (*btcutil.Block, error) {
-	if block, found := o.recentBlocks.Get(hash); found && o.store.HasBody(hash) {
-		return block, nil
-	}
-	raw, err := o.GetRawBlock(hash)
-	if err != nil {
-		return nil, err
-	}
-	block, err := decodeBlockWithHash(hash, raw)
-	if err != nil {
-		return nil, errkind.Corruptf("stored body %s has a valid checksum but holds other data", hash)
-	}
-	return btcutil.NewBlockFromBlockAndBytes(block, raw), nil
+	o.config.Logger.Warn("dropped an external body", "source", name, "error", cause)
 }

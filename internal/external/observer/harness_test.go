@@ -63,7 +63,7 @@ func newHarness(t *testing.T, peerCount int) *harness {
 // enableValidatorSource makes the other validators hold every mined block.
 func (h *harness) enableValidatorSource() {
 	h.nextConfig.FetchFromValidators = func(_ context.Context, hash chainhash.Hash) ([]byte, error) {
-		return encodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
+		return externaltest.EncodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
 	}
 }
 

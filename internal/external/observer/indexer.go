@@ -7,17 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
-
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
-	"github.com/pinchain/pinchain/internal/external/merkle"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 )
 
 const (
-	// readAheadBlocks is the number of blocks that are read, parsed and checked in parallel.
+	// readAheadBlocks is the number of blocks that are checked and prepared in parallel.
 	readAheadBlocks = 4
 	// progressLogInterval is the time that the indexer must stay busy before it logs its progress.
 	progressLogInterval = 10 * time.Second
@@ -33,7 +30,7 @@ type indexer struct {
 }
 
 type preparedBlock struct {
-	block *btcutil.Block
+	block *outputindex.PreparedBlock
 	err   error
 }
 
@@ -107,25 +104,26 @@ func (x *indexer) prepareBlock(task indexTask) preparedBlock {
 	if err != nil {
 		return preparedBlock{err: err}
 	}
-	for _, tx := range block.Transactions() {
-		tx.Hash() // caches the txid
-	}
+	x.indexedBlocks.Add(block.Hash, block)
+	x.unindexedBlocks.Remove(block.Hash)
 	if x.config.ReplayDirectory != "" {
-		if err := merkle.CheckCommitment(block); err != nil {
+		if err := block.CheckCommitment(); err != nil {
 			return preparedBlock{err: errkind.Corruptf("the stored body does not match its header: %s", err.Error())}
 		}
 	}
 	if task.mode == outputindex.Validate {
-		err = checkStructure(block, x.config.Params)
+		if err := block.CheckStructure(); err != nil {
+			return preparedBlock{err: err}
+		}
 	}
-	return preparedBlock{block, err}
+	return preparedBlock{block: outputindex.PrepareBlock(task.node, block)}
 }
 
 func (x *indexer) connectBlock(task indexTask, prepared preparedBlock) error {
 	if prepared.err != nil {
 		return prepared.err
 	}
-	if err := x.index.ConnectBlock(task.node, prepared.block, task.mode); err != nil {
+	if err := x.index.ConnectBlock(prepared.block, task.mode); err != nil {
 		return err
 	}
 	x.updateScheduler(func(s *scheduler) { s.recordConnected(task.node) })

@@ -21,7 +21,6 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +32,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 	"github.com/pinchain/pinchain/internal/external/peers"
+	"github.com/pinchain/pinchain/internal/external/rawblock"
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
@@ -79,8 +79,8 @@ type Observer struct {
 	headers *headerChain
 	index   *outputindex.Index
 	peers   *peers.Set
-	// recentBlocks saves the indexer and GetBlock from parsing a block that has just arrived.
-	recentBlocks *lru.Cache[chainhash.Hash, *btcutil.Block]
+	// A body is parsed once. It moves from unindexedBlocks to indexedBlocks when the indexer reads it.
+	unindexedBlocks, indexedBlocks *lru.Cache[chainhash.Hash, *rawblock.Block]
 
 	// mutex guards scheduler. It is never held during I/O.
 	mutex     sync.Mutex
@@ -100,7 +100,8 @@ func Open(config Config) (*Observer, error) {
 	}
 	o := &Observer{
 		config:            config,
-		recentBlocks:      lru.NewCache[chainhash.Hash, *btcutil.Block](maxRecentBlocks),
+		unindexedBlocks:   lru.NewCache[chainhash.Hash, *rawblock.Block](downloadWindow),
+		indexedBlocks:     lru.NewCache[chainhash.Hash, *rawblock.Block](maxIndexedBlocks),
 		deliveries:        make(chan delivery),
 		validatorRequests: make(chan chainhash.Hash, maxQueuedValidatorRequests),
 	}
@@ -156,7 +157,7 @@ func (o *Observer) Run(ctx context.Context) error {
 	group.Go(func() error { return newIndexer(o).run(ctx) })
 	group.Go(func() error { return o.peers.Run(ctx) })
 	for range bodyWorkerCount {
-		group.Go(func() error { return consumeQueue(ctx, o.deliveries, o.acceptBody) })
+		group.Go(func() error { return consumeQueue(ctx, o.deliveries, o.acceptDelivery) })
 	}
 	fetchBody := func(hash chainhash.Hash) error { return o.fetchFromValidators(ctx, hash) }
 	for range validatorFetcherCount {
@@ -175,7 +176,7 @@ func (o *Observer) Headers() *headertree.Tree { return o.headers.tree }
 
 // Tip holds the end of the most-work valid chain that the observer's own peers announced, with
 // all bodies validated, indexed and durable. Its work only rises. After Open it is the external
-// genesis block, until a peer announces a chain.
+// genesis block, until a peer announces a chain. It waits maxLookaheadBlocks above the pin of execution.
 func (o *Observer) Tip() *watch.Value[*headertree.Node] { return &o.tip }
 
 // GetStatus returns the observer's progress.

@@ -20,13 +20,17 @@ func TestInitialSyncSpansHeaderMessages(t *testing.T) {
 		peer.SetTip(tip)
 	}
 	h.startObserver()
+	lookaheadLimit := tip.Ancestor(h.base.Ref.Height + maxLookaheadBlocks)
+	h.waitForTip(lookaheadLimit)
+	h.requireView(lookaheadLimit)
+	h.requireView(tip.Ancestor(tip.Ref.Height - maxLookaheadBlocks))
 	h.waitForTip(tip)
 	h.requireView(tip)
 	h.waitUntil("all peers are connected", func() bool { return h.GetStatus().PeerCount == 3 })
 	require.Equal(t, tip.Ref.Height, h.GetStatus().HeaderHeight)
-	block, err := h.GetBlock(h.base.Ref.Hash)
+	block, err := h.FilterBlock(h.base.Ref.Hash, func([]byte) bool { return true })
 	require.NoError(t, err)
-	require.Equal(t, encodeBlock(h.base.MsgBlock), encodeBlock(block))
+	require.Equal(t, externaltest.EncodeBlock(h.base.MsgBlock), externaltest.EncodeBlock(block))
 }
 
 func TestReorgKeepsViewsOfBothBranches(t *testing.T) {

@@ -35,17 +35,21 @@ func (h peerHandler) GetLocatorStart(peer peers.ID) *headertree.Node {
 }
 
 func (h peerHandler) HandleHeaders(peer peers.ID, headers []wire.BlockHeader) error {
-	if err := h.headers.add(headers); err != nil || len(headers) == 0 {
+	if err := h.headers.add(headers); err != nil {
 		return err
 	}
-	last := h.Headers().Get(headers[len(headers)-1].BlockHash())
-	h.updateScheduler(func(s *scheduler) { s.recordAnnouncement(peer, last) })
+	h.updateScheduler(func(s *scheduler) {
+		s.peers[peer].hasMoreHeaders = len(headers) == wire.MaxBlockHeadersPerMsg
+		if len(headers) > 0 {
+			s.recordAnnouncement(peer, h.Headers().Get(headers[len(headers)-1].BlockHash()))
+		}
+	})
 	return nil
 }
 
-func (h peerHandler) HandleBlock(ctx context.Context, peer peers.ID, block *wire.MsgBlock, raw []byte) {
+func (h peerHandler) HandleBlock(ctx context.Context, peer peers.ID, raw []byte) {
 	select {
-	case h.deliveries <- delivery{peer, block, raw}:
+	case h.deliveries <- delivery{peer, raw}:
 	case <-ctx.Done():
 	}
 }

@@ -32,6 +32,7 @@ func (o *Observer) Prefetch(hash chainhash.Hash) {
 // WaitView returns the view at a certified pin, after fetching and indexing its chain if needed.
 // It returns errkind.ErrUnavailable only for a pin below the executed pin.
 func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {
+	o.updateScheduler(func(s *scheduler) { s.requestedPinHash = pinHash })
 	if view, err := o.GetView(pinHash); !errors.Is(err, errkind.ErrUnavailable) {
 		return view, err
 	}

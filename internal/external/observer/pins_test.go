@@ -46,7 +46,7 @@ func TestCertifiedInvalidBlockIsApplied(t *testing.T) {
 func TestFalseRepliesFromValidatorsAreRetried(t *testing.T) {
 	h := newHarness(t, 1)
 	pin, mutated := mineMutableBlock(h.chain, h.base)
-	replies := [][]byte{{1, 2, 3}, encodeBlock(h.base.MsgBlock), encodeBlock(mutated), encodeBlock(pin.MsgBlock)}
+	replies := [][]byte{{1, 2, 3}, externaltest.EncodeBlock(h.base.MsgBlock), externaltest.EncodeBlock(mutated), externaltest.EncodeBlock(pin.MsgBlock)}
 	var replyCount atomic.Int64
 	h.nextConfig.FetchFromValidators = func(context.Context, chainhash.Hash) ([]byte, error) {
 		return replies[min(int(replyCount.Add(1)), len(replies))-1], nil

@@ -2,6 +2,7 @@ package observer
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -14,6 +15,9 @@ import (
 const (
 	// downloadWindow is the number of blocks by which downloads run ahead of the index.
 	downloadWindow = 256
+	// maxLookaheadBlocks is the number of blocks by which the index runs ahead of execution. Nothing above
+	// the executed pin is pruned, so this bounds the disk use of a catch-up or a stall: 1.5 GB of full blocks.
+	maxLookaheadBlocks = 1024
 	// maxIndexBatch bounds the blocks that the indexer connects before it reconsiders priorities.
 	maxIndexBatch = 16
 	// maxDetachedHeaders bounds the backward walk from an attested hash. For a deeper fork the
@@ -111,7 +115,33 @@ func (s *scheduler) listNextBlocks(b *branch, tip *headertree.Node) (nodes []*he
 			return replacement, false
 		}
 	}
-	return headertree.ListPath(base, tip.Ancestor(min(tip.Height(), base.Height()+downloadWindow))), true
+	nodes = headertree.ListPath(base, tip.Ancestor(min(tip.Height(), base.Height()+downloadWindow)))
+	if b.kind == certified || (b.kind == announced && s.outweighsTipChain(tip)) {
+		return nodes, true
+	}
+	return s.limitLookahead(nodes), true
+}
+
+// limitLookahead returns the nodes of path up to maxLookaheadBlocks above the first successor of the
+// pin of execution. So the blocks that a current validator has to attest are never left out.
+func (s *scheduler) limitLookahead(path []*headertree.Node) []*headertree.Node {
+	pin := s.getExecutedPin()
+	if requested := s.headers.Get(s.requestedPinHash); requested != nil && requested.Ref().IsSuccessorOf(pin) {
+		pin = requested.Ref()
+	}
+	return path[:sort.Search(len(path), func(index int) bool {
+		height := path[index].Height()
+		return height > maxLookaheadBlocks && path[index].Ancestor(height-maxLookaheadBlocks).Ref().IsSuccessorOf(pin)
+	})]
+}
+
+// outweighsTipChain reports whether target has more work than every announced branch through the tip.
+// Its branch may then exceed the lookahead until it has replaced the tip, which may be at that limit.
+func (s *scheduler) outweighsTipChain(target *headertree.Node) bool {
+	return !slices.ContainsFunc(s.branches, func(b *branch) bool {
+		competitor := s.headers.Get(b.tipHash)
+		return b.kind == announced && competitor.Contains(s.tip) && !target.HasMoreWork(competitor)
+	})
 }
 
 // listReplacementBlocks returns the blocks toward target from its fork with the tip, up to the

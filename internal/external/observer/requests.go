@@ -174,7 +174,8 @@ func (r *requestRound) assignBodies(b *branch, missing []chainhash.Hash) {
 
 func (r *requestRound) fillPipeline(p *pipeline, missing []chainhash.Hash) {
 	limit := 1
-	if p.isHealthy(r.now) {
+	// Voting needs the headers, whose replies would queue behind the bodies.
+	if p.isHealthy(r.now) && (p.source == validatorSource || !r.scheduler.peers[p.source].hasMoreHeaders) {
 		limit = maxRequestsPerPipeline
 	}
 	for _, hash := range missing {

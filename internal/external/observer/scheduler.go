@@ -76,12 +76,16 @@ type scheduler struct {
 	tip             *headertree.Node
 	genesisPin      external.BlockRef
 	executedPinHash chainhash.Hash
+	// requestedPinHash is the last pin whose view execution requested, or zero.
+	requestedPinHash chainhash.Hash
 }
 
 type peerState struct {
 	connected bool
 	// lastHeader is the last header that the peer sent on this connection, or nil.
 	lastHeader *headertree.Node
+	// hasMoreHeaders is set if the peer's last headers message was full.
+	hasMoreHeaders bool
 }
 
 func newScheduler(headers *headertree.Tree, bodies bodySet, index connectedSet, peerCount int, genesisPin external.BlockRef) *scheduler {
@@ -163,12 +167,21 @@ func (s *scheduler) addCertifiedBranch(hash chainhash.Hash) *branch {
 	return target
 }
 
-// addExpiringBranch adds or renews a branch of kind attested or damaged.
+// addExpiringBranch adds or renews a branch of kind attested or damaged. An attested branch grows
+// with the attestations, so that a node that is catching up has one and not maxExpiringBranches.
 func (s *scheduler) addExpiringBranch(kind branchKind, hash chainhash.Hash, now time.Time) {
 	expiry := now.Add(prefetchLifetime)
 	if i := slices.IndexFunc(s.branches, func(b *branch) bool { return b.kind == kind && b.tipHash == hash }); i >= 0 {
 		s.branches[i].expiry = expiry
 		return
+	}
+	if tip := s.headers.Get(hash); tip != nil && kind == attested {
+		for _, b := range s.branches {
+			if previous := s.headers.Get(b.tipHash); b.kind == attested && previous != nil && tip.Contains(previous) {
+				b.tipHash, b.expiry = hash, expiry
+				return
+			}
+		}
 	}
 	s.evictBranch(func(b *branch) bool { return b.kind == kind }, maxExpiringBranches)
 	s.insertBranch(&branch{kind: kind, tipHash: hash, expiry: expiry, pipelines: s.newPipelines()})

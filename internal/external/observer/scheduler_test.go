@@ -296,3 +296,43 @@ func TestTipConvergesToBestUsableChain(t *testing.T) {
 		}
 	})
 }
+
+func TestIndexWaitsForExecutionAtLookaheadLimit(t *testing.T) {
+	s := newSimulation(t, external.Regtest, 1)
+	tip := s.mineHeaders(s.tip, maxLookaheadBlocks+100)
+	s.recordAnnouncement(0, tip)
+	s.addExpiringBranch(attested, tip.Parent().Hash(), s.now)
+	s.addExpiringBranch(attested, tip.Hash(), s.now)
+	require.Len(t, s.branches, 2)
+	s.runUntilIdle(serveAll)
+	require.EqualValues(t, maxLookaheadBlocks, s.tip.Height())
+	require.Len(t, s.stored, maxLookaheadBlocks)
+
+	s.requestedPinHash = tip.Ancestor(10).Hash()
+	s.runUntilIdle(serveAll)
+	require.EqualValues(t, maxLookaheadBlocks+10, s.tip.Height())
+
+	s.addCertifiedBranch(tip.Hash())
+	s.runUntilIdle(serveAll)
+	require.Same(t, tip, s.tip)
+}
+
+func TestOnlyHeavierBranchReplacesTipAtLookaheadLimit(t *testing.T) {
+	s := newSimulation(t, external.Regtest, 2)
+	lighter, heavier := s.mineHeaders(s.tip, maxLookaheadBlocks+100), s.mineHeaders(s.tip, maxLookaheadBlocks+101)
+	s.recordAnnouncement(0, lighter)
+	s.runUntilIdle(serveAll)
+	s.recordAnnouncement(1, heavier)
+	s.runUntilIdle(serveAll)
+	require.True(t, heavier.Contains(s.tip))
+	require.LessOrEqual(t, s.tip.Height(), external.Height(maxLookaheadBlocks+maxIndexBatch))
+}
+
+func TestPeerWithMoreHeadersGetsOneBodyRequestAtATime(t *testing.T) {
+	s := newSimulation(t, external.Regtest, 1)
+	s.recordAnnouncement(0, s.mineHeaders(s.tip, maxRequestsPerPipeline))
+	s.peers[0].hasMoreHeaders = true
+	require.Len(t, s.advanceClock(0), 1)
+	s.peers[0].hasMoreHeaders = false
+	require.Len(t, s.advanceClock(0), maxRequestsPerPipeline-1)
+}

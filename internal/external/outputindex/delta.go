@@ -27,9 +27,9 @@ type delta struct {
 	node        *headertree.Node
 }
 
-// newDelta returns the delta of writes, for a child of the block that parent reads. Among writes
-// with equal ID and Height, the last one wins.
-func newDelta(parent *reader, node *headertree.Node, writes []recordstore.Record) *delta {
+// newDelta returns the delta of writes, which needs a call of joinGroup. Among writes with equal ID
+// and Height, the last one wins.
+func newDelta(node *headertree.Node, writes []recordstore.Record) *delta {
 	sorted := sortRecords([][]recordstore.Record{writes})
 	result := &delta{
 		node:         node,
@@ -45,22 +45,25 @@ func newDelta(parent *reader, node *headertree.Node, writes []recordstore.Record
 		result.bucketStarts[bucket+1] += start
 	}
 	result.filter.addRecords(result.records)
+	return result
+}
 
+// joinGroup sets the group filter of d, for a child of the block that parent reads.
+func (d *delta) joinGroup(parent *reader) {
 	var group deltaGroup
-	if len(parent.groups) > 0 && node.Height()%blocksPerGroup != 0 {
+	if len(parent.groups) > 0 && d.node.Height()%blocksPerGroup != 0 {
 		group = parent.groups[0]
 	}
-	if length := blocksPerGroup * len(result.filter); length <= len(group.filter) {
-		result.groupFilter = slices.Clone(group.filter)
+	if length := blocksPerGroup * len(d.filter); length <= len(group.filter) {
+		d.groupFilter = slices.Clone(group.filter)
 	} else {
-		result.groupFilter = make(txidFilter, length)
+		d.groupFilter = make(txidFilter, length)
 		for _, ancestor := range group.deltas {
-			result.groupFilter.addRecords(ancestor.records)
+			d.groupFilter.addRecords(ancestor.records)
 		}
 	}
-	result.groupFilter.addRecords(result.records)
-	result.groupDepth = len(group.deltas)
-	return result
+	d.groupFilter.addRecords(d.records)
+	d.groupDepth = len(group.deltas)
 }
 
 func getLeadingWord(id *external.OutputID) uint32 { return binary.BigEndian.Uint32(id[:]) }
@@ -76,6 +79,13 @@ func (d *delta) findRange(ids *recordstore.IDRange) []recordstore.Record {
 	records := d.records[start:max(start, end)]
 	records = records[sort.Search(len(records), func(index int) bool { return recordstore.CompareIDs(&records[index].ID, &ids.First) >= 0 }):]
 	return records[:sort.Search(len(records), func(index int) bool { return recordstore.CompareIDs(&records[index].ID, &ids.Last) > 0 })]
+}
+
+// findFirst returns the first record of id, which d must hold.
+func (d *delta) findFirst(id *external.OutputID) *recordstore.Record {
+	bucket := d.getBucket(id)
+	records := d.records[d.bucketStarts[bucket]:d.bucketStarts[bucket+1]]
+	return &records[sort.Search(len(records)-1, func(index int) bool { return recordstore.CompareIDs(&records[index].ID, id) >= 0 })]
 }
 
 // mergeDeltas returns the sorted records in ids of deltas, which are newest first. The newest record wins.

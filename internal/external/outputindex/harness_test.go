@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -82,7 +81,7 @@ func (h *harness) getNode(block *externaltest.Block) *headertree.Node {
 }
 
 func (h *harness) connectBlock(block *externaltest.Block, mode Mode) error {
-	return h.index.ConnectBlock(h.getNode(block), btcutil.NewBlock(block.MsgBlock), mode)
+	return h.index.ConnectBlock(PrepareBlock(h.getNode(block), externaltest.ParseBlock(block.MsgBlock)), mode)
 }
 
 // connectBlocks validates blocks until the first error, without waiting for flushes.

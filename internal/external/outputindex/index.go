@@ -33,7 +33,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -231,13 +230,10 @@ func (x *Index) openViewReader(pin *headertree.Node) (*reader, error) {
 	return reader, nil
 }
 
-// ConnectBlock indexes block, whose header is node and whose Merkle root the caller has checked.
-// It does nothing if node is connected. It returns errkind.ErrUnavailable if the parent is not
-// connected, and errkind.ErrInvalid if a check of mode fails. It waits while the flush is behind.
-func (x *Index) ConnectBlock(node *headertree.Node, block *btcutil.Block, mode Mode) error {
-	if *block.Hash() != node.Hash() {
-		panic(fmt.Sprintf("block %s does not match node %s", block.Hash(), node.Ref()))
-	}
+// ConnectBlock indexes block, unless it is connected. It returns errkind.ErrUnavailable if the parent is
+// not connected, and errkind.ErrInvalid if a check of mode fails. It waits while the flush is behind.
+func (x *Index) ConnectBlock(block *PreparedBlock, mode Mode) error {
+	node := block.delta.node
 	if x.HasBlock(node) {
 		return nil
 	}
@@ -245,7 +241,7 @@ func (x *Index) ConnectBlock(node *headertree.Node, block *btcutil.Block, mode M
 	if err != nil {
 		return err
 	}
-	delta, err := buildDelta(parent, node, block, mode, x.config.Params)
+	delta, err := block.completeDelta(parent, mode, x.config.Params)
 	parent.release()
 	if err != nil {
 		return fmt.Errorf("connect external block %s: %w", node.Ref(), err)

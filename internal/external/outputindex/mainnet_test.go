@@ -66,7 +66,7 @@ func TestMainnetAnswers(t *testing.T) {
 	for _, block := range blocks[1:] {
 		nodes, err := config.Headers.AddHeaders([]wire.BlockHeader{block.MsgBlock().Header})
 		require.NoError(t, err)
-		require.NoError(t, index.ConnectBlock(nodes[0], block, Validate))
+		require.NoError(t, index.ConnectBlock(PrepareBlock(nodes[0], externaltest.ParseBlock(block.MsgBlock())), Validate))
 		require.NoError(t, index.SetExecutedPin(nodes[0]))
 		for _, pin := range expected.Pins {
 			if height := nodes[0].Height(); height == pin.Height || height == min(pin.Height+index.limits.viewMargin, lastHeight) {

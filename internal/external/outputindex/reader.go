@@ -85,6 +85,11 @@ func (r *reader) findInDeltas(id *external.OutputID) *recordstore.Record {
 // readRecordsInParallel returns the record of each of ids.
 func (r *reader) readRecordsInParallel(ids []external.OutputID) ([]recordstore.Record, error) {
 	records := make([]recordstore.Record, len(ids))
+	return records, r.readRecordsInto(ids, func(index int) *recordstore.Record { return &records[index] })
+}
+
+// readRecordsInto stores the record of each ids[index] in getTarget(index), in parallel.
+func (r *reader) readRecordsInto(ids []external.OutputID, getTarget func(index int) *recordstore.Record) error {
 	chunkSize := max(minLookupsPerWorker, len(ids)/runtime.GOMAXPROCS(0)+1)
 	var group errgroup.Group
 	for start := 0; start < len(ids); start += chunkSize {
@@ -93,11 +98,13 @@ func (r *reader) readRecordsInParallel(ids []external.OutputID) ([]recordstore.R
 			worker := r.acquireLookup()
 			defer worker.release()
 			chunk, err := worker.readRecords(ids[start:end])
-			copy(records[start:], chunk)
+			for offset := range chunk {
+				*getTarget(start + offset) = chunk[offset]
+			}
 			return err
 		})
 	}
-	return records, group.Wait()
+	return group.Wait()
 }
 
 func (r *reader) release() {

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/btcsuite/btcd/wire/v2"
-
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 )
@@ -26,8 +24,6 @@ const (
 	// maxSummarySearchBatch bounds the outputs that a search reads at once.
 	maxSummarySearchBatch = 1024
 )
-
-func needsSummary(transaction *wire.MsgTx) bool { return len(transaction.TxOut) > maxScannedOutputs }
 
 func replaceVout(id external.OutputID, vout uint32) external.OutputID {
 	binary.BigEndian.PutUint32(id[external.OutputIDPrefixBytes:], vout)

@@ -9,6 +9,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/external/rawblock"
 )
 
 const (
@@ -21,74 +22,65 @@ const (
 	bip30ExemptBlock91880 = "00000000000743f190a18c5577a3c2d2a1f610ae9601ac046a38084ccb7cd721"
 )
 
-// validateBlock performs the checks of mode Validate.
-func validateBlock(parent *reader, node *headertree.Node, block *btcutil.Block, effects *blockEffects, params *chaincfg.Params) error {
-	transactions, height := block.Transactions(), int32(node.Height())
-	if len(transactions) == 0 || !blockchain.IsCoinBase(transactions[0]) {
+// validate performs the checks of mode Validate, once all inputs are resolved.
+func (b *PreparedBlock) validate(parent *reader, params *chaincfg.Params) error {
+	if !b.body.HasCoinbase() {
 		return errkind.Invalidf("the first transaction is not a coinbase")
 	}
-	if height >= params.BIP0034Height {
-		if err := blockchain.CheckSerializedHeight(transactions[0], height); err != nil {
+	if height := int32(b.delta.node.Height()); height >= params.BIP0034Height {
+		if err := blockchain.CheckSerializedHeight(btcutil.NewTx(b.body.DecodeTransaction(&b.body.Transactions[0])), height); err != nil {
 			return errkind.Invalidf("BIP 34: %w", err)
 		}
 	}
-	if err := checkValueFlow(transactions, effects.inputs, node.Height(), params); err != nil {
+	if err := b.checkValueFlow(params); err != nil {
 		return err
 	}
-	if !needsBIP30Lookups(node, params) {
+	if !needsBIP30Lookups(b.delta.node, params) {
 		return nil
 	}
-	return checkBIP30(parent, effects.writes[:effects.createdCount])
+	return checkBIP30(parent, b.created)
 }
 
 // checkValueFlow checks every input, and that neither a transaction nor the coinbase creates value.
-func checkValueFlow(transactions []*btcutil.Tx, inputs []*recordstore.Record, height external.Height, params *chaincfg.Params) error {
-	reward := uint64(blockchain.CalcBlockSubsidy(int32(height), params))
-	for _, transaction := range transactions[1:] {
-		inputCount := len(transaction.MsgTx().TxIn)
-		inputValue, err := sumInputs(transaction, inputs[:inputCount], height, params)
+func (b *PreparedBlock) checkValueFlow(params *chaincfg.Params) error {
+	reward := uint64(blockchain.CalcBlockSubsidy(int32(b.delta.node.Height()), params))
+	spent := b.spent[1:]
+	for index := 1; index < len(b.body.Transactions); index++ {
+		transaction := &b.body.Transactions[index]
+		inputCount := len(b.body.GetInputs(transaction))
+		inputValue, err := b.sumInputs(transaction, spent[:inputCount], params)
 		if err != nil {
 			return err
 		}
-		inputs = inputs[inputCount:]
-		fee, err := subtractOutputs(transaction, inputValue)
+		spent = spent[inputCount:]
+		fee, err := b.body.SubtractOutputs(transaction, inputValue)
 		if err != nil {
 			return err
 		}
 		reward = min(reward+fee, btcutil.MaxSatoshi)
 	}
-	_, err := subtractOutputs(transactions[0], reward)
+	_, err := b.body.SubtractOutputs(&b.body.Transactions[0], reward)
 	return err
 }
 
-// sumInputs returns the value of records, which the inputs of transaction spent at height.
-func sumInputs(transaction *btcutil.Tx, records []*recordstore.Record, height external.Height, params *chaincfg.Params) (uint64, error) {
+// sumInputs returns the value of records, which the inputs of transaction spent.
+func (b *PreparedBlock) sumInputs(transaction *rawblock.Transaction, records []*recordstore.Record, params *chaincfg.Params) (uint64, error) {
 	var sum uint64
+	height := b.delta.node.Height()
 	for index, record := range records {
-		outpoint := &transaction.MsgTx().TxIn[index].PreviousOutPoint
+		outpoint := &b.body.GetInputs(transaction)[index].Outpoint
 		if record == nil {
-			return 0, errkind.Invalidf("transaction %s spends %s, which is missing or already spent", transaction.Hash(), outpoint)
+			return 0, errkind.Invalidf("transaction %s spends %s, which is missing or already spent", transaction.Txid, outpoint)
 		}
 		if age := height - record.Height; record.Coinbase && age < external.Height(params.CoinbaseMaturity) {
 			return 0, errkind.Invalidf("transaction %s spends coinbase output %s after %d blocks, before its maturity of %d",
-				transaction.Hash(), outpoint, age, params.CoinbaseMaturity)
+				transaction.Txid, outpoint, age, params.CoinbaseMaturity)
 		}
 		if sum += record.Value; sum > btcutil.MaxSatoshi {
-			return 0, errkind.Invalidf("the inputs of transaction %s exceed the money supply", transaction.Hash())
+			return 0, errkind.Invalidf("the inputs of transaction %s exceed the money supply", transaction.Txid)
 		}
 	}
 	return sum, nil
-}
-
-// subtractOutputs returns what remains of available after the outputs of transaction.
-func subtractOutputs(transaction *btcutil.Tx, available uint64) (uint64, error) {
-	for vout, output := range transaction.MsgTx().TxOut {
-		if output.Value < 0 || uint64(output.Value) > available {
-			return 0, errkind.Invalidf("output %s:%d has value %d, expected 0 to %d satoshis", transaction.Hash(), vout, output.Value, available)
-		}
-		available -= uint64(output.Value)
-	}
-	return available, nil
 }
 
 // needsBIP30Lookups is false where BIP 34 makes coinbases unique. Any other repeated transaction

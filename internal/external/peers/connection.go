@@ -2,9 +2,12 @@ package peers
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"time"
@@ -60,7 +63,7 @@ func (c *connection) exchangeVersions(userAgent string) error {
 		return err
 	}
 	for hasVersion, hasVerAck := false, false; !hasVersion || !hasVerAck; {
-		message, _, err := c.readMessage()
+		message, err := c.readMessage()
 		if err != nil {
 			return err
 		}
@@ -80,15 +83,29 @@ func (c *connection) exchangeVersions(userAgent string) error {
 	return c.writeMessage(wire.NewMsgSendHeaders())
 }
 
-// readMessage returns the next message of a known type, and its payload.
-func (c *connection) readMessage() (wire.Message, []byte, error) {
+// encodedBlock is the payload of a block message.
+type encodedBlock []byte
+
+// readMessage returns the next message of a known type: an encodedBlock or a wire.Message.
+func (c *connection) readMessage() (any, error) {
 	if err := c.socket.SetReadDeadline(time.Now().Add(messageTimeout)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for {
-		message, payload, err := wire.ReadMessage(c.reader, wire.ProtocolVersion, c.network)
-		if !errors.Is(err, wire.ErrUnknownMessage) {
-			return message, payload, err
+		// | network, 4 | command, 12 | payload length, 4 | checksum, 4 |
+		header, err := c.reader.Peek(wire.MessageHeaderSize)
+		if err != nil {
+			return nil, err
+		}
+		network, command, length := binary.LittleEndian.Uint32(header), bytes.TrimRight(header[4:16], "\x00"), binary.LittleEndian.Uint32(header[16:])
+		if network == uint32(c.network) && string(command) == wire.CmdBlock && length <= wire.MaxBlockPayload {
+			// The checksum is not verified: the block's hash and Merkle root cover every byte.
+			message := make([]byte, wire.MessageHeaderSize+length)
+			_, err := io.ReadFull(c.reader, message)
+			return encodedBlock(message[wire.MessageHeaderSize:]), err
+		}
+		if message, _, err := wire.ReadMessage(c.reader, wire.ProtocolVersion, c.network); !errors.Is(err, wire.ErrUnknownMessage) {
+			return message, err
 		}
 	}
 }

@@ -48,8 +48,8 @@ type Handler interface {
 	// future. It returns errkind.ErrUnavailable if the first parent is unknown, and
 	// errkind.ErrInvalid to end the connection. Any other error ends Set.Run.
 	HandleHeaders(peer ID, headers []wire.BlockHeader) error
-	// HandleBlock receives an unchecked block and its encoding. It may block until ctx ends.
-	HandleBlock(ctx context.Context, peer ID, block *wire.MsgBlock, raw []byte)
+	// HandleBlock receives the unchecked encoding of a block. It may block until ctx ends.
+	HandleBlock(ctx context.Context, peer ID, raw []byte)
 	HandleNotFound(peer ID, hash chainhash.Hash)
 }
 

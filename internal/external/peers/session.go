@@ -68,17 +68,17 @@ func (s *session) setConnection(c *connection) {
 
 func (s *session) receiveMessages(ctx context.Context) error {
 	for {
-		message, payload, err := s.connection.readMessage()
+		message, err := s.connection.readMessage()
 		if err != nil {
 			return err
 		}
-		if err := s.handleMessage(ctx, message, payload); err != nil {
+		if err := s.handleMessage(ctx, message); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *session) handleMessage(ctx context.Context, message wire.Message, payload []byte) error {
+func (s *session) handleMessage(ctx context.Context, message any) error {
 	switch message := message.(type) {
 	case *wire.MsgHeaders:
 		return s.handleHeaders(message.Headers)
@@ -86,8 +86,8 @@ func (s *session) handleMessage(ctx context.Context, message wire.Message, paylo
 		if slices.ContainsFunc(message.InvList, func(item *wire.InvVect) bool { return item.Type == wire.InvTypeBlock }) {
 			s.requestHeaders()
 		}
-	case *wire.MsgBlock:
-		s.set.config.Handler.HandleBlock(ctx, s.peer.id, message, payload)
+	case encodedBlock:
+		s.set.config.Handler.HandleBlock(ctx, s.peer.id, message)
 	case *wire.MsgNotFound:
 		for _, item := range message.InvList {
 			s.set.config.Handler.HandleNotFound(s.peer.id, item.Hash)
