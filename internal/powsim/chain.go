@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -25,56 +24,6 @@ import (
 // outputCacheBlocks is the number of blocks whose parsed background outputs a node keeps.
 const outputCacheBlocks = 32
 
-// archive holds the history and every later block that a node has seen, on all branches.
-// A header is in tree only once its block is durable. Reads are safe beside one writer.
-type archive struct {
-	params        *chaincfg.Params
-	tree          *headertree.Tree
-	history, live *blockfile.File
-}
-
-func (a *archive) selectFile(hash chainhash.Hash) *blockfile.File {
-	if _, found := a.history.GetIndex(hash); found {
-		return a.history
-	}
-	return a.live
-}
-
-func (a *archive) readBlock(hash chainhash.Hash) (blockfile.Record, error) {
-	return a.selectFile(hash).ReadBlock(hash)
-}
-
-func (a *archive) readPrefix(node *headertree.Node) (mining.Prefix, error) {
-	if node.Height() == 0 {
-		return mining.Prefix{}, nil
-	}
-	raw, err := a.selectFile(node.Hash()).ReadPrefix(node.Hash())
-	if err != nil {
-		return mining.Prefix{}, err
-	}
-	return mining.ParsePrefix(raw)
-}
-
-func (a *archive) storeBlock(header wire.BlockHeader, record blockfile.Record) (*headertree.Node, error) {
-	parent, headers := a.tree.Get(header.PrevBlock), []wire.BlockHeader{header}
-	if parent == nil {
-		return nil, errkind.Unavailablef("parent block %s is unknown", header.PrevBlock)
-	}
-	if _, err := a.tree.VerifyHeaders(parent, headers); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(a.live.Append(record), a.live.Sync()); err != nil {
-		return nil, err
-	}
-	nodes, err := a.tree.AddHeaders(headers)
-	if err != nil {
-		return nil, err
-	}
-	return nodes[0], nil
-}
-
-func (a *archive) Close() error { return errors.Join(a.history.Close(), a.live.Close()) }
-
 // chain is a node's active branch and its ledger. It is not safe for concurrent use.
 type chain struct {
 	*archive
@@ -87,7 +36,7 @@ type chain struct {
 }
 
 // openChain resumes at the first stored block with the most work.
-func openChain(historyDirectory, directory string, seed uint64) (*chain, error) {
+func openChain(historyDirectory, directory, backgroundDirectory string, seed uint64) (*chain, error) {
 	history, err := openHistory(historyDirectory)
 	if err != nil {
 		return nil, err
@@ -97,7 +46,7 @@ func openChain(historyDirectory, directory string, seed uint64) (*chain, error) 
 		return nil, errors.Join(err, history.blocks.Close())
 	}
 	opened := &chain{
-		archive:     &archive{history.params, history.tree, history.blocks, live},
+		archive:     &archive{history.params, history.tree, history.blocks, live, backgroundDirectory},
 		tip:         history.tree.Genesis(),
 		ledger:      ledger.New(history.params),
 		random:      rand.New(rand.NewPCG(seed, uint64(live.CountBlocks()))),
@@ -155,7 +104,7 @@ func (c *chain) rebuildMempool(orphaned []*btcutil.Tx) (evicted []*btcutil.Tx) {
 
 // acceptBlock stores a new block of another node, and follows it if it has more work than the tip.
 func (c *chain) acceptBlock(header wire.BlockHeader, record blockfile.Record) error {
-	node, err := c.storeBlock(header, record)
+	node, err := c.storePrefix(header, record)
 	if err != nil || !node.HasMoreWork(c.tip) {
 		return err
 	}
@@ -227,10 +176,15 @@ func (c *chain) mineBlock(slot mining.Slot, settings Settings, dropOrphaned ledg
 	}
 	template := newTemplate(c.tip.Height()+1, submitted, background)
 	template.Nonce, template.DropOrphaned = c.random.Uint64(), dropOrphaned
-	node, err := c.storeBlock(mining.Assemble(c.params, template).Solve(c.tip.Hash(), slot))
+	header, record := mining.Assemble(c.params, template).Solve(c.tip.Hash(), slot)
+	if err := c.storeBackground(header.BlockHash(), background.Encoding); err != nil {
+		return err
+	}
+	node, err := c.storePrefix(header, record)
 	if err != nil {
 		return err
 	}
+	c.outputCache.Add(node, new(background.Created))
 	return c.switchTip(node)
 }
 
@@ -258,7 +212,7 @@ func newTemplate(height external.Height, submitted ledger.Selection, background 
 		RewardScript: ledger.FaucetTag.BuildOutputScript(),
 		Fees:         submitted.Fees,
 		Submitted:    submitted.Transactions,
-		Background:   background.Transactions,
+		Background:   background,
 	}
 }
 
@@ -274,10 +228,7 @@ func (c *chain) loadBackgroundOutputs(height external.Height) (*traffic.Outputs,
 	if err != nil {
 		return nil, err
 	}
-	outputs, err := mining.ParseBackgroundOutputs(record)
-	if err != nil {
-		return nil, errkind.Corruptf("block %s: %v", node.Hash(), err)
-	}
+	outputs := traffic.Encoding(record.Raw[record.PrefixLength:]).ListOutputs()
 	c.outputCache.Add(node, outputs)
 	return outputs, nil
 }

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	clusterFormatVersion = 1
+	// clusterFormatVersion covers the manifest and the background files.
+	clusterFormatVersion = 2
 	clusterManifestName  = "cluster.json"
 	defaultNodeCount     = 3
 	maxNodeCount         = 16

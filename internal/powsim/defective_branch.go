@@ -90,7 +90,7 @@ func (c *chain) buildDefectiveBranch(request DefectRequest) (*defectiveBranch, e
 	hash, height := c.tip.Hash(), c.tip.Height()
 	for _, slot := range slots {
 		height++
-		template := newTemplate(height, ledger.Selection{}, traffic.Batch{Transactions: transactions})
+		template := newTemplate(height, ledger.Selection{Transactions: transactions}, traffic.Batch{})
 		template.Nonce = c.random.Uint64()
 		header, record := mining.Assemble(c.params, template).Solve(hash, slot)
 		if request.Defect == NoBodies {
@@ -106,10 +106,13 @@ func (c *chain) buildDefectiveBranch(request DefectRequest) (*defectiveBranch, e
 // buildInvalidTransactions modifies a background transaction that is valid in the next block.
 func (c *chain) buildInvalidTransactions(defect Defect) ([]*btcutil.Tx, error) {
 	batch, err := c.generateTraffic(Settings{TransactionsPerBlock: 1}, mining.MaxTransactionWeight)
-	if err != nil || len(batch.Transactions) == 0 {
+	if err != nil || len(batch.Txids) == 0 {
 		return nil, cmp.Or(err, errkind.Unavailablef("the chain has no background output to spend"))
 	}
-	valid := batch.Transactions[0]
+	valid, err := btcutil.NewTxFromBytes(batch.Encoding)
+	if err != nil {
+		return nil, err
+	}
 	modified := valid.MsgTx().Copy()
 	transactions := []*btcutil.Tx{btcutil.NewTx(modified)}
 	switch defect {

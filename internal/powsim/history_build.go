@@ -235,7 +235,8 @@ func (b *historyBuilder) prepareBlock(height external.Height) func() *mining.Blo
 		return func() *mining.Block { return b.fundingBlocks[height-1] }
 	}
 	batch, payments := b.seeder.BuildBatch(height), b.paymentBlocks[height]
-	for _, transaction := range slices.Concat(batch.Transactions, payments.Transactions) {
+	b.history.UnspentOutputCount += batch.Growth
+	for _, transaction := range payments.Transactions {
 		b.history.UnspentOutputCount += len(transaction.MsgTx().TxOut) - len(transaction.MsgTx().TxIn)
 	}
 	return func() *mining.Block { return mining.Assemble(b.params, newTemplate(height, payments, batch)) }

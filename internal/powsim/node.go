@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -64,7 +65,11 @@ func RunNode(ctx context.Context, directory string, index int, logger *slog.Logg
 	}
 	defer lock.Close()
 	random := rand.New(rand.NewPCG(manifest.Seed, uint64(index)))
-	chain, err := openChain(manifest.HistoryDirectory, nodeDirectory, random.Uint64())
+	backgroundDirectory := filepath.Join(directory, backgroundDirectoryName)
+	if err := os.MkdirAll(backgroundDirectory, 0o750); err != nil {
+		return err
+	}
+	chain, err := openChain(manifest.HistoryDirectory, nodeDirectory, backgroundDirectory, random.Uint64())
 	if err != nil {
 		return err
 	}

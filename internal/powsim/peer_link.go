@@ -6,8 +6,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/btcsuite/btcd/blockchain"
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"golang.org/x/sync/errgroup"
@@ -171,8 +169,8 @@ func buildLocator(tip *headertree.Node) []*chainhash.Hash {
 	return locator
 }
 
-// downloadBlock checks the header, structure and Merkle root of a block that the node lacks.
-// For inputs and scripts the cluster's nodes trust each other.
+// downloadBlock checks the header of a block that the node lacks. For the body, the cluster's nodes
+// trust each other.
 func (l *link) downloadBlock(ctx context.Context, hash chainhash.Hash) error {
 	if l.node.archive.tree.Get(hash) != nil {
 		return nil
@@ -182,9 +180,6 @@ func (l *link) downloadBlock(ctx context.Context, hash chainhash.Hash) error {
 	}
 	block, raw, err := receiveReply[*wire.MsgBlock](ctx, l)
 	if err != nil {
-		return err
-	}
-	if err := blockchain.CheckBlockSanity(btcutil.NewBlock(block), l.node.archive.params.PowLimit, blockchain.NewMedianTime()); err != nil {
 		return err
 	}
 	prefix, err := mining.ParsePrefix(raw)

@@ -1,7 +1,6 @@
 package powsim
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -16,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/powsim/ledger"
+	"github.com/pinchain/pinchain/internal/powsim/mining"
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
@@ -200,14 +200,10 @@ func (s *session) loadData(item *wire.InvVect) (wire.Message, error) {
 		}
 	case kind == wire.InvTypeBlock:
 		raw, err := s.loadRawBlock(item.Hash)
-		if err != nil {
-			return nil, err
+		if err == nil && item.Type == wire.InvTypeBlock {
+			raw, err = mining.RemoveWitnesses(raw)
 		}
-		if item.Type == wire.InvTypeWitnessBlock {
-			return &rawBlockMessage{raw: raw}, nil
-		}
-		block := &wire.MsgBlock{}
-		return block, block.Deserialize(bytes.NewReader(raw))
+		return &rawBlockMessage{raw: raw}, err
 	}
 	return nil, errkind.ErrUnavailable
 }

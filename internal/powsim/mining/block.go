@@ -13,12 +13,12 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
-	btcmining "github.com/btcsuite/btcd/mining"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/merkle"
 	"github.com/pinchain/pinchain/internal/powsim/blockfile"
 	"github.com/pinchain/pinchain/internal/powsim/ledger"
 	"github.com/pinchain/pinchain/internal/powsim/traffic"
@@ -52,10 +52,11 @@ type coinbaseData struct {
 // Template is the content of a block.
 type Template struct {
 	Metadata
-	Height                external.Height
-	RewardScript          []byte
-	Fees                  int64
-	Submitted, Background []*btcutil.Tx
+	Height       external.Height
+	RewardScript []byte
+	Fees         int64
+	Submitted    []*btcutil.Tx
+	Background   traffic.Batch
 }
 
 // Block is an assembled block, which is not yet bound to a parent or a timestamp.
@@ -72,25 +73,36 @@ func Assemble(params *chaincfg.Params, template Template) *Block {
 	script, err := txscript.NewScriptBuilder().AddInt64(int64(template.Height)).AddData(data).Script()
 	assertEncoded(err)
 	reward := blockchain.CalcBlockSubsidy(int32(template.Height), params) + template.Fees
-	coinbase := btcutil.NewTx(&wire.MsgTx{
+	coinbase := &wire.MsgTx{
 		Version: 2,
 		TxIn:    []*wire.TxIn{wire.NewTxIn(&wire.OutPoint{Index: wire.MaxPrevOutIndex}, script, nil)},
 		TxOut:   []*wire.TxOut{wire.NewTxOut(reward, template.RewardScript)},
-	})
-	transactions := slices.Concat([]*btcutil.Tx{coinbase}, template.Submitted, template.Background)
-	btcmining.AddWitnessCommitment(coinbase, transactions)
-
-	block := &Block{Coinbase: coinbase, merkleRoot: blockchain.CalcMerkleRoot(transactions, false)}
-	buffer := bytes.NewBuffer(make([]byte, wire.MaxBlockHeaderPayload)) // Solve writes the header.
-	assertEncoded(wire.WriteVarInt(buffer, 0, uint64(len(transactions))))
-	for index, transaction := range transactions {
-		assertEncoded(transaction.MsgTx().Serialize(buffer))
-		if index == len(template.Submitted) {
-			block.record.PrefixLength = buffer.Len()
-		}
 	}
-	block.record.Raw = buffer.Bytes()
+	addWitnessCommitment(coinbase, template)
+
+	block := &Block{Coinbase: btcutil.NewTx(coinbase)}
+	buffer := bytes.NewBuffer(make([]byte, wire.MaxBlockHeaderPayload)) // Solve writes the header.
+	assertEncoded(wire.WriteVarInt(buffer, 0, uint64(1+len(template.Submitted)+len(template.Background.Txids))))
+	var txids []chainhash.Hash
+	for _, transaction := range slices.Concat([]*btcutil.Tx{block.Coinbase}, template.Submitted) {
+		assertEncoded(transaction.MsgTx().Serialize(buffer))
+		txids = append(txids, *transaction.Hash())
+	}
+	block.merkleRoot, _ = merkle.ComputeRoot(append(txids, template.Background.Txids...))
+	block.record = blockfile.Record{Raw: append(buffer.Bytes(), template.Background.Encoding...), PrefixLength: buffer.Len()}
 	return block
+}
+
+// addWitnessCommitment implements BIP 141, with a reserved value of zero. The coinbase's wtxid counts as zero too.
+func addWitnessCommitment(coinbase *wire.MsgTx, template Template) {
+	var zero chainhash.Hash
+	hashes := []chainhash.Hash{zero}
+	for _, transaction := range template.Submitted {
+		hashes = append(hashes, transaction.MsgTx().WitnessHash())
+	}
+	root, _ := merkle.ComputeRoot(template.Background.Encoding.AppendWitnessHashes(hashes))
+	coinbase.TxIn[0].Witness = wire.TxWitness{zero[:]}
+	coinbase.AddTxOut(wire.NewTxOut(0, slices.Concat(blockchain.WitnessMagicBytes, chainhash.DoubleHashB(slices.Concat(root[:], zero[:])))))
 }
 
 // Solve finds the proof of work of b as a child of parent, and returns the serialized block.
@@ -152,17 +164,19 @@ func ParsePrefix(raw []byte) (Prefix, error) {
 	return Prefix{data.Metadata, transactions, len(raw) - reader.Len()}, nil
 }
 
-// ParseBackgroundOutputs returns the outputs of the background transactions of record.
-func ParseBackgroundOutputs(record blockfile.Record) (*traffic.Outputs, error) {
-	var outputs traffic.Outputs
-	for reader := bytes.NewReader(record.Raw[record.PrefixLength:]); reader.Len() > 0; {
-		transaction, err := readTransaction(reader)
-		if err != nil {
-			return nil, err
-		}
-		outputs.AddTransaction(transaction)
+// RemoveWitnesses returns a serialized block of the simulator without its witnesses.
+func RemoveWitnesses(raw []byte) ([]byte, error) {
+	prefix, err := ParsePrefix(raw)
+	if err != nil {
+		return nil, err
 	}
-	return &outputs, nil
+	var transactions bytes.Buffer
+	coinbaseOffset := prefix.Length
+	for _, transaction := range prefix.Transactions {
+		assertEncoded(transaction.MsgTx().SerializeNoWitness(&transactions))
+		coinbaseOffset -= transaction.MsgTx().SerializeSize()
+	}
+	return traffic.Encoding(raw[prefix.Length:]).AppendWithoutWitnesses(slices.Concat(raw[:coinbaseOffset], transactions.Bytes())), nil
 }
 
 func readTransaction(reader *bytes.Reader) (*btcutil.Tx, error) {

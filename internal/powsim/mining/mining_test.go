@@ -13,7 +13,6 @@ import (
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
-	"github.com/pinchain/pinchain/internal/powsim/blockfile"
 	"github.com/pinchain/pinchain/internal/powsim/ledger"
 )
 
@@ -52,7 +51,7 @@ func TestPlanBranchRefusesTimestampsThatPeersWouldReject(t *testing.T) {
 
 func FuzzParseBlock(f *testing.F) {
 	transactions := []*btcutil.Tx{btcutil.NewTx(&wire.MsgTx{TxIn: []*wire.TxIn{{}}, TxOut: []*wire.TxOut{{Value: 1}}})}
-	template := Template{Metadata: Metadata{Nonce: 5, DropOrphaned: ledger.Payments}, Height: 300, Submitted: transactions, Background: transactions}
+	template := Template{Metadata: Metadata{Nonce: 5, DropOrphaned: ledger.Payments}, Height: 300, Submitted: transactions}
 	params := &chaincfg.RegressionNetParams
 	_, record := Assemble(params, template).Solve(*params.GenesisHash, Slot{startTime, params.PowLimitBits})
 	prefix, err := ParsePrefix(record.Raw)
@@ -62,11 +61,7 @@ func FuzzParseBlock(f *testing.F) {
 
 	f.Add(record.Raw)
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		prefix, err := ParsePrefix(raw)
-		if err == nil {
-			_, err = ParseBackgroundOutputs(blockfile.Record{Raw: raw, PrefixLength: prefix.Length})
-		}
-		if err != nil {
+		if _, err := ParsePrefix(raw); err != nil {
 			require.ErrorIs(t, err, errkind.ErrInvalid)
 		}
 	})

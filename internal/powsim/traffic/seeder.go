@@ -70,15 +70,15 @@ func (s *Seeder) BuildBatch(height external.Height) Batch {
 		random:      s.random,
 		loadOutputs: func(height external.Height) (*Outputs, error) { return s.pending[height], nil },
 	}
-	for s.missingCount > 0 && len(builder.Transactions) < MaxTransactionsPerBlock {
+	for s.missingCount > 0 && len(builder.Txids) < MaxTransactionsPerBlock {
 		s.addTransaction(&builder)
 	}
 	for spentHeight := s.cursors[0].Height; spentHeight < builder.Cursors[0].Height; spentHeight++ {
 		delete(s.pending, spentHeight)
 	}
 	if s.unfundedCount > 0 {
-		s.pending[height] = &Outputs{builder.created[0]}
-		s.unfundedCount -= len(builder.created[0])
+		s.pending[height] = &Outputs{builder.Created[0]}
+		s.unfundedCount -= len(builder.Created[0])
 	}
 	s.cursors = builder.Cursors
 	return builder.Batch

@@ -3,13 +3,15 @@ package traffic
 import (
 	"math/rand/v2"
 
-	"github.com/btcsuite/btcd/blockchain"
-
 	"github.com/pinchain/pinchain/internal/external"
 )
 
-// maxPairWeight bounds the weight of a shape and its reverse.
-const maxPairWeight = 3300
+const (
+	// maxPairWeight bounds the weight of a shape and its reverse.
+	maxPairWeight = 3300
+	// reservedTransactionBytes is a little above the mean size of the default shapes.
+	reservedTransactionBytes = 210
+)
 
 // Request describes the block for which Generate creates transactions.
 type Request struct {
@@ -34,7 +36,7 @@ func Generate(request Request) (Batch, error) {
 	shapes := shapeSets[request.Shapes]
 	builder := steadyBuilder{queues: queueSets[request.SpendAge], batchBuilder: batchBuilder{
 		addressReuse: request.AddressReuse,
-		Batch:        Batch{Cursors: request.ParentCursors},
+		Batch:        Batch{Cursors: request.ParentCursors, Encoding: make(Encoding, 0, request.TransactionCount*reservedTransactionBytes)},
 		height:       request.Height,
 		random:       request.Random,
 		loadOutputs:  request.LoadOutputs,
@@ -61,11 +63,10 @@ type steadyBuilder struct {
 	queues []int
 	// inputQueue and outputQueue are indexes into queues.
 	inputQueue, outputQueue int
-	weight                  int64
 }
 
 func (b *steadyBuilder) addShape(next shape) error {
-	var inputs []Coin
+	inputs := make([]Coin, 0, maxOutputCount)
 	for emptyCount := 0; len(inputs) < next.inputCount; b.inputQueue = (b.inputQueue + 1) % len(b.queues) {
 		coin, err := b.takeCoin(b.queues[b.inputQueue])
 		if err != nil {
@@ -77,11 +78,10 @@ func (b *steadyBuilder) addShape(next shape) error {
 			return nil // The chain forked below its first background transaction.
 		}
 	}
-	queues := make([]int, next.outputCount)
+	queues := make([]int, next.outputCount, maxOutputCount)
 	for index := range queues {
 		queues[index], b.outputQueue = b.queues[b.outputQueue], (b.outputQueue+1)%len(b.queues)
 	}
 	b.addTransaction(inputs, queues)
-	b.weight += blockchain.GetTransactionWeight(b.Transactions[len(b.Transactions)-1])
 	return nil
 }

@@ -21,9 +21,10 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"github.com/pinchain/pinchain/internal/external"
 )
@@ -34,8 +35,9 @@ const (
 	// MaxTransactionsPerBlock is the number of background transactions in a full block.
 	MaxTransactionsPerBlock = 4000
 
-	queueBits      = 2
-	maxOutputCount = 8
+	outputScriptBytes = 34
+	queueBits         = 2
+	maxOutputCount    = 8
 	// addressRankShift is the position of the address rank in the lock time.
 	addressRankShift = queueBits * maxOutputCount
 )
@@ -61,23 +63,19 @@ func (t Tag) BuildWitness() wire.TxWitness {
 
 // BuildOutputScript returns the output script of t.
 func (t Tag) BuildOutputScript() []byte {
+	return t.appendOutputScript(make([]byte, 0, outputScriptBytes))
+}
+
+func (t Tag) appendOutputScript(buffer []byte) []byte {
 	witnessScript := t.buildWitnessScript()
 	hash := sha256.Sum256(witnessScript[:])
-	return append([]byte{txscript.OP_0, txscript.OP_DATA_32}, hash[:]...)
+	return append(append(buffer, txscript.OP_0, txscript.OP_DATA_32), hash[:]...)
 }
 
 func (t Tag) buildWitnessScript() [9]byte {
 	script := [9]byte{txscript.OP_DATA_8}
 	binary.LittleEndian.PutUint64(script[1:], uint64(t))
 	return script
-}
-
-func deriveTag(message *wire.MsgTx, outputIndex int) Tag {
-	if rank := message.LockTime >> addressRankShift; rank != 0 && outputIndex == 0 {
-		return Tag(rank)<<1 | 1
-	}
-	firstInput := message.TxIn[0].PreviousOutPoint
-	return Tag(binary.LittleEndian.Uint64(firstInput.Hash[:])+uint64(firstInput.Index)<<16+uint64(outputIndex)<<1) | 1
 }
 
 // Coin is an output with the script of Tag.
@@ -90,23 +88,21 @@ type Coin struct {
 // Outputs holds one block's background outputs by queue.
 type Outputs [QueueCount][]Coin
 
-// AddTransaction appends the outputs of a background transaction.
-func (o *Outputs) AddTransaction(transaction *btcutil.Tx) {
-	message := transaction.MsgTx()
-	for index, output := range message.TxOut {
-		queue := message.LockTime >> (queueBits * index) % QueueCount
-		o[queue] = append(o[queue], Coin{
-			Outpoint: wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(index)},
-			Value:    output.Value,
-			Tag:      deriveTag(message, index),
-		})
+func (o *Outputs) addTransaction(txid chainhash.Hash, added *transaction) {
+	for vout, value := range added.values {
+		queue := added.lockTime >> (queueBits * vout) % QueueCount
+		o[queue] = append(o[queue], Coin{wire.OutPoint{Hash: txid, Index: uint32(vout)}, value, added.deriveTag(vout)})
 	}
 }
 
 // Batch is the background traffic of one block.
 type Batch struct {
-	Transactions []*btcutil.Tx
-	Cursors      Cursors
+	Encoding Encoding
+	Txids    []chainhash.Hash
+	Created  Outputs
+	// Growth is the number of outputs less the number of inputs.
+	Growth  int
+	Cursors Cursors
 }
 
 // batchBuilder builds the Batch at height.
@@ -115,7 +111,7 @@ type batchBuilder struct {
 	height      external.Height
 	random      *rand.Rand
 	loadOutputs func(external.Height) (*Outputs, error)
-	created     Outputs
+	weight      int64
 	// addressReuse is Profile.AddressReuse.
 	addressReuse float64
 }
@@ -124,7 +120,7 @@ type batchBuilder struct {
 // if the queue is empty.
 func (b *batchBuilder) takeCoin(queue int) (*Coin, error) {
 	for cursor := &b.Cursors[queue]; ; *cursor = (Cursor{Height: cursor.Height + 1}) {
-		outputs := &b.created
+		outputs := &b.Created
 		if cursor.Height < b.height {
 			var err error
 			if outputs, err = b.loadOutputs(cursor.Height); err != nil {
@@ -144,15 +140,14 @@ func (b *batchBuilder) takeCoin(queue int) (*Coin, error) {
 // addTransaction spends inputs into one output for each element of queues. It pays no fee, so the
 // background value never runs out.
 func (b *batchBuilder) addTransaction(inputs []Coin, queues []int) {
-	message := &wire.MsgTx{Version: 2, TxOut: make([]*wire.TxOut, 0, len(queues))}
+	added := transaction{inputs: inputs, values: make([]int64, 0, maxOutputCount)}
 	var remainingValue int64
 	for _, coin := range inputs {
-		message.AddTxIn(wire.NewTxIn(&coin.Outpoint, nil, coin.Tag.BuildWitness()))
 		remainingValue += coin.Value
 	}
 	if b.addressReuse > 0 && b.random.Float64() < b.addressReuse {
 		// A log-uniform rank approximates a Zipf distribution with exponent 1.
-		message.LockTime = uint32(math.Pow(math.MaxUint16, b.random.Float64())) << addressRankShift
+		added.lockTime = uint32(math.Pow(math.MaxUint16, b.random.Float64())) << addressRankShift
 	}
 	for index, queue := range queues {
 		value := remainingValue
@@ -161,10 +156,13 @@ func (b *batchBuilder) addTransaction(inputs []Coin, queues []int) {
 			value = mean/2 + b.random.Int64N(mean+1)
 		}
 		remainingValue -= value
-		message.AddTxOut(wire.NewTxOut(value, deriveTag(message, index).BuildOutputScript()))
-		message.LockTime |= uint32(queue) << (queueBits * index)
+		added.values = append(added.values, value)
+		added.lockTime |= uint32(queue) << (queueBits * index)
 	}
-	transaction := btcutil.NewTx(message)
-	b.Transactions = append(b.Transactions, transaction)
-	b.created.AddTransaction(transaction)
+	start := len(b.Encoding)
+	b.Encoding = b.Encoding.appendTransaction(&added)
+	encoded := b.Encoding[start:].getFirstTransaction()
+	txid := encoded.computeTxid()
+	b.Created.addTransaction(txid, &added)
+	b.Txids, b.Growth, b.weight = append(b.Txids, txid), b.Growth+len(queues)-len(inputs), b.weight+encoded.getWeight()
 }

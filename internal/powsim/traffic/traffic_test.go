@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
 
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/propertytest"
@@ -41,9 +44,15 @@ func newSeededModel(t require.TestingT, outputCount int, seed uint64) *model {
 }
 
 func (m *model) applyBatch(batch Batch, maxWeight int64) {
-	var outputs Outputs
+	require.Equal(m.t, &batch.Created, batch.Encoding.ListOutputs())
+	require.True(m.t, bytes.Equal(batch.Encoding, AppendUnpacked(nil, batch.Encoding.Pack())))
 	var weight int64
-	for _, transaction := range batch.Transactions {
+	var withoutWitnesses bytes.Buffer
+	witnessHashes, previousCount := batch.Encoding.AppendWitnessHashes(nil), len(m.unspent)
+	for position, transaction := range m.decodeBatch(batch) {
+		require.Equal(m.t, *transaction.Hash(), batch.Txids[position])
+		require.Equal(m.t, *transaction.WitnessHash(), witnessHashes[position])
+		require.NoError(m.t, transaction.MsgTx().SerializeNoWitness(&withoutWitnesses))
 		var fee int64
 		for _, input := range transaction.MsgTx().TxIn {
 			spent := m.unspent[input.PreviousOutPoint]
@@ -60,20 +69,30 @@ func (m *model) applyBatch(batch Batch, maxWeight int64) {
 		require.Zero(m.t, fee)
 		weight += blockchain.GetTransactionWeight(transaction)
 		m.heights[*transaction.Hash()] = len(m.blocks)
-		outputs.AddTransaction(transaction)
 	}
 	require.LessOrEqual(m.t, weight, maxWeight)
-	m.blocks, m.cursors = append(m.blocks, &outputs), batch.Cursors
+	require.Equal(m.t, batch.Growth, len(m.unspent)-previousCount)
+	require.True(m.t, bytes.Equal(withoutWitnesses.Bytes(), batch.Encoding.AppendWithoutWitnesses(nil)))
+	m.blocks, m.cursors = append(m.blocks, &batch.Created), batch.Cursors
 }
 
-func (m *model) generateBatch(transactionCount int, maxWeight int64) Batch {
+func (m *model) decodeBatch(batch Batch) (transactions []*btcutil.Tx) {
+	for reader := bytes.NewReader(batch.Encoding); reader.Len() > 0; {
+		var message wire.MsgTx
+		require.NoError(m.t, message.Deserialize(reader))
+		transactions = append(transactions, btcutil.NewTx(&message))
+	}
+	return transactions
+}
+
+func (m *model) generateBatch(transactionCount int, maxWeight int64) []*btcutil.Tx {
 	batch, err := Generate(Request{
 		Height: external.Height(len(m.blocks)), ParentCursors: m.cursors, TransactionCount: transactionCount, MaxWeight: maxWeight, Random: m.random,
 		Profile: m.profile, LoadOutputs: func(height external.Height) (*Outputs, error) { return m.blocks[height], nil },
 	})
 	require.NoError(m.t, err)
 	m.applyBatch(batch, maxWeight)
-	return batch
+	return m.decodeBatch(batch)
 }
 
 func TestUnspentSetKeepsItsSize(t *testing.T) {
@@ -81,7 +100,7 @@ func TestUnspentSetKeepsItsSize(t *testing.T) {
 		outputCount := rapid.IntRange(0, 200).Draw(t, "outputCount")
 		m := newSeededModel(t, outputCount, rapid.Uint64().Draw(t, "seed"))
 		for _, transactionCount := range rapid.SliceOfN(rapid.IntRange(0, 60), 1, 6).Draw(t, "transactionCounts") {
-			require.Len(t, m.generateBatch(transactionCount, blockchain.MaxBlockWeight).Transactions, transactionCount)
+			require.Len(t, m.generateBatch(transactionCount, blockchain.MaxBlockWeight), transactionCount)
 			m.generateBatch(transactionCount, rapid.Int64Range(0, 3*maxPairWeight).Draw(t, "maxWeight"))
 			require.Len(t, m.unspent, max(outputCount, minOutputCount))
 		}
@@ -93,10 +112,10 @@ func TestFullBlockSpendsOldAndRecentOutputs(t *testing.T) {
 	seededHeight := len(m.blocks)
 	m.generateBatch(MaxTransactionsPerBlock, blockchain.MaxBlockWeight)
 	batch := m.generateBatch(MaxTransactionsPerBlock, blockchain.MaxBlockWeight)
-	require.Len(t, batch.Transactions, MaxTransactionsPerBlock)
+	require.Len(t, batch, MaxTransactionsPerBlock)
 
 	var seededCount, previousBlockCount, sameBlockCount int
-	for _, transaction := range batch.Transactions {
+	for _, transaction := range batch {
 		for _, input := range transaction.MsgTx().TxIn {
 			switch m.heights[input.PreviousOutPoint.Hash] {
 			case seededHeight + 1:
@@ -122,7 +141,7 @@ func TestProfileSelectsShapesSpendAgeAndAddressReuse(t *testing.T) {
 		m := newSeededModel(t, 16_000, 1)
 		m.profile = Profile{Shapes: "wide", SpendAge: spendAge, AddressReuse: 1}
 		seededHeight, scripts := len(m.blocks), make(map[string]bool)
-		for _, transaction := range m.generateBatch(2000, blockchain.MaxBlockWeight).Transactions {
+		for _, transaction := range m.generateBatch(2000, blockchain.MaxBlockWeight) {
 			message := transaction.MsgTx()
 			require.Equal(t, 1+maxOutputCount, len(message.TxIn)+len(message.TxOut))
 			scripts[string(message.TxOut[0].PkScript)] = true
