@@ -187,18 +187,19 @@ func (r *faultRun) replacePayments(ctx context.Context, payments []*btcutil.Tx) 
 	return nil
 }
 
-// countOrphanedCredits gives a lower bound: it tries only the oldest outputs, and skips a failed lookup.
+// countOrphanedCredits gives a lower bound: it tries an evenly spaced sample, and skips a failed lookup.
 func (r *faultRun) countOrphanedCredits(ctx context.Context, node *client.Client, payments []*btcutil.Tx) {
 	var outpoints []wire.OutPoint
 	for _, payment := range payments {
-		for index := range min(len(payment.MsgTx().TxOut), maxCreditLookups-len(outpoints)) {
+		for index := range payment.MsgTx().TxOut {
 			outpoints = append(outpoints, wire.OutPoint{Hash: *payment.Hash(), Index: uint32(index)})
 		}
 	}
 	reader := lend.NewReader(node, r.Dataset.Deployment)
 	r.addEvidence(orphanedCreditCount, 0)
-	for _, outpoint := range outpoints {
-		_, err := reader.GetDeposit(ctx, outpoint)
+	sampleCount := min(len(outpoints), maxCreditLookups)
+	for sample := range sampleCount {
+		_, err := reader.GetDeposit(ctx, outpoints[sample*len(outpoints)/sampleCount])
 		r.countIf(orphanedCreditCount, err == nil)
 	}
 }
