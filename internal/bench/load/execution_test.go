@@ -1,13 +1,14 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"flag"
 	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"time"
@@ -22,60 +23,62 @@ import (
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/external/outputindex"
+	"github.com/pinchain/pinchain/internal/external/rawblock"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 var datasetDirectory = flag.String("dataset", "", "directory that keeps the dataset of BenchmarkExecuteMission between runs")
 
-// mapView answers from a hash table of a dataset's deposits and sampled outputs.
-type mapView struct {
-	// View is nil: the load makes no other query.
-	external.View
-	pin     external.BlockRef
-	outputs map[external.OutputID]external.Output
+// indexViews serves the views of a real output index.
+type indexViews struct {
+	index   *outputindex.Index
+	headers *headertree.Tree
 }
 
-func newMapView(data *dataset.Dataset, pin external.BlockRef) *mapView {
-	view := &mapView{pin: pin, outputs: make(map[external.OutputID]external.Output)}
-	addOutput := func(outpoint wire.OutPoint, output wire.TxOut) {
-		id := external.NewOutputID(outpoint)
-		view.outputs[id] = external.Output{
-			ID: id, Status: external.StatusUnspent, Value: uint64(output.Value), ScriptHash: sha256.Sum256(output.PkScript),
-			Height: 1, Confirmations: pin.CountConfirmations(1),
-		}
+// indexHistory indexes the external history of data, unless an earlier run has.
+func indexHistory(b *testing.B, data *dataset.Dataset, network *protocol.Network) indexViews {
+	history, err := powsim.LoadHistory(data.Directory().HistoryDirectory())
+	require.NoError(b, err)
+	blocks, err := powsim.OpenHistoryBlocks(data.Directory().HistoryDirectory())
+	require.NoError(b, err)
+	defer blocks.Close()
+	readBlock := func(height external.Height) []byte {
+		stored, err := blocks.ReadBlock(history.BlockAt(height).Hash)
+		require.NoError(b, err)
+		return stored.Raw
 	}
-	for index := range data.UnspentSample.Len() {
-		addOutput(data.UnspentSample.Get(index), wire.TxOut{Value: 1})
+	headers := headertree.New(network.ExternalParams)
+	for height := range data.HistoryTip.Height {
+		var header wire.BlockHeader
+		require.NoError(b, header.Deserialize(bytes.NewReader(readBlock(height+1))))
+		_, err := headers.AddHeaders([]wire.BlockHeader{header})
+		require.NoError(b, err)
 	}
-	for _, position := range append(data.Positions, dataset.Position{Deposits: data.Claimable}) {
-		for index, payment := range data.BuildPayments(position.Deposits) {
-			addOutput(position.Deposits[index].Outpoint, payment)
-		}
+	index, err := outputindex.Open(outputindex.Config{
+		Directory: filepath.Join(string(data.Directory()), "index"), SpentWindow: network.External.SpentWindow,
+		Params: network.ExternalParams, Headers: headers, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, index.Close()) })
+	tip := headers.Get(data.HistoryTip.Hash)
+	for height := index.FindConnectedAncestor(tip).Height() + 1; height <= tip.Height(); height++ {
+		block, err := rawblock.Parse(readBlock(height))
+		require.NoError(b, err)
+		require.NoError(b, index.ConnectBlock(outputindex.PrepareBlock(tip.Ancestor(height), block), outputindex.Certified))
 	}
-	return view
+	index.WaitForFlush()
+	return indexViews{index, headers}
 }
 
-func (v *mapView) WaitView(context.Context, chainhash.Hash) (external.View, error) { return v, nil }
-func (v *mapView) GetView(chainhash.Hash) (external.View, error)                   { return v, nil }
-func (v *mapView) GetHeader(external.Height) (wire.BlockHeader, bool) {
-	return wire.BlockHeader{}, true
-}
-func (v *mapView) Pin() external.BlockRef { return v.pin }
-func (v *mapView) Release()               {}
-
-func (v *mapView) GetOutput(outpoint wire.OutPoint) (external.Output, error) {
-	return v.outputs[external.NewOutputID(outpoint)], nil
+func (v indexViews) WaitView(_ context.Context, pinHash chainhash.Hash) (external.View, error) {
+	return v.GetView(pinHash)
 }
 
-func (v *mapView) GetConfirmations(txid chainhash.Hash) (uint32, error) {
-	return v.outputs[external.NewOutputID(wire.OutPoint{Hash: txid})].Confirmations, nil
-}
-
-func (v *mapView) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
-	for index, id := range ids {
-		outputs[index] = v.outputs[id]
-	}
-	return nil
+func (v indexViews) GetView(pinHash chainhash.Hash) (external.View, error) {
+	return v.index.GetView(v.headers.Get(pinHash))
 }
 
 // payloadSource signs consecutive payloads with the transactions of plans.
@@ -120,14 +123,14 @@ func BenchmarkExecuteMission(b *testing.B) {
 	logger := slog.New(slog.DiscardHandler)
 	mission, err := scenario.ReadFile("../../../scenarios/mission.toml", scenario.Overrides{})
 	require.NoError(b, err)
-	mission.Dataset.UnspentOutputCount, mission.Duration.Duration = 400_000, time.Hour
+	mission.Dataset.UnspentOutputCount, mission.Duration.Duration = 4_000_000, time.Hour
 	data, err := dataset.Open(b.Context(), cmp.Or(*datasetDirectory, b.TempDir()), dataset.Config{Dataset: mission.Dataset, ValidatorCount: 1}, logger)
 	require.NoError(b, err)
 	network, err := protocol.LoadNetwork(data.Directory().GenesisPath())
 	require.NoError(b, err)
 	config := execution.Config{
 		Network: network, Directory: b.TempDir(), Logger: logger,
-		Transactions: execution.NewTransactionCache(network), Views: newMapView(data, network.External.Pin()),
+		Transactions: execution.NewTransactionCache(network), Views: indexHistory(b, data, network),
 	}
 	source := payloadSource{
 		parent: network.GenesisPayload(),
