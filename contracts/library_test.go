@@ -160,6 +160,30 @@ func TestSumStoredSpendableClassifiesEverySubset(t *testing.T) {
 	}
 }
 
+// The loops are unrolled, so each count and each position take a different path.
+func TestSumStoredSpendableReadsEveryPosition(t *testing.T) {
+	const maxCount = 12
+	f := newFixture(t)
+	var outputs []*wire.TxOut
+	for index := range maxCount {
+		outputs = append(outputs, externaltest.NewOutput(1<<index))
+	}
+	payment := f.External.NewPayment(f.Pin, outputs...)
+	f.MineBlocks(1, payment)
+	var unspentIDs [][32]byte
+	for count := 1; count <= maxCount; count++ {
+		unspentIDs = append(unspentIDs, external.NewOutputID(externaltest.GetOutpoint(payment, count-1)))
+		for absentIndex := range count + 1 {
+			ids, expectedMask := slices.Clone(unspentIDs), uint64(0)
+			if absentIndex < count {
+				ids[absentIndex], expectedMask = [32]byte{1}, 1<<absentIndex
+			}
+			sum := readLibrary(t, f, library.PackSumStoredSpendable(ids, common.Big1), library.UnpackSumStoredSpendable)
+			require.Equal(t, []uint64{1<<count - 1 - expectedMask, expectedMask}, []uint64{sum.Value.Uint64(), sum.Mask.Uint64()})
+		}
+	}
+}
+
 func TestSpendStateOutlastsTheSpentWindow(t *testing.T) {
 	const unspent, spent, orphaned = 0, 1, 2
 	f := newFixture(t)

@@ -46,7 +46,7 @@ contract QueryProbe {
     }
 
     function _queryOutput(bytes32 txid, uint32 vout) private view returns (bytes32 summary, bytes32 scriptHash) {
-        IExternalChain.Output memory output = EXTERNAL_CHAIN.getOutput(txid, vout);
+        IExternalChain.Output memory output = ExternalChain.getOutput(txid, vout);
         bytes32 expectedId;
         if (output.status != IExternalChain.Status.ABSENT) expectedId = bytes28(txid) | bytes32(uint256(vout));
         require(output.outputId == expectedId, InconsistentAnswer(txid));

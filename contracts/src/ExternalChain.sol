@@ -6,7 +6,7 @@ import {Bytes} from "@openzeppelin/contracts/utils/Bytes.sol";
 import {OutputBatch, OutputBatches, UnspentBatch} from "./ExternalBatches.sol";
 import {EXTERNAL_CHAIN, IExternalChain} from "./IExternalChain.sol";
 
-/// @notice Typed batch queries, permanent spent answers and Merkle proofs. For single queries,
+/// @notice Typed batch queries, permanent spent answers and Merkle proofs. For other queries,
 /// call `EXTERNAL_CHAIN` directly.
 /// @dev No function builds an `outputId` from a txid: an id omits 4 bytes of the txid, so 2^32
 /// txids would name one output. Take it from `getOutput` or `observeOutput`, which compare all 32.
@@ -43,10 +43,29 @@ library ExternalChain {
     uint256 private constant INNER_NODE_BYTES = 64;
     uint256 private constant HEADER_MERKLE_ROOT_OFFSET = 36;
     uint256 private constant OUTPOINT_BYTES = 36;
+    /// @dev The size of an `IExternalChain.Output`.
+    uint256 private constant OUTPUT_BYTES = 256;
 
     error OutputNotObservable(IExternalChain.Status status);
     error AmbiguousTransactionLength();
     error InvalidMerkleProof();
+
+    /// @notice `EXTERNAL_CHAIN.getOutput`, without the compiler's validation and copy of each field.
+    function getOutput(bytes32 txid, uint32 vout) internal view returns (IExternalChain.Output memory output) {
+        (address precompile, bytes4 selector) = (address(EXTERNAL_CHAIN), IExternalChain.getOutput.selector);
+        uint256 voutWord = vout;
+        assembly ("memory-safe") {
+            // The reply has the layout of a memory struct, and overwrites the input.
+            mstore(output, selector)
+            mstore(add(output, 4), txid)
+            mstore(add(output, 36), voutWord)
+            let isSuccessful := staticcall(gas(), precompile, output, 68, output, OUTPUT_BYTES)
+            if iszero(and(isSuccessful, eq(returndatasize(), OUTPUT_BYTES))) {
+                returndatacopy(mload(0x40), 0, returndatasize())
+                revert(mload(0x40), returndatasize())
+            }
+        }
+    }
 
     /// @notice `getOutputById` for each of `outputIds`, in one call.
     function getOutputsById(bytes32[] memory outputIds) internal view returns (OutputBatch memory) {
@@ -85,10 +104,26 @@ library ExternalChain {
             mstore(add(buffer, 4), 32)
             mstore(add(buffer, 36), idCount)
             let slot := storedIds.slot
-            let end := add(add(buffer, 68), shl(5, idCount))
-            for { let cursor := add(buffer, 68) } lt(cursor, end) { cursor := add(cursor, 32) } {
+            let cursor := add(buffer, 68)
+            let end := add(cursor, shl(5, idCount))
+            // One and two ids as the count requires, then four in each iteration.
+            if and(idCount, 1) {
                 mstore(cursor, sload(slot))
+                cursor := add(cursor, 32)
                 slot := add(slot, 1)
+            }
+            if and(idCount, 2) {
+                mstore(cursor, sload(slot))
+                mstore(add(cursor, 32), sload(add(slot, 1)))
+                cursor := add(cursor, 64)
+                slot := add(slot, 2)
+            }
+            for {} lt(cursor, end) { cursor := add(cursor, 128) } {
+                mstore(cursor, sload(slot))
+                mstore(add(cursor, 32), sload(add(slot, 1)))
+                mstore(add(cursor, 64), sload(add(slot, 2)))
+                mstore(add(cursor, 96), sload(add(slot, 3)))
+                slot := add(slot, 4)
             }
             if iszero(staticcall(gas(), precompile, buffer, sub(end, buffer), 0, 0)) {
                 returndatacopy(buffer, 0, returndatasize())

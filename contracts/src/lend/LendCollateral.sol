@@ -23,11 +23,19 @@ abstract contract LendCollateral is LendDebt {
 
     /// @notice `checkCollateral` for each of `accounts`, with one summary event.
     function auditPositions(address[] calldata accounts) external {
-        uint64[] memory collaterals = new uint64[](accounts.length);
+        // The event's data is built in place, where `emit` would copy each element: | offset | length | collaterals |
+        uint256[] memory words = new uint256[](2 + accounts.length);
+        (words[0], words[1]) = (32, accounts.length);
         for (uint256 index; index < accounts.length; ++index) {
-            collaterals[index] = _recheckCollateral(accounts[index]);
+            uint256 collateral = _recheckCollateral(accounts[index]);
+            assembly ("memory-safe") {
+                mstore(add(add(words, 96), shl(5, index)), collateral)
+            }
         }
-        emit PositionsAudited(collaterals);
+        bytes32 topic = PositionsAudited.selector;
+        assembly ("memory-safe") {
+            log1(add(words, 32), shl(5, mload(words)), topic)
+        }
     }
 
     function _recheckCollateral(address account) internal returns (uint64) {

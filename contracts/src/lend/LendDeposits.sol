@@ -4,7 +4,8 @@ pragma solidity ^0.8.28;
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
 import {OutputBatches} from "../ExternalBatches.sol";
-import {EXTERNAL_CHAIN, IExternalChain} from "../IExternalChain.sol";
+import {ExternalChain} from "../ExternalChain.sol";
+import {IExternalChain} from "../IExternalChain.sol";
 import {LendCollateral} from "./LendCollateral.sol";
 import {DepositState, DepositView, MAX_POSITION_DEPOSITS, MIN_CONFIRMATIONS} from "./LendTypes.sol";
 
@@ -32,7 +33,7 @@ abstract contract LendDeposits is LendCollateral {
     function claimDeposit(address account, uint8 keyVersion, bytes32 txid, uint32 vout) external whenNotPaused {
         require(account != address(0), ZeroAccount());
         _requireFreshPin();
-        IExternalChain.Output memory output = EXTERNAL_CHAIN.getOutput(txid, vout);
+        IExternalChain.Output memory output = ExternalChain.getOutput(txid, vout);
         require(output.status != IExternalChain.Status.ABSENT, OutputNotFound(txid, vout));
         _requireClaimable(output, account, keyVersion);
         _admitDeposit(account, output.outputId, output.value);
