@@ -13,8 +13,6 @@ func newTable(command *cobra.Command) *tabwriter.Writer {
 
 func requireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {
-		if err := command.MarkFlagRequired(name); err != nil {
-			panic(err)
-		}
+		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 }

@@ -85,6 +85,7 @@ func printDevnet(output io.Writer, network *devnet.LendingNetwork) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "\nChain ID\t%d\nGenesis\t%s\nDolmen Lend\t%s\nLoan token\t%s\n",
 		devnet.ChainID, network.Directory.GenesisPath(), network.Deployment.Lend, network.Deployment.Token)
+	fmt.Fprintf(table, "Dashboard\t%s\n", network.Validators[0].RPCURL)
 	fmt.Fprint(table, "\nProcess\tEndpoint\tPID\n")
 	for index, validator := range network.Validators {
 		fmt.Fprintf(table, "%s\t%s\t%d\n", layout.ValidatorName(index), validator.RPCURL, validator.Process.PID())

@@ -94,8 +94,12 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus) error {
 	}
 	printRow("State", "%s", state)
 	printRow("Network", "chain ID %d, genesis hash %s", status.ChainID, status.GenesisHash)
-	printRow("Validator", "index %d of %d", status.ValidatorIndex, status.ValidatorCount)
-	printRow("Peers", "%d of %d validators, %d external", status.ValidatorPeerCount, status.ValidatorCount-1, status.ExternalPeerCount)
+	otherValidatorCount := status.ValidatorCount
+	if status.ValidatorIndex >= 0 {
+		printRow("Validator", "index %d of %d", status.ValidatorIndex, status.ValidatorCount)
+		otherValidatorCount--
+	}
+	printRow("Peers", "%d of %d validators, %d external", status.ValidatorPeerCount, otherValidatorCount, status.ExternalPeerCount)
 	printRow("Blocks", "finalized %d, executed %d, certified %d", status.OrderedHeight, status.ExecutedHeight, status.CertifiedHeight)
 	printRow("Superfinal", "%d (anchored %d)", status.SuperfinalHeight, status.AnchoredHeight)
 	printRow("External tip", "%d:%x (headers to %d)", status.ObserverTip.Height, status.ObserverTip.Hash[:], status.ObserverHeaderHeight)

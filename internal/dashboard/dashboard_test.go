@@ -30,7 +30,7 @@ func (n *syncingNode) GetStatus() pinapi.NodeStatus {
 	return pinapi.NodeStatus{Syncing: true}
 }
 
-func newTestHandler(t *testing.T, node *syncingNode) http.Handler {
+func newTestHandler(t *testing.T, node any) http.Handler {
 	network, methods := protocoltest.NewFixture(t, 1).Network, ethrpc.NewServer()
 	require.NoError(t, methods.RegisterName("pin", node))
 	connection := client.NewClient(ethrpc.DialInProc(methods), client.NewVerifier(network))
@@ -61,6 +61,18 @@ func TestNodeIsReadOnlyOnRequestAndOnceForAllViewers(t *testing.T) {
 			}
 		}
 	})
+}
+
+// nodeWithoutBlocks is a current follower that does not serve pin_getBlockSummaries.
+type nodeWithoutBlocks struct{}
+
+func (nodeWithoutBlocks) GetStatus() pinapi.NodeStatus           { return pinapi.NodeStatus{ValidatorIndex: -1} }
+func (nodeWithoutBlocks) GetReorgs(_, _ uint64) []pinapi.Reorg   { return []pinapi.Reorg{} }
+func (nodeWithoutBlocks) GetAnchors(_, _ uint64) []pinapi.Anchor { return []pinapi.Anchor{} }
+
+func TestOverviewNeedsNeitherRecentBlocksNorAValidatorIndex(t *testing.T) {
+	response := getPage(newTestHandler(t, nodeWithoutBlocks{}), "/api/overview")
+	require.Regexp(t, `"state":"disconnected".*"throughputError":"[^"]*pin_getBlockSummaries`, response.Body.String())
 }
 
 func TestEveryReplyHasThePolicyAndAnExactContentType(t *testing.T) {

@@ -3,6 +3,8 @@ package dashboard
 import (
 	"context"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/metrics"
@@ -31,6 +33,8 @@ type overview struct {
 	// Reorgs and Throughput are oldest first, and empty while the node is syncing.
 	Reorgs     []pinapi.Reorg     `json:"reorgs"`
 	Throughput []throughputSample `json:"throughput"`
+	// ThroughputError is set if the recent blocks could not be read. The other fields are still valid.
+	ThroughputError string `json:"throughputError"`
 }
 
 // throughputSample sums the blocks of one second of block time.
@@ -61,16 +65,20 @@ func (s *server) buildOverview(ctx context.Context) (*overview, error) {
 			return nil, err
 		}
 		if blocks, err = readLastPage(ctx, s.Client.GetBlockSummaries, status.CertifiedHeight+1, maxSummarizedBlocks); err != nil {
-			return nil, err
+			result.ThroughputError = err.Error()
 		}
 	}
 	result.Throughput = sumThroughput(blocks)
 
-	attestedHashes := s.ListAttestedHeaders()
+	attestedHashes := make([]chainhash.Hash, len(s.ValidatorNames))
+	copy(attestedHashes, s.ListAttestedHeaders())
 	graph := newForkGraph(s.Headers, status.ObserverTip, status.Pin.ExternalBlock, attestedHashes)
 	graph.addAnchors(anchors, result.Reorgs)
 	result.Branches = graph.listBranches()
-	connected := append(s.ListConnectedPeers(), quorum.ValidatorIndex(status.ValidatorIndex))
+	connected := s.ListConnectedPeers()
+	if status.ValidatorIndex >= 0 {
+		connected = append(connected, quorum.ValidatorIndex(status.ValidatorIndex))
+	}
 	result.Validators = graph.classifyValidators(s.ValidatorNames, attestedHashes, connected)
 	return result, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/configfile"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
@@ -65,6 +66,17 @@ func TestKeyFileMustBePrivate(t *testing.T) {
 	require.NoError(t, os.Chmod(path, 0o640))
 	_, err = LoadKeyFile(path)
 	require.ErrorContains(t, err, "chmod 600")
+}
+
+func TestBothDirectoriesAreLocked(t *testing.T) {
+	config, err := loadConfigText(t, "")
+	require.NoError(t, err)
+	for _, directory := range []string{config.DataDirectory, config.DerivedDirectory} {
+		lock, err := process.LockDirectory(directory)
+		require.NoError(t, err)
+		require.ErrorContains(t, Run(t.Context(), config, slog.New(slog.DiscardHandler)), directory+" is in use by another process")
+		require.NoError(t, lock.Close())
+	}
 }
 
 func TestDevnetKeyIsRefusedOutsideADevnet(t *testing.T) {

@@ -17,7 +17,7 @@ export function renderState(state, warnings) {
 }
 
 /** @param {Overview} overview */
-function listWarnings({ status }) {
+function listWarnings({ status, throughputError }) {
   const warnings = [];
   if (status.syncing) {
     warnings.push(
@@ -32,13 +32,14 @@ function listWarnings({ status }) {
   }
   if (status.externalPeerCount === 0) warnings.push("This node reaches none of its external peers.");
   if (status.anchorConflictCount > 0) warnings.push("A certified anchor contradicts this chain. See pin_getAnchorConflicts.");
+  if (throughputError) warnings.push(`Throughput is not available: ${throughputError}`);
   return warnings;
 }
 
 /** @param {Overview} overview */
 export function renderHeader(overview) {
   const { status, validators, externalNetwork, version } = overview;
-  const { name } = validators[status.validatorIndex];
+  const name = validators[status.validatorIndex]?.name ?? "follower";
   document.title = `Pinchain: ${name}`;
   setContent("identity", `${name} · chain ID ${status.chainId} · ${externalNetwork} · v${version}`);
   renderState(status.syncing ? "syncing" : "ready", listWarnings(overview));

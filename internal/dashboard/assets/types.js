@@ -54,6 +54,7 @@
  * @property {Latencies} latencies
  * @property {Reorg[]} reorgs
  * @property {ThroughputSample[]} throughput
+ * @property {string} throughputError
  */
 
 export {};

@@ -116,6 +116,19 @@ async function checkSplit(page, devnet) {
   await waitForElement(page, ".tile", "3 blocks below the tip");
 }
 
+/**
+ * One attestation is fewer than f+1, so the node does not fetch the minority's branch.
+ * @type {PageTest}
+ */
+async function checkSmallMinority(page, devnet) {
+  await devnet.runCommand("sim", "split", "--fork-depth", "3", "validator-3");
+  await waitForElement(page, "#validators .unknown", "1 of 4validator-3");
+  await devnet.runCommand("sim", "mine", "3", "--group", "0");
+  await devnet.runCommand("sim", "heal");
+  await mineAndPin(page, devnet, 1);
+  await waitForElement(page, "#validators .branch-0", "4 of 4");
+}
+
 /** @type {PageTest} */
 async function checkDeepReorg(page, devnet) {
   await devnet.runCommand("sim", "reorg", "5");
@@ -193,6 +206,7 @@ test("the dashboard of a devnet", async (context) => {
   await runSubtest("looks up transactions, outputs and loans", checkLookups);
   await runSubtest("keeps markup in queries and names as text", checkMarkupStaysText);
   await runSubtest("groups validators by branch during a split", checkSplit);
+  await runSubtest("shows a minority on a branch that the node lacks", checkSmallMinority);
   await runSubtest("shows deep reorgs and their orphaned anchors", checkDeepReorg);
   await runSubtest("fits 150 validators", checkLargeValidatorSet);
   await runSubtest("fits a narrow screen", checkLargeValidatorSet, {
