@@ -51,11 +51,12 @@ func startBtcd(t *testing.T, args ...string) *btcdNode {
 	require.NoError(t, err, "%s", output)
 	addresses, err := process.ReserveAddresses(2)
 	require.NoError(t, err)
-	program, home := sha256.Sum256(minerWitnessScript), t.TempDir()
+	program, directory := sha256.Sum256(minerWitnessScript), t.TempDir()
 	minerAddress := lend.FormatScript(append([]byte{txscript.OP_0, txscript.OP_DATA_32}, program[:]...), &chaincfg.RegressionNetParams)
 	command := newCommand("btcd", append(args, "--regtest", "--nodnsseed", "--txindex", "--configfile", os.DevNull, "--miningaddr", minerAddress,
+		"--datadir", directory, "--logdir", directory, // btcd ignores $HOME, and deletes the regtest database that it finds.
 		"--listen", addresses[0], "--rpclisten", addresses[1], "--notls", "--rpcuser", "test", "--rpcpass", "test")...)
-	child, err := process.Start(process.Spec{Name: "btcd", Command: command.Args, Environment: []string{"HOME=" + home}, LogPath: filepath.Join(home, "btcd.log")})
+	child, err := process.Start(process.Spec{Name: "btcd", Command: command.Args, LogPath: filepath.Join(directory, "btcd.log")})
 	require.NoError(t, err)
 	t.Cleanup(child.Kill)
 	require.NoError(t, child.WaitReady(t.Context(), func(context.Context) error {
