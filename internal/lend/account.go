@@ -10,10 +10,15 @@ import (
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/pinchain/pinchain/internal/configfile"
 )
 
-// LoadKey reads a file with one hex secp256k1 private key.
+// LoadKey reads a file with one hex secp256k1 private key. It refuses a file that other users can access.
 func LoadKey(path string) (*ecdsa.PrivateKey, error) {
+	if err := configfile.CheckPrivate(path); err != nil {
+		return nil, err
+	}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

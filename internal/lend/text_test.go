@@ -99,6 +99,14 @@ func TestParseAddressChecksMixedCaseOnly(t *testing.T) {
 	require.ErrorContains(t, err, "40 hex digits")
 }
 
+func TestLoadKeyRefusesAFileThatOthersCanRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "account.key")
+	require.NoError(t, os.WriteFile(path, []byte(strings.Repeat("ab", 32)), 0o600))
+	require.NoError(t, os.Chmod(path, 0o640))
+	_, err := LoadKey(path)
+	require.ErrorContains(t, err, "chmod 600")
+}
+
 func TestLoadKeyAcceptsEditedFiles(t *testing.T) {
 	path, digits := filepath.Join(t.TempDir(), "account.key"), strings.Repeat("Ab", 32)
 	require.NoError(t, os.WriteFile(path, []byte("\ufeff 0x"+digits+"\r\n\r\n"), 0o600))
