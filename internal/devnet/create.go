@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -23,6 +24,7 @@ import (
 	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/setup"
 )
 
 const (
@@ -83,7 +85,11 @@ func Create(ctx context.Context, directory layout.Directory, config CreateConfig
 // prepareExternalChain sets the network and the genesis pin of rules.
 func (c CreateConfig) prepareExternalChain(ctx context.Context, directory layout.Directory, rules *protocol.ExternalRules) (*powsim.History, error) {
 	if len(c.ExternalPeers) > 0 {
-		return nil, pinExternalChain(ctx, rules, c.ExternalPeers)
+		pin, err := setup.PinOptions{ExternalPeers: c.ExternalPeers}.ResolvePin(ctx, *rules, slog.New(slog.DiscardHandler))
+		if err == nil {
+			rules.SetPin(pin)
+		}
+		return nil, err
 	}
 	history, err := rebuildHistory(ctx, directory.HistoryDirectory(), c.History)
 	if err != nil {

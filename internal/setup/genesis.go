@@ -61,7 +61,7 @@ func CreateNetwork(ctx context.Context, options NetworkOptions) (*protocol.Netwo
 	}
 	timestamp, unsetPin := protocol.Timestamp(time.Now().UnixMilli()), external.BlockRef{Work: new(big.Int)}
 	genesis := protocol.NewGenesis(options.ChainID, timestamp, files[0].ExternalNetwork, unsetPin, validators)
-	pin, err := options.Pin.resolvePin(ctx, genesis.External, options.Logger)
+	pin, err := options.Pin.ResolvePin(ctx, genesis.External, options.Logger)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -24,7 +24,8 @@ type PinOptions struct {
 	Hash, Work string
 }
 
-func (o PinOptions) resolvePin(ctx context.Context, rules protocol.ExternalRules, logger *slog.Logger) (external.BlockRef, error) {
+// ResolvePin returns the block that o selects on the external network of rules.
+func (o PinOptions) ResolvePin(ctx context.Context, rules protocol.ExternalRules, logger *slog.Logger) (external.BlockRef, error) {
 	switch {
 	case len(o.ExternalPeers) > 0 && o.Hash == "" && o.Work == "":
 		return o.fetchPin(ctx, rules, logger)
