@@ -80,9 +80,9 @@ func (f *custodianFlags) completeConfig() (err error) {
 	if config.Network, err = protocol.LoadNetwork(f.getGenesisPath()); err != nil {
 		return err
 	}
-	verifier, err := client.LoadVerifier(f.getGenesisPath())
+	verifier := client.NewVerifier(config.Network)
 	config.Dial = func(ctx context.Context, url string) (custodian.Node, error) {
 		return client.DialWithVerifier(ctx, url, verifier)
 	}
-	return err
+	return nil
 }

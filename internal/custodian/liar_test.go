@@ -106,6 +106,19 @@ func TestLyingNodeCanNeitherRedirectNorSuppressAPayment(t *testing.T) {
 	}
 }
 
+func TestInvalidPaymentOfALyingNodeNeitherDelaysNorInflatesTheValidOne(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	f.nodeByURL["second"] = f.Node
+	f.useNodes(lyingNode{editPayout: func(view *contracts.PayoutView) { view.Deposit.Txid[31]++ }}, "liar", "honest", "second")
+	transactions := f.runRounds()
+	require.Len(t, transactions, 2)
+	require.NotEqual(t, outpoint, transactions[0].TxIn[0].PreviousOutPoint)
+	require.Equal(t, outpoint, transactions[1].TxIn[0].PreviousOutPoint)
+	require.EqualValues(t, coin-firstFee, transactions[1].TxOut[0].Value)
+}
+
 func TestSurplusGoesOnlyToTheBorrowersDepositAddress(t *testing.T) {
 	f := newFixture(t)
 	order := lend.PayoutOrder{Account: f.borrower.Address(), SurplusValue: coin}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/external"
@@ -26,7 +27,12 @@ const (
 // payout is a verified, superfinal order to pay.
 type payout struct {
 	lend.PayoutOrder
-	attempts attempts
+
+	// attemptsByURL paces each node separately, so that an invalid payment that one node causes
+	// neither delays nor raises the fee of the others'.
+	attemptsByURL map[string]attempts
+	// sendHeights holds the external height at which each txid was last sent.
+	sendHeights map[chainhash.Hash]external.Height
 }
 
 // attempts paces the work on an open payout. It is not stored.
@@ -98,9 +104,9 @@ func (c *custodian) isPaid(p *payout) bool {
 func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error) {
 	for index, p := range c.state.Payouts {
 		if c.isPaid(p) {
-			p.attempts = attempts{}
-		} else if p.attempts.nextHeight <= c.state.Cursor.Height && ctx.Err() == nil {
-			if err := c.sendPayment(ctx, s, p); err != nil {
+			p.attemptsByURL, p.sendHeights = nil, nil
+		} else if p.attemptsByURL[s.url].nextHeight <= c.state.Cursor.Height && ctx.Err() == nil {
+			if err := c.attemptPayment(ctx, s, p); err != nil {
 				lastErr = fmt.Errorf("payout %d: %w", index, err)
 			}
 		}
@@ -108,36 +114,47 @@ func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error)
 	return lastErr
 }
 
-func (c *custodian) sendPayment(ctx context.Context, s session, p *payout) error {
+func (c *custodian) attemptPayment(ctx context.Context, s session, p *payout) error {
 	view, err := s.lend.GetPayout(ctx, p.OutputID)
 	if err != nil || lend.PayoutStatus(view.Status) == lend.PayoutPending {
 		return err
 	}
-	if lend.PayoutStatus(view.Status) != lend.PayoutPayable {
-		p.attempts.skipCount++
-		c.deferPayment(p, p.attempts.skipCount/len(c.RPCURLs))
-		return nil
+	if p.attemptsByURL == nil {
+		p.attemptsByURL, p.sendHeights = make(map[string]attempts), make(map[chainhash.Hash]external.Height)
 	}
+	last := p.attemptsByURL[s.url]
+	next := attempts{skipCount: last.skipCount + 1}
+	if lend.PayoutStatus(view.Status) == lend.PayoutPayable {
+		if err := c.sendPayment(p, view, last.sendCount); err != nil {
+			return err
+		}
+		next = attempts{sendCount: last.sendCount + 1}
+	}
+	next.nextHeight = c.state.Cursor.Height + external.Height(min(next.skipCount+resendBlocks*next.sendCount, maxRetryBlocks))
+	p.attemptsByURL[s.url] = next
+	return nil
+}
+
+func (c *custodian) sendPayment(p *payout, view contracts.PayoutView, sendCount int) error {
 	terms, err := c.completeTerms(p.PayoutOrder, view)
 	if err != nil {
 		return err
 	}
-	transaction, fee, err := terms.signPayment(c.Key, c.Fees, p.attempts.sendCount)
+	transaction, fee, err := terms.signPayment(c.Key, c.Fees, sendCount)
 	if err != nil {
 		return err
+	}
+	txid := transaction.TxHash()
+	if height, isSent := p.sendHeights[txid]; isSent && c.state.Cursor.Height < height+resendBlocks {
+		return nil // Another node's round has just sent it.
 	}
 	if err := c.Chain.BroadcastTransaction(transaction); err != nil {
 		return err
 	}
-	c.Logger.Info("sent a payment", "output", terms.outpoint, "txid", transaction.TxID(), "fee", fee,
+	p.sendHeights[txid] = c.state.Cursor.Height
+	c.Logger.Info("sent a payment", "output", terms.outpoint, "txid", txid.String(), "fee", fee,
 		"payee", lend.FormatScript(p.PayeeScript, c.Network.ExternalParams))
-	p.attempts = attempts{sendCount: p.attempts.sendCount + 1}
-	c.deferPayment(p, resendBlocks*p.attempts.sendCount)
 	return nil
-}
-
-func (c *custodian) deferPayment(p *payout, blockCount int) {
-	p.attempts.nextHeight = c.state.Cursor.Height + external.Height(min(blockCount, maxRetryBlocks))
 }
 
 // completeTerms takes from the unverified view what no event of order states. A lie about the last
