@@ -42,7 +42,8 @@ type NodeStatus struct {
 	ValidatorIndex int         `json:"validatorIndex"`
 	ValidatorCount int         `json:"validatorCount"`
 	// Syncing means that the node refuses reads, and that the values below may be old.
-	Syncing bool `json:"syncing"`
+	Syncing bool       `json:"syncing"`
+	Sync    SyncStatus `json:"sync"`
 	// CertifiedHeight is the height of the latest block: the highest with a checkpoint certificate.
 	// It is 0 between a start of the node and its first certificate.
 	CertifiedHeight uint64      `json:"certifiedHeight"`

@@ -93,6 +93,10 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus) error {
 		fmt.Fprintf(table, "%s\t%s\n", label, fmt.Sprintf(format, values...))
 	}
 	printRow("State", "%s", state)
+	printRow("Stage", "%s", status.Sync)
+	if sync := status.Sync; sync.MissingBlockCount+sync.MissingBranchCount > 0 {
+		printRow("Missing history", "%d blocks, %d orphaned external branches", sync.MissingBlockCount, sync.MissingBranchCount)
+	}
 	printRow("Network", "chain ID %d, genesis hash %s", status.ChainID, status.GenesisHash)
 	otherValidatorCount := status.ValidatorCount
 	if status.ValidatorIndex >= 0 {

@@ -1,11 +1,13 @@
 package checkpoint
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -111,7 +113,9 @@ func (c *Certifier) advance(highest *protocol.CertifiedCheckpoint, checkpoint pr
 	if !isCertified {
 		return nil
 	}
-	if err := checkOwnResult(checkpoint, c.getBlockHash); err != nil {
+	if err := checkOwnResult(checkpoint, c.getBlockHash); errors.Is(err, gaps.ErrMissing) {
+		return nil // a later certificate covers a block that a snapshot skipped
+	} else if err != nil {
 		return err
 	}
 	*highest = protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate}

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
@@ -48,4 +49,14 @@ func FuzzCertifiedCheckpoint(f *testing.F) {
 			require.Equal(t, honestCheckpoint, certified.Checkpoint)
 		}
 	})
+}
+
+func TestVotesForASkippedBlockCertifyNothing(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 4)
+	certifier := NewCertifier(fixture.Network.ValidatorSet, func(protocol.Height) (common.Hash, error) { return common.Hash{}, gaps.ErrMissing })
+	require.NoError(t, certifier.SetExecutedHeight(2))
+	for _, signer := range fixture.Signers {
+		require.NoError(t, certifier.AddVote(signer.Index(), Vote{Checkpoint: honestCheckpoint, Signature: signer.Sign(honestCheckpoint.Statement())}))
+	}
+	require.Zero(t, certifier.Certified().Height)
 }

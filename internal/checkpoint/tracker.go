@@ -7,6 +7,7 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/peerfetch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -75,6 +77,7 @@ type Tracker struct {
 
 	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
 	latestOwnVote              atomic.Pointer[[]byte]
+	networkHeight              atomic.Uint64
 	// currentUntil is when the certified block stops counting as the latest; nil if it does not.
 	currentUntil atomic.Pointer[time.Time]
 }
@@ -113,6 +116,9 @@ func (t *Tracker) Certified() *watch.Value[protocol.CertifiedCheckpoint] { retur
 func (t *Tracker) QuorumCertified() *watch.Value[protocol.CertifiedCheckpoint] {
 	return &t.quorumCertified
 }
+
+// GetNetworkHeight returns a height that an honest validator has executed, or 0 before f+1 have voted.
+func (t *Tracker) GetNetworkHeight() protocol.Height { return protocol.Height(t.networkHeight.Load()) }
 
 // CheckCurrent returns an error that wraps errkind.ErrUnavailable while this node is catching up
 // or cut off, and so must not present its certified block as the latest.
@@ -165,6 +171,9 @@ func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
 	}
 	for height := max(first, t.getLowestCurrentHeight()); height <= last; height++ {
 		blockHash, err := t.getBlockHash(height)
+		if errors.Is(err, gaps.ErrMissing) {
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -183,6 +192,9 @@ func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
 func (t *Tracker) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 	if err := t.certifier.AddVote(signer, vote); err != nil {
 		return err
+	}
+	if uint64(vote.Checkpoint.Height) != t.networkHeight.Load() {
+		t.networkHeight.Store(uint64(t.certifier.getNetworkHeight()))
 	}
 	return t.publishCertificates()
 }

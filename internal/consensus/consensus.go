@@ -24,6 +24,7 @@ type Application interface {
 	// validator never verified. The payload is durable when it returns. An error stops the engine.
 	DeliverPayload(ctx context.Context, payload []byte) error
 	// LastDelivered returns the height and encoding of the last durable payload, or 0 and nil.
+	// A snapshot moves it ahead of the deliveries. The engine need not deliver the payloads that it skips.
 	LastDelivered() (protocol.Height, []byte)
 	// ReadPayload returns the delivered payload at height, so that an engine can serve it without
 	// a copy of its own. The error wraps errkind.ErrUnavailable if the payload is not stored.

@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"cmp"
 	"context"
 	"os"
 
@@ -63,7 +62,7 @@ func OpenHeaderReader(config Config) (HeaderReader, error) {
 	return store, nil
 }
 
-// GetBlock returns the block at height, or errkind.ErrUnavailable above the head or below the first block.
+// GetBlock returns the block at height, or errkind.ErrUnavailable above the head or in a gap.
 func (c *Chain) GetBlock(height protocol.Height) (*Block, error) {
 	if err := c.checkExecuted(height); err != nil {
 		return nil, err
@@ -74,7 +73,7 @@ func (c *Chain) GetBlock(height protocol.Height) (*Block, error) {
 	return c.stores.blocks.GetBlock(height)
 }
 
-// GetHeader returns the header at height, or errkind.ErrUnavailable above the head or below the first block.
+// GetHeader returns the header at height, or errkind.ErrUnavailable above the head or in a gap.
 func (c *Chain) GetHeader(height protocol.Height) (*Header, error) {
 	if err := c.checkExecuted(height); err != nil {
 		return nil, err
@@ -86,6 +85,7 @@ func (c *Chain) GetHeader(height protocol.Height) (*Header, error) {
 }
 
 // GetHeightByHash returns the height of the executed block with the given hash, or false.
+// While the chain has a gap, an unknown hash is gaps.ErrMissing.
 func (c *Chain) GetHeightByHash(hash common.Hash) (protocol.Height, bool, error) {
 	// The store has a block just before it becomes the head.
 	height, found, err := c.stores.blocks.GetHeightByHash(hash)
@@ -93,6 +93,7 @@ func (c *Chain) GetHeightByHash(hash common.Hash) (protocol.Height, bool, error)
 }
 
 // GetTransactionLocation returns the position of the executed transaction with the given hash, or false.
+// While the chain has a gap, an unknown hash is gaps.ErrMissing.
 func (c *Chain) GetTransactionLocation(hash common.Hash) (TransactionLocation, bool, error) {
 	location, found, err := c.stores.blocks.GetTransactionLocation(hash)
 	return location, found && location.Height <= c.head.Load().Height(), err
@@ -100,20 +101,13 @@ func (c *Chain) GetTransactionLocation(hash common.Hash) (TransactionLocation, b
 
 // FilterLogs returns the matching logs in chain order, or errkind.ErrUnavailable unless the chain has the whole range.
 func (c *Chain) FilterLogs(ctx context.Context, filter LogFilter) ([]*types.Log, error) {
-	if err := cmp.Or(c.checkExecuted(min(filter.From, filter.To)), c.checkExecuted(filter.To)); err != nil {
+	if err := c.checkExecuted(filter.To); err != nil {
 		return nil, err
 	}
 	return c.stores.blocks.FilterLogs(ctx, filter)
 }
 
-// GetFirstHeight returns the height of the first stored block: 0, or that of an imported block.
-// Lookups by hash do not find the blocks and transactions below it.
-func (c *Chain) GetFirstHeight() protocol.Height { return c.stores.firstHeight }
-
 func (c *Chain) checkExecuted(height protocol.Height) error {
-	if height < c.GetFirstHeight() {
-		return errkind.Unavailablef("block %d is below the first stored block %d", height, c.GetFirstHeight())
-	}
 	if headHeight := c.head.Load().Height(); height > headHeight {
 		return errkind.Unavailablef("block %d is above the last executed block %d", height, headHeight)
 	}

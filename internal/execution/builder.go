@@ -114,7 +114,7 @@ func (b *blockBuilder) sealBlock() *derivedBlock {
 	hashers.Go(func() { header.ReceiptHash = types.DeriveSha(receipts, trie.NewStackTrie(nil)) })
 	snapshot := b.transition.Commit()
 	header.Root, header.Bloom = snapshot.ComputeRoot(), types.MergeBloom(receipts)
-	header.GasUsed, header.Extra = b.gasUsed, b.queryDigest.Sum(nil)
+	header.GasUsed, header.Extra, header.Nonce = b.gasUsed, b.queryDigest.Sum(nil), types.EncodeNonce(b.block.QueryCount)
 	header.UncleHash, header.WithdrawalsHash = types.EmptyUncleHash, &types.EmptyWithdrawalsHash
 	hashers.Wait()
 

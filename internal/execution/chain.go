@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
+	"sync"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +34,8 @@ const (
 	blockCacheDivisor = 16
 	// maxDefaultThreads is the thread count beyond which the serial part of a block dominates.
 	maxDefaultThreads = 8
+
+	stateDirectoryPrefix = "state"
 )
 
 // Views supplies the view of the external chain at a pin.
@@ -72,10 +75,15 @@ func (c Config) buildBlockStoreConfig() chainstore.Config {
 	}
 }
 
-func (c Config) buildStateConfig() state.Config {
+// buildStateConfig describes the state database that began with the import of the block at importedHeight.
+func (c Config) buildStateConfig(importedHeight protocol.Height) state.Config {
+	name := stateDirectoryPrefix
+	if importedHeight > 0 {
+		name += fmt.Sprintf("-%d", importedHeight)
+	}
 	return state.Config{
 		FS:          cmp.Or(c.FS, vfs.Default),
-		Directory:   filepath.Join(c.Directory, "state"),
+		Directory:   filepath.Join(c.Directory, name),
 		GenesisHash: c.Network.GenesisHash,
 		CacheBytes:  c.CacheBytes - c.CacheBytes/blockCacheDivisor,
 		Logger:      c.Logger,
@@ -100,6 +108,8 @@ type Chain struct {
 	// derivedHead is head with its state.
 	derivedHead watch.Value[*derivedBlock]
 	logger      *slog.Logger
+	// statesMutex makes an import replace stores.states and the head in one step.
+	statesMutex sync.RWMutex
 }
 
 // Open opens the chain in config.Directory, after importing the genesis state if that has not
@@ -131,6 +141,12 @@ func Open(config Config) (*Chain, error) {
 	}
 	chain.setHead(head)
 	return chain, nil
+}
+
+func (c *Chain) getStates() *state.Database {
+	c.statesMutex.RLock()
+	defer c.statesMutex.RUnlock()
+	return c.stores.states
 }
 
 func (c *Chain) setHead(head *derivedBlock) {

@@ -3,6 +3,8 @@ package execution
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -36,9 +38,9 @@ const _ = uint(RecentStateCount - maxUnsyncedBlocks)
 // more unsynced blocks, and recovery rewinds the other to match. Only the goroutine that
 // executes finalized payloads calls its methods.
 type stores struct {
-	blocks      *chainstore.Store
-	states      *state.Database
-	firstHeight protocol.Height
+	blocks *chainstore.Store
+	states *state.Database
+	config Config
 
 	durablePin     atomic.Pointer[chainhash.Hash]
 	backgroundSync errgroup.Group
@@ -56,11 +58,11 @@ func openStores(config Config) (*stores, *derivedBlock, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, blocks.Close())
 	}
-	states, err := state.Open(config.buildStateConfig(), lastHeight)
+	states, err := openStates(config, blocks, lastHeight)
 	if err != nil {
 		return nil, nil, errors.Join(err, blocks.Close())
 	}
-	opened := &stores{blocks: blocks, states: states}
+	opened := &stores{blocks: blocks, states: states, config: config}
 	head, err := opened.recoverHead(lastHeight)
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("recover %s: %w", config.Directory, err), states.Close(), blocks.Close())
@@ -71,13 +73,41 @@ func openStores(config Config) (*stores, *derivedBlock, error) {
 	return opened, head, nil
 }
 
-// ensureGenesis returns the last stored height. The first block is the commit record of an import.
+func openStates(config Config, blocks *chainstore.Store, lastHeight protocol.Height) (*state.Database, error) {
+	importedHeight, err := blocks.GetImportedHeight()
+	if err != nil {
+		return nil, err
+	}
+	return state.Open(config.buildStateConfig(importedHeight), lastHeight)
+}
+
+// removeOtherStates deletes the state databases that an import replaced or did not finish.
+func (s *stores) removeOtherStates() error {
+	// The record of an import must be durable before the state that it replaced is deleted.
+	if err := s.blocks.Sync(); err != nil {
+		return err
+	}
+	importedHeight, err := s.blocks.GetImportedHeight()
+	if err != nil {
+		return err
+	}
+	current := s.config.buildStateConfig(importedHeight)
+	names, err := current.FS.List(s.config.Directory)
+	for _, name := range names {
+		if path := filepath.Join(s.config.Directory, name); strings.HasPrefix(name, stateDirectoryPrefix) && path != current.Directory {
+			err = errors.Join(err, current.FS.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+// ensureGenesis returns the last stored height. Block 0 is the commit record of the genesis import.
 func ensureGenesis(config Config, blocks *chainstore.Store) (protocol.Height, error) {
 	if lastHeight, found, err := blocks.GetLastHeight(); found || err != nil {
 		return lastHeight, err
 	}
 	config.Logger.Info("importing the genesis state", "directory", config.Directory)
-	genesis, err := importGenesis(config.Network, config.buildStateConfig())
+	genesis, err := importGenesis(config.Network, config.buildStateConfig(0))
 	if err != nil {
 		return 0, err
 	}
@@ -99,7 +129,7 @@ func (s *stores) recoverHead(lastHeight protocol.Height) (*derivedBlock, error) 
 			return nil, err
 		}
 	}
-	if s.firstHeight, _, err = s.blocks.GetFirstHeight(); err != nil {
+	if err := s.removeOtherStates(); err != nil {
 		return nil, err
 	}
 	s.lastSyncHeight, s.lastSyncTime = head.Height(), time.Now()

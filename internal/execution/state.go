@@ -27,7 +27,7 @@ func (c *Chain) GetState(height protocol.Height) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := c.stores.states.GetSnapshot(height)
+	snapshot, err := c.getStates().GetSnapshot(height)
 	if err != nil {
 		return nil, err
 	}

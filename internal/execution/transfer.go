@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -14,56 +14,76 @@ import (
 // ExportState returns the canonical records of the state after the block at height. Its errors are
 // those of GetState; a block below the head at Open is ErrStatePruned. The caller must close the export.
 func (c *Chain) ExportState(ctx context.Context, height protocol.Height) (*state.Export, error) {
-	return c.stores.states.OpenExport(ctx, height)
+	return c.getStates().OpenExport(ctx, height)
 }
 
-// Importer creates the directory of a chain whose first block is not the genesis block. Open replaces
-// an unfinished import with the genesis state, so import into a staging directory, and rename that.
+// Importer builds the state of a block above the head in a new database, while the chain stays readable.
 type Importer struct {
-	blocks *chainstore.Store
-	states *state.Importer
+	chain        *Chain
+	block        *Block
+	records      *state.Importer
+	closeRecords func() error
+	// verified is set from VerifyState until InstallBlock.
+	verified *state.Database
 }
 
-// OpenImporter starts or resumes an import in config.Directory, which must hold no block.
-func OpenImporter(config Config) (*Importer, error) {
-	blocks, err := chainstore.Open(config.buildBlockStoreConfig())
+// StartImport returns an empty Importer for block, which the caller has verified.
+func (c *Chain) StartImport(block *Block) (*Importer, error) {
+	if headHeight := c.head.Load().Height(); block.Height() <= headHeight {
+		return nil, errkind.Unavailablef("block %d is not above the last executed block %d", block.Height(), headHeight)
+	}
+	records, err := state.OpenImporter(c.stores.config.buildStateConfig(block.Height()))
 	if err != nil {
 		return nil, err
 	}
-	importer := &Importer{blocks: blocks}
-	lastHeight, found, err := blocks.GetLastHeight()
-	if found {
-		err = fmt.Errorf("%s already holds block %d", config.Directory, lastHeight)
-	} else if err == nil {
-		importer.states, err = state.OpenImporter(config.buildStateConfig())
-	}
-	if err != nil {
-		return nil, errors.Join(err, blocks.Close())
-	}
-	return importer, nil
+	return &Importer{chain: c, block: block, records: records, closeRecords: sync.OnceValue(records.Close)}, nil
 }
 
-// AddRecords durably stores one result of state.Export.ReadRecords. Calls may be concurrent, in any
-// order, and repeated. Malformed records are errkind.ErrInvalid.
+// AddRecords stores one result of state.Export.ReadRecords. Calls may be concurrent, in any order,
+// and repeated. Malformed records are errkind.ErrInvalid.
 func (i *Importer) AddRecords(ctx context.Context, records []state.Record) error {
-	return i.states.AddRecords(ctx, records)
+	return i.records.AddRecords(ctx, records)
 }
 
-// CommitBlock durably makes block, which the caller has verified, the first block of the chain. It
-// returns errkind.ErrInvalid unless the stored records are exactly the state after block.
-func (i *Importer) CommitBlock(block *Block) error {
-	root, err := i.states.Commit(block.Height())
-	if err != nil {
+// VerifyState follows the last AddRecords. It returns errkind.ErrInvalid unless the stored records
+// are exactly the state after the block.
+func (i *Importer) VerifyState() error {
+	height := i.block.Height()
+	root, err := i.records.Commit(height)
+	if err := errors.Join(err, i.closeRecords()); err != nil {
 		return err
 	}
-	if root != block.Root() {
-		return errkind.Invalidf("the imported state has root %s, but block %d has %s", root, block.Height(), block.Root())
+	if root != i.block.Root() {
+		return errkind.Invalidf("the imported state has root %s, but block %d has %s", root, height, i.block.Root())
 	}
-	if err := i.blocks.AppendBlock(block); err != nil {
-		return err
-	}
-	return i.blocks.Sync()
+	i.verified, err = state.Open(i.chain.stores.config.buildStateConfig(height), height)
+	return err
 }
 
-// Close releases the directory. No other call may overlap or follow it.
-func (i *Importer) Close() error { return errors.Join(i.states.Close(), i.blocks.Close()) }
+// InstallBlock follows VerifyState. It atomically and durably makes the block the head, and leaves
+// a gap below it. It must not overlap Chain.Execute.
+func (i *Importer) InstallBlock() error {
+	chain, stores := i.chain, i.chain.stores
+	if err := stores.backgroundSync.Wait(); err != nil {
+		return err
+	}
+	if err := stores.blocks.AppendImportedBlock(chain.head.Load().Height(), i.block); err != nil {
+		return fmt.Errorf("store block %d: %w", i.block.Height(), err)
+	}
+	chain.speculator.finalizePayload(&protocol.SealedPayload{Payload: protocol.Payload{PayloadHeader: i.block.Payload}, Hash: i.block.PayloadHash()})
+	replaced := stores.states
+	chain.statesMutex.Lock()
+	stores.states, i.verified = i.verified, nil
+	chain.setHead(&derivedBlock{Block: i.block, state: stores.states.GetHead()})
+	chain.statesMutex.Unlock()
+	return errors.Join(replaced.Close(), stores.syncToDisk())
+}
+
+// Close deletes whichever of the old and the new state is not the chain's.
+func (i *Importer) Close() error {
+	err := i.closeRecords()
+	if i.verified != nil {
+		err = errors.Join(err, i.verified.Close())
+	}
+	return errors.Join(err, i.chain.stores.removeOtherStates())
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -53,7 +54,8 @@ func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
 		return nil, fmt.Errorf("open the state of block %d: %w", latest.Height(), err)
 	}
 	blocks, err := p.listBlocksAfter(previous, latest)
-	if err != nil {
+	hasSkippedBlocks := errors.Is(err, gaps.ErrMissing)
+	if err != nil && !hasSkippedBlocks {
 		return nil, err
 	}
 	header := latest.Header()
@@ -61,6 +63,11 @@ func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if hasSkippedBlocks {
+		for _, entry := range p.table.entryByHash {
+			p.table.removeEntry(entry, fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired))
+		}
+	}
 	for _, block := range blocks {
 		p.congestion.recordExecutions(p.getTime(), p.table.applyBlock(block))
 	}

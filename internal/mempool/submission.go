@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/gaps"
 )
 
 var errExecutionBehind = fmt.Errorf("%w: execution is behind ordering", ErrOverloaded)
@@ -66,9 +67,12 @@ func (p *Pool) SubmitTracked(raw []byte) (*Submission, error) {
 		return submission, err
 	}
 	submission = newSubmission(crypto.Keccak256Hash(raw))
-	if _, isExecuted, lookupErr := p.config.Chain.GetTransactionLocation(submission.hash); lookupErr != nil {
+	switch _, isExecuted, lookupErr := p.config.Chain.GetTransactionLocation(submission.hash); {
+	case errors.Is(lookupErr, gaps.ErrMissing) && errors.Is(err, ErrOverloaded):
+		return nil, err
+	case lookupErr != nil:
 		return nil, lookupErr
-	} else if !isExecuted {
+	case !isExecuted:
 		return nil, err
 	}
 	submission.complete(nil)

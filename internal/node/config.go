@@ -11,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/internal/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/configfile"
 	"github.com/pinchain/pinchain/internal/rpc"
+	"github.com/pinchain/pinchain/internal/statesync"
 )
 
 // Config is the content of a node's TOML file.
@@ -32,6 +33,7 @@ type Config struct {
 	External   ExternalConfig     `toml:"external"`
 	RPC        RPCConfig          `toml:"rpc"        comment:"JSON-RPC and the dashboard, without authentication."`
 	Cache      CacheConfig        `toml:"cache"`
+	Sync       statesync.Settings `toml:"sync"       comment:"Catching up, and the retention of local history."`
 	Anchor     publisher.Settings `toml:"anchor"     comment:"Checkpoints that this validator publishes on the external chain."`
 }
 
@@ -75,6 +77,7 @@ func DefaultConfig() Config {
 		Consensus:        ConsensusConfig{BlockInterval: configfile.Duration{Duration: 200 * time.Millisecond}},
 		RPC:              RPCConfig{ListenAddress: rpc.DefaultListenAddress},
 		Cache:            CacheConfig{StateMiB: 2048},
+		Sync:             statesync.DefaultSettings(),
 		Anchor:           publisher.DefaultSettings(),
 	}
 }
@@ -113,7 +116,7 @@ func (c Config) validate() error {
 	if err := c.Anchor.Validate(); err != nil {
 		return fmt.Errorf("anchor.%w", err)
 	}
-	return cmp.Or(c.checkPaths(), c.checkAddresses(), c.checkLogFormat())
+	return cmp.Or(c.Sync.Validate(), c.checkPaths(), c.checkAddresses(), c.checkLogFormat())
 }
 
 // readClock is the only source of wall-clock time for the local chain.

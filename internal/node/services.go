@@ -29,7 +29,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		"pin":        v.pins.Run,
 		"mempool":    v.pool.Run,
 		"consensus":  v.runConsensus,
-		"execution":  v.executePayloads,
+		"execution":  v.syncer.Run,
 		"checkpoint": v.checkpoints.Run,
 		"anchor":     v.anchors.Run,
 		"rpc":        v.server.Run,

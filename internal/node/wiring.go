@@ -29,6 +29,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 	"github.com/pinchain/pinchain/internal/rpc"
+	"github.com/pinchain/pinchain/internal/statesync"
 )
 
 // validator holds the parts of one node, in the order in which data flows through them.
@@ -50,6 +51,7 @@ type validator struct {
 	payloads     *payloadlog.Log
 	chain        *execution.Chain
 	checkpoints  *checkpoint.Tracker
+	syncer       *statesync.Syncer
 	anchors      *anchoring.Service
 	server       *rpc.Server
 
@@ -147,6 +149,7 @@ func (v *validator) wireServices() (err error) {
 	if err != nil {
 		return err
 	}
+	v.syncer = v.newSyncer()
 	v.application = &ordering.Application{
 		Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: measuredExecutor{v.chain, v.metrics}, Now: v.config.readClock,
 	}
@@ -160,7 +163,7 @@ func (v *validator) wireServices() (err error) {
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
 		Pages: &v.pages, ObserveSubmission: v.metrics.ObserveSubmission,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: v.checkpoints, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
-		ListEvidence: v.engine.ListEvidence,
+		ListEvidence: v.engine.ListEvidence, GetSyncStatus: v.syncer.GetStatus,
 	})
 	return err
 }

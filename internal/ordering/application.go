@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/payloadlog"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -113,10 +112,7 @@ func (a *Application) LastDelivered() (protocol.Height, []byte) {
 
 // ReadPayload implements consensus.Application.
 func (a *Application) ReadPayload(height protocol.Height) ([]byte, error) {
-	if last := a.Log.Last().Load().Height; height == 0 || height > last {
-		return nil, errkind.Unavailablef("payload %d is outside the delivered heights 1..%d", height, last)
-	}
-	payload, err := a.Log.WaitPayload(context.Background(), height)
+	payload, err := a.Log.GetPayload(height)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,9 @@ const (
 	ChannelExternalBlock         ChannelID = 4
 	ChannelAnchor                ChannelID = 5
 	ChannelCheckpointCertificate ChannelID = 6
+	ChannelSnapshotOffer         ChannelID = 7
+	ChannelSnapshotChunk         ChannelID = 8
+	ChannelHistory               ChannelID = 9
 	ChannelConsensusVote         ChannelID = 16
 	ChannelConsensusBlock        ChannelID = 17
 	ChannelConsensusSync         ChannelID = 18

@@ -1,20 +1,24 @@
 // Package payloadlog stores the finalized payloads, from which every local block can be derived.
 //
-// The log is a hash chain from the genesis hash, without gaps. It does not depend on the
-// consensus engine. Keys are | 'p' | height, 8 big-endian |, and values are payload encodings.
+// The log is a hash chain from the genesis hash, with gaps only where a snapshot skipped payloads or
+// they were pruned. It does not depend on the consensus engine. Keys are | 'p' | height, 8 big-endian |,
+// and values are payload encodings.
 package payloadlog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/watch"
@@ -27,10 +31,15 @@ const (
 	memTableBytes = 32 << 20
 )
 
-// Log is the durable sequence of finalized payloads. It has one writer and any number of readers.
+// Log is the durable sequence of finalized payloads. It is safe for concurrent use.
 type Log struct {
-	db   *pebble.DB
-	last watch.Value[*protocol.SealedPayload]
+	db         *pebble.DB
+	last       watch.Value[*protocol.SealedPayload]
+	gapTracker *gaps.Tracker
+
+	// appendMutex guards the changes of last, and skippedHeight, which is that of the last SkipTo.
+	appendMutex   sync.Mutex
+	skippedHeight protocol.Height
 }
 
 // Open opens or creates the log in directory.
@@ -49,11 +58,12 @@ func openWithOptions(directory string, network *protocol.Network, options *pebbl
 	if err != nil {
 		return nil, errkind.MarkIrreplaceable(err)
 	}
-	last, err := readLast(db, network)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("read the last payload in %s: %w", directory, errkind.MarkIrreplaceable(err)), db.Close())
+	last, lastErr := readLast(db, network)
+	gapTracker, gapsErr := gaps.LoadTracker(db)
+	if err := cmp.Or(lastErr, gapsErr); err != nil {
+		return nil, errors.Join(fmt.Errorf("read the payload log in %s: %w", directory, errkind.MarkIrreplaceable(err)), db.Close())
 	}
-	log := &Log{db: db}
+	log := &Log{db: db, gapTracker: gapTracker}
 	log.last.Store(last)
 	return log, nil
 }
@@ -92,8 +102,14 @@ func encodeKey(height protocol.Height) []byte {
 // Last returns the highest durable payload, which is the genesis payload in an empty log.
 func (l *Log) Last() *watch.Value[*protocol.SealedPayload] { return &l.last }
 
-// Append stores the child of the last payload, and returns once it is durable.
+// Append stores the child of the last payload, and returns once it is durable. It ignores a payload
+// that SkipTo has passed.
 func (l *Log) Append(payload *protocol.SealedPayload) error {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	if l.skippedHeight > 0 && payload.Height <= l.skippedHeight {
+		return nil
+	}
 	if last := l.last.Load(); payload.Height != last.Height+1 || payload.ParentHash != last.Hash {
 		return errkind.Invalidf("payload %d with parent %s does not follow payload %d with hash %s",
 			payload.Height, payload.ParentHash, last.Height, last.Hash)
@@ -105,17 +121,30 @@ func (l *Log) Append(payload *protocol.SealedPayload) error {
 	return nil
 }
 
-// WaitPayload returns the payload at height, which is at least 1, as soon as it is durable.
-func (l *Log) WaitPayload(ctx context.Context, height protocol.Height) (*protocol.SealedPayload, error) {
-	last, err := l.last.WaitUntil(ctx, func(last *protocol.SealedPayload) bool { return last.Height >= height })
-	if err != nil {
-		return nil, err
-	}
-	if last.Height == height {
+// GetPayload returns the payload at height, or errkind.ErrUnavailable if it is not stored.
+func (l *Log) GetPayload(height protocol.Height) (payload *protocol.SealedPayload, err error) {
+	switch last := l.last.Load(); {
+	case height == 0 || height > last.Height:
+		return nil, errkind.Unavailablef("payload %d is outside the finalized heights 1..%d", height, last.Height)
+	case height == last.Height:
 		return last, nil
 	}
-	payload, err := readPayload(l.db, height)
-	return payload, errkind.MarkIrreplaceable(err)
+	err = l.gapTracker.ReadRange(height, height, func() (err error) {
+		payload, err = readPayload(l.db, height)
+		return errkind.MarkIrreplaceable(err)
+	})
+	return payload, err
+}
+
+// WaitPayload returns the payload at height, which is at least 1, once it is appended or backfilled.
+func (l *Log) WaitPayload(ctx context.Context, height protocol.Height) (*protocol.SealedPayload, error) {
+	if _, err := l.last.WaitUntil(ctx, func(last *protocol.SealedPayload) bool { return last.Height >= height }); err != nil {
+		return nil, err
+	}
+	if _, err := l.gapTracker.Gaps().WaitUntil(ctx, func(set gaps.Set) bool { return set.CheckStored(height, height) == nil }); err != nil {
+		return nil, err
+	}
+	return l.GetPayload(height)
 }
 
 // Close closes the log.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/crashtest"
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
@@ -67,6 +68,31 @@ func TestDiskFaults(t *testing.T) {
 			return appendRemaining(log, payloads, func(int) {})
 		},
 	})
+}
+
+func TestSkippedPayloadsAreMissingUntilBackfilled(t *testing.T) {
+	network, filesystem := protocoltest.NewFixture(t, 1).Network, vfs.NewCrashableMem()
+	payloads := []*protocol.SealedPayload{network.GenesisPayload()}
+	for index := range 5 {
+		payloads = append(payloads, payloads[index].NewChild(payloads[index].Timestamp+1).Seal())
+	}
+	log := openLog(t, filesystem, network)
+	require.NoError(t, log.Append(payloads[1]))
+	require.NoError(t, log.SkipTo(payloads[4]))
+	require.NoError(t, log.Append(payloads[2]), "a delivery that was in flight")
+	require.NoError(t, log.Append(payloads[5]))
+
+	log = openLog(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), network)
+	require.Equal(t, gaps.Set{{First: 2, Last: 3}}, log.ListGaps())
+	require.NoError(t, log.BackfillPayloads(payloads[3:4]))
+	require.NoError(t, log.PrunePayloads(2))
+	for _, expected := range payloads[1:] {
+		if payload, err := log.GetPayload(expected.Height); expected.Height <= 2 {
+			require.ErrorIs(t, err, gaps.ErrMissing)
+		} else {
+			require.Equal(t, expected.Hash, payload.Hash)
+		}
+	}
 }
 
 func TestWaitPayloadEndsWithItsContext(t *testing.T) {

@@ -15,9 +15,13 @@ import (
 )
 
 const (
-	// hedgeDelay is the time without a reply after which one more validator is asked. It exceeds a
-	// round trip between regions.
-	hedgeDelay = 300 * time.Millisecond
+	// minHedgeDelay is the least time without a reply after which one more validator is asked. It
+	// exceeds a round trip between regions.
+	minHedgeDelay = 300 * time.Millisecond
+	// The delay is hedgeLatencyFactor times the median of the last latencySampleCount valid replies,
+	// so that duplicate requests do not congest a slow link.
+	hedgeLatencyFactor = 3
+	latencySampleCount = 9
 	// maxAttempts bounds the validators that one fetch asks. The next fetch starts with others.
 	maxAttempts = 8
 )
@@ -38,19 +42,25 @@ type Fetcher struct {
 	service Service
 
 	mutex sync.Mutex
-	// unansweredCounts holds the number of requests to each validator since its last valid reply.
-	unansweredCounts map[quorum.ValidatorIndex]int
+	// unansweredCounts holds, for each validator, its open requests and those that failed since its
+	// last valid reply. So a slow validator delays only its share of concurrent fetches.
+	unansweredCounts, openCounts map[quorum.ValidatorIndex]int
+	// latencies is oldest first.
+	latencies [latencySampleCount]time.Duration
 }
 
 type response struct {
-	peer  quorum.ValidatorIndex
-	reply []byte
-	err   error
+	peer    quorum.ValidatorIndex
+	reply   []byte
+	err     error
+	latency time.Duration
 }
 
 // New returns a fetcher that prefers no validator.
 func New(mesh Mesh, service Service) *Fetcher {
-	return &Fetcher{mesh: mesh, service: service, unansweredCounts: make(map[quorum.ValidatorIndex]int)}
+	return &Fetcher{
+		mesh: mesh, service: service, unansweredCounts: make(map[quorum.ValidatorIndex]int), openCounts: make(map[quorum.ValidatorIndex]int),
+	}
 }
 
 // FetchReply returns the first reply that verify accepts. The calling goroutine runs verify.
@@ -65,13 +75,13 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 			peers, openCount = peers[1:], openCount+1
 		}
 		select {
-		case <-time.After(hedgeDelay):
+		case <-time.After(f.getHedgeDelay()):
 		case received := <-responses:
 			if received.err == nil {
 				received.err = verify(received.reply)
 			}
 			if received.err == nil {
-				f.recordValidReply(received.peer)
+				f.recordValidReply(received)
 				return received.reply, nil
 			}
 			openCount, lastFailure = openCount-1, received.err.Error()
@@ -94,14 +104,28 @@ func (f *Fetcher) startRequest(ctx context.Context, peer quorum.ValidatorIndex, 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.unansweredCounts[peer]++
+	f.openCounts[peer]++
 	go func() {
+		startTime := time.Now()
 		reply, err := f.service.Request(ctx, peer, request)
-		responses <- response{peer, reply, err}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.openCounts[peer]--
+		responses <- response{peer, reply, err, time.Since(startTime)}
 	}()
 }
 
-func (f *Fetcher) recordValidReply(peer quorum.ValidatorIndex) {
+func (f *Fetcher) recordValidReply(received response) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	delete(f.unansweredCounts, peer)
+	f.unansweredCounts[received.peer] = f.openCounts[received.peer]
+	f.latencies = [latencySampleCount]time.Duration(append(f.latencies[1:], received.latency))
+}
+
+func (f *Fetcher) getHedgeDelay() time.Duration {
+	f.mutex.Lock()
+	latencies := f.latencies
+	f.mutex.Unlock()
+	slices.Sort(latencies[:])
+	return max(minHedgeDelay, hedgeLatencyFactor*latencies[latencySampleCount/2])
 }

@@ -2,6 +2,7 @@ package peerfetch
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -83,5 +84,34 @@ func TestFetchWithoutAValidReplyIsUnavailableAndBounded(t *testing.T) {
 			require.NotErrorIs(t, err, errkind.ErrInvalid)
 			require.EqualValues(t, min(peerCount, maxAttempts), peers.requestCount.Load())
 		}
+	})
+}
+
+// slowLink delays every reply by more than minHedgeDelay.
+type slowLink struct{ splitPeers }
+
+func (l *slowLink) Request(ctx context.Context, _ quorum.ValidatorIndex, _ []byte) ([]byte, error) {
+	l.requestCount.Add(1)
+	select {
+	case <-ctx.Done():
+	case <-time.After(5 * minHedgeDelay):
+	}
+	return []byte("valid"), ctx.Err()
+}
+
+func TestSlowLinkCausesNoDuplicateRequestsInSteadyState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &slowLink{splitPeers{peerCount: 10}}
+		fetcher := New(link, link)
+		for range 2 {
+			link.requestCount.Store(0)
+			var fetches sync.WaitGroup
+			for range latencySampleCount {
+				fetches.Go(func() { _ = fetchValidReply(t, fetcher) })
+			}
+			fetches.Wait()
+			synctest.Wait()
+		}
+		require.EqualValues(t, latencySampleCount, link.requestCount.Load())
 	})
 }

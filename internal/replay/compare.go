@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/gaps"
 )
 
 // The values of Difference.Source.
@@ -31,7 +32,9 @@ type Difference struct {
 }
 
 // fieldNotes explains the header fields whose meaning differs from Ethereum's.
-var fieldNotes = map[string]string{"extraData": " (query digest)", "mixHash": " (payload hash)", "parentBeaconBlockRoot": " (pin)"}
+var fieldNotes = map[string]string{
+	"extraData": " (query digest)", "nonce": " (query count)", "mixHash": " (payload hash)", "parentBeaconBlockRoot": " (pin)",
+}
 
 func formatDifferences(differences []Difference) string {
 	var text strings.Builder
@@ -46,6 +49,9 @@ func (r *replayer) compareStoredHeader(block *execution.Block) error {
 		return nil
 	}
 	stored, err := r.source.headers.GetHeader(block.Height())
+	if errors.Is(err, gaps.ErrMissing) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -152,7 +152,7 @@ func (r *replayer) replayBlocks(ctx context.Context, scratch node.Config) (err e
 }
 
 func (r *replayer) executePayload(ctx context.Context, height protocol.Height) (*execution.Block, error) {
-	payload, err := r.source.payloads.WaitPayload(ctx, height)
+	payload, err := r.source.payloads.GetPayload(height)
 	if err != nil {
 		return nil, err
 	}

@@ -3,12 +3,14 @@ package rpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/gaps"
 )
 
 // serveBlock replies with the result of format for a block, or with null if it is unknown.
@@ -89,7 +91,7 @@ func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (j
 		pooled := api.server.config.Pool.GetPendingTransaction(hash)
 		location, isExecuted, err := chain.executed.GetTransactionLocation(hash)
 		switch {
-		case err != nil:
+		case err != nil && (pooled == nil || !errors.Is(err, gaps.ErrMissing)):
 			return nil, err
 		case !isExecuted && pooled == nil:
 			return nil, errNullResult
@@ -110,7 +112,11 @@ func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (j
 // GetTransactionReceipt implements eth_getTransactionReceipt.
 func (api ethAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
 	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+		isPending := api.server.config.Pool.GetPendingTransaction(hash) != nil
 		location, err := chain.locateTransaction(hash)
+		if isPending && errors.Is(err, gaps.ErrMissing) {
+			return nil, errNullResult
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -92,6 +92,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 		Now:     func() time.Time { return time.UnixMilli(1234) },
 		Network: node.Network, Self: 1, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,
 		Chain: node.Chain, Checkpoints: node, Pool: node.pool, Observer: node, Mesh: mesh, Logger: logger,
+		GetSyncStatus:      func() pinapi.SyncStatus { return pinapi.SyncStatus{Stage: pinapi.StageWaiting} },
 		GetPublisherStatus: func() pinapi.PublisherStatus { return pinapi.PublisherStatus{Balance: 77} },
 		Pages:              http.NotFoundHandler(),
 		ObserveSubmission:  func(time.Duration, error) {},

@@ -53,6 +53,7 @@ func (api ethAPI) Syncing() any {
 		"startingBlock": hexutil.Uint64(api.server.startingHeight),
 		"currentBlock":  hexutil.Uint64(executedHeight),
 		"highestBlock":  hexutil.Uint64(max(executedHeight, config.Finalized.Load().Height)),
+		"sync":          config.GetSyncStatus(),
 	}
 }
 
@@ -85,6 +86,7 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 			ValidatorIndex:       int(config.Self),
 			ValidatorCount:       config.Network.ValidatorSet.Size(),
 			Syncing:              isSyncing,
+			Sync:                 config.GetSyncStatus(),
 			CertifiedHeight:      uint64(chain.latest),
 			CertifiedHash:        header.Hash(),
 			ExecutedHeight:       uint64(config.Chain.Head().Load().Height()),

@@ -73,6 +73,8 @@ type Config struct {
 	Version string
 	// Now is the clock in pin_getStatus.
 	Now func() time.Time
+	// GetSyncStatus is statesync.Syncer.GetStatus.
+	GetSyncStatus func() pinapi.SyncStatus
 	// GetPublisherStatus is anchoring.Service.GetStatus.
 	GetPublisherStatus func() pinapi.PublisherStatus
 	// Pages serves the GET and HEAD requests that pass the Host check. It must change no state.

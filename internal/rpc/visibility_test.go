@@ -117,7 +117,7 @@ func TestSyncingNodeAnswersOnlyAboutItself(t *testing.T) {
 		GenesisHash: node.Network.GenesisHash, ChainID: 1337, ValidatorIndex: 1, ValidatorCount: 4, Syncing: true,
 		CertifiedHeight: 2, CertifiedHash: block.Hash(), ExecutedHeight: 2, OrderedHeight: 3,
 		Pin: pin, ObserverTip: pin.ExternalBlock, ObserverHeaderHeight: 9, ExternalPeerCount: 3, ClockMs: 1234,
-		AnchorPublisher: pinapi.PublisherStatus{Balance: 77},
+		AnchorPublisher: pinapi.PublisherStatus{Balance: 77}, Sync: pinapi.SyncStatus{Stage: pinapi.StageWaiting},
 	}, mustSucceed(node.client.GetStatus(ctx))(t))
 	require.Equal(t, &ethereum.SyncProgress{CurrentBlock: 2, HighestBlock: 3}, mustSucceed(node.client.SyncProgress(ctx))(t))
 	require.EqualValues(t, 1337, mustSucceed(node.client.NetworkID(ctx))(t).Int64())

@@ -54,8 +54,8 @@ func startLyingNetwork(t *testing.T, lies string, flags ...string) *lyingNetwork
 	return n
 }
 
-func (n *lyingNetwork) getLogPath(index int) string {
-	return filepath.Join(n.directory.ValidatorDirectory(index), "node.log")
+func (d *runningDevnet) getLogPath(index int) string {
+	return filepath.Join(d.directory.ValidatorDirectory(index), "node.log")
 }
 
 func (n *lyingNetwork) readHonestLogs() string {

@@ -146,6 +146,11 @@ func (p *Publisher) ScanBlock(ref external.BlockRef, block *wire.MsgBlock) {
 	p.unsavedBlockCount++
 }
 
+// AddCoin adds an output that pays the wallet in a block that is not scanned. ObserveTip must follow.
+func (p *Publisher) AddCoin(outpoint wire.OutPoint, height external.Height) {
+	p.wallet.coins = append(p.wallet.coins, coin{outpoint: outpoint, seenHeight: height})
+}
+
 // ObserveTip updates the coins and the followed anchors from view, which answers at the live tip.
 // The caller calls it before the first Step, and between every ScanBlock and the next Step.
 func (p *Publisher) ObserveTip(view external.View, executedPin external.BlockRef) error {

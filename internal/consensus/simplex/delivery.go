@@ -87,9 +87,16 @@ func (m *Machine) queueSegment(segment *Segment) {
 }
 
 func (m *Machine) handleDelivered(height protocol.Height) {
-	m.delivery.deliveredHeight = height
+	m.delivery.deliveredHeight = max(m.delivery.deliveredHeight, height)
 	m.delivery.incompleteCount--
 	m.scheduleRules()
+}
+
+func (m *Machine) handleSkipped(height protocol.Height) {
+	if d := &m.delivery; height > d.queuedHeight {
+		d.queuedHeight, d.deliveredHeight = height, height
+		m.scheduleRules()
+	}
 }
 
 func (m *Machine) handleSegment(from quorum.ValidatorIndex, segment *Segment) {

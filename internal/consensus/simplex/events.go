@@ -39,6 +39,9 @@ type PayloadVerified struct {
 // Delivered completes a Deliver whose last payload is at Height.
 type Delivered struct{ Height protocol.Height }
 
+// Skipped reports that the application holds the finalized payload at Height, and needs none below it.
+type Skipped struct{ Height protocol.Height }
+
 func (Tick) isEvent()            {}
 func (Received) isEvent()        {}
 func (Connected) isEvent()       {}
@@ -46,6 +49,7 @@ func (LogSynced) isEvent()       {}
 func (PayloadBuilt) isEvent()    {}
 func (PayloadVerified) isEvent() {}
 func (Delivered) isEvent()       {}
+func (Skipped) isEvent()         {}
 
 // Effect is an output of a Machine.
 type Effect interface{ isEffect() }

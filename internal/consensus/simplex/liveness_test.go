@@ -240,3 +240,13 @@ func TestRepliesToOnePeerAreRateLimited(t *testing.T) {
 	h.receiveMessage(h.peers[2], request)
 	require.Len(t, listSent[*Block](h), 2)
 }
+
+func TestDeliveryResumesAboveSkippedPayloads(t *testing.T) {
+	h := newHarness(t, 4)
+	block, ref := newBlock(999, BlockRef{View: 998, Height: 500}, "after the snapshot")
+	h.receiveCertificate(Ballot{Finalize, ref})
+	h.receiveMessage(h.peers[0], block)
+	require.Empty(t, h.listDelivered())
+	h.stepMachine(Skipped{500})
+	require.Equal(t, []string{"after the snapshot"}, h.listDelivered())
+}

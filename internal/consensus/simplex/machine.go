@@ -114,6 +114,8 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 		m.handlePayloadVerified(event)
 	case Delivered:
 		m.handleDelivered(event.Height)
+	case Skipped:
+		m.handleSkipped(event.Height)
 	}
 	for m.deadline <= now {
 		m.deadline = noDeadline

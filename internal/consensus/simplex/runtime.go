@@ -85,6 +85,11 @@ func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(contex
 func (r *runtime) runMachine(ctx context.Context, machine *Machine) error {
 	start, timer := time.Now(), time.NewTimer(0)
 	defer timer.Stop()
+	stepMachine := func(event Event) {
+		for _, effect := range machine.Step(time.Since(start), event) {
+			r.performEffect(effect)
+		}
+	}
 	for {
 		var event Event
 		select {
@@ -96,9 +101,10 @@ func (r *runtime) runMachine(ctx context.Context, machine *Machine) error {
 		case event = <-r.transport.controlEvents:
 		case event = <-r.transport.payloadEvents:
 		}
-		for _, effect := range machine.Step(time.Since(start), event) {
-			r.performEffect(effect)
+		if height, _ := r.config.Application.LastDelivered(); height > machine.delivery.queuedHeight {
+			stepMachine(Skipped{height})
 		}
+		stepMachine(event)
 		timer.Reset(machine.GetDeadline() - time.Since(start))
 	}
 }

@@ -22,7 +22,8 @@ function listWarnings({ status, throughputError }) {
   if (status.syncing) {
     warnings.push(
       `This node is catching up or cut off, so these values may be old. It has executed ${status.executedHeight} of ` +
-        `${status.orderedHeight} finalized blocks, and indexed ${status.observerTip.height} of ${status.observerHeaderHeight} external blocks.`,
+        `${status.orderedHeight} finalized blocks, and indexed ${status.observerTip.height} of ${status.observerHeaderHeight} external blocks. ` +
+        `Stage: ${status.sync.stage}${status.sync.secondsLeft === null ? "" : `, ${status.sync.secondsLeft} s left`}.`,
     );
   } else if (status.anchorPublisher.balance === 0) {
     warnings.push(`The anchor wallet is empty. Fund ${status.anchorPublisher.address} on the external chain.`);

@@ -36,6 +36,7 @@
  * @property {ExternalBlock & {reorgCount: number}} pin
  * @property {ExternalBlock} observerTip
  * @property {number} observerHeaderHeight
+ * @property {{stage: string, secondsLeft: number | null}} sync
  * @property {number} externalPeerCount
  * @property {number} clockMs
  * @property {{address: string, balance: number}} anchorPublisher

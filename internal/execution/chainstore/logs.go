@@ -48,7 +48,7 @@ func (f LogFilter) Matches(log *types.Log) bool {
 // the range that have logs, and decodes the receipts only of those that may match.
 func (s *Store) FilterLogs(ctx context.Context, filter LogFilter) ([]*types.Log, error) {
 	collector, query := logCollector{filter: filter}, newFingerprintQuery(filter)
-	err := s.useDatabase(func(database *pebble.DB) error {
+	err := s.useRange(filter.From, filter.To, func(database *pebble.DB) error {
 		iterator, err := database.NewIter(&pebble.IterOptions{
 			LowerBound: encodeHeightKey(prefixFingerprints, filter.From),
 			UpperBound: []byte{prefixFingerprints + 1},

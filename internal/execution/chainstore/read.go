@@ -1,7 +1,9 @@
 package chainstore
 
 import (
+	"cmp"
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -12,23 +14,14 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// GetFirstHeight returns the height of the first block, or false if the store is empty.
-func (s *Store) GetFirstHeight() (protocol.Height, bool, error) {
-	return s.seekHeight((*pebble.Iterator).First)
-}
-
 // GetLastHeight returns the height of the last block, or false if the store is empty.
-func (s *Store) GetLastHeight() (protocol.Height, bool, error) {
-	return s.seekHeight((*pebble.Iterator).Last)
-}
-
-func (s *Store) seekHeight(seek func(*pebble.Iterator) bool) (height protocol.Height, found bool, err error) {
+func (s *Store) GetLastHeight() (height protocol.Height, found bool, err error) {
 	err = s.useDatabase(func(database *pebble.DB) error {
 		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixHeader}, UpperBound: []byte{prefixHeader + 1}})
 		if err != nil {
 			return err
 		}
-		if found = seek(iterator); found {
+		if found = iterator.Last(); found {
 			height = decodeHeightKey(iterator.Key())
 		}
 		return iterator.Close()
@@ -36,24 +29,29 @@ func (s *Store) seekHeight(seek func(*pebble.Iterator) bool) (height protocol.He
 	return height, found, err
 }
 
-// GetHeader returns the header at height, which must be in the stored range.
+// useRange is useDatabase for a read of the blocks from first to last. It returns gaps.ErrMissing if one is in a gap.
+func (s *Store) useRange(first, last protocol.Height, read func(*pebble.DB) error) error {
+	return s.gapTracker.ReadRange(first, last, func() error { return s.useDatabase(read) })
+}
+
+// GetHeader returns the header at height, which must not exceed the last height.
 func (s *Store) GetHeader(height protocol.Height) (*Header, error) {
 	var record headerRecord
-	err := s.useDatabase(func(database *pebble.DB) error { return readBlockRecord(database, prefixHeader, height, &record) })
+	err := s.useRange(height, height, func(database *pebble.DB) error { return readBlockRecord(database, prefixHeader, height, &record) })
 	if err != nil {
 		return nil, err
 	}
 	return &Header{record.Header, record.Payload, record.TransactionCount, record.QueryCount}, nil
 }
 
-// GetBlock returns the block at height, which must be in the stored range.
+// GetBlock returns the block at height, which must not exceed the last height.
 func (s *Store) GetBlock(height protocol.Height) (*Block, error) {
 	var (
 		header   headerRecord
 		body     bodyRecord
 		receipts []receiptRecord
 	)
-	err := s.useDatabase(func(database *pebble.DB) error {
+	err := s.useRange(height, height, func(database *pebble.DB) error {
 		return errors.Join(
 			readBlockRecord(database, prefixHeader, height, &header),
 			readBlockRecord(database, prefixBody, height, &body),
@@ -90,12 +88,17 @@ func (s *Store) GetTransactionLocation(hash common.Hash) (location TransactionLo
 	return location, found, err
 }
 
+// findRecord returns gaps.ErrMissing instead of false while the store has a gap.
 func (s *Store) findRecord(key []byte, record any) (found bool, err error) {
+	gapsBefore := s.ListGaps()
 	err = s.useDatabase(func(database *pebble.DB) error {
 		found, err = readRecord(database, key, record)
 		return err
 	})
-	return found, err
+	if found || err != nil {
+		return found, err
+	}
+	return false, cmp.Or(gapsBefore.CheckStored(0, math.MaxUint64), s.ListGaps().CheckStored(0, math.MaxUint64))
 }
 
 // readBlockRecord decodes a record that every stored block has.

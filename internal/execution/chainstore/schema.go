@@ -21,6 +21,9 @@ const (
 	prefixTransaction  = 't' // transaction hash -> TransactionLocation
 )
 
+// keyImportedHeight is a whole key, whose value is a protocol.Height. Package gaps has one more.
+const keyImportedHeight = 'I'
+
 // headerRecord is a Header without the RLP methods that embedding promotes.
 type headerRecord struct {
 	Header           *types.Header

@@ -1,11 +1,12 @@
 // Package chainstore stores executed blocks with their receipts, and indexes them by block hash,
 // transaction hash and log content.
 //
-// The store holds a contiguous range of heights. A block and its index entries are written
-// atomically, and are durable after the next Sync; a power loss removes only a suffix of the range.
+// The store holds the heights from 0 to the last, apart from recorded gaps. A block and its index entries
+// are written atomically, and are durable after the next Sync; a power loss undoes only the latest writes.
 package chainstore
 
 import (
+	"errors"
 	"log/slog"
 	"sync"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -43,6 +45,7 @@ type Config struct {
 // Store is safe for one writer and any number of concurrent readers.
 type Store struct {
 	chainConfig *params.ChainConfig
+	gapTracker  *gaps.Tracker
 
 	// mutex is held exclusively only by Close, because Pebble panics on use after its own Close.
 	mutex    sync.RWMutex
@@ -65,38 +68,48 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{chainConfig: config.ChainConfig, database: database}, nil
+	gapTracker, err := gaps.LoadTracker(database)
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return &Store{chainConfig: config.ChainConfig, gapTracker: gapTracker, database: database}, nil
 }
 
 // AppendBlock stores the child of the last block.
 func (s *Store) AppendBlock(block *Block) error {
-	return s.writeBlockEntries(block, func(batch *pebble.Batch, key, value []byte) error {
-		return batch.Set(key, value, nil)
-	})
+	return s.useBatch([]*Block{block}, setEntry, commitUnsynced)
 }
 
 // RemoveLastBlock deletes the block at height, which must be the last.
 func (s *Store) RemoveLastBlock(height protocol.Height) error {
+	return s.deleteBlock(height, commitUnsynced)
+}
+
+func (s *Store) deleteBlock(height protocol.Height, commit func(*pebble.Batch) error) error {
 	block, err := s.GetBlock(height)
 	if err != nil {
 		return err
 	}
-	return s.writeBlockEntries(block, func(batch *pebble.Batch, key, _ []byte) error {
-		return batch.Delete(key, nil)
-	})
+	return s.useBatch([]*Block{block}, func(batch *pebble.Batch, deleted entry) error { return batch.Delete(deleted.key, nil) }, commit)
 }
 
-// writeBlockEntries commits one batch, to which write adds an operation for each entry of block.
-func (s *Store) writeBlockEntries(block *Block, write func(batch *pebble.Batch, key, value []byte) error) error {
+func setEntry(batch *pebble.Batch, added entry) error { return batch.Set(added.key, added.value, nil) }
+
+func commitUnsynced(batch *pebble.Batch) error { return batch.Commit(pebble.NoSync) }
+
+// useBatch calls commit with one batch, to which write has added an operation for each entry of blocks.
+func (s *Store) useBatch(blocks []*Block, write func(*pebble.Batch, entry) error, commit func(*pebble.Batch) error) error {
 	return s.useDatabase(func(database *pebble.DB) error {
 		batch := database.NewBatch()
 		defer batch.Close()
-		for _, entry := range encodeBlock(block) {
-			if err := write(batch, entry.key, entry.value); err != nil {
-				return err
+		for _, block := range blocks {
+			for _, entry := range encodeBlock(block) {
+				if err := write(batch, entry); err != nil {
+					return err
+				}
 			}
 		}
-		return batch.Commit(pebble.NoSync)
+		return commit(batch)
 	})
 }
 

@@ -62,11 +62,18 @@ func (o *Observer) isBelowExecutedPin(hash chainhash.Hash) bool {
 // GetView returns the view at pinHash, or errkind.ErrUnavailable if that block is not indexed or
 // too old. It does not block.
 func (o *Observer) GetView(pinHash chainhash.Hash) (external.View, error) {
-	node := o.Headers().Get(pinHash)
-	if node == nil {
-		return nil, errkind.Unavailablef("header of pin %s is unknown", pinHash)
+	node, err := o.getPinHeader(pinHash)
+	if err != nil {
+		return nil, err
 	}
 	return o.index.GetView(node)
+}
+
+func (o *Observer) getPinHeader(pinHash chainhash.Hash) (*headertree.Node, error) {
+	if node := o.Headers().Get(pinHash); node != nil {
+		return node, nil
+	}
+	return nil, errkind.Unavailablef("header of pin %s is unknown", pinHash)
 }
 
 // FindIndexedAncestor returns the block after which indexing the chain of node continues, or node

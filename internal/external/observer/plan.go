@@ -103,7 +103,7 @@ func (s *scheduler) listNextBlocks(b *branch, tip *headertree.Node) (nodes []*he
 	if b.kind == damaged {
 		return []*headertree.Node{tip}, false
 	}
-	if b.kind != announced && s.isBelowExecutedPin(b.tipHash) {
+	if s.isSuspended || (b.kind != announced && s.isBelowExecutedPin(b.tipHash)) {
 		return nil, false
 	}
 	base := s.index.FindConnectedAncestor(tip)

@@ -66,6 +66,8 @@ type scheduler struct {
 	index   connectedSet
 	// ignoresAnnouncedTips disables the fork choice: peers are only sources of bodies.
 	ignoresAnnouncedTips bool
+	// isSuspended stops downloads and indexing while a snapshot replaces the index.
+	isSuspended bool
 
 	peers []peerState
 	// branches is sorted by kind, then from the least recently requested.

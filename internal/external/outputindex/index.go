@@ -61,7 +61,7 @@ type limits struct {
 	// maxFlushPause bounds the random pause before each write of a paced flush. At 40 million outputs
 	// a flush has about 9 writes, and the next one is due after a minute.
 	maxFlushPause time.Duration
-	// shardCount and maxRotationCommits configure the store. Importer needs one shard per first byte.
+	// shardCount and maxRotationCommits configure the store.
 	shardCount, maxRotationCommits int
 }
 
@@ -129,6 +129,7 @@ type Index struct {
 	blocksSinceFlushStart int
 
 	executedPin *headertree.Node
+	isImporting bool
 	// failure is errClosed or the error of a flush. It fails every later write.
 	failure error
 }
@@ -253,13 +254,16 @@ func (x *Index) insertDelta(added *delta) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	parent := added.node.Parent()
-	for x.failure == nil && len(x.state.Load().listDeltas(parent)) >= x.limits.maxUnflushedBlocks {
+	for x.failure == nil && !x.isImporting && len(x.state.Load().listDeltas(parent)) >= x.limits.maxUnflushedBlocks {
 		x.startFlushIfDue(parent)
 		x.stopPacing()
 		x.flushProgressed.Wait()
 	}
 	if x.failure != nil {
 		return x.failure
+	}
+	if x.isImporting {
+		return errkind.Unavailablef("an import is replacing the output index")
 	}
 	// The state may have changed since the delta was built. The delta is still correct, because it
 	// depends only on its chain.

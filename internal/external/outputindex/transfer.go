@@ -5,14 +5,15 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/external/outputindex/shardstore"
 )
+
+// RangeCount is the number of ranges of an import: one for each first byte of an output id.
+const RangeCount = 256
 
 // Exporter reads the canonical record set at a pin: the records of the pin's chain that a view at
 // the pin, or a reorg of up to the spent window, needs. The set is a function of the pin and the
@@ -109,32 +110,31 @@ func (s *exportScan) addRecord(record *recordstore.Record) {
 	s.records = append(s.records, *record)
 }
 
-// Importer creates an index from the canonical record set at a pin. It checks the form of the
-// records; the caller must authenticate them. An existing index is unchanged until Commit.
+// Importer replaces the content of an open index by the canonical record set at a pin. It checks the
+// form of the records; the caller must authenticate them. Existing views stay valid.
 type Importer struct {
-	store   *shardstore.Store
+	index   *Index
 	loader  *shardstore.Loader
 	pin     *headertree.Node
 	catalog catalog
 }
 
-// NewImporter returns an Importer for the index in config.Directory, which must not be open.
-func NewImporter(config Config, pin *headertree.Node) (*Importer, error) {
-	return newImporter(config, pin, vfs.Default)
-}
-
-func newImporter(config Config, pin *headertree.Node, fileSystem vfs.FS) (*Importer, error) {
-	if pin.Height() == 0 {
-		return nil, errors.New("the pin of an import must be above the genesis block")
+// StartImport returns an Importer, of which only one may exist at a time. Until its Release,
+// ConnectBlock returns errkind.ErrUnavailable.
+func (x *Index) StartImport(pin *headertree.Node) (*Importer, error) {
+	store, isSupported := x.store.(*shardstore.Store)
+	if !isSupported || pin.Height() == 0 {
+		return nil, errors.New("an import needs the shard store, and a pin above the genesis block")
 	}
-	limits := getDefaultLimits()
-	store, err := openStore(config, limits, fileSystem)
-	if err != nil {
-		return nil, err
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.isImporting = true
+	if x.waitForFlush(); x.failure != nil {
+		return nil, x.failure
 	}
-	imported := catalog{}.addBlocks(pin.Ancestor(0), pin, limits.getExpiryHeight(pin, pin)).
-		raiseFloors(pin.Ancestor(getExportFloorHeight(pin, config.SpentWindow)))
-	return &Importer{store: store, loader: store.NewLoader(), pin: pin, catalog: imported}, nil
+	imported := catalog{}.addBlocks(pin.Ancestor(0), pin, x.limits.getExpiryHeight(pin, pin)).
+		raiseFloors(pin.Ancestor(getExportFloorHeight(pin, x.config.SpentWindow)))
+	return &Importer{index: x, loader: store.NewLoader(RangeCount), pin: pin, catalog: imported}, nil
 }
 
 // WriteRange writes all records whose id starts with firstByte, in the order of Exporter.ScanRange.
@@ -152,18 +152,26 @@ func (m *Importer) WriteRange(firstByte byte, records []recordstore.Record) erro
 	return m.loader.WriteShard(int(firstByte), m.catalog.selectBranch(m.pin), records)
 }
 
-// Commit replaces the index atomically and durably. All 256 ranges must have been written. After
-// Open, the executed pin must not be set below the imported pin, or the index is rebuilt.
+// Commit replaces the index atomically and durably. All ranges must have been written. Afterwards
+// the executed pin must not be set below the imported pin, or the index is rebuilt.
 func (m *Importer) Commit() error {
 	metadata, err := encodeCatalog(m.catalog)
 	if err != nil {
 		return err
 	}
-	return m.loader.Commit(metadata)
+	if err := m.loader.Commit(metadata); err != nil {
+		return err
+	}
+	m.index.mutex.Lock()
+	defer m.index.mutex.Unlock()
+	m.index.state.Swap(&state{catalog: m.catalog, base: newSharedSnapshot(m.index.store.NewSnapshot())}).base.Release()
+	return nil
 }
 
-// Close unlocks the directory. Without a Commit, the written ranges are discarded.
-func (m *Importer) Close() error {
+// Release ends the import, before the index is closed. Without a Commit, the written ranges are discarded.
+func (m *Importer) Release() {
 	m.loader.Release()
-	return m.store.Close()
+	m.index.mutex.Lock()
+	defer m.index.mutex.Unlock()
+	m.index.isImporting = false
 }

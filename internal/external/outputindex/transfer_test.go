@@ -35,9 +35,9 @@ func (h *harness) exportRecords(pin *externaltest.Block, idPrefix ...byte) []rec
 	return records
 }
 
-// startImport writes every range of h's export at pin to fileSystem.
-func (h *harness) startImport(pin *externaltest.Block, fileSystem vfs.FS) *Importer {
-	importer, err := newImporter(h.config, h.getNode(pin), fileSystem)
+// startImport writes every range of h's export at pin to target.
+func (h *harness) startImport(pin *externaltest.Block, target *Index) *Importer {
+	importer, err := target.StartImport(h.getNode(pin))
 	require.NoError(h.t, err)
 	var writers errgroup.Group
 	for firstByte := range 256 {
@@ -55,10 +55,16 @@ func TestImportedIndexAnswersAndFollowsReorgs(t *testing.T) {
 		pin := rapid.SampledFrom(blocks[:len(blocks)-1]).Draw(t, "pin")
 		source.connectChain(pin, Certified)
 		target := source.newSibling()
-		importer := source.startImport(pin, target.fileSystem)
+		target.openIndex(target.fileSystem)
+		target.connectChain(rapid.SampledFrom(blocks).Draw(t, "replacedTip"), Certified)
+		importer := source.startImport(pin, target.index)
 		require.NoError(t, importer.Commit())
-		require.NoError(t, importer.Close())
-		target.openIndex(target.fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+		importer.Release()
+		if rapid.Bool().Draw(t, "losesPower") {
+			crashed := target.fileSystem.CrashClone(vfs.CrashCloneCfg{})
+			require.NoError(t, target.index.Close())
+			target.openIndex(crashed)
+		}
 		target.setExecutedPin(pin)
 
 		target.requireAnswers(pin)
@@ -80,8 +86,7 @@ func TestImportRejectsMalformedRangesAndKeepsTheOldIndex(t *testing.T) {
 	pin := h.minePayments(h.chain.Genesis, 20)
 	h.connectChain(pin, Validate)
 	valid := h.exportRecords(pin)[0]
-	require.NoError(t, h.index.Close())
-	importer, err := newImporter(h.config, h.getNode(pin), h.fileSystem)
+	importer, err := h.index.StartImport(h.getNode(pin))
 	require.NoError(t, err)
 
 	for name, changeRecord := range map[string]func(*recordstore.Record){
@@ -98,10 +103,11 @@ func TestImportRejectsMalformedRangesAndKeepsTheOldIndex(t *testing.T) {
 		require.ErrorIs(t, importer.WriteRange(valid.ID[0], records), errkind.ErrInvalid, name)
 	}
 	require.ErrorContains(t, importer.Commit(), "has not been written")
-	require.NoError(t, importer.Close())
+	importer.Release()
 
-	h.openIndex(h.fileSystem)
-	h.requireAnswers(pin.Ancestor(15), pin)
+	tip := h.minePayments(pin, 10)
+	h.connectChain(tip, Validate)
+	h.requireAnswers(pin.Ancestor(15), pin, tip)
 }
 
 func TestExportIsUnaffectedByLaterBlocksAndStopsAtAnError(t *testing.T) {

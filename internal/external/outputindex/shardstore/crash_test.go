@@ -27,7 +27,7 @@ func listStepRecords(step int) []*recordstore.Record {
 }
 
 func loadRecords(store *Store, records []*recordstore.Record, metadata []byte) error {
-	loader := store.NewLoader()
+	loader := store.NewLoader(len(store.current.shards))
 	defer loader.Release()
 	for index := range store.current.shards {
 		var copies []recordstore.Record

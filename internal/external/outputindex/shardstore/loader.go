@@ -15,9 +15,9 @@ type Loader struct {
 	bases []atomic.Pointer[table]
 }
 
-// NewLoader returns a Loader for Config.ShardCount shards, which the caller must release.
-func (s *Store) NewLoader() *Loader {
-	return &Loader{store: s, bases: make([]atomic.Pointer[table], s.directory.ShardCount)}
+// NewLoader returns a Loader for shardCount shards, which the caller must release.
+func (s *Store) NewLoader(shardCount int) *Loader {
+	return &Loader{store: s, bases: make([]atomic.Pointer[table], shardCount)}
 }
 
 // WriteShard sets the content of a shard to records, as versions of branch. It returns

@@ -1,0 +1,58 @@
+package pinapi
+
+import (
+	"fmt"
+	"time"
+)
+
+// SyncStage is what a node does to become or stay current.
+type SyncStage string
+
+// The values of SyncStage. A node answers only in the last two.
+const (
+	// StageWaiting means that the node knows of no work, and has no recent certificate.
+	StageWaiting          SyncStage = "waiting"
+	StageIndexing         SyncStage = "indexing"
+	StageExecuting        SyncStage = "executing"
+	StageSnapshotManifest SyncStage = "snapshot_manifest"
+	StageSnapshotDownload SyncStage = "snapshot_download"
+	StageSnapshotInstall  SyncStage = "snapshot_install"
+	StageBackfilling      SyncStage = "backfilling"
+	StageCurrent          SyncStage = "current"
+)
+
+// SyncStatus is the progress of a node's catch-up.
+type SyncStatus struct {
+	Stage SyncStage `json:"stage"`
+	// Done and Total count external blocks, local blocks, signatures or bytes, as String shows.
+	Done  uint64 `json:"done"`
+	Total uint64 `json:"total"`
+	// SecondsLeft estimates the rest of the stage. It is nil while no rate is known.
+	SecondsLeft *uint64 `json:"secondsLeft"`
+	// SnapshotHeight is the height of the last snapshot that this process installed, or 0.
+	SnapshotHeight uint64 `json:"snapshotHeight"`
+	// MissingBlockCount is the number of local blocks that are pruned or not yet backfilled.
+	MissingBlockCount uint64 `json:"missingBlockCount"`
+	// MissingBranchCount is the number of reorgs whose orphaned external bodies may be missing.
+	MissingBranchCount uint64 `json:"missingBranchCount"`
+}
+
+// String returns the stage, its progress and the time left.
+func (s SyncStatus) String() string {
+	text := string(s.Stage)
+	switch s.Stage {
+	case StageIndexing:
+		text += fmt.Sprintf(", %d of %d external blocks", s.Done, s.Total)
+	case StageExecuting, StageBackfilling:
+		text += fmt.Sprintf(", %d of %d blocks", s.Done, s.Total)
+	case StageSnapshotManifest:
+		text += fmt.Sprintf(", %d of %d signatures", s.Done, s.Total)
+	case StageSnapshotDownload:
+		text += fmt.Sprintf(", %.1f of %.1f MB", float64(s.Done)/1e6, float64(s.Total)/1e6)
+	case StageWaiting, StageSnapshotInstall, StageCurrent:
+	}
+	if s.SecondsLeft != nil {
+		text += fmt.Sprintf(", %s left", time.Duration(*s.SecondsLeft)*time.Second)
+	}
+	return text
+}

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"path/filepath"
+
+	"github.com/pinchain/pinchain/internal/statesync"
+)
+
+func (v *validator) newSyncer() *statesync.Syncer {
+	settings := v.config.Sync
+	if v.config.External.Archive && settings.Route == statesync.RouteAuto {
+		settings.Route = statesync.RouteReplay // a snapshot skips external bodies
+	}
+	return statesync.New(statesync.Config{
+		Settings: settings, Network: v.network, Signer: v.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
+		Mesh: v.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: v.checkpoints,
+		ExecutePayloads: v.executePayloads, ObserveOutputs: v.anchors.ObserveImportedOutputs, Logger: v.getLogger("sync"),
+	})
+}

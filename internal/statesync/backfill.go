@@ -1,0 +1,125 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/gaps"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// maxRetryInterval bounds the doubling pause after a request for history that no validator answered.
+const maxRetryInterval = 5 * time.Minute
+
+// backoff schedules the retries of a fetch. Its zero value is due.
+type backoff struct {
+	interval  time.Duration
+	retryTime time.Time
+}
+
+func (b *backoff) isDue() bool { return !time.Now().Before(b.retryTime) }
+
+func (b *backoff) recordFailure() {
+	b.interval = min(max(2*b.interval, pollInterval), maxRetryInterval)
+	b.retryTime = time.Now().Add(b.interval)
+}
+
+// maintainHistory prunes the payloads and blocks that are not retained, and backfills the others.
+// It has one request open at a time, and so takes at most one core from execution.
+func (s *Syncer) maintainHistory(ctx context.Context) error {
+	var retry backoff
+	for sleepFor(ctx, pollInterval) == nil {
+		if s.config.Checkpoints.CheckCurrent() == nil {
+			limit := s.getPruneLimit()
+			if err := errors.Join(s.config.Payloads.PrunePayloads(limit), s.config.Chain.PruneBlocks(limit)); err != nil {
+				return err
+			}
+		}
+		if !retry.isDue() {
+			continue
+		}
+		switch err := s.backfillGaps(ctx); {
+		case err == nil || ctx.Err() != nil:
+			retry = backoff{}
+		case errors.Is(err, errkind.ErrUnavailable):
+			retry.recordFailure()
+			s.config.Logger.Warn("no validator served the missing history", "retry_in", retry.interval, "error", err)
+		default:
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// getPruneLimit returns the highest height that is not retained, or 0.
+func (s *Syncer) getPruneLimit() protocol.Height {
+	executedHeight, retainedCount := s.getExecutedHeight(), protocol.Height(s.config.RetainedBlocks)
+	if retainedCount == 0 {
+		return 0
+	}
+	return executedHeight - min(executedHeight, retainedCount)
+}
+
+// listNeededGaps returns what to backfill. Until the node is current, that is only what execution needs.
+func (s *Syncer) listNeededGaps() (payloads, blocks gaps.Set) {
+	unneeded := gaps.Range{First: 1, Last: s.getPruneLimit()}
+	if s.config.Checkpoints.CheckCurrent() != nil {
+		unneeded.Last = s.getExecutedHeight()
+	}
+	return s.config.Payloads.ListGaps().RemoveRange(unneeded), s.config.Chain.ListGaps().RemoveRange(unneeded)
+}
+
+// backfillGaps fills the needed gaps from the highest height, each payload before its block.
+func (s *Syncer) backfillGaps(ctx context.Context) error {
+	var (
+		heights progress
+		meter   rateMeter
+	)
+	for {
+		payloads, blocks := s.listNeededGaps()
+		remaining := max(payloads.CountHeights(), blocks.CountHeights())
+		heights.total = max(heights.total, remaining)
+		heights.done = heights.total - remaining
+		s.reporter.reportStatus(heights.buildStatus(pinapi.StageBackfilling), meter.estimateDuration(time.Now(), heights), heights.done > 0)
+
+		var err error
+		switch payloadGap, blockGap := payloads.GetHighest(), blocks.GetHighest(); {
+		case remaining == 0:
+			return nil
+		case payloadGap.Last >= blockGap.Last:
+			err = s.backfillPayloads(ctx, payloadGap)
+		default:
+			err = s.backfillBlocks(ctx, gaps.Range{First: max(blockGap.First, payloadGap.Last+1), Last: blockGap.Last})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Syncer) backfillPayloads(ctx context.Context, heights gaps.Range) error {
+	child, err := s.config.Payloads.GetPayload(heights.Last + 1)
+	if err != nil {
+		return err
+	}
+	payloads, err := s.fetchPayloads(ctx, heights, child.ParentHash)
+	if err != nil {
+		return err
+	}
+	return s.config.Payloads.BackfillPayloads(payloads)
+}
+
+func (s *Syncer) backfillBlocks(ctx context.Context, heights gaps.Range) error {
+	child, err := s.config.Chain.GetHeader(heights.Last + 1)
+	if err != nil {
+		return err
+	}
+	blocks, err := s.fetchBlocks(ctx, heights, child.ParentHash, s.config.Payloads.GetPayload)
+	if err != nil {
+		return err
+	}
+	return s.config.Chain.BackfillBlocks(blocks)
+}

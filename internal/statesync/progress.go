@@ -1,0 +1,102 @@
+package statesync
+
+import (
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+)
+
+const (
+	// A rate is measured over at least minRateWindow, and at most about maxRateWindow.
+	minRateWindow = 4 * time.Second
+	maxRateWindow = 10 * time.Second
+
+	// The special results of estimateDuration.
+	unknownDuration time.Duration = -1
+	stalledDuration time.Duration = math.MaxInt64
+
+	progressLogInterval = 5 * time.Second
+)
+
+// progress counts the units of one stage.
+type progress struct{ done, total uint64 }
+
+func (p progress) countRemaining() uint64 { return p.total - min(p.done, p.total) }
+
+func (p progress) buildStatus(stage pinapi.SyncStage) pinapi.SyncStatus {
+	return pinapi.SyncStatus{Stage: stage, Done: p.done, Total: max(p.done, p.total)}
+}
+
+// rateMeter holds recent samples, oldest first.
+type rateMeter []rateSample
+
+type rateSample struct {
+	time time.Time
+	done uint64
+}
+
+// estimateDuration adds a sample, and returns the time that the remaining units take at the recent rate.
+func (m *rateMeter) estimateDuration(now time.Time, current progress) time.Duration {
+	samples := append(*m, rateSample{now, current.done})
+	for now.Sub(samples[0].time) > maxRateWindow && now.Sub(samples[1].time) >= minRateWindow {
+		samples = samples[1:]
+	}
+	*m = samples
+	switch window := now.Sub(samples[0].time); {
+	case window < minRateWindow:
+		return unknownDuration
+	case current.done <= samples[0].done:
+		return stalledDuration
+	default:
+		return time.Duration(float64(window) * float64(current.countRemaining()) / float64(current.done-samples[0].done))
+	}
+}
+
+// reporter publishes and logs the progress of catch-up and of backfill. It is safe for concurrent use.
+type reporter struct {
+	logger *slog.Logger
+
+	mutex             sync.Mutex
+	catchUp, backfill pinapi.SyncStatus
+	lastLogTime       time.Time
+}
+
+// reportStatus publishes status, and logs it at intervals if isLogged.
+func (r *reporter) reportStatus(status pinapi.SyncStatus, timeLeft time.Duration, isLogged bool) {
+	if timeLeft != unknownDuration && timeLeft != stalledDuration {
+		status.SecondsLeft = new(uint64(math.Ceil(timeLeft.Seconds())))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if status.Stage == pinapi.StageBackfilling {
+		r.backfill = status
+	} else {
+		r.catchUp = status
+	}
+	if isLogged && time.Since(r.lastLogTime) >= progressLogInterval {
+		r.lastLogTime = time.Now()
+		r.logger.Info("catching up", "stage", status.String())
+	}
+}
+
+// GetStatus returns the stage that this node is in.
+func (s *Syncer) GetStatus() pinapi.SyncStatus {
+	s.reporter.mutex.Lock()
+	defer s.reporter.mutex.Unlock()
+	status := pinapi.SyncStatus{Stage: pinapi.StageWaiting}
+	switch isCurrent := s.config.Checkpoints.CheckCurrent() == nil; {
+	case isCurrent && s.reporter.backfill.Done < s.reporter.backfill.Total:
+		status = s.reporter.backfill
+	case isCurrent:
+		status.Stage = pinapi.StageCurrent
+	case s.reporter.catchUp.Done < s.reporter.catchUp.Total:
+		status = s.reporter.catchUp
+	}
+	status.SnapshotHeight = s.installedHeight.Load()
+	status.MissingBlockCount = max(s.config.Chain.ListGaps().CountHeights(), s.config.Payloads.ListGaps().CountHeights())
+	status.MissingBranchCount = s.orphans.countMissingBranches()
+	return status
+}

@@ -1,0 +1,77 @@
+package statesync
+
+import (
+	"time"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+)
+
+const (
+	// The estimate of a snapshot's duration: the peers build the manifest, and this node downloads,
+	// verifies and installs it on a link of 1 Gbit/s.
+	manifestDuration       = 20 * time.Second
+	installDuration        = 10 * time.Second
+	snapshotBytesPerSecond = 100e6
+	// maxSteadyIndexLag is the number of external blocks by which the index of a current node can
+	// trail the headers.
+	maxSteadyIndexLag = 16
+)
+
+// replayProgress is one observation of the replay route.
+type replayProgress struct {
+	// executed counts local blocks, and indexed counts external ones.
+	executed, indexed progress
+	// needsSkippedPayload means that a snapshot was interrupted, or that pruned history must be executed again.
+	needsSkippedPayload bool
+}
+
+// routeSelector decides between the routes from the measured speed of replay. It has no clock or I/O.
+type routeSelector struct {
+	route Route
+	// snapshotBytes is the size of the last manifest's snapshot, or 0.
+	snapshotBytes uint64
+
+	observed                     replayProgress
+	executionMeter, indexerMeter rateMeter
+	// status is that of replay, without its time left.
+	status         pinapi.SyncStatus
+	replayDuration time.Duration
+}
+
+// isBehind reports whether a snapshot height lies between this node and the network, however both are aligned.
+func (r *routeSelector) isBehind() bool {
+	return r.observed.executed.countRemaining() >= snapshotInterval
+}
+
+// observeReplay updates the estimate of replay's duration. Execution and indexing overlap, and
+// execution may wait for the index.
+func (r *routeSelector) observeReplay(now time.Time, observed replayProgress) {
+	wasBehind := r.isBehind()
+	if r.observed = observed; r.isBehind() && !wasBehind {
+		// The speed before a pause or a partition says nothing about the speed of catching up.
+		r.executionMeter, r.indexerMeter = nil, nil
+	}
+	executing, indexing := r.executionMeter.estimateDuration(now, observed.executed), r.indexerMeter.estimateDuration(now, observed.indexed)
+	switch {
+	case observed.indexed.countRemaining() <= maxSteadyIndexLag || indexing == stalledDuration:
+		r.status, r.replayDuration = observed.executed.buildStatus(pinapi.StageExecuting), executing
+	case executing == stalledDuration || indexing >= executing:
+		r.status, r.replayDuration = observed.indexed.buildStatus(pinapi.StageIndexing), indexing
+	default:
+		r.status, r.replayDuration = observed.executed.buildStatus(pinapi.StageExecuting), executing
+	}
+}
+
+// prefersSnapshot reports whether a snapshot, whose download can start after delay, beats replay.
+func (r *routeSelector) prefersSnapshot(delay time.Duration) bool {
+	if !r.isBehind() || r.route == RouteReplay {
+		return false
+	}
+	snapshotDuration := delay + installDuration + time.Duration(r.snapshotBytes)*(time.Second/snapshotBytesPerSecond)
+	return r.route == RouteSnapshot || r.observed.needsSkippedPayload || r.replayDuration > snapshotDuration
+}
+
+// recordInstallation makes the blocks that follow a snapshot a new decision, whatever route was configured.
+func (r *routeSelector) recordInstallation() {
+	*r = routeSelector{route: RouteAuto, snapshotBytes: r.snapshotBytes}
+}

@@ -1,0 +1,62 @@
+package statesync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+)
+
+func TestRouteSelection(t *testing.T) {
+	const fullSnapshotBytes = 4.5e9
+	for name, test := range map[string]struct {
+		selector routeSelector
+		// The rates are blocks a second.
+		localLag, localRate, externalLag, externalRate uint64
+		expectsSnapshot                                bool
+	}{
+		"short pause":                      {localLag: 3000, localRate: 300},
+		"slow node near the network":       {localLag: snapshotInterval - 1},
+		"long local backlog":               {localLag: 200_000, localRate: 50, expectsSnapshot: true},
+		"peers have pruned the payloads":   {localLag: 3000, externalLag: 10, externalRate: 1, expectsSnapshot: true},
+		"execution waits for a fast index": {localLag: 200, externalLag: 1000, externalRate: 70},
+		"execution waits for a slow index": {localLag: 200, externalLag: 20_000, externalRate: 70, expectsSnapshot: true},
+		"headers without bodies":           {localLag: 3000, localRate: 300, externalLag: 20_000},
+		"one minute of replay":             {localLag: 3000, localRate: 50, expectsSnapshot: true},
+		"the snapshot is known to be large": {
+			selector: routeSelector{snapshotBytes: fullSnapshotBytes}, localLag: 3000, localRate: 50,
+		},
+		"replay is configured":     {selector: routeSelector{route: RouteReplay}, localLag: 200_000},
+		"a snapshot is configured": {selector: routeSelector{route: RouteSnapshot}, localLag: 3000, localRate: 300, expectsSnapshot: true},
+	} {
+		for second := range uint64(6) {
+			test.selector.observeReplay(time.Unix(int64(second), 0), replayProgress{
+				executed: progress{second * test.localRate, test.localLag}, indexed: progress{second * test.externalRate, test.externalLag},
+			})
+		}
+		require.Equal(t, test.expectsSnapshot, test.selector.prefersSnapshot(manifestDuration), name)
+	}
+}
+
+func TestPauseDoesNotCountAsSlowReplay(t *testing.T) {
+	var selector routeSelector
+	selector.observeReplay(time.Unix(0, 0), replayProgress{executed: progress{1000, 1000}})
+	selector.observeReplay(time.Unix(600, 0), replayProgress{executed: progress{1000, 4000}})
+	require.False(t, selector.prefersSnapshot(manifestDuration))
+	selector.observeReplay(time.Unix(605, 0), replayProgress{executed: progress{2000, 4000}})
+	require.Equal(t, 10*time.Second, selector.replayDuration)
+	require.Equal(t, pinapi.SyncStatus{Stage: pinapi.StageExecuting, Done: 2000, Total: 4000}, selector.status)
+}
+
+func TestInvalidSettingsNameTheirKey(t *testing.T) {
+	require.NoError(t, DefaultSettings().Validate())
+	for key, settings := range map[string]Settings{
+		"sync.route":                {Route: "fast", ServeMiBPerSecond: 1},
+		"sync.serve_mib_per_second": {Route: RouteAuto},
+		"sync.retained_blocks":      {Route: RouteAuto, ServeMiBPerSecond: 1, RetainedBlocks: minRetainedBlocks - 1},
+	} {
+		require.ErrorContains(t, settings.Validate(), key)
+	}
+}
