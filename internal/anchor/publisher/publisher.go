@@ -149,6 +149,7 @@ func (p *Publisher) ScanBlock(ref external.BlockRef, block *wire.MsgBlock) {
 // AddCoin adds an output that pays the wallet in a block that is not scanned. ObserveTip must follow.
 func (p *Publisher) AddCoin(outpoint wire.OutPoint, height external.Height) {
 	p.wallet.coins = append(p.wallet.coins, coin{outpoint: outpoint, seenHeight: height})
+	p.unsavedBlockCount = maxUnsavedBlocks // no scan finds the coin again, so the next Step saves it
 }
 
 // ObserveTip updates the coins and the followed anchors from view, which answers at the live tip.
