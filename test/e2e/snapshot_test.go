@@ -187,6 +187,9 @@ func TestEmptyValidatorResumesASnapshotAndReplaysFromGenesis(t *testing.T) {
 	})
 	require.Greater(t, status.Sync.SnapshotHeight, skipped.BlockNumber.Uint64())
 	require.Contains(t, n.readLog(joiner), "resumed=true")
+	reorgs, err := n.Validators[joiner].Client.GetReorgs(t.Context(), 0, 1)
+	require.NoError(t, err)
+	require.FileExists(t, n.getPath(joiner, "data", "external", "bodies", common.Bytes2Hex(reorgs[0].OldPin.Hash[:])))
 
 	last := n.sendTransfer(joiner)
 	n.killValidator(joiner)

@@ -1,0 +1,56 @@
+# Catching up from a snapshot
+
+## Problem
+
+20,000 missed external blocks are 11 hours. Connecting a parsed full block takes 13 ms at 40 million outputs, so indexing alone needs 260 s, and
+at mission load 120 million local transactions wait as well. The target is to answer again within 2 minutes on 1 Gbit/s and 4 cores, while voting
+throughout.
+
+The roofline of a snapshot is its transfer. 48 million index records (40 million unspent, 8 million in the spent window) of 85 bytes and 6 million
+state words of at most 89 bytes are 4.6 GB: 37 s at 1 Gbit/s. 68 of the 85 bytes are hashes, so compression was not tried.
+
+## Options
+
+Only the chosen column was built. The others were rejected on paper.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When is a manifest built? | Periodically: a full scan on every validator of a healthy network, and a snapshot that is half a period old. | On request, for a multiple of 128. It adds the build time to a catch-up, and needs a quota for each peer. |
+| What does a server keep? | Chunk files: 4.6 GB of writes beside the consensus log. | A reference to its live tables, and the start key of each chunk. Serving repeats the scan. |
+| Who verifies the index? | A commitment in every block header: hashing on the critical path of each external block. | f+1 signatures on the manifest. The state is also checked against its root. |
+| How is it installed? | Import into a staging directory and reopen the node. Consensus would restart, and the quorum may need this validator. | Both stores swap their content while open. |
+| How does it resume? | A progress record in each importer. | One file per chunk, named by its hash. It doubles the writes, but needs no fsync and no recovery code. |
+| Which route? | A cost model per block. Local blocks range from empty to full, and the node cannot see which it missed. | Measure replay. That also covers peers that have pruned: the rate is 0. |
+| How are skipped blocks restored? | Execute them in the background, which needs a second index and state. | Download blocks and receipts, and verify them along the hash chain. |
+
+## What the first plan missed
+
+- **Consensus delivered payloads strictly in order.** After installing a snapshot the node would still have downloaded every missed payload before
+  executing the next block, and never finished if peers had pruned them. The payload log now skips to the snapshot before the download begins.
+- **The query count of a block was not under its hash**, so a peer could have falsified it in backfill. It is now the header's nonce.
+- **The anchor wallet finds its coins by scanning bodies**, which a snapshot skips. It now also takes them from the imported records.
+  It saves them at its next step. A node that is killed in between does not find them again.
+- **The fetcher reset a peer's rank at each valid reply**, so concurrent requests would have accumulated on a slow peer, and its fixed hedge delay of
+  300 ms would have multiplied every request on a slow link. It now counts open requests, and waits three times the median latency.
+- **The first end-to-end test never saw a download.** Replay indexed its 250,000 outputs before the manifest was signed, so only 25 kB of state was
+  fetched. A configured snapshot route now suspends replay.
+
+## Measured
+
+    GOMAXPROCS=6 go test ./internal/statesync -run '^$' -bench Snapshot -benchtime 1x -v -snapshot.records 24000000 -snapshot.words 6000000
+
+One run on a shared 32-core VM, with three servers and the joiner in one process, over loopback TLS, with the files in RAM and no other load on
+them. The index is half of the full size, and has no runs or deltas. The snapshot has 2.58 GB.
+
+| Step | Wall time | Limit |
+|---|---|---|
+| Route decision and first poll | 6.0 s | The 4 s window of the rate |
+| Manifest | 8.7 s | One core of each server: about 3 s of state scan, 3 s of index scan, 2 s of SHA-256 |
+| Download, import, state root and installation | 14.7 s | 175 MB/s, which is the upload limit of the three servers |
+| Backfill of 127 blocks, with its polling | 1.8 s | |
+
+All four together used 72 s of CPU time, 24 s of it for the three manifests. The import keeps up with more than 1 Gbit/s, so it was not tuned.
+
+Extrapolated to 4.6 GB at 1 Gbit/s: 6 + 14 + 40 = 60 s, and then the execution of the 300 to 430 blocks that follow the snapshot. At 13 ms a block,
+replay therefore loses from at most 4,600 external blocks on an idle local chain, and much earlier under load. The 20 s before the download are the
+headroom: a build on two cores would save 7 s, at the cost of the serving validators' execution.
