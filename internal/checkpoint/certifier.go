@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxLagBlocks is how far behind the network a node still votes and answers.
+	// maxLagBlocks is how far behind the network a node still votes.
 	maxLagBlocks = 32
 	// votesPerValidator keeps the votes for every block within maxLagBlocks, with slack.
 	votesPerValidator = 4 * maxLagBlocks

@@ -36,6 +36,11 @@ const (
 	// maxBlockAge catches a node that receives old votes late. It compares clocks of different
 	// machines, so it is far above the tolerated skew.
 	maxBlockAge = time.Minute
+	// A node becomes current within caughtUpLagBlocks of the network height, and stays current within
+	// maxCurrentLagBlocks. So clients neither return to a node that is still catching up, nor leave
+	// one that is briefly slow.
+	caughtUpLagBlocks   = 2
+	maxCurrentLagBlocks = 16
 )
 
 // Config holds the dependencies of a Tracker.
@@ -123,11 +128,16 @@ func (t *Tracker) GetNetworkHeight() protocol.Height { return protocol.Height(t.
 // CheckCurrent returns an error that wraps errkind.ErrUnavailable while this node is catching up
 // or cut off, and so must not present its certified block as the latest.
 func (t *Tracker) CheckCurrent() error {
-	if deadline := t.currentUntil.Load(); deadline != nil && t.config.Now().Before(*deadline) {
+	if t.isCurrent() {
 		return nil
 	}
 	return errkind.Unavailablef("this node is catching up or cut off: its certified height is %d and its finalized height is %d",
 		t.certified.Load().Height, t.config.Finalized.Load().Height)
+}
+
+func (t *Tracker) isCurrent() bool {
+	deadline := t.currentUntil.Load()
+	return deadline != nil && t.config.Now().Before(*deadline)
 }
 
 // Run votes and counts votes until ctx ends. It returns an error that wraps errkind.ErrCorrupt
@@ -196,6 +206,9 @@ func (t *Tracker) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 	if uint64(vote.Checkpoint.Height) != t.networkHeight.Load() {
 		t.networkHeight.Store(uint64(t.certifier.getNetworkHeight()))
 	}
+	if !t.isWithinLag(maxCurrentLagBlocks) {
+		t.currentUntil.Store(nil)
+	}
 	return t.publishCertificates()
 }
 
@@ -211,7 +224,8 @@ func (t *Tracker) publishCertificates() error {
 		}
 		t.certified.Store(certified)
 		isRecent := certified.Height > t.startHeight && certified.Height >= t.getLowestCurrentHeight()
-		if isRecent && t.config.Now().Sub(time.Unix(int64(header.Time), 0)) < maxBlockAge {
+		isCaughtUp := t.isCurrent() || t.isWithinLag(caughtUpLagBlocks)
+		if isRecent && isCaughtUp && t.config.Now().Sub(time.Unix(int64(header.Time), 0)) < maxBlockAge {
 			t.currentUntil.Store(new(t.config.Now().Add(maxCertificateAge)))
 		}
 	}
@@ -219,6 +233,11 @@ func (t *Tracker) publishCertificates() error {
 		t.quorumCertified.Store(certified)
 	}
 	return nil
+}
+
+// isWithinLag reports whether the certified height is at most blockCount below the network height.
+func (t *Tracker) isWithinLag(blockCount protocol.Height) bool {
+	return t.certifier.certified.Height+blockCount >= t.GetNetworkHeight()
 }
 
 // getLowestCurrentHeight returns the lowest height within maxLagBlocks of the network.

@@ -16,14 +16,16 @@ const (
 	// minBacklogLimit lets an idle or stalled entry node accept transactions.
 	minBacklogLimit = 128
 	// A backlog above the limit is congestion once a part of it has waited for congestionDelay and
-	// for congestionBlockCount blocks. So a burst, or a gap between blocks, refuses nothing.
-	congestionDelay      = time.Second
+	// for congestionBlockCount blocks. So a burst, a gap between blocks, or a sequence of faulty
+	// leaders refuses nothing.
+	congestionDelay      = 6 * time.Second
 	congestionBlockCount = 4
-	// A shortage of CPU also stops the blocks. So without them, a delayed backlog is congestion once
-	// it exceeds both the executions of the last historyDuration and minStallBacklog. Steady traffic
-	// reaches that in a gap of half of historyDuration.
+	// A backlog above both the executions of the last historyDuration and minStallBacklog is congestion
+	// after only stallDelay, with or without blocks. Steady traffic reaches that in a gap of half of
+	// historyDuration. minStallBacklog covers a hot sender that fails over to a node without history.
 	historyDuration = 10 * time.Second
-	minStallBacklog = 1024
+	minStallBacklog = 2048
+	stallDelay      = time.Second
 	// limitUpdateInterval is the longest time between updates while submissions arrive.
 	limitUpdateInterval = 100 * time.Millisecond
 	// congestionHoldTime keeps the limit in force after the last refusal. Without it, each end of
@@ -55,12 +57,11 @@ type congestionControl struct {
 	// executions covers the last historyDuration.
 	executions              []executionSample
 	updatedAt, limitedUntil time.Time
-	isLimited               bool
 	limit                   int
 	backlog                 backlog
 
-	// isClosed means that a new transaction is refused whoever sent it. It and hasRefused need no mutex.
-	isClosed, hasRefused atomic.Bool
+	// isClosed means that a new transaction is refused whoever sent it. These flags need no mutex.
+	isLimited, isClosed, hasRefused atomic.Bool
 }
 
 func (c *congestionControl) recordExecutions(now time.Time, count int) {
@@ -80,10 +81,10 @@ func (c *congestionControl) countExecutionsAfter(start time.Time) (count int) {
 
 func (c *congestionControl) isCongested(now time.Time) bool {
 	limit := c.limit
-	if c.backlog.maxBlockCount < congestionBlockCount {
+	if c.backlog.maxDelay < congestionDelay || c.backlog.maxBlockCount < congestionBlockCount {
 		limit = max(c.countExecutionsAfter(now.Add(-historyDuration)), minStallBacklog)
 	}
-	return c.backlog.maxDelay >= congestionDelay && c.backlog.totalCount > limit
+	return c.backlog.maxDelay >= stallDelay && c.backlog.totalCount > limit
 }
 
 // updateLimit calls measureBacklog only if localCount, its upper bound, could matter.
@@ -92,18 +93,18 @@ func (c *congestionControl) updateLimit(now time.Time, localCount int, measureBa
 	// The mean holds the limit while a large block executes, and the recent count lets it rise quickly.
 	meanCount := c.countExecutionsAfter(now.Add(-historyDuration)) / int(historyDuration/targetDelay)
 	c.updatedAt, c.limit, c.backlog = now, max(c.countExecutionsAfter(now.Add(-targetDelay)), meanCount, minBacklogLimit), backlog{}
-	if c.isLimited || localCount > c.limit {
+	if c.isLimited.Load() || localCount > c.limit {
 		c.backlog = measureBacklog()
 	}
 	if c.hasRefused.Swap(false) || c.isCongested(now) {
 		c.limitedUntil = now.Add(congestionHoldTime)
 	}
-	c.isLimited = now.Before(c.limitedUntil)
+	c.isLimited.Store(now.Before(c.limitedUntil))
 	c.publishState()
 }
 
 func (c *congestionControl) publishState() {
-	c.isClosed.Store(c.isLimited && c.backlog.priorityCount >= c.limit)
+	c.isClosed.Store(c.isLimited.Load() && c.backlog.priorityCount >= c.limit)
 }
 
 // checkOpen is the part of admitSubmission that needs neither the sender nor the mutex.
@@ -116,7 +117,7 @@ func (c *congestionControl) checkOpen() error {
 
 // admitSubmission lets a sender's first nonces pass the backlog of hot senders.
 func (c *congestionControl) admitSubmission(hasPriority bool) error {
-	if c.isClosed.Load() || (c.isLimited && !hasPriority && c.backlog.totalCount >= c.limit) {
+	if c.isClosed.Load() || (c.isLimited.Load() && !hasPriority && c.backlog.totalCount >= c.limit) {
 		return c.refuseSubmission()
 	}
 	c.backlog.totalCount++
@@ -142,10 +143,10 @@ func (p *Pool) reserveBacklog(hasPriority bool) error {
 
 // updateCongestion requires the mutex.
 func (p *Pool) updateCongestion() {
-	wasLimited := p.congestion.isLimited
+	wasLimited := p.congestion.isLimited.Load()
 	p.congestion.updateLimit(p.getTime(), p.table.origins[p.config.Self].usage.entryCount, p.measureBacklog)
-	if c := &p.congestion; c.isLimited != wasLimited {
-		p.config.Logger.Info("congestion changed", "is_congested", c.isLimited, "backlog", c.backlog.totalCount, "limit", c.limit)
+	if c := &p.congestion; c.isLimited.Load() != wasLimited {
+		p.config.Logger.Info("congestion changed", "is_congested", c.isLimited.Load(), "backlog", c.backlog.totalCount, "limit", c.limit)
 	}
 }
 

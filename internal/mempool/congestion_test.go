@@ -9,7 +9,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-const blockInterval = congestionDelay / congestionBlockCount
+const blockInterval = 250 * time.Millisecond
 
 func (n *testNode) submitNonces(sender int, first, count uint64) {
 	for nonce := first; nonce < first+count; nonce++ {
@@ -29,7 +29,7 @@ func newSlowNode(t *testing.T) *testNode {
 }
 
 func TestCongestionRefusesAHotSenderButNoOtherAndThenEnds(t *testing.T) {
-	const hotCount = 2 * minBacklogLimit
+	const hotCount = 4 * minBacklogLimit
 	node := newSlowNode(t)
 	node.submitNonces(0, 0, hotCount)
 	node.commitBlocks(congestionDelay)
@@ -45,7 +45,7 @@ func TestCongestionRefusesAHotSenderButNoOtherAndThenEnds(t *testing.T) {
 
 func TestCongestionFromManySendersRefusesBeforeDecoding(t *testing.T) {
 	node := newSlowNode(t)
-	node.submitNonces(0, 0, 2*minBacklogLimit)
+	node.submitNonces(0, 0, 4*minBacklogLimit)
 	node.commitBlocks(congestionDelay)
 	admittedCount := priorityNonceCount
 	for node.pool.congestion.admitSubmission(true) == nil {
@@ -53,7 +53,7 @@ func TestCongestionFromManySendersRefusesBeforeDecoding(t *testing.T) {
 	}
 	require.Equal(t, minBacklogLimit, admittedCount)
 	node.requireRefusal([]byte("not a transaction"), errCongested)
-	node.submitNonces(0, 0, 2*minBacklogLimit) // Each is executed or pooled.
+	node.submitNonces(0, 0, 4*minBacklogLimit) // Each is executed or pooled.
 }
 
 func TestGapBetweenBlocksIsNotCongestion(t *testing.T) {
@@ -63,7 +63,7 @@ func TestGapBetweenBlocksIsNotCongestion(t *testing.T) {
 		node.advanceTime(time.Second)
 	}
 	node.commitBlocks(congestionDelay)
-	require.False(t, node.pool.congestion.isLimited)
+	require.False(t, node.pool.congestion.isLimited.Load())
 }
 
 func TestTransactionsBehindANonceGapAreNotCongestion(t *testing.T) {
@@ -82,6 +82,6 @@ func TestFullAdmissionQueueRefusesBeforeDecoding(t *testing.T) {
 func TestLargeBacklogIsCongestionWithoutAnyBlock(t *testing.T) {
 	node := newTestNode(t)
 	node.submitNonces(0, 0, minStallBacklog+1)
-	node.now = node.now.Add(congestionDelay)
+	node.now = node.now.Add(stallDelay)
 	node.requireRefusal(node.signTransfer(0, minStallBacklog+1), errCongested)
 }

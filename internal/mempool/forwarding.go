@@ -54,7 +54,7 @@ func (p *Pool) takeUnsent() (transactions [][]byte) {
 func (p *Pool) retrySubmissions() error {
 	transactions, senders := p.takeOverdue()
 	p.sendToLeaders(transactions)
-	if err := p.accessSenders(senders, func(map[common.Address]senderState) error { return nil }); !errors.Is(err, ErrOverloaded) {
+	if err := p.accessSenders(senders, func(map[common.Address]senderState) error { return nil }); !errors.Is(err, errCatchingUp) {
 		return err
 	}
 	return nil

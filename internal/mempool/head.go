@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -17,6 +18,8 @@ import (
 
 // maxStateReadAttempts bounds the reads of one sender. Only catch-up moves the head this often.
 const maxStateReadAttempts = 8
+
+var errCatchingUp = errkind.Unavailablef("this node is catching up: its head changed during %d reads of an account", maxStateReadAttempts)
 
 // chainHead is an immutable view of one executed block.
 type chainHead struct {
@@ -147,7 +150,7 @@ func (p *Pool) accessSenders(addresses []common.Address, access func(map[common.
 			return err
 		}
 	}
-	return errExecutionBehind
+	return errCatchingUp
 }
 
 func (h *chainHead) readSenders(addresses []common.Address) (map[common.Address]senderState, error) {

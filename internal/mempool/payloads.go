@@ -39,8 +39,9 @@ type payloadTracker struct {
 	occurrences map[fingerprint]int
 
 	executedHeight, finalizedHeight, proposedHeight protocol.Height
-	// isExecutionBehind may be read without the pool's mutex.
-	isExecutionBehind atomic.Bool
+	// isExecutionFarBehind means more than maxTrackedPayloads blocks. Both flags may be read without
+	// the pool's mutex.
+	isExecutionBehind, isExecutionFarBehind atomic.Bool
 }
 
 func newPayloadTracker(maxBacklogGas uint64) *payloadTracker {
@@ -119,6 +120,7 @@ func (t *payloadTracker) prunePayloads() {
 		t.payloads = slices.Delete(t.payloads, index, index+1)
 	}
 	t.isExecutionBehind.Store(t.exceedsBacklogLimit())
+	t.isExecutionFarBehind.Store(t.finalizedHeight > t.executedHeight+maxTrackedPayloads)
 }
 
 // exceedsBacklogLimit ignores the newest finalized payload, which is unexecuted for a moment in

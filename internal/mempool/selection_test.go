@@ -68,7 +68,7 @@ func TestSelectionRespectsGasAndByteLimits(t *testing.T) {
 	}
 }
 
-func TestUnexecutedGasStopsLeadersAndEntryNodesUntilItDrains(t *testing.T) {
+func TestUnexecutedGasStopsLeadersAndCongestedEntryNodesUntilItDrains(t *testing.T) {
 	node := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.Gas = params.MaxTxGas })
 	executed, pooled, refused := node.signTransfer(1, 0), node.signTransfer(2, 0), node.signTransfer(3, 0)
 	node.ExecuteBlock(nil, executed)
@@ -79,7 +79,9 @@ func TestUnexecutedGasStopsLeadersAndEntryNodesUntilItDrains(t *testing.T) {
 		backlog = append(backlog, node.finalizeChild(backlog[nonce], node.signTransfer(0, nonce, setMaxGas)))
 	}
 	require.Empty(t, node.pool.SelectTransactions(backlog[3]))
-	node.requireRefusal(refused, ErrOverloaded)
+	node.submitTransaction(node.signTransfer(2, 2))
+	node.pool.congestion.isLimited.Store(true)
+	node.requireRefusal(refused, errExecutionBehind)
 	node.submitTransaction(pooled)
 	node.submitTransaction(executed)
 

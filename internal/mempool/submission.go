@@ -111,10 +111,11 @@ func (p *Pool) admitSubmission(raw []byte) (submission *Submission, err error) {
 }
 
 // checkLoad refuses a new transaction before it is decoded, so that overload takes little CPU time
-// from execution.
+// from execution. A short execution lag is not overload by itself: one faulty leader's payload
+// causes that too.
 func (p *Pool) checkLoad(raw []byte) error {
 	err := p.congestion.checkOpen()
-	if p.payloads.isExecutionBehind.Load() {
+	if p.payloads.isExecutionFarBehind.Load() || (p.payloads.isExecutionBehind.Load() && p.congestion.isLimited.Load()) {
 		err = errExecutionBehind
 	}
 	if err != nil && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) != nil {

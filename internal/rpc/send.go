@@ -74,6 +74,9 @@ func (s *Server) serveSynchronousSend(ctx context.Context, raw []byte, timeout t
 		switch {
 		case errors.Is(err, context.DeadlineExceeded):
 			err = fmt.Errorf("the transaction was added to the mempool but was not processed in %v", timeout)
+		case errors.Is(err, context.Canceled) && s.lifetime.Err() != nil:
+			// CodeSyncing would claim that the transaction was refused, but a leader may hold it.
+			err = errors.New("the transaction was added to the mempool, but the node is stopping")
 		case !errors.Is(err, mempool.ErrExpired):
 			return result, err
 		}
