@@ -66,10 +66,10 @@ func (s *Server) convertError(err error) *rpcError {
 	case errors.Is(err, errkind.ErrCorrupt):
 		s.reportFailure(err)
 		return newError(pinapi.CodeInternal, "node is stopping: it read corrupt local data")
+	case s.lifetime.Err() != nil && (!isConverted || converted.code != pinapi.CodeReceiptTimeout):
+		return newError(pinapi.CodeSyncing, "node is stopping")
 	case isConverted:
 		return converted
-	case s.lifetime.Err() != nil:
-		return newError(pinapi.CodeSyncing, "node is stopping")
 	case isRevert:
 		return &rpcError{code: pinapi.CodeReverted, message: revert.Error(), data: hexutil.Bytes(revert.Data)}
 	case errors.Is(err, mempool.ErrOverloaded):

@@ -159,7 +159,9 @@ func TestStoppingEndsWaitingRequestsWithRetryableErrors(t *testing.T) {
 	require.Empty(t, node.server.sends.workers)
 	for _, err := range []error{getError(waitForHTTP()), getError(waitForWebSocket())} {
 		require.True(t, client.IsRetryable(err), "%v", err)
+		require.False(t, client.IsSyncing(err), "an accepted transaction is reported as refused: %v", err)
 	}
+	require.True(t, client.IsSyncing(getError(node.server.serveSend(t.Context(), nil, nil))))
 }
 
 func TestFailedReadIsNoAnswerAndCorruptionStopsTheServer(t *testing.T) {
