@@ -59,6 +59,11 @@ func (c *Client) GetBlockSummaries(ctx context.Context, firstHeight, count uint6
 	return callMethod[[]pinapi.BlockSummary](ctx, c, "pin_getBlockSummaries", firstHeight, count)
 }
 
+// GetValidators returns what the node has seen of each validator, by index.
+func (c *Client) GetValidators(ctx context.Context) ([]pinapi.ValidatorActivity, error) {
+	return callMethod[[]pinapi.ValidatorActivity](ctx, c, "pin_getValidators")
+}
+
 // GetEquivocations returns the node's evidence against each validator that it saw equivocate.
 func (c *Client) GetEquivocations(ctx context.Context) ([]pinapi.Equivocation, error) {
 	return callMethod[[]pinapi.Equivocation](ctx, c, "pin_getEquivocations")

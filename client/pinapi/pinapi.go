@@ -72,6 +72,15 @@ type NodeStatus struct {
 	AnchorPublisher PublisherStatus `json:"anchorPublisher"`
 }
 
+// ValidatorActivity is what a node has seen of one validator since its own start. A height is 0 if it saw none.
+type ValidatorActivity struct {
+	Connected bool `json:"connected"`
+	// VotedHeight is the last height whose finalization certificate has the validator's vote.
+	VotedHeight      uint64 `json:"votedHeight"`
+	ProposedHeight   uint64 `json:"proposedHeight"`
+	CheckpointHeight uint64 `json:"checkpointHeight"`
+}
+
 // ExternalBlock identifies a block of the external chain.
 type ExternalBlock struct {
 	Height uint32      `json:"height"`

@@ -77,6 +77,11 @@ func (e *Engine) NextLeaders(count int) []quorum.ValidatorIndex {
 	return e.schedule.listNextLeaders(count)
 }
 
+// ListActivity implements consensus.Engine, and reports none.
+func (e *Engine) ListActivity() []consensus.Activity {
+	return make([]consensus.Activity, e.config.Network.ValidatorSet.Size())
+}
+
 // ListEvidence implements consensus.Engine, and always fails.
 func (e *Engine) ListEvidence() ([]consensus.Evidence, error) {
 	return nil, errkind.Unavailablef("the CometBFT engine records no evidence")

@@ -87,7 +87,6 @@ func (h *host) runLocalNetwork(ctx context.Context, cores corePartition) error {
 	err := h.observeRun(ctx, h.playRoles)
 	h.reportExits()
 	if index, exists := h.scenario.GetReplayValidator(); exists && err == nil {
-		supervisor.Stop(h.validators...)
 		h.record.Write(h.replayChain(ctx, h.validators[index], h.finalHeight))
 	}
 	return err

@@ -2,8 +2,11 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"strconv"
+	"time"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/configfile"
@@ -11,10 +14,25 @@ import (
 	"github.com/pinchain/pinchain/internal/replay"
 )
 
-// replayChain stops validator, and re-executes its blocks up to height. The simulator must still run.
+// backfillTimeout bounds the wait for the history that a snapshot skipped.
+const backfillTimeout = 20 * time.Minute
+
+func checkBackfilled(status pinapi.NodeStatus) error {
+	if status.Sync.MissingBlockCount+status.Sync.MissingBranchCount > 0 {
+		return fmt.Errorf("%d blocks and %d orphaned branches are not backfilled", status.Sync.MissingBlockCount, status.Sync.MissingBranchCount)
+	}
+	return nil
+}
+
+// replayChain stops the local validators, and re-executes the blocks of one up to height. The simulator must still run.
 func (h *host) replayChain(ctx context.Context, validator *supervisor.Validator, height uint64) *record.Replay {
 	h.Logger.Info("replaying from genesis", "validator", validator.Index, "height", height)
-	supervisor.Stop(validator)
+	backfillContext, cancel := context.WithTimeout(ctx, backfillTimeout)
+	defer cancel()
+	if err := validator.WaitForStatus(backfillContext, h.verifier, checkBackfilled); err != nil {
+		return &record.Replay{Error: err.Error()}
+	}
+	supervisor.Stop(h.validators...)
 	result, err := h.runReplayCommand(ctx, validator.ConfigPath, height)
 	if err != nil {
 		result.Error = err.Error()

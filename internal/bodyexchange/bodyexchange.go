@@ -6,14 +6,23 @@ package bodyexchange
 
 import (
 	"context"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/peerfetch"
 	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+// The upload of bodies to all peers together. A burst holds the full blocks of a deep reorg.
+const (
+	uploadBytesPerSecond = 32 << 20
+	uploadBurstBytes     = 16 << 20
 )
 
 // Exchange is both ends of p2p.ChannelExternalBlock. A request is a block hash in wire order, and
@@ -24,14 +33,17 @@ type Exchange struct {
 
 // New serves getRawBlock on mesh, which must not run yet.
 func New(mesh *p2p.Mesh, getRawBlock func(chainhash.Hash) ([]byte, error)) *Exchange {
+	limiter := rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)
 	return &Exchange{fetcher: peerfetch.New(mesh, mesh.OpenService(p2p.ServiceConfig{
-		ID: p2p.ChannelExternalBlock, MaxRequestBytes: chainhash.HashSize, MaxReplyBytes: observer.MaxRawBlockBytes,
+		ID: p2p.ChannelExternalBlock, MaxRequestBytes: chainhash.HashSize, MaxReplyBytes: observer.MaxRawBlockBytes, IsOpenToFollowers: true,
 		Serve: func(_ quorum.ValidatorIndex, request []byte) ([]byte, error) {
 			hash, err := chainhash.NewHash(request)
 			if err != nil {
 				return nil, errkind.Invalidf("%w", err)
 			}
-			return getRawBlock(*hash)
+			raw, err := getRawBlock(*hash)
+			time.Sleep(limiter.ReserveN(time.Now(), len(raw)).Delay())
+			return raw, err
 		},
 	}))}
 }

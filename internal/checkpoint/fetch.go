@@ -28,7 +28,8 @@ func (t *Tracker) FindCertificate(height protocol.Height) (protocol.CertifiedChe
 	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 	defer cancel()
 	var fetched protocol.CertifiedCheckpoint
-	verify := func(reply []byte) error { return t.decodeCertificate(reply, height, &fetched) }
+	maxHeight := min(height+maxCertificateDistance, t.certified.Load().Height)
+	verify := func(reply []byte) error { return t.decodeCertificate(reply, height, maxHeight, &fetched) }
 	if _, err := t.certificateFetcher.FetchReply(ctx, protocol.MustEncodeRLP(height), verify); err != nil {
 		t.config.Logger.Debug("certificate fetch failed", "height", height, "error", err)
 		return nearest, nil
@@ -39,13 +40,13 @@ func (t *Tracker) FindCertificate(height protocol.Height) (protocol.CertifiedChe
 	return fetched, t.store.Put(fetched)
 }
 
-// decodeCertificate accepts only a valid certificate that is near enough to cover height.
-func (t *Tracker) decodeCertificate(reply []byte, height protocol.Height, fetched *protocol.CertifiedCheckpoint) error {
+// decodeCertificate accepts only a valid certificate from minHeight to maxHeight.
+func (t *Tracker) decodeCertificate(reply []byte, minHeight, maxHeight protocol.Height, fetched *protocol.CertifiedCheckpoint) error {
 	if err := rlp.DecodeBytes(reply, fetched); err != nil {
 		return errkind.Invalidf("decode certificate: %w", err)
 	}
-	if limit := min(height+maxCertificateDistance, t.certified.Load().Height); fetched.Height < height || fetched.Height > limit {
-		return errkind.Unavailablef("certificate has height %d, expected %d..%d", fetched.Height, height, limit)
+	if fetched.Height < minHeight || fetched.Height > maxHeight {
+		return errkind.Unavailablef("certificate has height %d, expected %d..%d", fetched.Height, minHeight, maxHeight)
 	}
 	set := t.config.Network.ValidatorSet
 	return set.VerifyCertificate(fetched.Statement(), fetched.Certificate, set.WeakQuorum())

@@ -45,7 +45,8 @@ const (
 
 // Config holds the dependencies of a Tracker.
 type Config struct {
-	Network   *protocol.Network
+	Network *protocol.Network
+	// Signer is nil on a follower.
 	Signer    *quorum.Signer
 	Mesh      *p2p.Mesh
 	Directory string
@@ -70,6 +71,7 @@ type Tracker struct {
 	store              Store
 	voteChannel        *p2p.Channel
 	certificateFetcher *peerfetch.Fetcher
+	latestFetcher      *peerfetch.Fetcher
 	receivedVotes      chan receivedVote
 	stopped            chan struct{}
 
@@ -83,6 +85,8 @@ type Tracker struct {
 	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
 	latestOwnVote              atomic.Pointer[[]byte]
 	networkHeight              atomic.Uint64
+	// signedHeights has the height of each validator's latest vote, which need not be verified.
+	signedHeights []atomic.Uint64
 	// currentUntil is when the certified block stops counting as the latest; nil if it does not.
 	currentUntil atomic.Pointer[time.Time]
 }
@@ -95,13 +99,18 @@ func Open(config Config) (*Tracker, error) {
 	}
 	t := &Tracker{config: config, store: store, receivedVotes: make(chan receivedVote, voteQueueLength), stopped: make(chan struct{})}
 	t.startHeight = config.Finalized.Load().Height
+	t.signedHeights = make([]atomic.Uint64, config.Network.ValidatorSet.Size())
 	t.certifier = NewCertifier(config.Network.ValidatorSet, t.getBlockHash)
 	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveVote,
 	})
-	t.certificateFetcher = peerfetch.New(config.Mesh, config.Mesh.OpenService(p2p.ServiceConfig{
-		ID: p2p.ChannelCheckpointCertificate, MaxRequestBytes: maxMessageBytes, MaxReplyBytes: maxMessageBytes, Serve: t.serveCertificate,
-	}))
+	openService := func(id p2p.ChannelID, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *peerfetch.Fetcher {
+		return peerfetch.New(config.Mesh, config.Mesh.OpenService(p2p.ServiceConfig{
+			ID: id, MaxRequestBytes: maxMessageBytes, MaxReplyBytes: maxMessageBytes, IsOpenToFollowers: true, Serve: serve,
+		}))
+	}
+	t.certificateFetcher = openService(p2p.ChannelCheckpointCertificate, t.serveCertificate)
+	t.latestFetcher = openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate)
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
 		if message := t.latestOwnVote.Load(); message != nil {
 			t.voteChannel.Send(peer, *message)
@@ -140,11 +149,19 @@ func (t *Tracker) isCurrent() bool {
 	return deadline != nil && t.config.Now().Before(*deadline)
 }
 
+// GetSignedHeight returns the height of the latest vote that validator sent, or 0.
+func (t *Tracker) GetSignedHeight(validator quorum.ValidatorIndex) protocol.Height {
+	return protocol.Height(t.signedHeights[validator].Load())
+}
+
 // Run votes and counts votes until ctx ends. It returns an error that wraps errkind.ErrCorrupt
 // if f+1 validators certify a block hash that differs from this node's.
 func (t *Tracker) Run(ctx context.Context) error {
 	defer close(t.stopped)
 	defer t.currentUntil.Store(nil)
+	if t.config.Signer == nil {
+		return t.followCertificates(ctx)
+	}
 	height, executed := t.config.WatchExecuted()
 	err := t.voteForBlocks(max(height, 1), height)
 	for err == nil {
@@ -200,6 +217,7 @@ func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
 }
 
 func (t *Tracker) addVote(signer quorum.ValidatorIndex, vote Vote) error {
+	t.signedHeights[signer].Store(uint64(vote.Checkpoint.Height))
 	if err := t.certifier.AddVote(signer, vote); err != nil {
 		return err
 	}

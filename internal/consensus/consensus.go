@@ -41,8 +41,17 @@ type Engine interface {
 	// ListEvidence returns one proof for each validator that was seen to equivocate, by validator
 	// index. It is safe for concurrent use.
 	ListEvidence() ([]Evidence, error)
+	// ListActivity returns an element for each validator. It is safe for concurrent use.
+	ListActivity() []Activity
 	// Close releases the engine's storage, after Run and all other calls have returned.
 	Close() error
+}
+
+// Activity is a validator's part in the blocks that an engine has delivered since its start.
+type Activity struct {
+	// VotedHeight is the last height whose finalization has the validator's vote.
+	VotedHeight    protocol.Height
+	ProposedHeight protocol.Height
 }
 
 // Evidence holds two verified votes of Signer that no honest validator casts in one view.

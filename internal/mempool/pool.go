@@ -104,11 +104,11 @@ func New(config Config) *Pool {
 		retryLimiter:   rate.NewLimiter(retryBytesPerSecond, retryBytesPerSecond),
 		hasUnsent:      make(chan struct{}, 1),
 		hasNewPayload:  make(chan struct{}, 1),
-		table:          newTable(config.Network.ValidatorSet.Size(), config.Self),
+		table:          newTable(max(config.Network.ValidatorSet.Size(), int(config.Self)+1), config.Self),
 		payloads:       newPayloadTracker(config.Network.Limits.Gas),
 	}
 	pool.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
-		ID: p2p.ChannelTransactions, MaxMessageBytes: maxBatchMessageBytes, Bulk: true, Handle: pool.receiveBatch,
+		ID: p2p.ChannelTransactions, MaxMessageBytes: maxBatchMessageBytes, Bulk: true, IsOpenToFollowers: true, Handle: pool.receiveBatch,
 	})
 	return pool
 }

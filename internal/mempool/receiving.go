@@ -7,14 +7,31 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
 // receiveBatch gives no reply: the entry node retries a transaction that this pool refuses.
 func (p *Pool) receiveBatch(from quorum.ValidatorIndex, message []byte) {
-	if err := p.admitBatch(p.table.origins[from], message); err != nil {
+	var err error
+	if from >= p2p.GetFollowerSelf(p.config.Network) {
+		err = p.submitBatch(message)
+	} else {
+		err = p.admitBatch(p.table.origins[from], message)
+	}
+	if err != nil {
 		p.config.Logger.Debug("refused forwarded transactions", "peer", from, "first_error", err)
 	}
+}
+
+// submitBatch makes this validator the entry node of a follower's transactions, under the limits for clients.
+func (p *Pool) submitBatch(message []byte) error {
+	transactions, firstErr := decodeBatch(message)
+	for _, raw := range transactions {
+		_, err := p.Submit(raw)
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
 }
 
 // admitBatch takes the mutex twice, whatever the size of the batch. A peer's batches are handled

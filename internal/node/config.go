@@ -29,6 +29,7 @@ type Config struct {
 	ClockOffset configfile.Duration `toml:"clock_offset" comment:"Added to the system clock for block timestamps. Fault tests use it to skew the clock."`
 
 	Validators PeerConfig         `toml:"validators" comment:"Links for consensus, attestations, checkpoint votes and transactions."`
+	Follower   FollowerConfig     `toml:"follower"`
 	Consensus  ConsensusConfig    `toml:"consensus"`
 	External   ExternalConfig     `toml:"external"`
 	RPC        RPCConfig          `toml:"rpc"        comment:"JSON-RPC and the dashboard, without authentication."`
@@ -106,10 +107,12 @@ func (c Config) Resolve(path string) (Config, error) {
 
 func (c Config) validate() error {
 	switch {
-	case c.Validators.ListenAddress == "":
+	case c.Validators.ListenAddress == "" && !c.isFollower():
 		return errors.New("validators.listen_address is missing")
 	case c.Consensus.BlockInterval.Duration <= 0:
 		return fmt.Errorf("consensus.block_interval is %s, expected a positive duration", c.Consensus.BlockInterval)
+	case c.isFollower() && c.Sync.Route == statesync.RouteSnapshot:
+		return errors.New(`sync.route is "snapshot", but a follower can only replay`)
 	case len(c.External.Peers) == 0:
 		return errors.New("external.peers is empty: the observer needs at least one full node")
 	}

@@ -48,11 +48,15 @@ type Parts struct {
 
 // NewEngine returns the node's consensus engine, which orders the payloads of parts.Application.
 func NewEngine(parts Parts) (consensus.Engine, error) {
-	return simplex.Open(simplex.Config{
+	config := simplex.Config{
 		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh, BlockInterval: parts.Config.Consensus.BlockInterval.Duration,
 		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"),
 		Application: parts.Application, Logger: parts.Logger.With("component", "consensus"),
-	})
+	}
+	if parts.Config.isFollower() {
+		return simplex.NewFollower(config), nil
+	}
+	return simplex.Open(config)
 }
 
 // ListLeaderOrder returns the first rotation of the consensus engine's leaders.

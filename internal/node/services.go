@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	_ "net/http/pprof" // Registers with http.DefaultServeMux, which only the profiler uses.
 	"time"
@@ -20,25 +21,31 @@ const (
 
 // runServices returns once every service has. The first failure stops the others.
 func (v *validator) runServices(ctx context.Context) error {
-	v.logger.Info("validator started", "version", Version, "index", v.signer.Index(),
+	message, role := "validator started", slog.Any("index", v.self)
+	if v.config.isFollower() {
+		message, role = "follower started", slog.Any("upstream", v.config.Follower.Upstream)
+	}
+	v.logger.Info(message, "version", Version, role,
 		"genesis", v.network.GenesisHash, "rpc", v.server.Address())
-	group, ctx := errgroup.WithContext(ctx)
-	for name, run := range map[string]func(context.Context) error{
+	services := map[string]func(context.Context) error{
 		"p2p":        v.mesh.Run,
 		"observer":   v.observer.Run,
-		"pin":        v.pins.Run,
 		"mempool":    v.pool.Run,
 		"consensus":  v.runConsensus,
 		"execution":  v.syncer.Run,
 		"checkpoint": v.checkpoints.Run,
-		"anchor":     v.anchors.Run,
 		"rpc":        v.server.Run,
 		"progress":   v.logProgress,
 		"stages":     v.measureStages,
 		"metrics":    newHTTPService(v.config.MetricsAddress, &v.metricsPages),
 		"profiler":   newHTTPService(v.config.ProfileAddress, http.DefaultServeMux),
 		"hook":       v.runHookService,
-	} {
+	}
+	if !v.config.isFollower() {
+		services["pin"], services["anchor"] = v.pins.Run, v.anchors.Run
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for name, run := range services {
 		group.Go(func() error {
 			if err := run(ctx); err != nil && !errors.Is(err, ctx.Err()) {
 				return fmt.Errorf("%s: %w", name, err)

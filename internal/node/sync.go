@@ -11,6 +11,9 @@ func (v *validator) newSyncer() *statesync.Syncer {
 	if v.config.External.Archive && settings.Route == statesync.RouteAuto {
 		settings.Route = statesync.RouteReplay // a snapshot skips external bodies
 	}
+	if v.config.isFollower() {
+		settings.Route = statesync.RouteReplay // validators serve snapshots only to each other
+	}
 	return statesync.New(statesync.Config{
 		Settings: settings, Network: v.network, Signer: v.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		Mesh: v.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: v.checkpoints,

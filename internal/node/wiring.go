@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/anchor/anchoring"
 	"github.com/pinchain/pinchain/internal/bodyexchange"
 	"github.com/pinchain/pinchain/internal/checkpoint"
@@ -39,8 +40,10 @@ type validator struct {
 	logger  *slog.Logger
 	network *protocol.Network
 	keys    protocol.ValidatorKeys
-	signer  *quorum.Signer
-	mesh    *p2p.Mesh
+	self    quorum.ValidatorIndex
+	// signer and anchors are nil on a follower.
+	signer *quorum.Signer
+	mesh   *p2p.Mesh
 
 	observer     *observer.Observer
 	pins         *pin.Service
@@ -71,20 +74,29 @@ func (v *validator) loadIdentity() (err error) {
 	if v.network, err = protocol.LoadNetwork(v.config.GenesisFile); err != nil {
 		return err
 	}
+	loadKey := v.loadValidatorIdentity
+	if v.config.isFollower() {
+		loadKey = v.loadFollowerIdentity
+	}
+	if err := loadKey(); err != nil {
+		return err
+	}
+	v.mesh, err = p2p.New(p2p.Config{
+		Network: v.network, Self: v.self, Identity: v.keys.Identity, FollowerKeys: v.config.Follower.AllowedKeys, Logger: v.getLogger("p2p"),
+		ListenAddress: v.config.Validators.ListenAddress, PeerAddresses: v.config.Validators.PeerAddresses, Hooks: v.hooks.Mesh,
+	})
+	return err
+}
+
+func (v *validator) loadValidatorIdentity() (err error) {
 	if v.keys, err = loadKeys(v.config.KeyFile, v.network.IsDevnet()); err != nil {
 		return err
 	}
 	if v.signer, err = v.network.ValidatorSet.NewSigner(v.keys.BLS); err != nil {
 		return fmt.Errorf("%s and %s: %w", v.config.KeyFile, v.config.GenesisFile, err)
 	}
-	if err := v.loadPeers(); err != nil {
-		return err
-	}
-	v.mesh, err = p2p.New(p2p.Config{
-		Network: v.network, Self: v.signer.Index(), Identity: v.keys.Identity, Logger: v.getLogger("p2p"),
-		ListenAddress: v.config.Validators.ListenAddress, PeerAddresses: v.config.Validators.PeerAddresses, Hooks: v.hooks.Mesh,
-	})
-	return err
+	v.self = v.signer.Index()
+	return v.loadPeers()
 }
 
 func (v *validator) openStores() (err error) {
@@ -132,20 +144,15 @@ func (v *validator) closeStores() (err error) {
 }
 
 func (v *validator) wireServices() (err error) {
-	self := v.signer.Index()
 	v.metrics = metrics.NewRecorder(v.config.readClock)
 	v.pins = pin.NewService(pin.Config{
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Observer: v.observer, Finalized: v.payloads.Last(), Logger: v.getLogger("pin"),
 	})
 	v.pool = mempool.New(mempool.Config{
-		Network: v.network, Self: self, Mesh: v.mesh, Chain: v.chain, Transactions: v.transactions, Logger: v.getLogger("mempool"),
+		Network: v.network, Self: v.self, Mesh: v.mesh, Chain: v.chain, Transactions: v.transactions, Logger: v.getLogger("mempool"),
 		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }, Now: time.Now,
 	})
-	v.anchors, err = anchoring.New(anchoring.Config{
-		Network: v.network, Self: self, Key: v.keys.Anchor, Settings: v.config.Anchor, FS: vfs.Default, Directory: v.config.JoinDataDirectory("anchor"),
-		Observer: v.observer, Mesh: v.mesh, Chain: v.chain, Logger: v.getLogger("anchor"),
-		Checkpoints: cmp.Or(v.hooks.AnchorCheckpoints, v.checkpoints.QuorumCertified()),
-	})
+	getPublisherStatus, err := v.wireAnchoring()
 	if err != nil {
 		return err
 	}
@@ -159,13 +166,25 @@ func (v *validator) wireServices() (err error) {
 	}
 	v.openedStores = append(v.openedStores, v.engine)
 	v.server, err = rpc.New(rpc.Config{
-		Network: v.network, Self: self, Version: Version, Now: v.config.readClock, GetPublisherStatus: v.anchors.GetStatus, Logger: v.getLogger("rpc"),
+		Network: v.network, Self: v.self, Version: Version, Now: v.config.readClock, GetPublisherStatus: getPublisherStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
-		Pages: &v.pages, ObserveSubmission: v.metrics.ObserveSubmission,
+		Pages: &v.pages, ObserveSubmission: v.metrics.ObserveSubmission, ListValidators: v.listValidators,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: v.checkpoints, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
 		ListEvidence: v.engine.ListEvidence, GetSyncStatus: v.syncer.GetStatus,
 	})
 	return err
+}
+
+func (v *validator) wireAnchoring() (getStatus func() pinapi.PublisherStatus, err error) {
+	if v.config.isFollower() {
+		return func() pinapi.PublisherStatus { return pinapi.PublisherStatus{} }, nil
+	}
+	v.anchors, err = anchoring.New(anchoring.Config{
+		Network: v.network, Self: v.self, Key: v.keys.Anchor, Settings: v.config.Anchor, FS: vfs.Default, Directory: v.config.JoinDataDirectory("anchor"),
+		Observer: v.observer, Mesh: v.mesh, Chain: v.chain, Logger: v.getLogger("anchor"),
+		Checkpoints: cmp.Or(v.hooks.AnchorCheckpoints, v.checkpoints.QuorumCertified()),
+	})
+	return v.anchors.GetStatus, err
 }
 
 func (v *validator) watchExecutedHeight() (protocol.Height, <-chan struct{}) {
@@ -179,4 +198,17 @@ func (v *validator) getExecutedHeader(height protocol.Height) (*types.Header, er
 		return nil, err
 	}
 	return header.Header, nil
+}
+
+func (v *validator) listValidators() (validators []pinapi.ValidatorActivity) {
+	for index, activity := range v.engine.ListActivity() {
+		validators = append(validators, pinapi.ValidatorActivity{
+			VotedHeight: uint64(activity.VotedHeight), ProposedHeight: uint64(activity.ProposedHeight),
+			CheckpointHeight: uint64(v.checkpoints.GetSignedHeight(quorum.ValidatorIndex(index))),
+		})
+	}
+	for _, peer := range v.mesh.ListConnectedPeers() {
+		validators[peer].Connected = true
+	}
+	return validators
 }

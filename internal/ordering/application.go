@@ -9,7 +9,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/payloadlog"
@@ -40,7 +43,7 @@ type Executor interface {
 	Speculate(payload *protocol.SealedPayload)
 }
 
-// Application implements consensus.Application. All fields are required.
+// Application implements consensus.Application. All exported fields are required.
 type Application struct {
 	Network  *protocol.Network
 	Log      *payloadlog.Log
@@ -49,6 +52,9 @@ type Application struct {
 	Mempool  Mempool
 	Executor Executor
 	Now      func() time.Time
+
+	// verifiedHashes holds recent payloads that this node built or verified, by height modulo its length.
+	verifiedHashes [16]atomic.Pointer[common.Hash]
 }
 
 // BuildPayload implements consensus.Application.
@@ -95,6 +101,9 @@ func (a *Application) DeliverPayload(_ context.Context, encoding []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := a.verifyFinalizedPin(sealed); err != nil {
+		return fmt.Errorf("verify the pin of payload %d: %w", sealed.Height, err)
+	}
 	// The pin's headers must be durable before the payload that needs them.
 	if err := a.Pins.StorePin(&sealed.Payload); err != nil {
 		return fmt.Errorf("store the pin of payload %d: %w", sealed.Height, err)
@@ -102,6 +111,19 @@ func (a *Application) DeliverPayload(_ context.Context, encoding []byte) error {
 	// Appending starts execution, which the mempool expects only for a payload that it knows.
 	a.Mempool.FinalizePayload(sealed)
 	return a.Log.Append(sealed)
+}
+
+// verifyFinalizedPin covers a payload on which this node did not vote, so that it executes no unverified pin.
+func (a *Application) verifyFinalizedPin(payload *protocol.SealedPayload) error {
+	parent, verifiedHash := a.Log.Last().Load(), a.getVerifiedHash(payload.Height).Load()
+	if parent.Hash != payload.ParentHash || (verifiedHash != nil && *verifiedHash == payload.Hash) {
+		return nil // The log appends only a child of its last payload.
+	}
+	return a.Pins.VerifyPin(parent.PayloadHeader, &payload.Payload)
+}
+
+func (a *Application) getVerifiedHash(height protocol.Height) *atomic.Pointer[common.Hash] {
+	return &a.verifiedHashes[height%protocol.Height(len(a.verifiedHashes))]
 }
 
 // LastDelivered implements consensus.Application.
@@ -120,6 +142,7 @@ func (a *Application) ReadPayload(height protocol.Height) ([]byte, error) {
 }
 
 func (a *Application) announceProposal(payload *protocol.SealedPayload) {
+	a.getVerifiedHash(payload.Height).Store(new(payload.Hash))
 	a.Executor.Speculate(payload)
 	a.Mempool.ObservePayload(payload)
 }

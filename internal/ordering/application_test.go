@@ -136,3 +136,10 @@ func TestPinFailureStopsTheVoteAndTheDelivery(t *testing.T) {
 	height, _ := application.LastDelivered()
 	require.Zero(t, height)
 }
+
+func TestDeliveryVerifiesThePinOfAPayloadWithoutAnOwnVote(t *testing.T) {
+	application, services := newApplication(t, 0)
+	services.pinErr = errkind.ErrInvalid
+	payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1).Seal()
+	require.ErrorContains(t, application.DeliverPayload(t.Context(), payload.Encoding), "verify the pin of payload 1")
+}

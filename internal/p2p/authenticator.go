@@ -34,6 +34,9 @@ func newAuthenticator(config Config) (*authenticator, error) {
 		certificate: tls.Certificate{Certificate: [][]byte{encoding}, PrivateKey: config.Identity},
 		indexByKey:  make(map[string]quorum.ValidatorIndex),
 	}
+	for position, key := range config.FollowerKeys {
+		a.indexByKey[string(key)] = GetFollowerSelf(config.Network) + quorum.ValidatorIndex(position)
+	}
 	for index, validator := range config.Network.Validators {
 		a.indexByKey[string(validator.IdentityKey)] = quorum.ValidatorIndex(index)
 	}
@@ -70,9 +73,9 @@ func (a *authenticator) identifyPeer(state tls.ConnectionState) (quorum.Validato
 		return 0, 0, errors.New("the peer has another genesis hash or wire version")
 	}
 	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	index, isValidator := a.indexByKey[string(key)]
-	if !isValidator {
-		return 0, 0, errors.New("the peer's key is not a genesis identity_key")
+	index, isKnown := a.indexByKey[string(key)]
+	if !isKnown {
+		return 0, 0, errors.New("the peer's key is not a genesis identity_key, nor that of a configured follower")
 	}
 	return index, lane(laneIndex), nil
 }

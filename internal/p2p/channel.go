@@ -25,6 +25,8 @@ const (
 	ChannelConsensusVote         ChannelID = 16
 	ChannelConsensusBlock        ChannelID = 17
 	ChannelConsensusSync         ChannelID = 18
+	ChannelConsensusFollow       ChannelID = 19
+	ChannelLatestCertificate     ChannelID = 20
 )
 
 // maxReceiveQueueBytes bounds one peer's messages that wait for the handler of one bulk channel.
@@ -39,6 +41,8 @@ type ChannelConfig struct {
 	MaxMessageBytes int
 	// Bulk selects the bulk lane, for messages that are large or slow to handle.
 	Bulk bool
+	// IsOpenToFollowers lets Handle see the indexes of followers, which are outside the validator set.
+	IsOpenToFollowers bool
 	// Handle owns message. Calls are sequential for one peer and concurrent across peers.
 	// A slow bulk handler delays only this channel's messages from that peer. Any other handler
 	// delays all of that peer's priority messages, and so must not wait.
@@ -100,9 +104,9 @@ func (c *Channel) queueMessage(to quorum.ValidatorIndex, message []byte) bool {
 	return isQueued
 }
 
-// Broadcast sends message to every connected peer.
+// Broadcast sends message to every connected validator.
 func (c *Channel) Broadcast(message []byte) {
-	for index := range c.mesh.peers {
+	for index := range c.mesh.config.Network.Validators {
 		c.Send(quorum.ValidatorIndex(index), message)
 	}
 }
@@ -116,7 +120,7 @@ func (c *Channel) closeQueues() {
 // receiveMessage skips the messages of unknown channels, so that a release can add one.
 func (l *link) receiveMessage(header frameHeader) error {
 	channel := l.mesh.channels[header.channel]
-	if channel == nil {
+	if channel == nil || !l.accepts(channel.config.IsOpenToFollowers) {
 		return header.skipBody(l.stream)
 	}
 	if channel.lane != l.lane {

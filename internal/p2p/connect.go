@@ -32,7 +32,7 @@ var errHandshake = errors.New("handshake failed")
 // oldest handshake instead of waiting for it, so idle connections cannot lock validators out.
 func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 	tlsConfig := m.authenticator.newTLSConfig(m.authenticator.protocolNames[:],
-		func(index quorum.ValidatorIndex) bool { return index < m.config.Self })
+		func(index quorum.ValidatorIndex) bool { return m.config.isDialer(index, m.config.Self) })
 	recentHandshakes := make(chan context.CancelFunc, maxInboundHandshakes)
 	for {
 		socket, err := listener.Accept()

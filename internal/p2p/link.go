@@ -51,7 +51,7 @@ func (m *Mesh) runLink(ctx context.Context, peer *peer, lane lane, connection *t
 	// tls.Conn.Close would write an alert, which can block.
 	context.AfterFunc(l.ctx, func() { _ = connection.NetConn().Close() })
 	l.sendKeepalives()
-	if peer.attachLink(l) {
+	if peer.attachLink(l) && !m.config.isFollower(peer.index) {
 		for _, handle := range m.connectHandlers {
 			handle(peer.index)
 		}
@@ -96,6 +96,7 @@ func (l *link) readFrames() error {
 		if err != nil {
 			return err
 		}
+		l.limitReceivedFrame(header)
 		switch header.kind {
 		case frameKeepalive:
 			err = header.checkLength(0)

@@ -22,6 +22,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"golang.org/x/time/rate"
+
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -29,37 +32,46 @@ import (
 // Config describes one validator's end of the mesh.
 type Config struct {
 	Network *protocol.Network
-	Self    quorum.ValidatorIndex
+	// Self is the result of GetFollowerSelf on a follower.
+	Self quorum.ValidatorIndex
 	// Identity is the private half of the genesis identity key of Self.
 	Identity      ed25519.PrivateKey
 	ListenAddress string
 	// PeerAddresses holds a host:port for each validator index. The entry of Self is ignored.
+	// A follower leaves the entries of the validators that it does not dial empty.
 	PeerAddresses []string
-	Logger        *slog.Logger
-	Hooks         Hooks
+	// FollowerKeys holds the identity keys of the followers that may connect.
+	FollowerKeys []hexutil.Bytes
+	Logger       *slog.Logger
+	Hooks        Hooks
 }
 
 // Validate checks that the key and the addresses fit the validator set.
 func (c Config) Validate() error {
 	validators := c.Network.Validators
-	if int(c.Self) >= len(validators) {
+	if int(c.Self) > len(validators) {
 		return fmt.Errorf("validator index %d is outside the set of %d validators", c.Self, len(validators))
 	}
-	if len(c.Identity) != ed25519.PrivateKeySize || !ed25519.PublicKey(validators[c.Self].IdentityKey).Equal(c.Identity.Public()) {
+	if len(c.Identity) != ed25519.PrivateKeySize || (!c.isFollower(c.Self) && !ed25519.PublicKey(validators[c.Self].IdentityKey).Equal(c.Identity.Public())) {
 		return fmt.Errorf("the identity key is not the genesis identity_key of validator %d", c.Self)
 	}
 	if len(c.PeerAddresses) != len(validators) {
 		return fmt.Errorf("got %d peer addresses, expected one for each of %d validators", len(c.PeerAddresses), len(validators))
 	}
-	if _, _, err := net.SplitHostPort(c.ListenAddress); err != nil {
+	if _, _, err := net.SplitHostPort(c.ListenAddress); err != nil && !c.isFollower(c.Self) {
 		return fmt.Errorf("listen address: %w", err)
 	}
 	for index, address := range c.PeerAddresses {
-		if _, _, err := net.SplitHostPort(address); err != nil && index != int(c.Self) {
+		if _, _, err := net.SplitHostPort(address); err != nil && index != int(c.Self) && (address != "" || !c.isFollower(c.Self)) {
 			return fmt.Errorf("peer address of validator %d: %w", index, err)
 		}
 	}
-	return nil
+	return c.validateFollowers()
+}
+
+// isDialer reports whether the node at index opens the links between itself and validator.
+func (c Config) isDialer(index, validator quorum.ValidatorIndex) bool {
+	return index < validator || c.isFollower(index)
 }
 
 // Mesh maintains the links of one validator. OpenChannel, OpenService and OnConnect must be called
@@ -68,8 +80,9 @@ type Mesh struct {
 	config        Config
 	authenticator *authenticator
 	linkTimeout   time.Duration
-	// peers is indexed by validator, and is nil at config.Self.
-	peers []*peer
+	// peers is indexed by validator, and is nil at config.Self. The followers come last.
+	peers                            []*peer
+	followerUpload, followerDownload *rate.Limiter
 	// writeBuffers holds *bufio.Writer values, so that an idle link owns none.
 	writeBuffers sync.Pool
 	goroutines   sync.WaitGroup
@@ -89,13 +102,15 @@ func New(config Config) (*Mesh, error) {
 		return nil, err
 	}
 	mesh := &Mesh{
-		config:        config,
-		authenticator: authenticator,
-		linkTimeout:   defaultLinkTimeout,
-		peers:         make([]*peer, len(config.PeerAddresses)),
-		writeBuffers:  sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }},
-		channels:      make(map[ChannelID]*Channel),
-		services:      make(map[ChannelID]*Service),
+		config:           config,
+		authenticator:    authenticator,
+		linkTimeout:      defaultLinkTimeout,
+		peers:            make([]*peer, len(config.PeerAddresses)+len(config.FollowerKeys)),
+		followerUpload:   rate.NewLimiter(followerUploadBytesPerSecond, followerBurstBytes),
+		followerDownload: rate.NewLimiter(followerDownloadBytesPerSecond, followerBurstBytes),
+		writeBuffers:     sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }},
+		channels:         make(map[ChannelID]*Channel),
+		services:         make(map[ChannelID]*Service),
 	}
 	for index := range mesh.peers {
 		if index != int(config.Self) {
@@ -111,10 +126,10 @@ func (m *Mesh) OnConnect(handle func(peer quorum.ValidatorIndex)) {
 	m.connectHandlers = append(m.connectHandlers, handle)
 }
 
-// ListConnectedPeers returns the peers that have a link in both lanes, in ascending order.
+// ListConnectedPeers returns the validators that have a link in both lanes, in ascending order.
 func (m *Mesh) ListConnectedPeers() []quorum.ValidatorIndex {
 	var connected []quorum.ValidatorIndex
-	for _, peer := range m.peers {
+	for _, peer := range m.peers[:len(m.config.PeerAddresses)] {
 		if peer != nil && peer.isConnected() {
 			connected = append(connected, peer.index)
 		}
@@ -124,18 +139,24 @@ func (m *Mesh) ListConnectedPeers() []quorum.ValidatorIndex {
 
 // Run listens and dials until ctx ends. It returns after the last handler has returned.
 func (m *Mesh) Run(ctx context.Context) error {
-	listener, err := net.Listen("tcp", m.config.ListenAddress)
-	if err != nil {
-		return fmt.Errorf("listen for validators: %w", err)
+	closeListener := func() error { return nil }
+	if !m.config.isFollower(m.config.Self) {
+		listener, err := net.Listen("tcp", m.config.ListenAddress)
+		if err != nil {
+			return fmt.Errorf("listen for validators: %w", err)
+		}
+		closeListener = listener.Close
+		m.goroutines.Go(func() { m.acceptLinks(ctx, listener) })
 	}
-	m.goroutines.Go(func() { m.acceptLinks(ctx, listener) })
-	for _, peer := range m.peers[m.config.Self+1:] {
-		for lane := range laneCount {
-			m.goroutines.Go(func() { m.maintainLink(ctx, peer, lane) })
+	for index, address := range m.config.PeerAddresses {
+		if address != "" && m.config.isDialer(m.config.Self, quorum.ValidatorIndex(index)) {
+			for lane := range laneCount {
+				m.goroutines.Go(func() { m.maintainLink(ctx, m.peers[index], lane) })
+			}
 		}
 	}
 	<-ctx.Done()
-	err = listener.Close()
+	err := closeListener()
 	m.goroutines.Wait()
 	for _, channel := range m.channels {
 		channel.closeQueues()

@@ -31,6 +31,8 @@ type ServiceConfig struct {
 	ID              ChannelID
 	MaxRequestBytes int
 	MaxReplyBytes   int
+	// IsOpenToFollowers lets Serve see the indexes of followers, which are outside the validator set.
+	IsOpenToFollowers bool
 	// Serve runs concurrently. It must not modify a reply after returning it. The peer receives
 	// the text of an error.
 	Serve func(from quorum.ValidatorIndex, request []byte) ([]byte, error)
@@ -130,7 +132,7 @@ func (s *Service) serveRequest(link *link, request []byte) (frameKind, []byte) {
 
 func (l *link) receiveRequest(header frameHeader) error {
 	service := l.mesh.services[header.channel]
-	if service == nil || l.lane != laneBulk {
+	if service == nil || l.lane != laneBulk || !l.accepts(service.config.IsOpenToFollowers) {
 		l.sendResponse(header, frameFailure, []byte("unknown service"))
 		return header.skipBody(l.stream)
 	}
@@ -144,6 +146,7 @@ func (l *link) receiveRequest(header frameHeader) error {
 	}
 	l.mesh.goroutines.Go(func() {
 		kind, body := service.serveRequest(l, request)
+		l.limitFollower(l.mesh.followerUpload, len(body))
 		l.peer.serveSlots.Release(1) // First, because the response permits the peer's next request.
 		l.sendResponse(header, kind, body)
 	})

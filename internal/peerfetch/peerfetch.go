@@ -24,6 +24,10 @@ const (
 	latencySampleCount = 9
 	// maxAttempts bounds the validators that one fetch asks. The next fetch starts with others.
 	maxAttempts = 8
+
+	// MaxPollWait is the longest time for which a service holds a request of PollReply until its data exists.
+	MaxPollWait    = time.Second
+	pollRetryDelay = 100 * time.Millisecond
 )
 
 // Mesh is the part of p2p.Mesh that a Fetcher needs.
@@ -88,6 +92,20 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 		}
 	}
 	return nil, errkind.Unavailablef("no validator sent a valid reply: %s", lastFailure)
+}
+
+// PollReply repeats FetchReply until it succeeds. It fails only if ctx ends.
+func (f *Fetcher) PollReply(ctx context.Context, request []byte, verify func(reply []byte) error) error {
+	for {
+		if _, err := f.FetchReply(ctx, request, verify); err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollRetryDelay):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // rankPeers returns the validators to ask, fewest unanswered requests first, in random order among equals.

@@ -79,11 +79,15 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		validatorIndex := int(config.Self)
+		if validatorIndex >= config.Network.ValidatorSet.Size() {
+			validatorIndex = -1 // A follower.
+		}
 		observed := config.Observer.GetStatus()
 		return pinapi.NodeStatus{
 			GenesisHash:          config.Network.GenesisHash,
 			ChainID:              config.Network.ChainID,
-			ValidatorIndex:       int(config.Self),
+			ValidatorIndex:       validatorIndex,
 			ValidatorCount:       config.Network.ValidatorSet.Size(),
 			Syncing:              isSyncing,
 			Sync:                 config.GetSyncStatus(),
@@ -104,6 +108,11 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 			AnchorPublisher:      config.GetPublisherStatus(),
 		}, nil
 	})
+}
+
+// GetValidators implements pin_getValidators.
+func (api pinAPI) GetValidators(ctx context.Context) (json.RawMessage, error) {
+	return api.server.serveRequest(ctx, api.server.lookups, func(context.Context) (any, error) { return api.server.config.ListValidators(), nil })
 }
 
 // GetEquivocations implements pin_getEquivocations.

@@ -83,14 +83,15 @@ type Config struct {
 	ObserveSubmission func(duration time.Duration, err error)
 
 	// Finalized is the last ordered payload. It only shows progress.
-	Finalized    *watch.Value[*protocol.SealedPayload]
-	Chain        *execution.Chain
-	Checkpoints  Checkpoints
-	Pool         *mempool.Pool
-	Observer     Observer
-	Mesh         Mesh
-	ListEvidence func() ([]consensus.Evidence, error)
-	Logger       *slog.Logger
+	Finalized      *watch.Value[*protocol.SealedPayload]
+	Chain          *execution.Chain
+	Checkpoints    Checkpoints
+	Pool           *mempool.Pool
+	Observer       Observer
+	Mesh           Mesh
+	ListEvidence   func() ([]consensus.Evidence, error)
+	ListValidators func() []pinapi.ValidatorActivity
+	Logger         *slog.Logger
 }
 
 // Server is the JSON-RPC endpoint of one node.

@@ -188,7 +188,7 @@ func TestClientRefusesFalseReceiptsUntilTheLieEnds(t *testing.T) {
 }
 
 func TestMinorityOfASplitFetchesBodiesDespiteALiar(t *testing.T) {
-	for _, lie := range []string{"corrupt_replies", "slow_replies"} {
+	for _, lie := range []string{"corrupt_replies", "stale_replies", "slow_replies"} {
 		t.Run(lie, func(t *testing.T) {
 			network := startLyingNetwork(t, lie+",false_attestations")
 			network.runCommand("sim", "split", "validator-3")

@@ -87,3 +87,8 @@ func TestScenarioDiskFaultsDefectiveBranchesAndAFastPinStarveNoTransaction(t *te
 func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
 	runScenario(t, "failover", 4, `window=[{name="run", max={unanswered_count=0}}]`, "load.clients.retry_refused=true")
 }
+
+func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {
+	// The size of the gap at the restart depends on the speed of the machine.
+	runScenario(t, "catchup", 7, "fault.0.min.missed_block_count=500")
+}

@@ -23,6 +23,19 @@ const (
 	stalledCount      = "stalled_count"
 	impairedByteCount = "impaired_byte_count"
 
+	missedBlockCount     = "missed_block_count"
+	earlyVoterCount      = "early_voter_count"
+	earlyLeaderCount     = "early_leader_count"
+	neededBlockCount     = "needed_block_count"
+	refusedQueryCount    = "refused_query_count"
+	staleAnswerCount     = "stale_answer_count"
+	earlyCheckpointCount = "early_checkpoint_count"
+	equivocationCount    = "equivocation_count"
+	orphanedPinCount     = "orphaned_pin_count"
+	snapshotCount        = "snapshot_count"
+	resumedCount         = "resumed_count"
+	superfinalAdvance    = "superfinal_advance"
+
 	removedBlockCount       = "removed_block_count"
 	removedTransactionCount = "removed_transaction_count"
 	orphanedAnchorCount     = "orphaned_anchor_count"
@@ -48,6 +61,8 @@ const (
 
 var evidenceNames = []string{
 	unreachableCount, restartedCount, recoveredCount, skewedCount, liarCount, lostByteCount, stalledCount, impairedByteCount,
+	missedBlockCount, earlyVoterCount, earlyLeaderCount, neededBlockCount, refusedQueryCount, staleAnswerCount,
+	earlyCheckpointCount, equivocationCount, orphanedPinCount, snapshotCount, resumedCount, superfinalAdvance,
 	removedBlockCount, removedTransactionCount, orphanedAnchorCount, orphanedDeepAnchorCount, orphanedCreditCount, replacedPaymentCount,
 	pinnedBranchCount, reorgEventCount, deepEventCount, heldBranchCount, ownBranchCount, foreignBranchCount, localBlockCount, pinAdvance,
 	withheldBlockCount, requesterCount, followerCount, minedBlockCount, excludedAnchorCount, spentDepositCount,
@@ -72,6 +87,7 @@ type Observation struct {
 	Evidence Evidence
 	// MaxRecovery is the longest time from a repair until the validator answered again.
 	MaxRecovery time.Duration
+	Rejoins     []Rejoin
 	Errors      []string
 }
 
@@ -85,6 +101,7 @@ type Result struct {
 	Happened      bool     `json:"happened"`
 	Evidence      Evidence `json:"evidence"`
 	MaxRecoveryMs int64    `json:"max_recovery_ms,omitempty"`
+	Rejoins       []Rejoin `json:"rejoins,omitempty"`
 	// Failures is empty if and only if Happened is true.
 	Failures []string `json:"failures,omitempty"`
 }
@@ -114,6 +131,7 @@ func (r *Result) addObservation(observation Observation) {
 		r.Evidence[name] += count
 	}
 	r.MaxRecoveryMs = max(r.MaxRecoveryMs, observation.MaxRecovery.Milliseconds())
+	r.Rejoins = append(r.Rejoins, observation.Rejoins...)
 	r.Failures = append(r.Failures, observation.Errors...)
 }
 

@@ -155,7 +155,9 @@ func (r *faultRun) runProcessAction(ctx context.Context, action processAction, i
 		return ctx.Err()
 	}
 	if err := r.runExclusive(layout.ValidatorName(index), func() error {
-		defer r.writeRecord(index, record.Now())
+		if _, isRejoin := action.(*rejoin); !isRejoin {
+			defer r.writeRecord(index, record.Now())
+		}
 		return action.applyToProcess(ctx, r, r.Validators[position])
 	}); err != nil {
 		return err

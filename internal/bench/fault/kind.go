@@ -55,11 +55,14 @@ var kinds = map[string]kind{
 	"empty_disk":      {newAction: func() action { return &emptyDisk{} }, effect: record.EffectUnavailable},
 	"old_disk":        {newAction: func() action { return &oldDisk{} }, effect: record.EffectUnavailable},
 	"full_disk":       {newAction: func() action { return &fullDisk{} }, effect: record.EffectUnavailable},
+	"rejoin":          {newAction: func() action { return &rejoin{} }, effect: record.EffectUnavailable},
 
 	"cut":         {newAction: func() action { return &cut{} }, effect: record.EffectUnavailable},
 	"lossy_link":  {newAction: func() action { return &lossyLink{} }, effect: record.EffectUnavailable},
 	"silent_feed": {newAction: func() action { return &silentFeed{} }, effect: record.EffectFeedLoss},
+	"slow_feed":   {newAction: func() action { return &slowFeed{} }, effect: record.EffectFeedLoss},
 
+	"gap":               {newAction: func() action { return &gap{} }, resource: "the gap"},
 	"reorg":             {newAction: func() action { return &reorg{} }, resource: "the branches", isDurationOptional: true},
 	"split":             {newAction: func() action { return &split{} }, resource: "the branches"},
 	"withhold":          {newAction: func() action { return &withhold{} }, resource: "withholding"},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -14,9 +15,10 @@ import (
 
 const (
 	// simulatorEndpoint stands for every node of the simulator in an edge.
-	simulatorEndpoint = -1
-	maxLinkDelay      = time.Minute
-	maxLoss           = 0.9
+	simulatorEndpoint     = -1
+	maxLinkDelay          = time.Minute
+	minFeedBytesPerSecond = 10_000
+	maxLoss               = 0.9
 )
 
 // edge is the traffic from one endpoint to another, whichever of them dialed. An endpoint is a
@@ -130,6 +132,20 @@ func (a *silentFeed) prepare(_ *scenario.Scenario, fault *Fault) error {
 	a.addEdges(fault.validators, []int{simulatorEndpoint})
 	fault.requireEvidence(impairedByteCount, 1)
 	return nil
+}
+
+// slowFeed limits the bandwidth from each node of the simulator to each observer.
+type slowFeed struct {
+	BytesPerSecond int `toml:"bytes_per_s"`
+
+	linkRule
+}
+
+func (a *slowFeed) prepare(_ *scenario.Scenario, fault *Fault) error {
+	a.newImpairment = func() *linkproxy.Impairment { return &linkproxy.Impairment{BytesPerSecond: a.BytesPerSecond} }
+	a.addEdges([]int{simulatorEndpoint}, fault.validators)
+	fault.requireEvidence(impairedByteCount, 1)
+	return scenario.CheckRange("bytes_per_s", a.BytesPerSecond, minFeedBytesPerSecond, math.MaxInt32)
 }
 
 // routeLinks sends through the proxy only the connections that some rule affects. The delays between

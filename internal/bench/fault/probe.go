@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,7 +88,7 @@ func (r *faultRun) collectStatuses(ctx context.Context) map[int]pinapi.NodeStatu
 // queryNetwork runs query on unaffected, current validators until it succeeds on one.
 func (r *faultRun) queryNetwork(ctx context.Context, query func(context.Context, *client.Client, pinapi.NodeStatus) error) error {
 	return pollUntil(ctx, func() error {
-		candidates := r.Schedule.listUnaffected(r.clock.GetOffset())
+		candidates := slices.DeleteFunc(r.Schedule.listUnaffected(r.clock.GetOffset()), func(index int) bool { return slices.Contains(r.validators, index) })
 		if len(candidates) == 0 {
 			return errors.New("every validator has a fault")
 		}

@@ -2,6 +2,7 @@ package liar
 
 import (
 	"bytes"
+	"sync/atomic"
 	"time"
 )
 
@@ -48,5 +49,28 @@ func installSlowReplies(l *liar, told *counter) {
 	l.filterBlockReplies(func(reply []byte, send func([]byte) bool) {
 		told.countLie()
 		time.AfterFunc(slowReplyDelay, func() { send(reply) })
+	})
+}
+
+// installStaleReplies answers every request of another validator with the reply to the request before it.
+func installStaleReplies(l *liar, told *counter) {
+	newFilter := func() func([]byte) []byte {
+		var previous atomic.Pointer[[]byte]
+		return func(reply []byte) []byte {
+			stale := previous.Swap(&reply)
+			if stale == nil {
+				return reply
+			}
+			told.countLie()
+			return *stale
+		}
+	}
+	l.replyFilters = append(l.replyFilters, newFilter())
+	filterBlockReply := newFilter()
+	l.filterBlockReplies(func(reply []byte, send func([]byte) bool) {
+		// The previous reply may belong to a channel with a higher limit.
+		if stale := filterBlockReply(reply); len(stale) <= len(reply) {
+			send(stale)
+		}
 	})
 }

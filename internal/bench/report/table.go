@@ -25,6 +25,12 @@ func (r *Report) WriteSummary(output io.Writer) error {
 			w.Name, w.P50Ms, w.P99Ms, w.MaxMs, w.TransactionsPerSecond, w.FailedCount, w.QueriesPerSecond, w.MeanQueriesPerBlock,
 			w.MaxBlockGapMs, w.PinDelayP99Ms, w.SuperfinalP99Blocks, w.SendLagP99Ms, w.MaxValidatorCores, w.MaxValidatorMemoryMiB)
 	}
+	for _, fault := range r.Faults {
+		for _, rejoin := range fault.Rejoins {
+			fmt.Fprintf(table, "%s: validator %d missed %d external and %d local blocks; vote %d, lead %d, index %d, answer %d\n", fault.Name,
+				rejoin.Validator, rejoin.MissedExternalBlocks, rejoin.MissedLocalBlocks, rejoin.VoteMs, rejoin.LeadMs, rejoin.IndexMs, rejoin.AnswerMs)
+		}
+	}
 	verdicts := r.mergeVerdicts()
 	unchecked := slices.DeleteFunc(slices.Sorted(maps.Keys(verdicts)), func(name string) bool { return verdicts[name].CheckedCount > 0 })
 	if len(unchecked) > 0 {

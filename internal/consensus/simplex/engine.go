@@ -34,7 +34,11 @@ type Engine struct {
 	config      Config
 	store       *store
 	transport   *transport
+	leaderOrder []quorum.ValidatorIndex
 	nextLeaders watch.Value[[]quorum.ValidatorIndex]
+	activity    watch.Value[[]consensus.Activity]
+	// deliveredHeight is 0 until the first delivery.
+	deliveredHeight watch.Value[protocol.Height]
 }
 
 var _ consensus.Engine = (*Engine)(nil)
@@ -45,10 +49,16 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{config: config, store: store, transport: newTransport(config)}
 	order := ComputeLeaderOrder(config.Network)
+	e := &Engine{config: config, store: store, transport: newTransport(config), leaderOrder: order}
 	e.nextLeaders.Store(slices.Concat(order[1:], order[:1]))
+	e.activity.Store(make([]consensus.Activity, len(order)))
+	openFollowerService(config, e.serveFollower)
 	return e, nil
+}
+
+func (e *Engine) getArchive() Archive {
+	return Archive{ReadEntry: e.store.readArchiveEntry, ReadPayload: e.config.Application.ReadPayload}
 }
 
 // Close implements consensus.Engine.
@@ -76,6 +86,21 @@ func (e *Engine) ListEvidence() ([]consensus.Evidence, error) {
 		})
 	}
 	return converted, nil
+}
+
+// ListActivity implements consensus.Engine.
+func (e *Engine) ListActivity() []consensus.Activity { return slices.Clone(e.activity.Load()) }
+
+// recordActivity is called by one goroutine.
+func (e *Engine) recordActivity(segment *Segment) {
+	activity := e.ListActivity()
+	for _, signer := range segment.Finalization.Votes.ListSigners() {
+		activity[signer].VotedHeight = segment.Finalization.Height
+	}
+	for _, header := range segment.Headers {
+		activity[e.leaderOrder[header.View%View(len(e.leaderOrder))]].ProposedHeight = header.Height()
+	}
+	e.activity.Store(activity)
 }
 
 // Run implements consensus.Engine.

@@ -170,6 +170,8 @@ func (r *runtime) deliverSegment(ctx context.Context, segment *Segment) error {
 			return fmt.Errorf("deliver payload %d: %w", segment.Headers[index].Height(), err)
 		}
 	}
+	r.recordActivity(segment)
+	r.deliveredHeight.Store(segment.LastHeight())
 	r.completions <- Delivered{segment.LastHeight()}
 	return nil
 }
@@ -185,8 +187,7 @@ func (r *runtime) recordEvidence(_ context.Context, evidence Evidence) error {
 // requires. Peers take turns, because each has at most one handler that waits on the queue.
 func (r *runtime) serveSegment(ctx context.Context, event Event) error {
 	received := event.(Received)
-	archive := Archive{ReadEntry: r.store.readArchiveEntry, ReadPayload: r.config.Application.ReadPayload}
-	segment, err := archive.ReadSegment(received.Message.(*SegmentRequest))
+	segment, err := r.getArchive().ReadSegment(received.Message.(*SegmentRequest))
 	if errors.Is(err, errkind.ErrUnavailable) {
 		return nil
 	}

@@ -61,3 +61,15 @@ func TestSyncerYieldsTheChainInOrder(t *testing.T) {
 		require.Equal(t, chain.Payloads, payloads)
 	})
 }
+
+func TestFollowerAcceptsOnlyAFinalizedSegmentAtTheNextHeight(t *testing.T) {
+	h := newHarness(t, 4)
+	follower, segment := &Follower{config: Config{Network: h.network}, decoder: NewDecoder(h.network)}, h.buildSegment(3)
+	_, err := follower.decodeSegment(EncodeMessage(segment), 1)
+	require.NoError(t, err)
+	_, err = follower.decodeSegment(EncodeMessage(segment), 2)
+	require.ErrorIs(t, err, errkind.ErrInvalid)
+	segment.Finalization.Votes = h.buildSegment(2).Finalization.Votes
+	_, err = follower.decodeSegment(EncodeMessage(segment), 1)
+	require.ErrorContains(t, err, "aggregate signature does not match")
+}

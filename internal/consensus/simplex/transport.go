@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
@@ -43,7 +44,7 @@ func newTransport(config Config) *transport {
 	maxBlockBytes := config.Network.MaxPayloadBytes() + maxControlMessageBytes
 	t.voteChannel = openChannel(p2p.ChannelConsensusVote, maxControlMessageBytes)
 	t.blockChannel = openChannel(p2p.ChannelConsensusBlock, maxBlockBytes)
-	t.syncChannel = openChannel(p2p.ChannelConsensusSync, maxBlockBytes+targetSegmentBytes+maxSegmentHeaders*maxItemBytes)
+	t.syncChannel = openChannel(p2p.ChannelConsensusSync, getMaxSegmentBytes(config.Network))
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
 		select {
 		case t.controlEvents <- Connected{peer}:
@@ -51,6 +52,10 @@ func newTransport(config Config) *transport {
 		}
 	})
 	return t
+}
+
+func getMaxSegmentBytes(network *protocol.Network) int {
+	return network.MaxPayloadBytes() + maxControlMessageBytes + targetSegmentBytes + maxSegmentHeaders*maxItemBytes
 }
 
 // getRoute returns the channel that carries message, and the queue in which it waits on arrival.

@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -38,10 +39,13 @@ type request struct {
 type pipeline struct {
 	source  sourceID
 	pending []chainhash.Hash
+	// serials has the value of scheduler.requestCount for each of pending.
+	serials []uint64
 	// exclusive means that the source is expected to deliver, so that no other is asked for the
 	// pending bodies until it stalls. Otherwise the pipeline probes with one request at a time.
 	exclusive bool
-	// progressTime is the time of the last delivery, or of the first request after being idle.
+	// progressTime is the time of the first request after being idle, or of the last delivery. A peer answers
+	// in order, so its delivery of another branch's earlier request counts too.
 	progressTime time.Time
 	// backoff is zero unless the last outcome was a failure.
 	backoff   time.Duration
@@ -88,9 +92,13 @@ func (s *scheduler) recordBody(source sourceID, header wire.BlockHeader, now tim
 	if s.headers.Get(hash) == nil {
 		s.detachedHeaders[hash] = header
 	}
+	deliveredSerial := s.findSerial(request{source, hash})
 	for p := range s.iteratePipelines {
 		i := slices.Index(p.pending, hash)
 		if i < 0 {
+			if p.source == source && len(p.serials) > 0 && p.serials[0] > deliveredSerial {
+				p.progressTime = now
+			}
 			continue
 		}
 		if p.source == source {
@@ -99,8 +107,19 @@ func (s *scheduler) recordBody(source sourceID, header wire.BlockHeader, now tim
 			// Without this, a silent source whose requests others complete would never fail.
 			p.backoff = max(p.backoff, minRequestBackoff)
 		}
-		p.pending = slices.Delete(p.pending, i, i+1)
+		p.pending, p.serials = slices.Delete(p.pending, i, i+1), slices.Delete(p.serials, i, i+1)
 	}
+}
+
+// findSerial returns the lowest serial with which a pipeline waits for sent, or math.MaxUint64.
+func (s *scheduler) findSerial(sent request) uint64 {
+	serial := uint64(math.MaxUint64)
+	for p := range s.iteratePipelines {
+		if i := slices.Index(p.pending, sent.hash); i >= 0 && p.source == sent.source {
+			serial = min(serial, p.serials[i])
+		}
+	}
+	return serial
 }
 
 // recordFailure backs off every pipeline that waits for failed, and frees all of its requests.
@@ -188,7 +207,8 @@ func (r *requestRound) fillPipeline(p *pipeline, missing []chainhash.Hash) {
 		if len(p.pending) == 0 {
 			p.progressTime = r.now
 		}
-		p.pending = append(p.pending, hash)
+		r.scheduler.requestCount++
+		p.pending, p.serials = append(p.pending, hash), append(p.serials, r.scheduler.requestCount)
 		if next := (request{p.source, hash}); !r.sent[next] {
 			r.requests = append(r.requests, next)
 		}

@@ -72,6 +72,7 @@ type scheduler struct {
 	peers []peerState
 	// branches is sorted by kind, then from the least recently requested.
 	branches      []*branch
+	requestCount  uint64
 	invalidBlocks []*headertree.Node
 	// detachedHeaders come from bodies that were fetched by hash, and do not yet link to headers.
 	detachedHeaders map[chainhash.Hash]wire.BlockHeader

@@ -336,3 +336,16 @@ func TestPeerWithMoreHeadersGetsOneBodyRequestAtATime(t *testing.T) {
 	s.peers[0].hasMoreHeaders = false
 	require.Len(t, s.advanceClock(0), maxRequestsPerPipeline-1)
 }
+
+func TestBranchQueuedBehindAnotherOnASlowLinkRequestsNoBodyTwice(t *testing.T) {
+	s := newSimulation(t, external.Regtest, 1)
+	tip := s.mineHeaders(s.tip, 100)
+	s.recordAnnouncement(0, tip)
+	s.addCertifiedBranch(tip.Hash())
+	requests := s.advanceClock(0)
+	for index := range 100 {
+		s.deliverBody(requests[index])
+		requests = append(requests, s.advanceClock(stallTimeout/4)...)
+	}
+	require.Equal(t, map[sourceID]int{0: 100}, countBySource(requests))
+}

@@ -30,6 +30,8 @@ type Impairment struct {
 	Delay, Jitter time.Duration
 	// Loss, below 1, is the probability that a segment needs one more retransmissionTimeout.
 	Loss float64
+	// BytesPerSecond, unless 0, limits the bandwidth of each connection.
+	BytesPerSecond int
 
 	impairedBytes atomic.Int64
 }
@@ -45,7 +47,7 @@ func (i *Impairment) drawDelay(byteCount int) time.Duration {
 		}
 	}
 	delay := i.Delay + rand.N(i.Jitter+1) + lossDelay
-	if delay > 0 || i.Blocked {
+	if delay > 0 || i.Blocked || i.BytesPerSecond > 0 {
 		i.impairedBytes.Add(int64(byteCount))
 	}
 	return delay
@@ -96,13 +98,17 @@ func (d *Direction) forwardStream(ctx context.Context, source, destination net.C
 func (d *Direction) readChunks(source net.Conn, queue chan<- *chunk) {
 	defer close(queue)
 	buffer := make([]byte, maxChunkBytes)
-	for {
+	// sendTime is when the last chunk has passed the bandwidth limits.
+	for sendTime := time.Now(); ; {
 		byteCount, err := source.Read(buffer)
-		next := &chunk{slices.Clone(buffer[:byteCount]), time.Now()}
+		sendTime = sendTime.Add(max(0, time.Since(sendTime)))
+		var delay time.Duration
 		for _, impairment := range d.impairments.Load() {
-			next.dueTime = next.dueTime.Add(impairment.drawDelay(byteCount))
+			if delay += impairment.drawDelay(byteCount); impairment.BytesPerSecond > 0 {
+				sendTime = sendTime.Add(time.Duration(byteCount) * time.Second / time.Duration(impairment.BytesPerSecond))
+			}
 		}
-		queue <- next
+		queue <- &chunk{slices.Clone(buffer[:byteCount]), sendTime.Add(delay)}
 		if err != nil {
 			return
 		}
