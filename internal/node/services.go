@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/pinchain/pinchain/internal/external/headertree"
 )
 
 const (
@@ -60,14 +58,14 @@ func (v *validator) runServices(ctx context.Context) error {
 // every pin proof descends.
 func (v *validator) runConsensus(ctx context.Context) error {
 	expected := v.network.External.Pin()
-	isKnown := func(*headertree.Node) bool { return v.observer.Headers().Get(expected.Hash) != nil }
-	if !isKnown(nil) {
+	if v.observer.Headers().Get(expected.Hash) == nil {
 		v.logger.Info("consensus starts once an external peer delivers the genesis pin", "pin", expected.String())
 	}
-	if _, err := v.observer.Tip().WaitUntil(ctx, isKnown); err != nil {
+	header, err := v.observer.WaitHeader(ctx, expected.Hash)
+	if err != nil {
 		return err
 	}
-	if actual := v.observer.Headers().Get(expected.Hash).Ref(); !actual.Equal(expected) {
+	if actual := header.Ref(); !actual.Equal(expected) {
 		return fmt.Errorf("the genesis file gives its pin height %d and work %#x, but the external chain has height %d and work %#x",
 			expected.Height, expected.Work, actual.Height, actual.Work)
 	}

@@ -29,6 +29,12 @@ func (o *Observer) Prefetch(hash chainhash.Hash) {
 	o.updateScheduler(func(s *scheduler) { s.addExpiringBranch(attested, hash, time.Now()) })
 }
 
+// WaitHeader returns the header of hash once it is known.
+func (o *Observer) WaitHeader(ctx context.Context, hash chainhash.Hash) (*headertree.Node, error) {
+	_, err := o.events.WaitUntil(ctx, func(struct{}) bool { return o.Headers().Get(hash) != nil })
+	return o.Headers().Get(hash), err
+}
+
 // WaitView returns the view at a certified pin, after fetching and indexing its chain if needed.
 // It returns errkind.ErrUnavailable only for a pin below the executed pin.
 func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {

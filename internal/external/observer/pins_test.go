@@ -93,3 +93,14 @@ func TestWaitViewRefusesUnindexedPinBelowExecutedPin(t *testing.T) {
 	_, err := h.WaitView(t.Context(), stale.Ref.Hash)
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
 }
+
+func TestWaitHeaderReturnsWhileIndexingIsSuspended(t *testing.T) {
+	h := newHarness(t, 1)
+	h.startObserver()
+	h.SetSuspended(true)
+	tip := h.minePaymentBlocks(h.base, 1)
+	h.fakePeers[0].SetTip(tip)
+	header, err := h.WaitHeader(t.Context(), tip.Ref.Hash)
+	require.NoError(t, err)
+	require.Equal(t, tip.Ref.Height, header.Height())
+}
