@@ -44,3 +44,22 @@ One run each, at 500 transactions and 10,000 queries a second unless stated.
 
 In the failed runs a validator got half a core. Once a backlog had formed, a height took 10 to 30 s. The likely cause, which was not isolated, is that
 large payloads miss CometBFT's 700 ms proposal timeout. After a kill, execution had rewound by up to 127 blocks, and nothing was certified until it had caught up.
+
+## Runs on Simplex, the sorted shards and the flat state
+
+| Scenario | Validators | Result at 500 transactions a second |
+|---|---|---|
+| split | 10 | Passed. p99 0.28 s in the split, 0.44 s with 3 down, 0.77 s with 3 lying. |
+| chaos, 3 runs | 16 | Passed. Longest gap 4.1, **9.8** and 3.4 s under the random faults, against a limit of 10 s; the cause of the 9.8 s is not known. About 5 s after all were killed. |
+| faults, 2 runs | 4 | Passed. |
+| reorg, first run | 4 | **Failed on evidence**: two deep reorgs showed no orphaned credit. |
+| reorg, corrected | 4 | Passed, with 56,757 queries a block. |
+| failover, 4 queries a transaction | 7 | Passed with its latency bounds: p99 0.44 s healthy, 0.45 to 0.64 s in the steady windows. 5 transactions got no receipt. |
+
+**The reorg scenario depended on the mining times.** About 6 blocks were mined between the 9-block and the 16-block reorg, so the deep part of the second held only
+the first one's replacement blocks, which have no deposits. The scenario now mines faster and waits longer, with the same bounds. The evidence also
+samples all orphaned outputs instead of the oldest 200.
+
+**A stopping node reported accepted transactions as refused.** It ended waiting submissions with the "syncing" code, although a leader could already hold them.
+The generator reuses the nonce of a refused transaction, which explains the "nonce too low" errors of the failover run. The node now answers with the
+receipt-timeout code and the transaction's hash.
