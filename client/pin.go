@@ -32,6 +32,12 @@ func (c *Client) GetConfirmations(ctx context.Context, txids []common.Hash, bloc
 	return callMethod[pinapi.ConfirmationsAtPin](ctx, c, "pin_getConfirmations", toArray(txids), block)
 }
 
+// GetMerkleProof returns the proof that txid is in the external block at height under the pin of a
+// recent block, or ethereum.NotFound. It does not verify the proof.
+func (c *Client) GetMerkleProof(ctx context.Context, txid common.Hash, height uint32, block pinapi.BlockID) (pinapi.MerkleProof, error) {
+	return callMethod[pinapi.MerkleProof](ctx, c, "pin_getMerkleProof", txid, height, block)
+}
+
 // GetFinality returns the finality level of block, or ethereum.NotFound if it is not finalized.
 func (c *Client) GetFinality(ctx context.Context, block pinapi.BlockID) (pinapi.Finality, error) {
 	return callMethod[pinapi.Finality](ctx, c, "pin_getFinality", block)

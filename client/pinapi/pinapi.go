@@ -146,6 +146,19 @@ type ConfirmationsAtPin struct {
 	Confirmations []uint32 `json:"confirmations"`
 }
 
+// MerkleProof is the result of pin_getMerkleProof: the arguments of ExternalChain.verifyTransaction.
+type MerkleProof struct {
+	// Transaction is serialized without witness data.
+	Transaction      hexutil.Bytes `json:"transaction"`
+	Height           uint32        `json:"height"`
+	TransactionIndex uint32        `json:"transactionIndex"`
+	// Branch and CoinbaseBranch list sibling hashes from the leaf to the root.
+	Branch []common.Hash `json:"branch"`
+	// CoinbasePreimage is a single SHA-256 of the coinbase transaction, not reversed.
+	CoinbasePreimage common.Hash   `json:"coinbasePreimage"`
+	CoinbaseBranch   []common.Hash `json:"coinbaseBranch"`
+}
+
 // Reorg records that the pin switched to a branch that does not contain the previous pin.
 type Reorg struct {
 	Index       uint64        `json:"index"`

@@ -10,11 +10,10 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
-
-	"github.com/pinchain/pinchain/internal/execution/state"
 )
 
 const (
@@ -59,12 +58,14 @@ func (s *State) Call(ctx context.Context, call ethereum.CallMsg) ([]byte, error)
 		return nil, err
 	}
 	defer simulation.view.Release()
-	result, err := simulation.runMessage(ctx, min(cmp.Or(call.Gas, MaxCallGas), MaxCallGas))
+	result, err := simulation.runMessage(ctx, limitCallGas(call.Gas))
 	if err != nil {
 		return nil, err
 	}
 	return result.Return(), convertFailure(result)
 }
+
+func limitCallGas(gasLimit uint64) uint64 { return min(cmp.Or(gasLimit, MaxCallGas), MaxCallGas) }
 
 // EstimateGas returns a gas limit with which call succeeds as a transaction, close to the least
 // one. Its errors are those of Call.
@@ -115,8 +116,10 @@ func (s *State) computeGasAllowance(message *core.Message) (uint64, error) {
 // simulation runs one message, each time on a fresh overlay.
 type simulation struct {
 	environment
-	snapshot *state.Snapshot
-	message  *core.Message
+	state   *State
+	message *core.Message
+	// tracer may be nil.
+	tracer *tracing.Hooks
 }
 
 // newSimulation returns a simulation whose view the caller must release.
@@ -129,12 +132,13 @@ func (s *State) newSimulation(call ethereum.CallMsg) (*simulation, error) {
 	if err != nil {
 		return nil, fmt.Errorf("view at the pin of block %d: %w", s.header.Payload.Height, err)
 	}
-	return &simulation{environment: s.processor.newEnvironment(s.header.Header, view), snapshot: s.snapshot, message: message}, nil
+	return &simulation{environment: s.processor.newEnvironment(s.header.Header, view), state: s, message: message}, nil
 }
 
 func (s *simulation) runMessage(ctx context.Context, gasLimit uint64) (*core.ExecutionResult, error) {
-	machine := s.newMachine(ctx, s.snapshot.NewOverlay())
+	machine := s.newMachine(ctx, s.state.newOverlay())
 	defer machine.releaseResources()
+	machine.Config.Tracer = s.tracer
 	if s.message.GasPrice.IsZero() {
 		machine.Context.BaseFee = new(big.Int)
 	}

@@ -1,6 +1,9 @@
 package execution
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/holiman/uint256"
@@ -19,7 +22,11 @@ type State struct {
 	processor *processor
 	header    *Header
 	snapshot  *state.Snapshot
+	overrides map[common.Address]AccountOverride
 }
+
+// AccountOverride replaces parts of an account; see State.OverrideAccounts.
+type AccountOverride = state.AccountOverride
 
 // GetState returns the state after the block at height, errkind.ErrUnavailable above the head, or ErrStatePruned.
 func (c *Chain) GetState(height protocol.Height) (*State, error) {
@@ -32,6 +39,32 @@ func (c *Chain) GetState(height protocol.Height) (*State, error) {
 		return nil, err
 	}
 	return &State{processor: c.processor, header: header, snapshot: snapshot}, nil
+}
+
+// OverrideAccounts returns a copy of s whose reads and calls see overrides. New code for a
+// precompile would never run, and is a *CallError.
+func (s *State) OverrideAccounts(overrides map[common.Address]AccountOverride) (*State, error) {
+	for _, address := range s.listPrecompiles() {
+		if overrides[address].Code != nil {
+			return nil, &CallError{fmt.Errorf("the code of precompile %s cannot be overridden", address)}
+		}
+	}
+	overridden := *s
+	overridden.overrides = overrides
+	return &overridden, nil
+}
+
+func (s *State) listPrecompiles() []common.Address {
+	rules := s.processor.chainConfig.Rules(s.header.Number, true, s.header.Time)
+	return append(slices.Clip(vm.ActivePrecompiles(rules)), system.Address)
+}
+
+func (s *State) newOverlay() *state.Overlay {
+	overlay := s.snapshot.NewOverlay()
+	for address, override := range s.overrides {
+		overlay.OverrideAccount(address, override)
+	}
+	return overlay
 }
 
 // GetNonce returns the nonce of address.
@@ -65,7 +98,7 @@ func (s *State) ReadRecords(read func(system.Records)) error {
 }
 
 func (s *State) readStateDB(read func(vm.StateDB)) error {
-	overlay := s.snapshot.NewOverlay()
+	overlay := s.newOverlay()
 	read(overlay)
 	return overlay.CheckReads()
 }

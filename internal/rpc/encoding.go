@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"encoding/json"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -114,6 +115,13 @@ func newReceiptJSON(block *execution.Block, index uint) *receiptJSON {
 		result.ContractAddress = &receipt.ContractAddress
 	}
 	return result
+}
+
+// decodeKnownMembers is json.Unmarshal, except that an unknown member is an error.
+func decodeKnownMembers(data []byte, target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(target)
 }
 
 // ensureArray makes a nil slice encode as [] instead of null.

@@ -41,6 +41,9 @@ const (
 	maxAdmittedLookups = 16384
 	maxAdmittedScans   = 4096
 	maxSubscriptions   = 1024
+	// maxFilters bounds the polling filters. One that is not polled for filterTimeout may be removed.
+	maxFilters    = 1024
+	filterTimeout = 5 * time.Minute
 	// queueTimeout bounds the time for which an admitted read waits for a worker.
 	queueTimeout = 5 * time.Second
 )
@@ -59,6 +62,9 @@ const (
 	maxFilterValues = 1000
 	// maxFilterTopics is the number of topics of LOG4.
 	maxFilterTopics = 4
+	// A poll of a filter ends with the block that reaches one of these. The next poll continues.
+	maxFilterChangesBytes = 16 << 20
+	maxCursorReadTime     = readTimeout / 2
 
 	maxFeeHistoryBlocks      = 1024
 	maxFeeHistoryPercentiles = 100

@@ -29,7 +29,7 @@ func (a *alternatives[Value]) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*[]Value)(a))
 }
 
-// filterArguments is the filter object of eth_getLogs and of the logs subscription.
+// filterArguments is the filter object of eth_getLogs, eth_newFilter and the logs subscription.
 type filterArguments struct {
 	BlockHash *common.Hash                 `json:"blockHash"`
 	FromBlock *pinapi.BlockID              `json:"fromBlock"`
@@ -65,6 +65,11 @@ func (a *filterArguments) resolveRange(chain snapshot) (from, to protocol.Height
 		}
 		fromID, toID = pinapi.AtHash(*a.BlockHash), pinapi.AtHash(*a.BlockHash)
 	}
+	for _, id := range []pinapi.BlockID{fromID, toID} {
+		if height, _ := id.Height(); height > uint64(chain.latest) {
+			return 0, 0, newError(pinapi.CodeInvalidParams, "block range extends beyond current head block: %d is above %d", height, chain.latest)
+		}
+	}
 	if from, err = chain.resolveHeight(fromID); err != nil {
 		return 0, 0, requireBlock(fromID, err)
 	}
@@ -72,9 +77,13 @@ func (a *filterArguments) resolveRange(chain snapshot) (from, to protocol.Height
 		return 0, 0, requireBlock(toID, err)
 	}
 	if from > to {
-		return 0, 0, newError(pinapi.CodeInvalidParams, "invalid block range: fromBlock %d is above toBlock %d", from, to)
+		return 0, 0, newReversedRangeError(uint64(from), uint64(to))
 	}
 	return from, to, checkLimit("the length of the block range", uint64(to-from)+1, maxLogRangeBlocks)
+}
+
+func newReversedRangeError(from, to uint64) error {
+	return newError(pinapi.CodeInvalidParams, "invalid block range: fromBlock %d is above toBlock %d", from, to)
 }
 
 // GetLogs implements eth_getLogs.

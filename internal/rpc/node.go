@@ -34,6 +34,14 @@ func (api web3API) ClientVersion() string {
 // Version implements net_version.
 func (api netAPI) Version() string { return strconv.FormatUint(api.server.config.Network.ChainID, 10) }
 
+// Listening implements net_listening.
+func (netAPI) Listening() bool { return true }
+
+// PeerCount implements net_peerCount. It counts the connected validators.
+func (api netAPI) PeerCount() hexutil.Uint {
+	return hexutil.Uint(len(api.server.config.Mesh.ListConnectedPeers()))
+}
+
 // ChainId implements eth_chainId.
 func (api ethAPI) ChainId() hexutil.Uint64 { //nolint:revive // the Go name determines the JSON-RPC name
 	return hexutil.Uint64(api.server.config.Network.ChainID)

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,9 +35,7 @@ func (a *outpointArgument) UnmarshalJSON(data []byte) error {
 		Txid *common.Hash `json:"txid"`
 		Vout *uint32      `json:"vout"`
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&members); err != nil {
+	if err := decodeKnownMembers(data, &members); err != nil {
 		return err
 	}
 	if members.Txid == nil || members.Vout == nil {

@@ -49,6 +49,7 @@ type Checkpoints interface {
 // Observer is the part of observer.Observer that the server needs.
 type Observer interface {
 	GetView(pinHash chainhash.Hash) (external.View, error)
+	GetRawBlock(hash chainhash.Hash) ([]byte, error)
 	GetStatus() observer.Status
 }
 
@@ -104,6 +105,7 @@ type Server struct {
 	startingHeight protocol.Height
 
 	lookups, scans, sends, subscriptions *limiter
+	filters                              *filterTable
 	certifiedWaiters                     *heightWaiters
 	provers                              *heightCache[*receiptproof.Prover]
 	blockProofs                          *heightCache[receiptproof.BlockProof]
@@ -129,6 +131,7 @@ func New(config Config) (*Server, error) {
 		scans:            newLimiter("calls and scans", countReadWorkers(), maxAdmittedScans),
 		sends:            newLimiter("transaction submissions", maxWaitingSends, maxWaitingSends),
 		subscriptions:    newLimiter("subscriptions", maxSubscriptions, maxSubscriptions),
+		filters:          newFilterTable(config.Now),
 		certifiedWaiters: newHeightWaiters(),
 		failure:          make(chan error, 1),
 	}

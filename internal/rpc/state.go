@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -81,7 +82,7 @@ func (api ethAPI) GetTransactionCount(ctx context.Context, address common.Addres
 	})
 }
 
-// callArguments is the transaction object of eth_call and eth_estimateGas. As in go-ethereum, other
+// callArguments is the transaction object of eth_call and its variants. As in go-ethereum, other
 // members, such as nonce and type, are ignored.
 type callArguments struct {
 	ChainID              *hexutil.Uint64              `json:"chainId"`
@@ -121,26 +122,62 @@ func (a *callArguments) buildMessage(chainID uint64) (ethereum.CallMsg, error) {
 	}, nil
 }
 
-// Call implements eth_call.
-func (api ethAPI) Call(ctx context.Context, arguments callArguments, id *pinapi.BlockID) (json.RawMessage, error) {
-	message, err := arguments.buildMessage(api.server.config.Network.ChainID)
+// overrideArgument refuses unknown members: if one were ignored, the result would be that of another state.
+type overrideArgument execution.AccountOverride
+
+func (a *overrideArgument) UnmarshalJSON(data []byte) error {
+	if err := decodeKnownMembers(data, (*execution.AccountOverride)(a)); err != nil {
+		return err
+	}
+	if a.Storage != nil && a.StorageChanges != nil {
+		return errors.New(`an account override has both "state" and "stateDiff"`)
+	}
+	return nil
+}
+
+type overrideArguments map[common.Address]overrideArgument
+
+// serveSimulation replies with the result of simulate on the state after a block, with overrides.
+func serveSimulation[Result any](ctx context.Context, s *Server, arguments callArguments, id *pinapi.BlockID, overrides *overrideArguments,
+	simulate func(*execution.State, context.Context, ethereum.CallMsg) (Result, error), formatResult func(Result) any,
+) (json.RawMessage, error) {
+	message, err := arguments.buildMessage(s.config.Network.ChainID)
 	if err != nil {
 		return nil, err
 	}
-	return api.server.serveState(ctx, api.server.scans, id, func(ctx context.Context, state *execution.State) (any, error) {
-		output, err := state.Call(ctx, message)
-		return hexutil.Bytes(output), err
+	return s.serveState(ctx, s.scans, id, func(ctx context.Context, state *execution.State) (any, error) {
+		overrideByAddress := make(map[common.Address]execution.AccountOverride)
+		for address, override := range getOrZero(overrides) {
+			overrideByAddress[address] = execution.AccountOverride(override)
+		}
+		overridden, err := state.OverrideAccounts(overrideByAddress)
+		if err != nil {
+			return nil, err
+		}
+		result, err := simulate(overridden, ctx, message)
+		return formatResult(result), err
 	})
 }
 
+// Call implements eth_call.
+func (api ethAPI) Call(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *overrideArguments) (json.RawMessage, error) {
+	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).Call, func(output []byte) any { return hexutil.Bytes(output) })
+}
+
 // EstimateGas implements eth_estimateGas.
-func (api ethAPI) EstimateGas(ctx context.Context, arguments callArguments, id *pinapi.BlockID) (json.RawMessage, error) {
-	message, err := arguments.buildMessage(api.server.config.Network.ChainID)
-	if err != nil {
-		return nil, err
-	}
-	return api.server.serveState(ctx, api.server.scans, id, func(ctx context.Context, state *execution.State) (any, error) {
-		gas, err := state.EstimateGas(ctx, message)
-		return hexutil.Uint64(gas), err
+func (api ethAPI) EstimateGas(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *overrideArguments) (json.RawMessage, error) {
+	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).EstimateGas, func(gas uint64) any { return hexutil.Uint64(gas) })
+}
+
+type accessListJSON struct {
+	AccessList types.AccessList `json:"accessList"`
+	GasUsed    hexutil.Uint64   `json:"gasUsed"`
+	Error      string           `json:"error,omitempty"`
+}
+
+// CreateAccessList implements eth_createAccessList.
+func (api ethAPI) CreateAccessList(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *overrideArguments) (json.RawMessage, error) {
+	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).CreateAccessList, func(result execution.AccessListResult) any {
+		return accessListJSON{AccessList: result.AccessList, GasUsed: hexutil.Uint64(result.GasUsed), Error: result.Failure}
 	})
 }

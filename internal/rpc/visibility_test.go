@@ -44,7 +44,7 @@ func listBlockReads(block *execution.Block) map[string][]any {
 		"eth_call":                {jsonObject{}, number},
 		"eth_estimateGas":         {jsonObject{}, number},
 		"eth_feeHistory":          {1, number},
-		"eth_getLogs":             {jsonObject{"toBlock": number}},
+		"eth_getLogs":             {jsonObject{"blockHash": block.Hash()}},
 		"pin_getOutputs":          {[]any{}, number},
 		"pin_getConfirmations":    {[]any{}, number},
 	}
@@ -61,6 +61,7 @@ func TestNothingAboveTheCertifiedHeightIsShown(t *testing.T) {
 	for method, parameters := range listBlockReads(block) {
 		requireCode(t, codeRefused, "header not found", getError(node.callMethod(method, parameters...)))
 	}
+	requireCode(t, pinapi.CodeInvalidParams, "beyond current head", getError(node.client.FilterLogs(ctx, ethereum.FilterQuery{ToBlock: block.Number()})))
 	require.Equal(t, block.NumberU64()-1, mustSucceed(node.client.BlockNumber(ctx))(t))
 	require.Zero(t, mustSucceed(node.client.NonceAt(ctx, block.Senders[0], nil))(t))
 	require.Equal(t, make([]byte, 32), mustSucceed(node.client.PendingStorageAt(ctx, *transaction.To(), common.Hash{}))(t))

@@ -28,6 +28,8 @@ type Overlay struct {
 	// lastWarmIndex is the entry of the address that was most recently looked up in the access list.
 	lastWarmIndex   int
 	hasSelfDestruct bool
+	// isStorageReplaced marks the accounts whose stored slots OverrideAccount hides.
+	isStorageReplaced map[common.Address]bool
 }
 
 type overlayWord struct {
@@ -62,7 +64,7 @@ func (o *Overlay) Reset() {
 	o.words.removeAll()
 	clear(o.codeByHash)
 	o.journal, o.revisions = o.journal[:0], o.revisions[:0]
-	o.logs, o.refund, o.precompiles, o.hasSelfDestruct = nil, 0, nil, false
+	o.logs, o.refund, o.precompiles, o.hasSelfDestruct, o.isStorageReplaced = nil, 0, nil, false, nil
 }
 
 // hasKeyAt reports whether an entry exists at index, and has the given key.
@@ -82,7 +84,8 @@ func (o *Overlay) loadWord(kind wordKind, address *common.Address, slot *common.
 		key.setFields(kind, address, slot)
 		if o.lastIndex = o.words.findIndex(&key); o.lastIndex < 0 {
 			o.lastIndex = len(o.words.entries)
-			if word := o.words.insertKey(&key); kind.isPersistent() {
+			isHidden := o.isStorageReplaced != nil && kind == kindStorage && o.isStorageReplaced[*address]
+			if word := o.words.insertKey(&key); kind.isPersistent() && !isHidden {
 				if err := o.reader.readWord(&key, &word.original); err != nil {
 					o.readErr = cmp.Or(o.readErr, err)
 				}

@@ -1,0 +1,90 @@
+package rpc
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// cursor is the position of a subscription or a polling filter in the certified chain. It has no
+// queue: a slow reader, or one whose node is syncing or overloaded, falls behind and later receives
+// every block in order. It is not safe for concurrent use.
+type cursor struct {
+	// listChanges returns what the reader receives for one block.
+	listChanges func(snapshot, pinapi.BlockID) ([]any, error)
+	nextHeight  protocol.Height
+	// lastBlock is a height, or a tag that the cursor follows.
+	lastBlock pinapi.BlockID
+}
+
+func newLogCursor(arguments filterArguments) (cursor, error) {
+	filter, err := arguments.buildFilter()
+	if err != nil {
+		return cursor{}, err
+	}
+	if arguments.BlockHash != nil {
+		return cursor{}, newError(pinapi.CodeInvalidParams, "blockHash is valid only in eth_getLogs")
+	}
+	firstHeight, _ := getOrZero(arguments.FromBlock).Height()
+	lastBlock := getOrZero(arguments.ToBlock)
+	if lastHeight, isHeight := lastBlock.Height(); isHeight && firstHeight > lastHeight {
+		return cursor{}, newReversedRangeError(firstHeight, lastHeight)
+	}
+	listLogs := func(chain snapshot, id pinapi.BlockID) (logs []any, err error) {
+		block, err := chain.getBlock(id)
+		if err != nil {
+			return nil, err
+		}
+		for _, receipt := range block.Receipts {
+			for _, log := range receipt.Logs {
+				if filter.Matches(log) {
+					logs = append(logs, log)
+				}
+			}
+		}
+		return logs, nil
+	}
+	return cursor{listChanges: listLogs, nextHeight: protocol.Height(firstHeight), lastBlock: lastBlock}, nil
+}
+
+// resolveLastHeight returns the highest block of chain that c may deliver.
+func (c *cursor) resolveLastHeight(chain snapshot) (protocol.Height, error) {
+	if height, isHeight := c.lastBlock.Height(); isHeight {
+		return min(protocol.Height(height), chain.latest), nil
+	}
+	return chain.resolveHeight(c.lastBlock)
+}
+
+// skipExistingBlocks makes c deliver only the blocks that enter its range after chain.
+func (c *cursor) skipExistingBlocks(chain snapshot) error {
+	lastHeight, err := c.resolveLastHeight(chain)
+	c.nextHeight = max(c.nextHeight, lastHeight+1)
+	return err
+}
+
+// readChanges returns the changes of whole blocks, and stops early once they reach maxBytes or
+// maxCursorReadTime. After an error c has not advanced.
+func (c *cursor) readChanges(chain snapshot, maxBytes int) ([]json.RawMessage, error) {
+	lastHeight, err := c.resolveLastHeight(chain)
+	if err != nil {
+		return nil, err
+	}
+	encodings, byteCount, height := []json.RawMessage{}, 0, c.nextHeight
+	for startTime := time.Now(); height <= lastHeight && byteCount < maxBytes && time.Since(startTime) < maxCursorReadTime; height++ {
+		changes, err := c.listChanges(chain, pinapi.AtHeight(uint64(height)))
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range changes {
+			encoding, err := json.Marshal(change)
+			if err != nil {
+				return nil, err
+			}
+			encodings, byteCount = append(encodings, encoding), byteCount+len(encoding)
+		}
+	}
+	c.nextHeight = height
+	return encodings, nil
+}
