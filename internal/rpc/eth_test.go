@@ -137,6 +137,12 @@ func TestPrunedStateIsRetryableOnlyAtTheLatestBlock(t *testing.T) {
 	requireCode(t, codeRefused, "historical state", getError(node.client.BalanceAt(ctx, common.Address{}, common.Big1)))
 }
 
+func TestSuggestedGasPricePassesEstimationWhileTheBaseFeeFalls(t *testing.T) {
+	node, ctx := startNode(t), t.Context()
+	transfer := ethereum.CallMsg{From: node.Accounts[0].Address, To: &common.Address{0xaa}, GasPrice: mustSucceed(node.client.SuggestGasPrice(ctx))(t)}
+	require.EqualValues(t, 21_000, mustSucceed(node.client.EstimateGas(ctx, transfer))(t))
+}
+
 func TestFeeMethods(t *testing.T) {
 	node, ctx := startNode(t), t.Context()
 	var encodings [][]byte
@@ -154,7 +160,7 @@ func TestFeeMethods(t *testing.T) {
 	require.Equal(t, []*big.Int{block.BaseFee(), next.BaseFee()}, history.BaseFee[1:])
 	require.Equal(t, []float64{0, 84_000 / float64(block.GasLimit())}, history.GasUsedRatio)
 	require.Len(t, mustSucceed(node.client.FeeHistory(ctx, 1<<40, nil, nil))(t).GasUsedRatio, 3)
-	require.Equal(t, next.BaseFee().Int64()+suggestedTip, mustSucceed(node.client.SuggestGasPrice(ctx))(t).Int64())
+	require.Equal(t, 2*block.BaseFee().Int64()+suggestedTip, mustSucceed(node.client.SuggestGasPrice(ctx))(t).Int64())
 }
 
 func TestLogFilterForms(t *testing.T) {

@@ -23,15 +23,16 @@ const suggestedTip = params.GWei / 1000
 // MaxPriorityFeePerGas implements eth_maxPriorityFeePerGas.
 func (ethAPI) MaxPriorityFeePerGas() hexutil.Uint64 { return suggestedTip }
 
-// GasPrice implements eth_gasPrice: the base fee of the next block plus suggestedTip.
+// GasPrice implements eth_gasPrice: twice the latest base fee, plus suggestedTip. Clients estimate gas
+// with it at the latest block, and several blocks may raise the base fee before the transaction's own.
 func (api ethAPI) GasPrice(ctx context.Context) (json.RawMessage, error) {
 	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
 		header, err := chain.getHeader(pinapi.AtLatest())
 		if err != nil {
 			return nil, err
 		}
-		baseFee := eip1559.CalcBaseFee(api.server.chainConfig, header.Header)
-		return (*hexutil.Big)(new(big.Int).Add(baseFee, big.NewInt(suggestedTip))), nil
+		price := new(big.Int).Lsh(header.BaseFee, 1)
+		return (*hexutil.Big)(price.Add(price, big.NewInt(suggestedTip))), nil
 	})
 }
 
