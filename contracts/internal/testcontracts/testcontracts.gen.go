@@ -79,6 +79,28 @@ type IExternalChainOutput struct {
 	SpentHeight   uint32
 }
 
+// IExternalChainPin is an auto generated low-level Go binding around an user-defined struct.
+type IExternalChainPin struct {
+	Height     uint32
+	BlockHash  [32]byte
+	Work       *big.Int
+	MovedAt    uint64
+	ReorgCount uint64
+}
+
+// IExternalChainReorg is an auto generated low-level Go binding around an user-defined struct.
+type IExternalChainReorg struct {
+	LocalHeight  uint64
+	OldPinHash   [32]byte
+	OldPinHeight uint32
+	NewPinHash   [32]byte
+	NewPinHeight uint32
+	ForkHash     [32]byte
+	ForkHeight   uint32
+	Depth        uint32
+	Deep         bool
+}
+
 // LibraryHarnessMetaData contains all meta data concerning the LibraryHarness contract.
 var LibraryHarnessMetaData = bind.MetaData{
 	ABI: "[{\"inputs\":[],\"name\":\"AmbiguousTransactionLength\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"index\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"count\",\"type\":\"uint256\"}],\"name\":\"BatchIndexOutOfRange\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"count\",\"type\":\"uint256\"}],\"name\":\"BatchTooLargeForMask\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidMerkleProof\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"offset\",\"type\":\"uint256\"}],\"name\":\"MalformedTransaction\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"enumIExternalChain.Status\",\"name\":\"status\",\"type\":\"uint8\"}],\"name\":\"OutputNotObservable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"outputIds\",\"type\":\"bytes32[]\"},{\"internalType\":\"uint32\",\"name\":\"readCount\",\"type\":\"uint32\"}],\"name\":\"checkUnspent\",\"outputs\":[{\"internalType\":\"bool[]\",\"name\":\"answers\",\"type\":\"bool[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"decodeTransaction\",\"outputs\":[{\"components\":[{\"internalType\":\"uint32\",\"name\":\"version\",\"type\":\"uint32\"},{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"bytes\",\"name\":\"script\",\"type\":\"bytes\"},{\"internalType\":\"uint32\",\"name\":\"sequence\",\"type\":\"uint32\"}],\"internalType\":\"structExternalTransaction.Input[]\",\"name\":\"inputs\",\"type\":\"tuple[]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"script\",\"type\":\"bytes\"}],\"internalType\":\"structExternalTransaction.Output[]\",\"name\":\"outputs\",\"type\":\"tuple[]\"},{\"internalType\":\"uint32\",\"name\":\"lockTime\",\"type\":\"uint32\"}],\"internalType\":\"structExternalTransaction.Transaction\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"txids\",\"type\":\"bytes32[]\"}],\"name\":\"getConfirmations\",\"outputs\":[{\"internalType\":\"uint256[]\",\"name\":\"\",\"type\":\"uint256[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"internalType\":\"structExternalChain.Outpoint[]\",\"name\":\"keys\",\"type\":\"tuple[]\"}],\"name\":\"getOutputs\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"enumIExternalChain.Status\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"scriptHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"confirmations\",\"type\":\"uint32\"},{\"internalType\":\"bool\",\"name\":\"coinbase\",\"type\":\"bool\"},{\"internalType\":\"uint32\",\"name\":\"spentHeight\",\"type\":\"uint32\"}],\"internalType\":\"structIExternalChain.Output[]\",\"name\":\"\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"outputIds\",\"type\":\"bytes32[]\"}],\"name\":\"getOutputsById\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"enumIExternalChain.Status\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"scriptHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"confirmations\",\"type\":\"uint32\"},{\"internalType\":\"bool\",\"name\":\"coinbase\",\"type\":\"bool\"},{\"internalType\":\"uint32\",\"name\":\"spentHeight\",\"type\":\"uint32\"}],\"internalType\":\"structIExternalChain.Output[]\",\"name\":\"\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"blockHash\",\"type\":\"bytes32\"}],\"internalType\":\"structExternalChain.Observation\",\"name\":\"seen\",\"type\":\"tuple\"}],\"name\":\"getSpendState\",\"outputs\":[{\"internalType\":\"enumExternalChain.SpendState\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"name\":\"observeOutput\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"blockHash\",\"type\":\"bytes32\"}],\"internalType\":\"structExternalChain.Observation\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"outpoints\",\"type\":\"bytes\"},{\"internalType\":\"uint32\",\"name\":\"minConfirmations\",\"type\":\"uint32\"}],\"name\":\"sumSpendable\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"mask\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"outputIds\",\"type\":\"bytes32[]\"},{\"internalType\":\"uint256\",\"name\":\"minConfirmations\",\"type\":\"uint256\"}],\"name\":\"sumStoredSpendable\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"mask\",\"type\":\"uint256\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"transaction\",\"type\":\"bytes\"},{\"components\":[{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"transactionIndex\",\"type\":\"uint32\"},{\"internalType\":\"bytes32[]\",\"name\":\"branch\",\"type\":\"bytes32[]\"},{\"internalType\":\"bytes32\",\"name\":\"coinbasePreimage\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32[]\",\"name\":\"coinbaseBranch\",\"type\":\"bytes32[]\"}],\"internalType\":\"structExternalChain.TransactionProof\",\"name\":\"proof\",\"type\":\"tuple\"}],\"name\":\"verifyTransaction\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"confirmations\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
@@ -650,6 +672,976 @@ func LibraryHarnessOutputNotObservableErrorID() common.Hash {
 func (libraryHarness *LibraryHarness) UnpackOutputNotObservableError(raw []byte) (*LibraryHarnessOutputNotObservable, error) {
 	out := new(LibraryHarnessOutputNotObservable)
 	if err := libraryHarness.abi.UnpackIntoInterface(out, "OutputNotObservable", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MockExternalChainMetaData contains all meta data concerning the MockExternalChain contract.
+var MockExternalChainMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"depth\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"pinHeight\",\"type\":\"uint32\"}],\"name\":\"InvalidReorgDepth\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"OutputNotUnspent\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"blockHash\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"externalHeight\",\"type\":\"uint32\"}],\"name\":\"AnchorAccepted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"blockHash\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"externalHeight\",\"type\":\"uint32\"}],\"name\":\"AnchorConflict\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"blockHash\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"externalHeight\",\"type\":\"uint32\"}],\"name\":\"AnchorOrphaned\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"index\",\"type\":\"uint64\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"oldPinHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"oldPinHeight\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"newPinHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"newPinHeight\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"forkHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"forkHeight\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"depth\",\"type\":\"uint32\"},{\"internalType\":\"bool\",\"name\":\"deep\",\"type\":\"bool\"}],\"indexed\":false,\"internalType\":\"structIExternalChain.Reorg\",\"name\":\"reorg\",\"type\":\"tuple\"}],\"name\":\"ExternalReorg\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"script\",\"type\":\"bytes\"}],\"name\":\"addCoinbaseOutput\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"script\",\"type\":\"bytes\"}],\"name\":\"addOutput\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"}],\"name\":\"getConfirmations\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"confirmations\",\"type\":\"uint32\"},{\"internalType\":\"bool\",\"name\":\"found\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"txids\",\"type\":\"bytes32[]\"}],\"name\":\"getConfirmationsBatch\",\"outputs\":[{\"internalType\":\"uint256[]\",\"name\":\"confirmations\",\"type\":\"uint256[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"}],\"name\":\"getHeader\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"blockHash\",\"type\":\"bytes32\"},{\"internalType\":\"bytes\",\"name\":\"header\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"name\":\"getOutput\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"enumIExternalChain.Status\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"scriptHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"confirmations\",\"type\":\"uint32\"},{\"internalType\":\"bool\",\"name\":\"coinbase\",\"type\":\"bool\"},{\"internalType\":\"uint32\",\"name\":\"spentHeight\",\"type\":\"uint32\"}],\"internalType\":\"structIExternalChain.Output\",\"name\":\"output\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"outpoints\",\"type\":\"bytes\"}],\"name\":\"getOutputBatch\",\"outputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"packed\",\"type\":\"bytes32[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"getOutputById\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"enumIExternalChain.Status\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"scriptHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"confirmations\",\"type\":\"uint32\"},{\"internalType\":\"bool\",\"name\":\"coinbase\",\"type\":\"bool\"},{\"internalType\":\"uint32\",\"name\":\"spentHeight\",\"type\":\"uint32\"}],\"internalType\":\"structIExternalChain.Output\",\"name\":\"output\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"outputIds\",\"type\":\"bytes32[]\"}],\"name\":\"getOutputByIdBatch\",\"outputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"packed\",\"type\":\"bytes32[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPin\",\"outputs\":[{\"components\":[{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"blockHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint256\",\"name\":\"work\",\"type\":\"uint256\"},{\"internalType\":\"uint64\",\"name\":\"movedAt\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"reorgCount\",\"type\":\"uint64\"}],\"internalType\":\"structIExternalChain.Pin\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"index\",\"type\":\"uint64\"}],\"name\":\"getReorg\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"oldPinHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"oldPinHeight\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"newPinHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"newPinHeight\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"forkHash\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"forkHeight\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"depth\",\"type\":\"uint32\"},{\"internalType\":\"bool\",\"name\":\"deep\",\"type\":\"bool\"}],\"internalType\":\"structIExternalChain.Reorg\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getSuperfinalHeight\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"blockHash\",\"type\":\"bytes32\"}],\"name\":\"isOnPinnedChain\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"isUnspent\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"outputIds\",\"type\":\"bytes32[]\"}],\"name\":\"isUnspentBatch\",\"outputs\":[{\"internalType\":\"uint256[]\",\"name\":\"bitmap\",\"type\":\"uint256[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"count\",\"type\":\"uint256\"}],\"name\":\"mineBlocks\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"transaction\",\"type\":\"bytes\"}],\"name\":\"mineTransaction\",\"outputs\":[{\"components\":[{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"transactionIndex\",\"type\":\"uint32\"},{\"internalType\":\"bytes32[]\",\"name\":\"branch\",\"type\":\"bytes32[]\"},{\"internalType\":\"bytes32\",\"name\":\"coinbasePreimage\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32[]\",\"name\":\"coinbaseBranch\",\"type\":\"bytes32[]\"}],\"internalType\":\"structExternalChain.TransactionProof\",\"name\":\"proof\",\"type\":\"tuple\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"depth\",\"type\":\"uint32\"}],\"name\":\"reorganizeChain\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"blockCount\",\"type\":\"uint32\"}],\"name\":\"setSpentWindow\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"}],\"name\":\"setSuperfinalHeight\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"spendOutput\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ID:  "MockExternalChain",
+	Bin: "0x60808060405234601557611e51908161001a8239f35b5f80fdfe60806040526004361015610011575f80fd5b5f3560e01c80631900987314610eb05780631b5e97ce14610e5c5780631d9526c814610dd65780631f27b59f14610b55578063204ab92814610b255780634178e3bb14610ab35780634cc2439f1461092b57806352f0eb971461090d57806358e814ce146108c9578063598ee3aa1461088b5780635f20994d14610863578063785994c51461083a57806385dd73d3146104485780638a1e34ed146103e9578063969f8a83146103b7578063bcb806981461020b578063c2011f28146101d1578063c8c4b43d14610175578063e3b9d4ab14610151578063f0efc398146101225763f82de7b014610100575f80fd5b3461011e57602036600319011261011e5761011c600435611876565b005b5f80fd5b3461011e57602036600319011261011e5761014d61014160043561179a565b604051918291826110da565b0390f35b3461011e57602061016d610164366111d5565b939290926115de565b604051908152f35b3461011e575f36600319011261011e5760a061018f611516565b6001600160401b0360806040519263ffffffff815116845260208101516020850152604081015160408501528260608201511660608501520151166080820152f35b3461011e5760206101e4610164366111d5565b805f5260038252600460405f2001600160401b60ff60401b19825416179055604051908152f35b3461011e57602036600319011261011e576102246111bf565b5f61010060405161023481611248565b8281528260208201528260408201528260608201528260808201528260a08201528260c08201528260e082015201526005546001600160401b038216106040908151906102818383611264565b601b82527f72656f726720696e646578206973206f7574206f662072616e67650000000000602083015215610390575061010063ffffffff80806102c761012096611376565b508551906102d482611248565b826001600160401b0382541680845260018301549860208501998a528260028501541690808601918252836003860154926060880193845281600488015416946080890195865260ff600660058a01549960a08c019a8b5201549d8a8f9b60c0019b8681168d5260e082019e8f9160201c169052019d851c1615158d52602084519e8f928352519101525116908b01525160608a0152511660808801525160a0870152511660c0850152511660e0830152511515610100820152f35b905162461bcd60e51b8152602060048201529081906103b390602483019061102b565b0390fd5b3461011e57602036600319011261011e5760406103d560043561149a565b63ffffffff83519216825215156020820152f35b3461011e576103f73661104f565b9061040182611313565b915f5b818110610419576040518061014d86826110a1565b8063ffffffff61043561042f6001948688611345565b3561149a565b50166104418287611362565b5201610404565b3461011e57602036600319011261011e576004356001600160401b03811161011e57610478903690600401611192565b90606060806040516104898161122d565b5f81525f60208201528260408201525f8382015201526040906104cb82516104b18482611264565b6008815267636f696e6261736560c01b6020820152611c47565b926001600160401b03811161080c578251906104f1601f8201601f191660200183611264565b808252368184011161011e576020815f92610513958386013783010152611c47565b9061053781518460208201528383820152828152610532606082611264565b611c47565b5f54610820575f905b600554908351925f6020850152602484015260448301525f606483015263ffffffff60e01b9060e01b16606c8201526050815261057e607082611264565b61058f61058a82611c47565b611ca6565b90815f526001602052825f20908051906001600160401b03821161080c576105b783546112c4565b601f81116107bb575b50602090601f83116001146107535761061d949392915f9183610748575b50508160011b915f199060031b1c19161790555b63ffffffff5f5416815f52600260205263ffffffff845f20911663ffffffff198254161790556115a3565b6001600160401b0342166001600160401b03196006541617600655610640611a66565b9080519361064e8286611264565b60018552601f198201938436602088013760205f6008855167636f696e6261736560c01b815260025afa1561073e5761014d9363ffffffff9693878097946106f2610725955f51988551986106a3878b611264565b60018a523660208b013785519b8c976106bb8961122d565b1687526106ec6106e66020890195600187526080898b019a858c52606081019e8f52019b8c52611ca6565b91611355565b52611ca6565b6106fc8751611355565b528251998a9960208b52511660208a01525116908701525160a0606087015260c086019061115f565b9151608085015251838203601f190160a085015261115f565b82513d5f823e3d90fd5b0151905088806105de565b90601f19831691845f52815f20925f5b8181106107a3575091600193918561061d989796941061078b575b505050811b0190556105f2565b01515f1960f88460031b161c1916905588808061077e565b92936020600181928786015181550195019301610763565b828111156105c057835f5260205f20601f840160051c9060208510610804575b81601f9101920160051c03905f5b8281106107f75750506105c0565b5f828201556001016107e9565b5f91506107db565b634e487b7160e01b5f52604160045260245ffd5b610834602061082d611516565b0151611ca6565b90610540565b3461011e575f36600319011261011e5760206001600160401b0360065460401c16604051908152f35b3461011e57602036600319011261011e576020610881600435611478565b6040519015158152f35b3461011e57602036600319011261011e576108a4611018565b6006805463ffffffff60801b191660809290921b63ffffffff60801b16919091179055005b3461011e57602036600319011261011e576108e26111bf565b67ffffffffffffffff60401b6006549160401b169067ffffffffffffffff60401b1916176006555f80f35b3461011e57602036600319011261011e576020610881600435611430565b3461011e57602036600319011261011e576004356001600160401b03811161011e5761095b903690600401611192565b9060405161096a604082611264565b600f81526e1b585b199bdc9b5959081a5b9c1d5d608a1b602082015260248306610a8f57506001600160ff1b0382168203610a65576109ae60248360011b04611313565b5f5b815160011c811015610a7957602481029080820460241481151715610a655784821161011e5781840191850382359260208210610a53575b8160201161011e57600193610a2a926020610a239301359063ffffffff60e01b8216916004601f19830110610a30575b505060e01c906113f7565b8285611ad8565b016109b0565b6001600160e01b031960049290920360200160031b82901b161690508980610a18565b925f198260200360031b1b16926109e8565b634e487b7160e01b5f52601160045260245ffd5b6040516020808252819061014d9082018561115f565b60405162461bcd60e51b8152602060048201529081906103b390602483019061102b565b3461011e57610ac13661104f565b906001600160ff1b0382168203610a6557610ade8260011b611313565b915f5b818110610afe576040516020808252819061014d9082018761115f565b80610b1f610b18610b126001948688611345565b3561179a565b8287611ad8565b01610ae1565b3461011e57604036600319011261011e5760243563ffffffff8116810361011e5761014161014d916004356113f7565b3461011e57602036600319011261011e57610b6e611018565b63ffffffff811680151580610dbf575b610b86611a66565b9015610da35750600554600160401b81101561080c57806001610bac9201600555611376565b506006808201805468ff000000000000000019169184101560401b60ff60401b169190911781559092815467ffffffff000000001916602082811b67ffffffff0000000016919091178355845467ffffffffffffffff1916436001600160401b0316178555610c19611516565b015192610c24611a66565b90600186019463ffffffff60028801931663ffffffff1984541617835585555f5b818110610d61575050610c8b63ffffffff610c856020610c63611516565b015194610c6e611a66565b958360058b01971684198954161788558655611392565b16611876565b6020610c95611516565b0151610c9f611a66565b9163ffffffff60048801931663ffffffff19845416178355816003880155600554955f198701968711610a655760405197546001600160401b031688525460208801525463ffffffff16604087015260608601525463ffffffff1660808501525460a08401525463ffffffff811660c08401528060201c63ffffffff1660e084015260401c60ff1615156101008301526001600160401b0316906101207fbfc9dc19e2501e86ca2339bce373789aa0d8db7bee25b29e4b815273637c4b9c91a2005b5f54908115610d8f576001915f1901610d7981611285565b8154905f199060031b1b191690555f5501610c45565b634e487b7160e01b5f52603160045260245ffd5b63ffffffff91634e9d3a3160e01b5f526004521660245260445ffd5b5063ffffffff610dcd611a66565b16811115610b7e565b3461011e57610de43661104f565b9060ff8201808311610a6557610dfc9060081c611313565b915f5b818110610e14576040518061014d86826110a1565b80610e2b610e256001938587611345565b35611478565b610e36575b01610dff565b8060081c610e568360ff84161b610e4d8389611362565b51179187611362565b52610e30565b3461011e57602036600319011261011e57600435610e7981611478565b15610e9e576020610e88611516565b0151905f526003602052600360405f2001555f80f35b634306f2d160e01b5f5260045260245ffd5b3461011e57602036600319011261011e57610ec9611018565b5f5463ffffffff82161090604091825190610ee48483611264565b601782527f6865696768742069732061626f7665207468652070696e000000000000000000602083015215610ff55750610f2d610f2082611285565b90549060031b1c91611285565b90549060031b1c5f526001602052815f208251905f90805490610f4f826112c4565b8085529160018116908115610fce5750600114610f8e575b505090610f798161014d930382611264565b8351938493845280602085015283019061102b565b5f90815260208120939250905b808210610fb457509091508101602001610f7982610f67565b919260018160209254838588010152019101909291610f9b565b60ff191660208087019190915292151560051b85019092019250610f799150839050610f67565b825162461bcd60e51b8152602060048201529081906103b390602483019061102b565b6004359063ffffffff8216820361011e57565b805180835260209291819084018484015e5f828201840152601f01601f1916010190565b90602060031983011261011e576004356001600160401b03811161011e578260238201121561011e578060040135926001600160401b03841161011e5760248460051b8301011161011e576024019190565b60206040818301928281528451809452019201905f5b8181106110c45750505090565b82518452602093840193909201916001016110b7565b81518152602082015161010082019392600482101561114b5760e063ffffffff91819360208601526001600160401b036040820151166040860152606081015160608601528260808201511660808601528260a08201511660a086015260c0810151151560c0860152015116910152565b634e487b7160e01b5f52602160045260245ffd5b90602080835192838152019201905f5b81811061117c5750505090565b825184526020938401939092019160010161116f565b9181601f8401121561011e578235916001600160401b03831161011e576020838186019501011161011e57565b600435906001600160401b038216820361011e57565b90608060031983011261011e576004359160243563ffffffff8116810361011e57916044356001600160401b038116810361011e5791606435906001600160401b03821161011e5761122991600401611192565b9091565b60a081019081106001600160401b0382111761080c57604052565b61012081019081106001600160401b0382111761080c57604052565b90601f801991011681019081106001600160401b0382111761080c57604052565b5f5481101561129b575f805260205f2001905f90565b634e487b7160e01b5f52603260045260245ffd5b805482101561129b575f5260205f2001905f90565b90600182811c921680156112f2575b60208310146112de57565b634e487b7160e01b5f52602260045260245ffd5b91607f16916112d3565b6001600160401b03811161080c5760051b60200190565b9061131d826112fc565b61132a6040519182611264565b828152809261133b601f19916112fc565b0190602036910137565b919081101561129b5760051b0190565b80511561129b5760200190565b805182101561129b5760209160051b010190565b60055481101561129b5760055f52600760205f20910201905f90565b63ffffffff60019116019063ffffffff8211610a6557565b6040519061010082018281106001600160401b0382111761080c576040525f60e0838281528260208201528260408201528260608201528260808201528260a08201528260c08201520152565b91909161140c6114056113aa565b9382611a9e565b90815f52600360205260405f2054146114225750565b61142d91925061179a565b90565b805f52600260205263ffffffff60405f2054165f54119081611450575090565b8091505f52600260205261146d63ffffffff60405f205416611285565b90549060031b1c1490565b5f52600360205261148b60405f20611bdb565b600481101561114b5760011490565b5f805b825f52600460205260405f2054821080611508575b156114f85750815f52600460205263ffffffff60a06114e36114d78460405f206112af565b90549060031b1c61179a565b015116905f198114610a65576001019061149d565b9291505063ffffffff8216151590565b5063ffffffff8116156114b2565b5f60806040516115258161122d565b8281528260208201528260408201528260608201520152611544611a66565b61155461154f611a66565b611285565b90549060031b1c5f546001600160401b0360065416906001600160401b03600554169263ffffffff604051956115898761122d565b168552602085015260408401526060830152608082015290565b5f54600160401b81101561080c576115c48160016115da93015f555f6112af565b819391549060031b91821b915f19901b19161790565b9055565b92906115ed9095949584611a9e565b9481356001600160f81b031981169060018310611760575b506001600160f81b031916603560f91b14918215611754575b815f9160209360405192839283378101838152039060025afa15611749575f516020611648611516565b01519060405160e08101928184106001600160401b0385111761080c5760046001600160401b0392839261170296604052898252602082019586526040820190815260608201905f825284608084019a168a5260a08301965f885260c084019915158a528d5f52600360205260405f209351845551600184015551600283015551600382015501955116166001600160401b0319855416178455511515839060ff60401b825491151560401b169060ff60401b1916179055565b51151560ff60481b82549160481b169060ff60481b19161790555f52600460205260405f208054600160401b81101561080c576115c481859360016115da940181556112af565b6040513d5f823e3d90fd5b6127108211925061161e565b6001600160f81b0319600184900360031b81901b9091161690505f611605565b9063ffffffff8091169116039063ffffffff8211610a6557565b906117a36113aa565b91805f52600360205260405f20906117ba82611bdb565b600481101561114b5780602086015215611872576001820154606085015283526001600160401b03600482015460ff8160401c16151560c086015216604084015260028101545f52600260205263ffffffff6118376118328260405f2054166080870190815283611829611a66565b91511690611780565b611392565b1660a08401526020830151600481101561114b576002146118555750565b600301545f52600260205263ffffffff60405f20541660e0830152565b5050565b426001600160401b0316905f5b81811061188f57505050565b5f54611a54575f5b600554604051915f602084015260248301525f60448301525f606483015263ffffffff60e01b9060e01b16606c820152605081526118d6607082611264565b6118e261058a82611c47565b90815f52600160205260405f20908051906001600160401b03821161080c5761190b83546112c4565b601f8111611a03575b50602090601f8311600114611998579180611975949260019796945f9261198d575b50505f19600383901b1c191690861b1790555b63ffffffff5f5416815f52600260205263ffffffff60405f20911663ffffffff198254161790556115a3565b836001600160401b0319600654161760065501611883565b015190505f80611936565b90601f19831691845f52815f20925f5b8181106119eb575092600197969491928893836119759896106119d3575b505050811b019055611949565b01515f1960f88460031b161c191690555f80806119c6565b929360206001819287860151815501950193016119a8565b8281111561191457835f5260205f20601f840160051c9060208510611a4c575b81601f9101920160051c03905f5b828110611a3f575050611914565b5f82820155600101611a31565b5f9150611a23565b611a61602061082d611516565b611897565b5f545f198101908111610a655763ffffffff1690565b602081519101519060208110611a90575090565b5f199060200360031b1b1690565b61142d916040519163ffffffff1916602083015263ffffffff60e01b9060e01b16603c82015260208152611ad3604082611264565b611a7c565b60e08084015160a0850151608086015160405192841b6001600160e01b03199081166020850190815292851b81166024850152931b9092166028820152600c815292939192611b28602c82611264565b60c08301511515602084015191600483101561114b57602c611ad392600892611b9b966040890151916040519788945f602087015260f81b602a86015260f81b602b8501525180918585015e8201906001600160401b0360c01b9060c01b16838201520301601719810184520182611264565b600184901b939091906001600160ff1b03811603610a6557606091611bc08585611362565b5201519160018101809111610a6557611bd891611362565b52565b6002810154611be981611430565b15611c415760ff600483015460481c16611c2d575060030154611c0b81611430565b15611c2757611c1990611e0c565b15611c2357600290565b5f90565b50600190565b611c379150611e0c565b15611c2357600390565b50505f90565b5f60208092604051918183925191829101835e8101838152039060025afa156117495760205f8051604051838101918252838152611c86604082611264565b604051918291518091835e8101838152039060025afa15611749575f5190565b77ffffffffffffffff0000000000000000ffffffffffffffff8160081c9160081b917cff000000ff000000ff000000ff000000ff000000ff000000ff000000ff7dff000000ff000000ff000000ff000000ff000000ff000000ff000000ff007fff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff0085167eff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff00ff84161760101c941691161760101b9179ffff000000000000ffff000000000000ffff000000000000ffff7bffffffff00000000ffffffff00000000ffffffff00000000ffffffff847dffff0000ffff0000ffff0000ffff0000ffff0000ffff0000ffff0000ffff84161760201c941691161760201b7bffffffff00000000ffffffff00000000ffffffff00000000ffffffff82821673ffffffff000000000000000000000000ffffffff85161760401b93161760401c16178060801b9060801c1790565b611e3190611e18611a66565b905f52600260205263ffffffff60405f20541690611780565b63ffffffff8060065460801c169116109056fea164736f6c6343000825000a",
+}
+
+// MockExternalChain is an auto generated Go binding around an Ethereum contract.
+type MockExternalChain struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *MockExternalChain) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewMockExternalChain creates a new instance of MockExternalChain.
+func NewMockExternalChain() *MockExternalChain {
+	parsed, err := MockExternalChainMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &MockExternalChain{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *MockExternalChain) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackAddCoinbaseOutput is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc2011f28.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function addCoinbaseOutput(bytes32 txid, uint32 vout, uint64 value, bytes script) returns(bytes32)
+func (mockExternalChain *MockExternalChain) PackAddCoinbaseOutput(txid [32]byte, vout uint32, value uint64, script []byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("addCoinbaseOutput", txid, vout, value, script)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAddCoinbaseOutput is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc2011f28.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function addCoinbaseOutput(bytes32 txid, uint32 vout, uint64 value, bytes script) returns(bytes32)
+func (mockExternalChain *MockExternalChain) TryPackAddCoinbaseOutput(txid [32]byte, vout uint32, value uint64, script []byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("addCoinbaseOutput", txid, vout, value, script)
+}
+
+// UnpackAddCoinbaseOutput is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xc2011f28.
+//
+// Solidity: function addCoinbaseOutput(bytes32 txid, uint32 vout, uint64 value, bytes script) returns(bytes32)
+func (mockExternalChain *MockExternalChain) UnpackAddCoinbaseOutput(data []byte) ([32]byte, error) {
+	out, err := mockExternalChain.abi.Unpack("addCoinbaseOutput", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackAddOutput is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe3b9d4ab.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function addOutput(bytes32 txid, uint32 vout, uint64 value, bytes script) returns(bytes32 outputId)
+func (mockExternalChain *MockExternalChain) PackAddOutput(txid [32]byte, vout uint32, value uint64, script []byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("addOutput", txid, vout, value, script)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAddOutput is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe3b9d4ab.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function addOutput(bytes32 txid, uint32 vout, uint64 value, bytes script) returns(bytes32 outputId)
+func (mockExternalChain *MockExternalChain) TryPackAddOutput(txid [32]byte, vout uint32, value uint64, script []byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("addOutput", txid, vout, value, script)
+}
+
+// UnpackAddOutput is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xe3b9d4ab.
+//
+// Solidity: function addOutput(bytes32 txid, uint32 vout, uint64 value, bytes script) returns(bytes32 outputId)
+func (mockExternalChain *MockExternalChain) UnpackAddOutput(data []byte) ([32]byte, error) {
+	out, err := mockExternalChain.abi.Unpack("addOutput", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackGetConfirmations is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x969f8a83.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getConfirmations(bytes32 txid) view returns(uint32 confirmations, bool found)
+func (mockExternalChain *MockExternalChain) PackGetConfirmations(txid [32]byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("getConfirmations", txid)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetConfirmations is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x969f8a83.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getConfirmations(bytes32 txid) view returns(uint32 confirmations, bool found)
+func (mockExternalChain *MockExternalChain) TryPackGetConfirmations(txid [32]byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("getConfirmations", txid)
+}
+
+// GetConfirmationsOutput serves as a container for the return parameters of contract
+// method GetConfirmations.
+type GetConfirmationsOutput struct {
+	Confirmations uint32
+	Found         bool
+}
+
+// UnpackGetConfirmations is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x969f8a83.
+//
+// Solidity: function getConfirmations(bytes32 txid) view returns(uint32 confirmations, bool found)
+func (mockExternalChain *MockExternalChain) UnpackGetConfirmations(data []byte) (GetConfirmationsOutput, error) {
+	out, err := mockExternalChain.abi.Unpack("getConfirmations", data)
+	outstruct := new(GetConfirmationsOutput)
+	if err != nil {
+		return *outstruct, err
+	}
+	outstruct.Confirmations = *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	outstruct.Found = *abi.ConvertType(out[1], new(bool)).(*bool)
+	return *outstruct, nil
+}
+
+// PackGetConfirmationsBatch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8a1e34ed.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getConfirmationsBatch(bytes32[] txids) view returns(uint256[] confirmations)
+func (mockExternalChain *MockExternalChain) PackGetConfirmationsBatch(txids [][32]byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("getConfirmationsBatch", txids)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetConfirmationsBatch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8a1e34ed.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getConfirmationsBatch(bytes32[] txids) view returns(uint256[] confirmations)
+func (mockExternalChain *MockExternalChain) TryPackGetConfirmationsBatch(txids [][32]byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("getConfirmationsBatch", txids)
+}
+
+// UnpackGetConfirmationsBatch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x8a1e34ed.
+//
+// Solidity: function getConfirmationsBatch(bytes32[] txids) view returns(uint256[] confirmations)
+func (mockExternalChain *MockExternalChain) UnpackGetConfirmationsBatch(data []byte) ([]*big.Int, error) {
+	out, err := mockExternalChain.abi.Unpack("getConfirmationsBatch", data)
+	if err != nil {
+		return *new([]*big.Int), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]*big.Int)).(*[]*big.Int)
+	return out0, nil
+}
+
+// PackGetHeader is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x19009873.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getHeader(uint32 height) view returns(bytes32 blockHash, bytes header)
+func (mockExternalChain *MockExternalChain) PackGetHeader(height uint32) []byte {
+	enc, err := mockExternalChain.abi.Pack("getHeader", height)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetHeader is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x19009873.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getHeader(uint32 height) view returns(bytes32 blockHash, bytes header)
+func (mockExternalChain *MockExternalChain) TryPackGetHeader(height uint32) ([]byte, error) {
+	return mockExternalChain.abi.Pack("getHeader", height)
+}
+
+// GetHeaderOutput serves as a container for the return parameters of contract
+// method GetHeader.
+type GetHeaderOutput struct {
+	BlockHash [32]byte
+	Header    []byte
+}
+
+// UnpackGetHeader is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x19009873.
+//
+// Solidity: function getHeader(uint32 height) view returns(bytes32 blockHash, bytes header)
+func (mockExternalChain *MockExternalChain) UnpackGetHeader(data []byte) (GetHeaderOutput, error) {
+	out, err := mockExternalChain.abi.Unpack("getHeader", data)
+	outstruct := new(GetHeaderOutput)
+	if err != nil {
+		return *outstruct, err
+	}
+	outstruct.BlockHash = *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	outstruct.Header = *abi.ConvertType(out[1], new([]byte)).(*[]byte)
+	return *outstruct, nil
+}
+
+// PackGetOutput is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x204ab928.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getOutput(bytes32 txid, uint32 vout) view returns((bytes32,uint8,uint64,bytes32,uint32,uint32,bool,uint32) output)
+func (mockExternalChain *MockExternalChain) PackGetOutput(txid [32]byte, vout uint32) []byte {
+	enc, err := mockExternalChain.abi.Pack("getOutput", txid, vout)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetOutput is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x204ab928.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getOutput(bytes32 txid, uint32 vout) view returns((bytes32,uint8,uint64,bytes32,uint32,uint32,bool,uint32) output)
+func (mockExternalChain *MockExternalChain) TryPackGetOutput(txid [32]byte, vout uint32) ([]byte, error) {
+	return mockExternalChain.abi.Pack("getOutput", txid, vout)
+}
+
+// UnpackGetOutput is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x204ab928.
+//
+// Solidity: function getOutput(bytes32 txid, uint32 vout) view returns((bytes32,uint8,uint64,bytes32,uint32,uint32,bool,uint32) output)
+func (mockExternalChain *MockExternalChain) UnpackGetOutput(data []byte) (IExternalChainOutput, error) {
+	out, err := mockExternalChain.abi.Unpack("getOutput", data)
+	if err != nil {
+		return *new(IExternalChainOutput), err
+	}
+	out0 := *abi.ConvertType(out[0], new(IExternalChainOutput)).(*IExternalChainOutput)
+	return out0, nil
+}
+
+// PackGetOutputBatch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4cc2439f.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getOutputBatch(bytes outpoints) view returns(bytes32[] packed)
+func (mockExternalChain *MockExternalChain) PackGetOutputBatch(outpoints []byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("getOutputBatch", outpoints)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetOutputBatch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4cc2439f.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getOutputBatch(bytes outpoints) view returns(bytes32[] packed)
+func (mockExternalChain *MockExternalChain) TryPackGetOutputBatch(outpoints []byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("getOutputBatch", outpoints)
+}
+
+// UnpackGetOutputBatch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x4cc2439f.
+//
+// Solidity: function getOutputBatch(bytes outpoints) view returns(bytes32[] packed)
+func (mockExternalChain *MockExternalChain) UnpackGetOutputBatch(data []byte) ([][32]byte, error) {
+	out, err := mockExternalChain.abi.Unpack("getOutputBatch", data)
+	if err != nil {
+		return *new([][32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([][32]byte)).(*[][32]byte)
+	return out0, nil
+}
+
+// PackGetOutputById is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf0efc398.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getOutputById(bytes32 outputId) view returns((bytes32,uint8,uint64,bytes32,uint32,uint32,bool,uint32) output)
+func (mockExternalChain *MockExternalChain) PackGetOutputById(outputId [32]byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("getOutputById", outputId)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetOutputById is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf0efc398.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getOutputById(bytes32 outputId) view returns((bytes32,uint8,uint64,bytes32,uint32,uint32,bool,uint32) output)
+func (mockExternalChain *MockExternalChain) TryPackGetOutputById(outputId [32]byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("getOutputById", outputId)
+}
+
+// UnpackGetOutputById is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf0efc398.
+//
+// Solidity: function getOutputById(bytes32 outputId) view returns((bytes32,uint8,uint64,bytes32,uint32,uint32,bool,uint32) output)
+func (mockExternalChain *MockExternalChain) UnpackGetOutputById(data []byte) (IExternalChainOutput, error) {
+	out, err := mockExternalChain.abi.Unpack("getOutputById", data)
+	if err != nil {
+		return *new(IExternalChainOutput), err
+	}
+	out0 := *abi.ConvertType(out[0], new(IExternalChainOutput)).(*IExternalChainOutput)
+	return out0, nil
+}
+
+// PackGetOutputByIdBatch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4178e3bb.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getOutputByIdBatch(bytes32[] outputIds) view returns(bytes32[] packed)
+func (mockExternalChain *MockExternalChain) PackGetOutputByIdBatch(outputIds [][32]byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("getOutputByIdBatch", outputIds)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetOutputByIdBatch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4178e3bb.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getOutputByIdBatch(bytes32[] outputIds) view returns(bytes32[] packed)
+func (mockExternalChain *MockExternalChain) TryPackGetOutputByIdBatch(outputIds [][32]byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("getOutputByIdBatch", outputIds)
+}
+
+// UnpackGetOutputByIdBatch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x4178e3bb.
+//
+// Solidity: function getOutputByIdBatch(bytes32[] outputIds) view returns(bytes32[] packed)
+func (mockExternalChain *MockExternalChain) UnpackGetOutputByIdBatch(data []byte) ([][32]byte, error) {
+	out, err := mockExternalChain.abi.Unpack("getOutputByIdBatch", data)
+	if err != nil {
+		return *new([][32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([][32]byte)).(*[][32]byte)
+	return out0, nil
+}
+
+// PackGetPin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc8c4b43d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getPin() view returns((uint32,bytes32,uint256,uint64,uint64))
+func (mockExternalChain *MockExternalChain) PackGetPin() []byte {
+	enc, err := mockExternalChain.abi.Pack("getPin")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetPin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc8c4b43d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getPin() view returns((uint32,bytes32,uint256,uint64,uint64))
+func (mockExternalChain *MockExternalChain) TryPackGetPin() ([]byte, error) {
+	return mockExternalChain.abi.Pack("getPin")
+}
+
+// UnpackGetPin is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xc8c4b43d.
+//
+// Solidity: function getPin() view returns((uint32,bytes32,uint256,uint64,uint64))
+func (mockExternalChain *MockExternalChain) UnpackGetPin(data []byte) (IExternalChainPin, error) {
+	out, err := mockExternalChain.abi.Unpack("getPin", data)
+	if err != nil {
+		return *new(IExternalChainPin), err
+	}
+	out0 := *abi.ConvertType(out[0], new(IExternalChainPin)).(*IExternalChainPin)
+	return out0, nil
+}
+
+// PackGetReorg is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbcb80698.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getReorg(uint64 index) view returns((uint64,bytes32,uint32,bytes32,uint32,bytes32,uint32,uint32,bool))
+func (mockExternalChain *MockExternalChain) PackGetReorg(index uint64) []byte {
+	enc, err := mockExternalChain.abi.Pack("getReorg", index)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetReorg is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbcb80698.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getReorg(uint64 index) view returns((uint64,bytes32,uint32,bytes32,uint32,bytes32,uint32,uint32,bool))
+func (mockExternalChain *MockExternalChain) TryPackGetReorg(index uint64) ([]byte, error) {
+	return mockExternalChain.abi.Pack("getReorg", index)
+}
+
+// UnpackGetReorg is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbcb80698.
+//
+// Solidity: function getReorg(uint64 index) view returns((uint64,bytes32,uint32,bytes32,uint32,bytes32,uint32,uint32,bool))
+func (mockExternalChain *MockExternalChain) UnpackGetReorg(data []byte) (IExternalChainReorg, error) {
+	out, err := mockExternalChain.abi.Unpack("getReorg", data)
+	if err != nil {
+		return *new(IExternalChainReorg), err
+	}
+	out0 := *abi.ConvertType(out[0], new(IExternalChainReorg)).(*IExternalChainReorg)
+	return out0, nil
+}
+
+// PackGetSuperfinalHeight is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x785994c5.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getSuperfinalHeight() view returns(uint64)
+func (mockExternalChain *MockExternalChain) PackGetSuperfinalHeight() []byte {
+	enc, err := mockExternalChain.abi.Pack("getSuperfinalHeight")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetSuperfinalHeight is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x785994c5.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getSuperfinalHeight() view returns(uint64)
+func (mockExternalChain *MockExternalChain) TryPackGetSuperfinalHeight() ([]byte, error) {
+	return mockExternalChain.abi.Pack("getSuperfinalHeight")
+}
+
+// UnpackGetSuperfinalHeight is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x785994c5.
+//
+// Solidity: function getSuperfinalHeight() view returns(uint64)
+func (mockExternalChain *MockExternalChain) UnpackGetSuperfinalHeight(data []byte) (uint64, error) {
+	out, err := mockExternalChain.abi.Unpack("getSuperfinalHeight", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackIsOnPinnedChain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x52f0eb97.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isOnPinnedChain(bytes32 blockHash) view returns(bool)
+func (mockExternalChain *MockExternalChain) PackIsOnPinnedChain(blockHash [32]byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("isOnPinnedChain", blockHash)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsOnPinnedChain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x52f0eb97.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isOnPinnedChain(bytes32 blockHash) view returns(bool)
+func (mockExternalChain *MockExternalChain) TryPackIsOnPinnedChain(blockHash [32]byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("isOnPinnedChain", blockHash)
+}
+
+// UnpackIsOnPinnedChain is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x52f0eb97.
+//
+// Solidity: function isOnPinnedChain(bytes32 blockHash) view returns(bool)
+func (mockExternalChain *MockExternalChain) UnpackIsOnPinnedChain(data []byte) (bool, error) {
+	out, err := mockExternalChain.abi.Unpack("isOnPinnedChain", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackIsUnspent is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5f20994d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isUnspent(bytes32 outputId) view returns(bool)
+func (mockExternalChain *MockExternalChain) PackIsUnspent(outputId [32]byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("isUnspent", outputId)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsUnspent is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5f20994d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isUnspent(bytes32 outputId) view returns(bool)
+func (mockExternalChain *MockExternalChain) TryPackIsUnspent(outputId [32]byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("isUnspent", outputId)
+}
+
+// UnpackIsUnspent is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x5f20994d.
+//
+// Solidity: function isUnspent(bytes32 outputId) view returns(bool)
+func (mockExternalChain *MockExternalChain) UnpackIsUnspent(data []byte) (bool, error) {
+	out, err := mockExternalChain.abi.Unpack("isUnspent", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackIsUnspentBatch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1d9526c8.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isUnspentBatch(bytes32[] outputIds) view returns(uint256[] bitmap)
+func (mockExternalChain *MockExternalChain) PackIsUnspentBatch(outputIds [][32]byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("isUnspentBatch", outputIds)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsUnspentBatch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1d9526c8.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isUnspentBatch(bytes32[] outputIds) view returns(uint256[] bitmap)
+func (mockExternalChain *MockExternalChain) TryPackIsUnspentBatch(outputIds [][32]byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("isUnspentBatch", outputIds)
+}
+
+// UnpackIsUnspentBatch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x1d9526c8.
+//
+// Solidity: function isUnspentBatch(bytes32[] outputIds) view returns(uint256[] bitmap)
+func (mockExternalChain *MockExternalChain) UnpackIsUnspentBatch(data []byte) ([]*big.Int, error) {
+	out, err := mockExternalChain.abi.Unpack("isUnspentBatch", data)
+	if err != nil {
+		return *new([]*big.Int), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]*big.Int)).(*[]*big.Int)
+	return out0, nil
+}
+
+// PackMineBlocks is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf82de7b0.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function mineBlocks(uint256 count) returns()
+func (mockExternalChain *MockExternalChain) PackMineBlocks(count *big.Int) []byte {
+	enc, err := mockExternalChain.abi.Pack("mineBlocks", count)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMineBlocks is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf82de7b0.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function mineBlocks(uint256 count) returns()
+func (mockExternalChain *MockExternalChain) TryPackMineBlocks(count *big.Int) ([]byte, error) {
+	return mockExternalChain.abi.Pack("mineBlocks", count)
+}
+
+// PackMineTransaction is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x85dd73d3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function mineTransaction(bytes transaction) returns((uint32,uint32,bytes32[],bytes32,bytes32[]) proof)
+func (mockExternalChain *MockExternalChain) PackMineTransaction(transaction []byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("mineTransaction", transaction)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMineTransaction is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x85dd73d3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function mineTransaction(bytes transaction) returns((uint32,uint32,bytes32[],bytes32,bytes32[]) proof)
+func (mockExternalChain *MockExternalChain) TryPackMineTransaction(transaction []byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("mineTransaction", transaction)
+}
+
+// UnpackMineTransaction is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x85dd73d3.
+//
+// Solidity: function mineTransaction(bytes transaction) returns((uint32,uint32,bytes32[],bytes32,bytes32[]) proof)
+func (mockExternalChain *MockExternalChain) UnpackMineTransaction(data []byte) (ExternalChainTransactionProof, error) {
+	out, err := mockExternalChain.abi.Unpack("mineTransaction", data)
+	if err != nil {
+		return *new(ExternalChainTransactionProof), err
+	}
+	out0 := *abi.ConvertType(out[0], new(ExternalChainTransactionProof)).(*ExternalChainTransactionProof)
+	return out0, nil
+}
+
+// PackReorganizeChain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1f27b59f.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function reorganizeChain(uint32 depth) returns()
+func (mockExternalChain *MockExternalChain) PackReorganizeChain(depth uint32) []byte {
+	enc, err := mockExternalChain.abi.Pack("reorganizeChain", depth)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackReorganizeChain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1f27b59f.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function reorganizeChain(uint32 depth) returns()
+func (mockExternalChain *MockExternalChain) TryPackReorganizeChain(depth uint32) ([]byte, error) {
+	return mockExternalChain.abi.Pack("reorganizeChain", depth)
+}
+
+// PackSetSpentWindow is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x598ee3aa.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setSpentWindow(uint32 blockCount) returns()
+func (mockExternalChain *MockExternalChain) PackSetSpentWindow(blockCount uint32) []byte {
+	enc, err := mockExternalChain.abi.Pack("setSpentWindow", blockCount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetSpentWindow is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x598ee3aa.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setSpentWindow(uint32 blockCount) returns()
+func (mockExternalChain *MockExternalChain) TryPackSetSpentWindow(blockCount uint32) ([]byte, error) {
+	return mockExternalChain.abi.Pack("setSpentWindow", blockCount)
+}
+
+// PackSetSuperfinalHeight is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x58e814ce.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setSuperfinalHeight(uint64 localHeight) returns()
+func (mockExternalChain *MockExternalChain) PackSetSuperfinalHeight(localHeight uint64) []byte {
+	enc, err := mockExternalChain.abi.Pack("setSuperfinalHeight", localHeight)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetSuperfinalHeight is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x58e814ce.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setSuperfinalHeight(uint64 localHeight) returns()
+func (mockExternalChain *MockExternalChain) TryPackSetSuperfinalHeight(localHeight uint64) ([]byte, error) {
+	return mockExternalChain.abi.Pack("setSuperfinalHeight", localHeight)
+}
+
+// PackSpendOutput is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1b5e97ce.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function spendOutput(bytes32 outputId) returns()
+func (mockExternalChain *MockExternalChain) PackSpendOutput(outputId [32]byte) []byte {
+	enc, err := mockExternalChain.abi.Pack("spendOutput", outputId)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSpendOutput is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1b5e97ce.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function spendOutput(bytes32 outputId) returns()
+func (mockExternalChain *MockExternalChain) TryPackSpendOutput(outputId [32]byte) ([]byte, error) {
+	return mockExternalChain.abi.Pack("spendOutput", outputId)
+}
+
+// MockExternalChainAnchorAccepted represents a AnchorAccepted event raised by the MockExternalChain contract.
+type MockExternalChainAnchorAccepted struct {
+	LocalHeight    uint64
+	BlockHash      [32]byte
+	Txid           [32]byte
+	Vout           uint32
+	ExternalHeight uint32
+	Raw            *types.Log // Blockchain specific contextual infos
+}
+
+const MockExternalChainAnchorAcceptedEventName = "AnchorAccepted"
+
+// ContractEventName returns the user-defined event name.
+func (MockExternalChainAnchorAccepted) ContractEventName() string {
+	return MockExternalChainAnchorAcceptedEventName
+}
+
+// UnpackAnchorAcceptedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event AnchorAccepted(uint64 indexed localHeight, bytes32 blockHash, bytes32 txid, uint32 vout, uint32 externalHeight)
+func (mockExternalChain *MockExternalChain) UnpackAnchorAcceptedEvent(log *types.Log) (*MockExternalChainAnchorAccepted, error) {
+	event := "AnchorAccepted"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != mockExternalChain.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MockExternalChainAnchorAccepted)
+	if len(log.Data) > 0 {
+		if err := mockExternalChain.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range mockExternalChain.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MockExternalChainAnchorConflict represents a AnchorConflict event raised by the MockExternalChain contract.
+type MockExternalChainAnchorConflict struct {
+	LocalHeight    uint64
+	BlockHash      [32]byte
+	Txid           [32]byte
+	Vout           uint32
+	ExternalHeight uint32
+	Raw            *types.Log // Blockchain specific contextual infos
+}
+
+const MockExternalChainAnchorConflictEventName = "AnchorConflict"
+
+// ContractEventName returns the user-defined event name.
+func (MockExternalChainAnchorConflict) ContractEventName() string {
+	return MockExternalChainAnchorConflictEventName
+}
+
+// UnpackAnchorConflictEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event AnchorConflict(uint64 indexed localHeight, bytes32 blockHash, bytes32 txid, uint32 vout, uint32 externalHeight)
+func (mockExternalChain *MockExternalChain) UnpackAnchorConflictEvent(log *types.Log) (*MockExternalChainAnchorConflict, error) {
+	event := "AnchorConflict"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != mockExternalChain.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MockExternalChainAnchorConflict)
+	if len(log.Data) > 0 {
+		if err := mockExternalChain.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range mockExternalChain.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MockExternalChainAnchorOrphaned represents a AnchorOrphaned event raised by the MockExternalChain contract.
+type MockExternalChainAnchorOrphaned struct {
+	LocalHeight    uint64
+	BlockHash      [32]byte
+	Txid           [32]byte
+	Vout           uint32
+	ExternalHeight uint32
+	Raw            *types.Log // Blockchain specific contextual infos
+}
+
+const MockExternalChainAnchorOrphanedEventName = "AnchorOrphaned"
+
+// ContractEventName returns the user-defined event name.
+func (MockExternalChainAnchorOrphaned) ContractEventName() string {
+	return MockExternalChainAnchorOrphanedEventName
+}
+
+// UnpackAnchorOrphanedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event AnchorOrphaned(uint64 indexed localHeight, bytes32 blockHash, bytes32 txid, uint32 vout, uint32 externalHeight)
+func (mockExternalChain *MockExternalChain) UnpackAnchorOrphanedEvent(log *types.Log) (*MockExternalChainAnchorOrphaned, error) {
+	event := "AnchorOrphaned"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != mockExternalChain.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MockExternalChainAnchorOrphaned)
+	if len(log.Data) > 0 {
+		if err := mockExternalChain.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range mockExternalChain.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MockExternalChainExternalReorg represents a ExternalReorg event raised by the MockExternalChain contract.
+type MockExternalChainExternalReorg struct {
+	Index uint64
+	Reorg IExternalChainReorg
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const MockExternalChainExternalReorgEventName = "ExternalReorg"
+
+// ContractEventName returns the user-defined event name.
+func (MockExternalChainExternalReorg) ContractEventName() string {
+	return MockExternalChainExternalReorgEventName
+}
+
+// UnpackExternalReorgEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event ExternalReorg(uint64 indexed index, (uint64,bytes32,uint32,bytes32,uint32,bytes32,uint32,uint32,bool) reorg)
+func (mockExternalChain *MockExternalChain) UnpackExternalReorgEvent(log *types.Log) (*MockExternalChainExternalReorg, error) {
+	event := "ExternalReorg"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != mockExternalChain.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MockExternalChainExternalReorg)
+	if len(log.Data) > 0 {
+		if err := mockExternalChain.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range mockExternalChain.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (mockExternalChain *MockExternalChain) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], mockExternalChain.abi.Errors["InvalidReorgDepth"].ID.Bytes()[:4]) {
+		return mockExternalChain.UnpackInvalidReorgDepthError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], mockExternalChain.abi.Errors["OutputNotUnspent"].ID.Bytes()[:4]) {
+		return mockExternalChain.UnpackOutputNotUnspentError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// MockExternalChainInvalidReorgDepth represents a InvalidReorgDepth error raised by the MockExternalChain contract.
+type MockExternalChainInvalidReorgDepth struct {
+	Depth     uint32
+	PinHeight uint32
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidReorgDepth(uint32 depth, uint32 pinHeight)
+func MockExternalChainInvalidReorgDepthErrorID() common.Hash {
+	return common.HexToHash("0x4e9d3a31a01e0744121b697c91c167292933c3b2d35b788bf464d577661efe68")
+}
+
+// UnpackInvalidReorgDepthError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidReorgDepth(uint32 depth, uint32 pinHeight)
+func (mockExternalChain *MockExternalChain) UnpackInvalidReorgDepthError(raw []byte) (*MockExternalChainInvalidReorgDepth, error) {
+	out := new(MockExternalChainInvalidReorgDepth)
+	if err := mockExternalChain.abi.UnpackIntoInterface(out, "InvalidReorgDepth", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MockExternalChainOutputNotUnspent represents a OutputNotUnspent error raised by the MockExternalChain contract.
+type MockExternalChainOutputNotUnspent struct {
+	OutputId [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OutputNotUnspent(bytes32 outputId)
+func MockExternalChainOutputNotUnspentErrorID() common.Hash {
+	return common.HexToHash("0x4306f2d1643db3419d198b90189a1c77f0bfd1c06c2b7b4063f5d4b5479d23eb")
+}
+
+// UnpackOutputNotUnspentError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OutputNotUnspent(bytes32 outputId)
+func (mockExternalChain *MockExternalChain) UnpackOutputNotUnspentError(raw []byte) (*MockExternalChainOutputNotUnspent, error) {
+	out := new(MockExternalChainOutputNotUnspent)
+	if err := mockExternalChain.abi.UnpackIntoInterface(out, "OutputNotUnspent", raw); err != nil {
 		return nil, err
 	}
 	return out, nil
