@@ -1,8 +1,10 @@
 GOLANGCI_LINT := bin/golangci-lint
+# Not node_modules/.bin/forge: that launcher exits with status 0 when forge fails.
+FORGE = $(CURDIR)/node_modules/@foundry-rs/forge-$(shell go env GOHOSTOS)-$(shell go env GOHOSTARCH)/bin/forge
 VERSION = $(shell sed -n 's/^const Version = "\(.*\)"/\1/p' internal/node/node.go)
 DIST_NAME = pinchain-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build demo dist test lint experiments contracts lint-contracts lint-js test-dashboard test-alerts
+.PHONY: build demo dist test lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts
 
 build:
 	go build -o bin/ ./cmd/...
@@ -51,6 +53,13 @@ test-dashboard: build node_modules
 
 test-alerts:
 	promtool test rules deploy/alerts_test.yml
+
+test-contracts: node_modules
+	cd contracts && "$(FORGE)" test
+
+# Each test file starts a devnet.
+test-clients: build node_modules
+	node --import tsx --test --test-concurrency=1 --test-timeout=900000 --test-reporter=spec test/clients/*.test.ts
 
 node_modules: package-lock.json
 	npm ci --no-audit --no-fund

@@ -1,0 +1,16 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {CHEATCODES} from "@pinchain/contracts/src/testing/Cheatcodes.sol";
+import {installRemoteExternalChain} from "@pinchain/contracts/src/testing/RemoteExternalChain.sol";
+
+import {Register} from "../src/Register.sol";
+
+contract DeployRegister {
+    function run() external returns (Register register) {
+        installRemoteExternalChain();
+        CHEATCODES.startBroadcast();
+        register = new Register();
+        register.storeValue(42);
+    }
+}

@@ -1,0 +1,17 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {EXTERNAL_CHAIN, IExternalChain} from "@pinchain/contracts/src/IExternalChain.sol";
+import {installRemoteExternalChain} from "@pinchain/contracts/src/testing/RemoteExternalChain.sol";
+
+contract ForkTest {
+    function testQueriesReachTheForkedNode() external {
+        installRemoteExternalChain();
+        IExternalChain.Pin memory pin = EXTERNAL_CHAIN.getPin();
+        (bytes32 blockHash, bytes memory header) = EXTERNAL_CHAIN.getHeader(pin.height);
+        assert(blockHash == pin.blockHash && header.length == 80);
+        assert(EXTERNAL_CHAIN.isOnPinnedChain(blockHash) && !EXTERNAL_CHAIN.isOnPinnedChain(0));
+        (bool succeeded, ) = address(EXTERNAL_CHAIN).staticcall(abi.encodeCall(IExternalChain.getHeader, (pin.height + 1)));
+        assert(!succeeded);
+    }
+}
