@@ -10,11 +10,11 @@ import {LendOperatorHandler} from "./LendOperatorHandler.sol";
 contract LendHandler is LendOperatorHandler {
     bytes private constant PAYEE_SCRIPT = hex"0014751e76e8199196d454941c45d1b3a323f1433bd6";
 
-    /// @dev The first account starts with a full position, so that its claims evict deposits.
+    /// @dev The first account starts with a full position and two evicted deposits.
     constructor() {
         setPrice(0, 6);
         fundPool(0, type(uint48).max);
-        for (uint256 index; index < MAX_POSITION_DEPOSITS; ++index) payAndClaimDeposit(0, 4 * index);
+        for (uint256 index; index < MAX_POSITION_DEPOSITS + 2; ++index) payAndClaimDeposit(0, 4 * index);
     }
 
     /// @dev A quarter of the claims lack one confirmation.
