@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
@@ -36,9 +37,7 @@ func (s *lendSession) pollProgress(ctx context.Context, getProgress func() (stri
 			fmt.Fprintf(s.command.ErrOrStderr(), "Waiting: %s.\n", progress)
 			lastProgress = progress
 		}
-		select {
-		case <-time.After(lendPollInterval):
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, lendPollInterval) {
 			return fmt.Errorf("stopped waiting while %s: %w", progress, ctx.Err())
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	cmtp2p "github.com/cometbft/cometbft/p2p"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
@@ -86,7 +87,7 @@ func (m *peerManager) maintainPeers(ctx context.Context) {
 		if neighbor > m.config.Self {
 			dialers.Go(func() {
 				m.connectPeer(neighbor)
-				for waitForInterval(ctx, redialInterval) {
+				for concurrency.Sleep(ctx, redialInterval) {
 					m.connectPeer(neighbor)
 				}
 			})
@@ -101,7 +102,7 @@ func (m *peerManager) maintainFallbackPeers(ctx context.Context) {
 	candidates := slices.DeleteFunc(listIndexes(len(m.config.PeerAddresses)), func(index quorum.ValidatorIndex) bool {
 		return index == m.config.Self || slices.Contains(m.neighbors, index)
 	})
-	for attempt := int(m.config.Self); waitForInterval(ctx, fallbackInterval); attempt++ {
+	for attempt := int(m.config.Self); concurrency.Sleep(ctx, fallbackInterval); attempt++ {
 		if len(m.listConnected(m.neighbors)) >= minPeerCount {
 			for _, peer := range m.listConnected(candidates) {
 				if peer.IsOutbound() {
@@ -136,15 +137,5 @@ func (m *peerManager) connectPeer(index quorum.ValidatorIndex) {
 	}
 	if err != nil {
 		m.config.Logger.Debug("cannot connect to a consensus peer", "peer", index, "error", err)
-	}
-}
-
-// waitForInterval returns false as soon as ctx ends.
-func waitForInterval(ctx context.Context, interval time.Duration) bool {
-	select {
-	case <-time.After(interval):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

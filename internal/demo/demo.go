@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
@@ -101,9 +102,7 @@ func pollUntil[T any](ctx context.Context, read func() (T, error), condition fun
 		if err == nil && condition(value) || err != nil && !client.IsRetryable(err) {
 			return value, err
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, pollInterval) {
 			return value, fmt.Errorf("last result %+v: %w", value, ctx.Err())
 		}
 	}

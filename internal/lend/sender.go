@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 const (
@@ -124,9 +125,7 @@ func (s *sender) submitTransaction(ctx context.Context, transaction *types.Trans
 		if err == nil || (ctx.Err() == nil && !client.IsRetryable(err)) {
 			return receipt, err
 		}
-		select {
-		case <-time.After(resendInterval):
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, resendInterval) {
 			return nil, fmt.Errorf("transaction %s has no receipt, and may still execute: %w", transaction.Hash(), err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -31,7 +32,7 @@ func (b *backoff) recordFailure() {
 // It has one request open at a time, and so takes at most one core from execution.
 func (s *Syncer) maintainHistory(ctx context.Context) error {
 	var retry backoff
-	for sleepFor(ctx, pollInterval) == nil {
+	for concurrency.Sleep(ctx, pollInterval) {
 		if s.config.Checkpoints.CheckCurrent() == nil {
 			limit := s.getPruneLimit()
 			if err := errors.Join(s.config.Payloads.PrunePayloads(limit), s.config.Chain.PruneBlocks(limit)); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/peerfetch"
 )
@@ -83,7 +84,7 @@ func (d *download) fetchChunk(ctx context.Context, hash common.Hash) ([]byte, er
 		if err == nil {
 			return chunk, nil
 		}
-		if time.Since(startTime) > chunkTimeout || sleepFor(ctx, chunkRetryInterval) != nil {
+		if time.Since(startTime) > chunkTimeout || !concurrency.Sleep(ctx, chunkRetryInterval) {
 			return nil, fmt.Errorf("fetch chunk %s: %w", hash, err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/executiontest"
@@ -63,7 +64,7 @@ func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Gen
 	h.pin, h.cluster = h.source.External.MineBlock(h.source.External.Genesis), p2ptest.NewCluster(t, h.source.Fixture)
 	shared := h.openStores(h.source.Chain)
 	require.NoError(t, shared.Observer.ImportIndex(h.pin.Ref.Hash, func(importer *outputindex.Importer) error {
-		require.NoError(t, runWorkers(t.Context(), stateSection, func(_ context.Context, section int) error {
+		require.NoError(t, concurrency.RunParallel(t.Context(), stateSection, downloadWorkerCount, func(_ context.Context, section int) error {
 			count := recordsPerSection
 			if section == 0 {
 				count += extraRecordCount

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
@@ -81,7 +82,7 @@ func (s *Syncer) replaceData(ctx context.Context, selected *selectedSnapshot, st
 }
 
 func (d *download) importState(ctx context.Context, chunks []chunkRef, importer *execution.Importer) error {
-	return runWorkers(ctx, len(chunks), func(ctx context.Context, index int) error {
+	return concurrency.RunParallel(ctx, len(chunks), downloadWorkerCount, func(ctx context.Context, index int) error {
 		chunk, err := d.getChunk(ctx, chunks[index])
 		if err != nil {
 			return err
@@ -95,7 +96,7 @@ func (d *download) importState(ctx context.Context, chunks []chunkRef, importer 
 }
 
 func (s *Syncer) importIndex(ctx context.Context, chunks *download, sections [][]chunkRef, importer *outputindex.Importer) error {
-	return runWorkers(ctx, len(sections), func(ctx context.Context, section int) error {
+	return concurrency.RunParallel(ctx, len(sections), downloadWorkerCount, func(ctx context.Context, section int) error {
 		records := make([]recordstore.Record, 0, countBytes(sections[section:section+1])/outputRecordBytes)
 		for _, ref := range sections[section] {
 			chunk, err := chunks.getChunk(ctx, ref)
@@ -109,14 +110,4 @@ func (s *Syncer) importIndex(ctx context.Context, chunks *download, sections [][
 		s.config.ObserveOutputs(records)
 		return importer.WriteRange(byte(section), records)
 	})
-}
-
-// runWorkers calls work for each index below count.
-func runWorkers(ctx context.Context, count int, work func(ctx context.Context, index int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(downloadWorkerCount)
-	for index := range count {
-		group.Go(func() error { return work(ctx, index) })
-	}
-	return group.Wait()
 }

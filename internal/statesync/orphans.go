@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/system"
@@ -28,7 +29,7 @@ func (b *orphanBackfill) countMissingBranches() uint64 {
 
 func (b *orphanBackfill) run(ctx context.Context) error {
 	var retry backoff
-	for sleepFor(ctx, pollInterval) == nil {
+	for concurrency.Sleep(ctx, pollInterval) {
 		if b.countMissingBranches() == 0 || !retry.isDue() || b.config.Checkpoints.CheckCurrent() != nil {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/gaps"
@@ -48,7 +49,7 @@ type search struct {
 // selectSnapshot reports the progress of replay, until a snapshot is faster and available.
 func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) {
 	var current search
-	for hasChunks := true; sleepFor(ctx, pollInterval) == nil; {
+	for hasChunks := true; concurrency.Sleep(ctx, pollInterval); {
 		if hasChunks && s.config.Checkpoints.CheckCurrent() == nil {
 			if err := os.RemoveAll(s.config.Directory); err != nil {
 				return nil, err

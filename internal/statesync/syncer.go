@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external/observer"
@@ -156,20 +157,12 @@ func (s *Syncer) executePayloads(ctx context.Context) error {
 func (s *Syncer) suspendReplayWhileBehind(ctx context.Context) error {
 	s.config.Observer.SetSuspended(true)
 	defer s.config.Observer.SetSuspended(false)
-	for startTime := time.Now(); sleepFor(ctx, pollInterval/10) == nil; {
+	for startTime := time.Now(); concurrency.Sleep(ctx, pollInterval/10); {
 		networkHeight := s.config.Checkpoints.GetNetworkHeight()
 		isKnown := networkHeight > 0 || time.Since(startTime) > minRateWindow
 		if isKnown && networkHeight < s.getExecutedHeight()+snapshotInterval {
 			break
 		}
-	}
-	return ctx.Err()
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
 	}
 	return ctx.Err()
 }

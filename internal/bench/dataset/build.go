@@ -12,9 +12,9 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/contracts/queryprobe"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node"
@@ -110,7 +110,7 @@ func (d *Dataset) planDebts(positions []Position, debt debtRange, random *rand.R
 
 func (d *Dataset) deriveAddresses(ctx context.Context) error {
 	d.Addresses = make([]common.Address, d.OperatorIndex()+1)
-	return runParallel(ctx, countShards(len(d.Addresses)), func(shard int) error {
+	return concurrency.RunParallel(ctx, countShards(len(d.Addresses)), runtime.GOMAXPROCS(0), func(_ context.Context, shard int) error {
 		for index := shard * shardAccountCount; index < min((shard+1)*shardAccountCount, len(d.Addresses)); index++ {
 			d.Addresses[index] = d.deriveAddress(index)
 		}
@@ -146,18 +146,3 @@ func (d *Dataset) planDeployment() (calls []lend.Call) {
 }
 
 func countShards(accountCount int) int { return (accountCount-1)/shardAccountCount + 1 }
-
-// runParallel calls task for each index below count, on all cores, until a call fails or ctx ends.
-func runParallel(ctx context.Context, count int, task func(index int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range count {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return task(index)
-		})
-	}
-	return group.Wait()
-}

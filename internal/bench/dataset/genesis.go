@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/big"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -47,7 +49,7 @@ func (d *Dataset) writeGenesisAccounts(ctx context.Context, genesis *protocol.Ge
 		return deployer.err
 	}
 	storage := newMergedStorage(deployer.state.writes)
-	if err := runParallel(ctx, countShards(d.Config.AccountCount), func(shard int) error {
+	if err := concurrency.RunParallel(ctx, countShards(d.Config.AccountCount), runtime.GOMAXPROCS(0), func(_ context.Context, shard int) error {
 		machine := newMachine(genesis, deployed.Copy(), view)
 		d.setUpAccounts(machine, shard*shardAccountCount, min((shard+1)*shardAccountCount, d.Config.AccountCount))
 		storage.addShard(machine.state.writes)

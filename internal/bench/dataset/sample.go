@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
 	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/powsim"
 )
@@ -53,7 +55,7 @@ func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) er
 	}
 	blockCount := int(history.Tip().Height)
 	createdByBlock, spentByBlock := make([][]wire.OutPoint, blockCount), make([][]wire.OutPoint, blockCount)
-	if err := runParallel(ctx, blockCount, func(index int) error {
+	if err := concurrency.RunParallel(ctx, blockCount, runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
 		stored, err := blocks.ReadBlock(history.BlockAt(external.Height(index + 1)).Hash)
 		if err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 )
@@ -162,9 +163,7 @@ func (s *Set) runPeer(ctx context.Context, p *peer) error {
 			level = slog.LevelWarn
 		}
 		s.config.Logger.Log(ctx, level, "no connection to external peer; retrying", "peer", p.address, "error", err)
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, delay) {
 			return nil
 		}
 	}

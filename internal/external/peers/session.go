@@ -13,6 +13,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
@@ -53,9 +54,7 @@ func (s *session) run(ctx context.Context) error {
 		s.awaitingHeaders.Store(false)
 		s.requestHeaders()
 		s.peer.sendMessage(wire.NewMsgPing(0))
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, pollInterval) {
 			return group.Wait()
 		}
 	}

@@ -1,0 +1,36 @@
+// Package concurrency provides a sleep and a parallel loop that end with a context.
+package concurrency
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Sleep waits for duration or until ctx ends. It returns false if ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// RunParallel calls task for each index below count, with at most workerCount calls at a time. The
+// first error, or the end of ctx, cancels the running calls, skips the others and is returned.
+func RunParallel(ctx context.Context, count, workerCount int, task func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workerCount)
+	for index := range count {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return task(ctx, index)
+		})
+	}
+	return group.Wait()
+}
