@@ -15,7 +15,8 @@ demo: build
 dist:
 	rm -rf dist/$(DIST_NAME)
 	go build -trimpath -ldflags=-w -o dist/$(DIST_NAME)/bin/ ./cmd/...
-	cp -R --parents README.md docs journal deploy scenarios contracts/package.json contracts/src dist/$(DIST_NAME)
+	tools/notices.sh > dist/$(DIST_NAME)/THIRD_PARTY_NOTICES
+	cp -R --parents README.md CHANGELOG.md docs journal deploy scenarios contracts/package.json contracts/src dist/$(DIST_NAME)
 	tar -C dist --owner=0 --group=0 -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
 	rm -r dist/$(DIST_NAME)
 
