@@ -30,7 +30,7 @@ func newCustodianCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "custodian",
 		Short: "Claim Dolmen Lend's deposits, audit positions after reorgs, and pay superfinal payouts",
-		Args:  cobra.NoArgs,
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			f.config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			if err := f.completeConfig(); err != nil {

@@ -12,7 +12,7 @@ func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
 		Short: "Take a deposit to a superfinal loan on a temporary network, and check each step",
-		Args:  cobra.NoArgs,
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return demo.Run(command.Context(), command.OutOrStdout())
 		},

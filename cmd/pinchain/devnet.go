@@ -25,7 +25,7 @@ func newDevnetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "devnet",
 		Short: "Run the simulator and a network of validators on this machine",
-		Args:  cobra.NoArgs,
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if configErr != nil {
 				return configErr

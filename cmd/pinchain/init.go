@@ -19,7 +19,7 @@ func newInitCommand() *cobra.Command {
 		Use:     "init",
 		Short:   "Create one validator's key, configuration and public validator file",
 		Example: "  pinchain init --name alice --address alice.example:7400 --external-network regtest --external-peer 127.0.0.1:18444",
-		Args:    cobra.NoArgs,
+		Args:    checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			validator, err := setup.InitializeNode(options)
 			if err != nil {

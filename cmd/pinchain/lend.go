@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,7 +36,7 @@ func newLendCommand(dial lendDialer) *cobra.Command {
 ACCOUNT is a hex address or the name of a devnet account (operator, 0, 1, ...).
 An optional ACCOUNT defaults to the signing account.
 AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
-		Args: cobra.NoArgs,
+		Args: checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	flags := command.PersistentFlags()
@@ -61,7 +60,7 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	}
 	addGroup("Queries:", "0", session.newQueryVerbs())
 	addGroup("User commands:", "0", session.newUserVerbs())
-	addGroup("Operator commands:", layout.OperatorAccount, session.newOperatorVerbs())
+	addGroup("Operator commands:", layout.OperatorAccount, append(session.newOperatorVerbs(), newCreateKeyCommand()))
 	return command
 }
 
@@ -91,13 +90,7 @@ func (s *lendSession) newConnectedVerb(usage, summary string, action lendAction)
 	return &cobra.Command{
 		Use:   usage,
 		Short: summary,
-		Args: func(command *cobra.Command, args []string) error {
-			maxCount := strings.Count(usage, " ")
-			if len(args) < maxCount-strings.Count(usage, "[") || (len(args) > maxCount && !strings.HasSuffix(usage, "...")) {
-				return fmt.Errorf("wrong number of arguments (%d); usage: %s", len(args), command.UseLine())
-			}
-			return nil
-		},
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, args []string) error {
 			if s.timeout <= 0 {
 				return fmt.Errorf("--timeout is %s, expected a positive duration", s.timeout)

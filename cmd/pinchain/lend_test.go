@@ -116,7 +116,7 @@ func TestLendErrorsNameTheCause(t *testing.T) {
 	f := newLendFixture(t)
 	secondRecord := filepath.Join(t.TempDir(), "second.json")
 	for _, test := range []struct{ commandLine, expected string }{
-		{"borow 1", `unknown command "borow"`},
+		{"borow 1", `unknown command "borow" for "lend" (did you mean borrow?)`},
 		{"borrow", "usage: lend borrow AMOUNT"},
 		{"borrow 1,000", `invalid number "1,000"`},
 		{"borrow 1 --account 9", `devnet account "9"`},
@@ -127,6 +127,7 @@ func TestLendErrorsNameTheCause(t *testing.T) {
 		{"grant owner 0", `unknown role "owner"`},
 		{"configure", "no flag changes a parameter"},
 		{"configure --loan-to-value 700", "exceeds the maximum of 655.35%"},
+		{"configure --loan-to-value 0.7", "could be a fraction or a percentage"},
 		{"configure --max-pin-age 30", "--max-pin-age: invalid duration"},
 		{"deploy", "--deployment must name a new file"},
 		{"deploy --loan-to-value 90 --deployment " + secondRecord, "loanToValueBps"},
@@ -138,4 +139,17 @@ func TestLendErrorsNameTheCause(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 	}
 	require.NoFileExists(t, secondRecord)
+}
+
+func TestCreateKeyPrintsThePublicPartsAndReplacesNoFile(t *testing.T) {
+	f, path := newLendFixture(t), filepath.Join(t.TempDir(), "custodian.key")
+	output, err := f.runCommand("create-key " + path)
+	require.NoError(t, err)
+	_, err = f.runCommand("create-key " + path)
+	require.ErrorIs(t, err, os.ErrExist)
+
+	key, err := lend.LoadKey(path)
+	require.NoError(t, err)
+	require.Contains(t, output, crypto.PubkeyToAddress(key.PublicKey).Hex())
+	require.Contains(t, output, hex.EncodeToString(crypto.CompressPubkey(&key.PublicKey)))
 }

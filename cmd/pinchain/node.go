@@ -17,7 +17,7 @@ func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run a validator",
-		Args:  cobra.NoArgs,
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := node.LoadConfig(configPath)
 			if errors.Is(err, fs.ErrNotExist) {

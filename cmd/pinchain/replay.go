@@ -32,7 +32,7 @@ func newReplayCommand() *cobra.Command {
 			"The exit status is 1 if a block differs.",
 		Example: "  pinchain replay --config devnet/validator-0/node.toml\n" +
 			"  pinchain replay --from 120 --to 130 --trace-queries > queries.jsonl",
-		Args: cobra.NoArgs,
+		Args: checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error { return runReplay(command, options) },
 	}
 	flags := command.Flags()
@@ -54,7 +54,7 @@ func runReplay(command *cobra.Command, options replayOptions) (err error) {
 		return fmt.Errorf("--fetch-timeout is %s, expected a positive duration", options.FetchTimeout)
 	}
 	if options.Node, err = node.LoadConfig(options.configPath); err != nil {
-		return err
+		return fmt.Errorf("--config: %w", err)
 	}
 	options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	summaryOutput := command.OutOrStdout()

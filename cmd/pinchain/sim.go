@@ -29,7 +29,7 @@ func newSimCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run and control the simulated proof-of-work chain",
-		Args:  cobra.NoArgs,
+		Args:  checkArguments,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.PersistentFlags().StringVar((*string)(&sim.directory), "dir", layout.DefaultDirectory, "devnet directory")
@@ -38,15 +38,6 @@ func newSimCommand() *cobra.Command {
 		sim.newStatusCommand(), sim.newSetCommand(), sim.newPayCommand(), sim.newMineCommand(),
 		sim.newReorgCommand(), sim.newSplitCommand(), sim.newHealCommand(), sim.newWithholdCommand(), sim.newReleaseCommand(),
 	)
-	for _, verb := range command.Commands() {
-		checkArguments := verb.Args
-		verb.Args = func(verb *cobra.Command, arguments []string) error {
-			if err := checkArguments(verb, arguments); err != nil {
-				return fmt.Errorf("%w; usage: %s", err, verb.UseLine())
-			}
-			return nil
-		}
-	}
 	return command
 }
 
@@ -56,7 +47,7 @@ func (s *simCommands) newHistoryCommand() *cobra.Command {
 		Use:     "history",
 		Short:   "Build the seeded history in DIR/history",
 		Example: "  pinchain sim history --outputs 40000000",
-		Args:    cobra.ExactArgs(0),
+		Args:    checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			command.PrintErrf("building %d background outputs in %s\n", config.UnspentOutputCount, s.directory.HistoryDirectory())
 			history, err := powsim.BuildHistory(command.Context(), s.directory.HistoryDirectory(), config)
@@ -81,7 +72,7 @@ func (s *simCommands) newRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Run the simulator on DIR/history, without validators",
-		Args:  cobra.ExactArgs(0),
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			config.Directory, config.HistoryDirectory = s.directory.SimulatorDirectory(), s.directory.HistoryDirectory()
 			if config.Executable, err = os.Executable(); err != nil {
@@ -124,7 +115,7 @@ func newSimNodeCommand() *cobra.Command {
 		Use:     "node CLUSTER_DIRECTORY INDEX",
 		Short:   "Run one simulator node, as `pinchain devnet` and `pinchain sim run` do",
 		Example: "  pinchain sim node devnet/simulator 1",
-		Args:    cobra.ExactArgs(2),
+		Args:    checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			index, err := parseSimInteger("INDEX", arguments[1])
 			if err != nil {

@@ -49,7 +49,7 @@ func (s *simCommands) bindAction(command *cobra.Command, action func(context.Con
 }
 
 func (s *simCommands) newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show the settings, the active faults and each node's tip", Args: cobra.ExactArgs(0)}
+	command := &cobra.Command{Use: "status", Short: "Show the settings, the active faults and each node's tip", Args: checkArguments}
 	return s.bindAction(command, func(_ context.Context, call simCall) (string, error) { return formatSimStatus(call.status), nil })
 }
 
@@ -93,7 +93,7 @@ func (s *simCommands) newSetCommand() *cobra.Command {
 		Use:     "set",
 		Short:   "Change the given settings until the simulator stops",
 		Example: "  pinchain sim set --block-interval 500ms --transactions-per-block 4000",
-		Args:    cobra.ExactArgs(0),
+		Args:    checkArguments,
 	}
 	addSimSettingFlags(command.Flags(), &powsim.Settings{})
 	return s.bindAction(command, func(ctx context.Context, call simCall) (string, error) {
@@ -117,7 +117,7 @@ func (s *simCommands) newPayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "pay ADDRESS AMOUNT",
 		Short: "Pay AMOUNT coins from the faucet, and print the output as TXID:VOUT",
-		Args:  cobra.ExactArgs(2),
+		Args:  checkArguments,
 	}
 	return s.bindAction(command, func(ctx context.Context, call simCall) (string, error) {
 		params, err := call.status.Network.Params()
@@ -144,7 +144,7 @@ func (s *simCommands) newPayCommand() *cobra.Command {
 }
 
 func (s *simCommands) newMineCommand() *cobra.Command {
-	command := &cobra.Command{Use: "mine [COUNT]", Short: "Mine COUNT blocks now (default 1)", Args: cobra.MaximumNArgs(1)}
+	command := &cobra.Command{Use: "mine [COUNT]", Short: "Mine COUNT blocks now (default 1)", Args: checkArguments}
 	group := command.Flags().Int("group", 0, "during a split, the group whose chain to extend")
 	return s.bindAction(command, func(ctx context.Context, call simCall) (_ string, err error) {
 		count := 1
@@ -160,7 +160,7 @@ func (s *simCommands) newMineCommand() *cobra.Command {
 
 func (s *simCommands) newReorgCommand() *cobra.Command {
 	var request powsim.ReorgRequest
-	command := &cobra.Command{Use: "reorg DEPTH", Short: "Replace the last DEPTH blocks by a branch with more work", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "reorg DEPTH", Short: "Replace the last DEPTH blocks by a branch with more work", Args: checkArguments}
 	command.Flags().IntVar(&request.ReplacementLength, "length", 0, "blocks in the new branch (default DEPTH+1)")
 	drop := command.Flags().Bool("drop", false, "discard the orphaned submitted transactions instead of mining them again")
 	return s.bindAction(command, func(ctx context.Context, call simCall) (_ string, err error) {
@@ -182,7 +182,7 @@ func (s *simCommands) newSplitCommand() *cobra.Command {
 		Long: "Each GROUP is a comma-separated list of observer names, and gets a branch of its own.\n" +
 			"All other observers form group 0, which keeps the current chain.",
 		Example: "  pinchain sim split --fork-depth 3 validator-2,validator-3",
-		Args:    cobra.MinimumNArgs(1),
+		Args:    checkArguments,
 	}
 	forkDepth := command.Flags().Int("fork-depth", 0, "depth of the reorg that each GROUP sees")
 	return s.bindAction(command, func(ctx context.Context, call simCall) (string, error) {
@@ -206,7 +206,7 @@ func (s *simCommands) newSplitCommand() *cobra.Command {
 }
 
 func (s *simCommands) newHealCommand() *cobra.Command {
-	command := &cobra.Command{Use: "heal", Short: "End a split; the branch with the most work wins", Args: cobra.ExactArgs(0)}
+	command := &cobra.Command{Use: "heal", Short: "End a split; the branch with the most work wins", Args: checkArguments}
 	return s.bindAction(command, func(ctx context.Context, call simCall) (string, error) {
 		tip, err := call.Heal(ctx)
 		return "tip " + tip.String(), err
@@ -214,14 +214,14 @@ func (s *simCommands) newHealCommand() *cobra.Command {
 }
 
 func (s *simCommands) newWithholdCommand() *cobra.Command {
-	command := &cobra.Command{Use: "withhold", Short: "Hide new blocks from observers until `release`", Args: cobra.ExactArgs(0)}
+	command := &cobra.Command{Use: "withhold", Short: "Hide new blocks from observers until `release`", Args: checkArguments}
 	return s.bindAction(command, func(ctx context.Context, call simCall) (string, error) {
 		return "new blocks are withheld", call.Withhold(ctx)
 	})
 }
 
 func (s *simCommands) newReleaseCommand() *cobra.Command {
-	command := &cobra.Command{Use: "release", Short: "Announce the withheld blocks", Args: cobra.ExactArgs(0)}
+	command := &cobra.Command{Use: "release", Short: "Announce the withheld blocks", Args: checkArguments}
 	return s.bindAction(command, func(ctx context.Context, call simCall) (string, error) {
 		return "all blocks are released", call.Release(ctx)
 	})

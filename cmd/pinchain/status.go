@@ -28,7 +28,7 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show a running node's heights, pin, peers and anchor wallet; fail unless it is ready",
-		Args:  cobra.NoArgs,
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if configPath != "" {
 				if url, err = readRPCURL(configPath); err != nil {

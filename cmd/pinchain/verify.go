@@ -44,13 +44,13 @@ func newVerifyCommand() *cobra.Command {
 
 It trusts only the genesis file and the external peers. Among conflicting certified anchors the
 earliest deep one wins. The exit status is 0 only if the node's history agrees with the winners.`,
-		Args: cobra.NoArgs,
+		Args: checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error { return s.runCheck(command, s.checkHistory) },
 	}
 	transaction := &cobra.Command{
 		Use:   "transaction HASH",
 		Short: "Check that a transaction is superfinal, and optionally export the proof",
-		Args:  cobra.ExactArgs(1),
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, args []string) error {
 			var hash common.Hash
 			if hash.UnmarshalText([]byte("0x"+strings.TrimPrefix(strings.ToLower(strings.TrimSpace(args[0])), "0x"))) != nil {
@@ -69,7 +69,7 @@ earliest deep one wins. The exit status is 0 only if the node's history agrees w
 	command.AddCommand(transaction, &cobra.Command{
 		Use:   "proof FILE",
 		Short: "Check an exported proof offline, with only the genesis file",
-		Args:  cobra.ExactArgs(1),
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, args []string) error {
 			return s.checkProofFile(command.OutOrStdout(), args[0])
 		},

@@ -3,7 +3,6 @@ package devnet
 import (
 	"context"
 	"crypto/ecdsa"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -150,11 +149,8 @@ func loadOrGenerateKey(directory layout.Directory, path string) (*ecdsa.PrivateK
 	if !errors.Is(err, os.ErrNotExist) || Exists(directory) {
 		return key, err
 	}
-	if key, err = crypto.GenerateKey(); err != nil {
-		return nil, err
-	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	return key, configfile.Write(path, []byte(hex.EncodeToString(crypto.FromECDSA(key))+"\n"), 0o600)
+	return lend.CreateKey(path)
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"encoding/hex"
 	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 
@@ -28,6 +29,18 @@ func LoadKey(path string) (*ecdsa.PrivateKey, error) {
 		return nil, fmt.Errorf("%s: expected a private key of 64 hex digits: %w", path, err)
 	}
 	return key, nil
+}
+
+// CreateKey writes a new private key for LoadKey to path. It fails if path exists.
+func CreateKey(path string) (*ecdsa.PrivateKey, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return nil, fmt.Errorf("create key %s: %w", path, fs.ErrExist)
+	}
+	key, err := crypto.GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	return key, configfile.Write(path, []byte(hex.EncodeToString(crypto.FromECDSA(key))+"\n"), 0o600)
 }
 
 // ParseAddress parses a hex account address. One in mixed case must have a valid EIP-55 checksum.

@@ -63,7 +63,7 @@ func FormatScript(script []byte, params *chaincfg.Params) string {
 func ParseExternalAddress(text string, params *chaincfg.Params) ([]byte, error) {
 	decoded, err := address.DecodeAddress(strings.TrimSpace(text), params)
 	if err != nil {
-		return nil, fmt.Errorf("invalid %s address %q: %w", params.Name, text, err)
+		return nil, fmt.Errorf("invalid %s address %q: expected a Bech32 (%s1...) or Base58 address with a valid checksum", params.Name, text, params.Bech32HRPSegwit)
 	}
 	if !decoded.IsForNet(params) {
 		return nil, fmt.Errorf("address %q does not belong to the external network %s", text, params.Name)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,9 +23,6 @@ type Setting struct {
 
 // ListSettings returns a Setting that reads and writes each field of parameters.
 func ListSettings(parameters *contracts.RiskParameters) []Setting {
-	newPercentSetting := func(name, description string, bps *uint16) Setting {
-		return newDecimalSetting(name, description, bps, PercentDecimals, "%")
-	}
 	return []Setting{
 		newPercentSetting("loan-to-value", "debt limit, in percent of the collateral", &parameters.LoanToValueBps),
 		newPercentSetting("liquidation-threshold", "debt that permits liquidation, in percent of the collateral", &parameters.LiquidationThresholdBps),
@@ -34,6 +32,18 @@ func ListSettings(parameters *contracts.RiskParameters) []Setting {
 		newDurationSetting("max-price-age", "age above which the price is stale", &parameters.MaxPriceAge),
 		newDecimalSetting("min-deposit", "smallest output that can be claimed, in coins", &parameters.MinDepositValue, CoinDecimals, " coin"),
 	}
+}
+
+func newPercentSetting(name, description string, bps *uint16) Setting {
+	setting := newDecimalSetting(name, description, bps, PercentDecimals, "%")
+	parsePercent := setting.Parse
+	setting.Parse = func(text string) error {
+		if number, err := strconv.ParseFloat(strings.TrimSpace(text), 64); err == nil && number > 0 && number <= 1 {
+			return fmt.Errorf("%q could be a fraction or a percentage: add a percent sign, such as 70%% or 0.7%%", text)
+		}
+		return parsePercent(text)
+	}
+	return setting
 }
 
 func newDecimalSetting[Field uint16 | uint64](name, description string, field *Field, decimals int, unit string) Setting {
