@@ -3,21 +3,27 @@ package execution
 import (
 	"cmp"
 	"context"
+	"errors"
 	"hash"
-	"slices"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/pinchain/pinchain/internal/execution/precompile"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/execution/system"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
+
+// maxExcessSkips is a protocol rule: execution examines an entry only while the skipped entries
+// outnumber the included transactions by less than this. A skipped entry costs a sender recovery and
+// pays no fee. See journal/execution-speed.md.
+const maxExcessSkips = 1024
+
+// ErrSkipLimitReached is the reason for skipping an entry that follows too many skipped ones.
+var ErrSkipLimitReached = errors.New("too many earlier transactions of the payload were skipped")
 
 // blockBuilder applies the transactions of one block in order, and accumulates their results.
 type blockBuilder struct {
@@ -32,6 +38,7 @@ type blockBuilder struct {
 	included    []*types.Transaction
 	gasUsed     uint64
 	queryDigest hash.Hash
+	hasher      *bodyHasher
 	block       *Block
 }
 
@@ -51,20 +58,26 @@ func (b *blockBuilder) applySystemStep(parentPin protocol.Pin, payload *protocol
 }
 
 func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte) error {
-	if len(encodings) == 0 {
-		return nil
+	// This goroutine often waits for a long transaction, so it does not count as one of several threads.
+	workerCount := min(b.processor.threadCount, len(encodings))
+	if workerCount == 1 {
+		workerCount = 0
 	}
-	overlays := b.transition.Fork(min(b.processor.threadCount, len(encodings)))
-	scheduler := b.startScheduler(ctx, b.processor.transactions, encodings, overlays)
+	scheduler := b.startScheduler(ctx, b.processor.transactions, encodings, b.transition.Fork(workerCount))
 	defer scheduler.stopWorkers()
-	for index := range encodings {
-		next := scheduler.waitForTask(index)
+	for index, raw := range encodings {
+		if len(b.block.Skipped) >= maxExcessSkips+len(b.included) {
+			scheduler.cancel()
+			b.skipTransaction(raw, ErrSkipLimitReached)
+			continue
+		}
+		next := scheduler.getTask(index)
 		result := b.determineOutcome(next)
 		if err := cmp.Or(result.err, ctx.Err()); err != nil {
 			return err
 		}
 		if result.rejection != nil {
-			b.block.Skipped = append(b.block.Skipped, SkippedTransaction{Hash: crypto.Keccak256Hash(next.raw), Reason: result.rejection})
+			b.skipTransaction(raw, result.rejection)
 			continue
 		}
 		b.transition.ApplyEffects(&result.effects)
@@ -73,17 +86,41 @@ func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte
 	return nil
 }
 
+func (b *blockBuilder) skipTransaction(raw []byte, reason error) {
+	b.block.Skipped = append(b.block.Skipped, SkippedTransaction{Hash: crypto.Keccak256Hash(raw), Reason: reason})
+}
+
+// takeOptimisticOutcome returns nil unless next has an optimistic outcome that holds on the current
+// state. It cancels a run for which nobody would pay.
+func (b *blockBuilder) takeOptimisticOutcome(next *task, remainingGas uint64) (*outcome, error) {
+	run := next.optimistic
+	if run == nil || !run.isClaimed.Swap(true) {
+		return nil, nil
+	}
+	defer run.cancel()
+	isPayable, err := b.transition.ValidateSender(next.message.From, next.message.Nonce, next.transaction.Cost())
+	if err != nil || !isPayable || next.message.GasLimit > remainingGas {
+		return nil, err
+	}
+	if <-run.done; run.result.err != nil || run.result.rejection != nil {
+		return nil, run.result.err
+	}
+	if isValid, err := b.transition.ValidateEffects(&run.result.effects); err != nil || !isValid {
+		return nil, err
+	}
+	return &run.result, nil
+}
+
 // determineOutcome returns the outcome of next on the current state.
 func (b *blockBuilder) determineOutcome(next *task) *outcome {
 	if next.rejection != nil {
 		return &outcome{rejection: next.rejection}
 	}
 	remainingGas := b.header.GasLimit - b.gasUsed
-	if optimistic := next.optimistic; optimistic != nil && optimistic.rejection == nil && next.message.GasLimit <= remainingGas {
-		isValid, err := b.transition.ValidateEffects(&optimistic.effects, next.message.From, next.transaction.Cost())
-		if optimistic.err = cmp.Or(optimistic.err, err); isValid || optimistic.err != nil {
-			return optimistic
-		}
+	if optimistic, err := b.takeOptimisticOutcome(next, remainingGas); err != nil {
+		return &outcome{err: err}
+	} else if optimistic != nil {
+		return optimistic
 	}
 	if traceQuery := b.processor.traceQuery; traceQuery != nil {
 		b.machine.queries.Trace = func(call precompile.Call) { traceQuery(next.transaction.Hash(), call) }
@@ -103,20 +140,16 @@ func (b *blockBuilder) includeTransaction(transaction *types.Transaction, sender
 	b.included = append(b.included, transaction)
 	b.block.Senders = append(b.block.Senders, sender)
 	b.block.Receipts = append(b.block.Receipts, receipt)
+	b.hasher.observePrefix(bodyPrefix{b.included, b.block.Receipts})
 }
 
-// sealBlock computes the three roots concurrently.
 func (b *blockBuilder) sealBlock() *derivedBlock {
 	header, receipts := types.CopyHeader(b.header), b.block.Receipts
-	var hashers sync.WaitGroup
-	hashers.Go(func() { header.TxHash = types.DeriveSha(types.Transactions(b.included), trie.NewStackTrie(nil)) })
-	b.deriveReceiptFields()
-	hashers.Go(func() { header.ReceiptHash = types.DeriveSha(receipts, trie.NewStackTrie(nil)) })
 	snapshot := b.transition.Commit()
+	header.TxHash, header.ReceiptHash = b.hasher.computeRoots(bodyPrefix{b.included, receipts})
 	header.Root, header.Bloom = snapshot.ComputeRoot(), types.MergeBloom(receipts)
 	header.GasUsed, header.Extra, header.Nonce = b.gasUsed, b.queryDigest.Sum(nil), types.EncodeNonce(b.block.QueryCount)
 	header.UncleHash, header.WithdrawalsHash = types.EmptyUncleHash, &types.EmptyWithdrawalsHash
-	hashers.Wait()
 
 	b.block.Block = types.NewBlockWithHeader(header).WithBody(types.Body{Transactions: b.included, Withdrawals: types.Withdrawals{}})
 	for _, receipt := range receipts {
@@ -126,29 +159,4 @@ func (b *blockBuilder) sealBlock() *derivedBlock {
 		}
 	}
 	return &derivedBlock{Block: b.block, state: snapshot}
-}
-
-// receiptChunkLength is the number of receipts in one unit of parallel work: about 0.5 ms of Bloom filters.
-const receiptChunkLength = 128
-
-// deriveReceiptFields fills the remaining fields of the receipts and logs, except the block hash.
-func (b *blockBuilder) deriveReceiptFields() {
-	positions := make([]types.DeriveReceiptContext, len(b.included))
-	var logIndex uint
-	for index, receipt := range b.block.Receipts {
-		positions[index] = types.DeriveReceiptContext{
-			BlockNumber: b.header.Number.Uint64(), BlockTime: b.header.Time, BaseFee: b.header.BaseFee,
-			GasUsed: receipt.GasUsed, LogIndex: logIndex, Tx: b.included[index], TxIndex: uint(index),
-		}
-		logIndex += uint(len(receipt.Logs))
-	}
-	var workers sync.WaitGroup
-	for chunk := range slices.Chunk(positions, receiptChunkLength) {
-		workers.Go(func() {
-			for _, position := range chunk {
-				b.block.Receipts[position.TxIndex].DeriveFields(b.processor.transactions.signer, position)
-			}
-		})
-	}
-	workers.Wait()
 }

@@ -72,8 +72,10 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 		transition:  transition,
 		machine:     environment.newMachine(ctx, transition.NewOverlay()),
 		queryDigest: sha256.New(),
+		hasher:      startBodyHasher(header, p.transactions.signer, 1+len(payload.Transactions)),
 		block:       &Block{Payload: payload.PayloadHeader},
 	}
+	defer builder.hasher.waitUntilDone()
 	defer builder.machine.releaseResources()
 	if err := builder.applySystemStep(parent.Payload.Pin, payload); err != nil {
 		return nil, err

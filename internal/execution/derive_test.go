@@ -111,6 +111,18 @@ func TestRejectedTransactionHasNoEffect(t *testing.T) {
 	require.Len(t, block.Receipts, 2)
 }
 
+func TestExecutionStopsExaminingAPayloadAtTheSkipLimit(t *testing.T) {
+	const maxExcessSkips = 1024
+	h := newHarness(t)
+	transactions := append(make([][]byte, maxExcessSkips-1), h.SignCall(h.Accounts[0], &counter, nil), nil, nil, h.SignCall(h.Accounts[1], &counter, nil))
+	block := h.ExecuteBlock(nil, transactions...)
+	require.Equal(t, []common.Address{h.Accounts[0].Address}, block.Senders)
+	require.Len(t, block.Skipped, maxExcessSkips+2)
+	require.ErrorIs(t, block.Skipped[maxExcessSkips].Reason, errkind.ErrInvalid)
+	require.ErrorIs(t, block.Skipped[maxExcessSkips+1].Reason, execution.ErrSkipLimitReached)
+	require.Len(t, h.ExecuteBlock(nil, transactions[len(transactions)-1]).Receipts, 1)
+}
+
 func TestDifferingAnswerInRevertedCallChangesOnlyTheDigest(t *testing.T) {
 	h := newHarness(t)
 	pin := h.External.MineBlock(h.External.Genesis)

@@ -2,6 +2,8 @@ package execution
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,96 +16,106 @@ import (
 // ones conflict so often that doing so costs more CPU than it saves time. See journal/parallel-execution.md.
 const minOptimisticGas = 1_000_000
 
-// task is one entry of a payload. Its other fields are set when prepared is closed.
+// task is one decoded entry of a payload.
 type task struct {
-	raw      []byte
-	prepared chan struct{}
-
 	// transaction and message are set unless rejection is.
 	transaction *Transaction
 	message     *core.Message
 	rejection   error
-	// optimistic, if set, is the outcome on the state before the block's first transaction.
-	optimistic *outcome
+	// optimistic is set if the transaction may run ahead of its turn.
+	optimistic *optimisticRun
 }
 
-// scheduler prepares the tasks of one block in order, on worker goroutines, ahead of the single
-// goroutine that applies them. To prepare a task is to recover its sender and, if it is long, to run
-// it optimistically. The schedule only decides which tasks have an optimistic outcome, and that is
-// used only if running the task in its turn would give the same.
+// optimisticRun is a run on the state before the block's first transaction.
+type optimisticRun struct {
+	// isClaimed is set by the worker that starts the run, or by the applying goroutine if it comes first.
+	isClaimed atomic.Bool
+	ctx       context.Context
+	cancel    context.CancelFunc
+	// done is closed once a worker has set result.
+	done   chan struct{}
+	result outcome
+}
+
+// scheduler works ahead of the single goroutine that applies the tasks of one block. Its workers
+// decode all entries, and then run the long transactions optimistically. The schedule only decides
+// which tasks have an optimistic outcome, and that is used only if running the task in its turn would
+// give the same.
 type scheduler struct {
+	environment
 	transactions *TransactionCache
-	tasks        []task
-	claimedCount atomic.Int64
-	// machines has one machine on the forked state for the applying goroutine, then one for each worker.
-	machines []*machine
-	workers  sync.WaitGroup
-	cancel   context.CancelFunc
+	taskCount    int
+	// batches[i] returns DecodeBatchLength tasks, which its first caller decodes.
+	batches []func() []task
+
+	claimedBatchCount, claimedTaskCount atomic.Int64
+	workers                             sync.WaitGroup
+	cancel                              context.CancelFunc
 }
 
-// startScheduler starts a worker for each overlay but the first. The caller must call stopWorkers.
+// startScheduler starts a worker for each overlay. The caller must call stopWorkers.
 func (e environment) startScheduler(ctx context.Context, transactions *TransactionCache, encodings [][]byte, overlays []*state.Overlay) *scheduler {
-	s := &scheduler{transactions: transactions, tasks: make([]task, len(encodings))}
-	for index, raw := range encodings {
-		s.tasks[index] = task{raw: raw, prepared: make(chan struct{})}
-	}
+	s := &scheduler{environment: e, transactions: transactions, taskCount: len(encodings)}
 	ctx, s.cancel = context.WithCancel(ctx)
-	for _, overlay := range overlays {
-		s.machines = append(s.machines, e.newMachine(ctx, overlay))
+	for batch := range slices.Chunk(encodings, DecodeBatchLength) {
+		s.batches = append(s.batches, sync.OnceValue(func() []task { return s.decodeTasks(ctx, batch) }))
 	}
-	for _, machine := range s.machines[1:] {
+	for _, overlay := range overlays {
 		s.workers.Go(func() {
-			for next := s.claimTask(); next != nil; next = s.claimTask() {
-				s.prepareTask(next, machine, true)
-			}
+			claimIndexes(ctx, &s.claimedBatchCount, len(s.batches), func(index int) { s.batches[index]() })
+			claimIndexes(ctx, &s.claimedTaskCount, s.taskCount, func(index int) { s.runOptimistically(s.getTask(index), overlay) })
 		})
 	}
 	return s
 }
 
-// claimTask returns the first unclaimed task, which the caller must prepare, or nil.
-func (s *scheduler) claimTask() *task {
-	if index := int(s.claimedCount.Add(1)) - 1; index < len(s.tasks) {
-		return &s.tasks[index]
+// claimIndexes calls process for each index below count that no other worker has claimed, until ctx ends.
+func claimIndexes(ctx context.Context, claimedCount *atomic.Int64, count int, process func(index int)) {
+	for ctx.Err() == nil {
+		index := int(claimedCount.Add(1)) - 1
+		if index >= count {
+			return
+		}
+		process(index)
 	}
-	return nil
 }
 
-func (s *scheduler) prepareTask(t *task, machine *machine, isAhead bool) {
-	defer close(t.prepared)
-	if t.transaction, t.rejection = s.transactions.Decode(t.raw); t.rejection != nil {
+func (s *scheduler) getTask(index int) *task {
+	return &s.batches[index/DecodeBatchLength]()[index%DecodeBatchLength]
+}
+
+func (s *scheduler) decodeTasks(ctx context.Context, encodings [][]byte) []task {
+	tasks := make([]task, len(encodings))
+	transactions, errs := s.transactions.DecodeBatch(encodings)
+	for index := range tasks {
+		t := &tasks[index]
+		if t.transaction, t.rejection = transactions[index], errs[index]; t.rejection != nil {
+			continue
+		}
+		t.message, t.rejection = core.TransactionToMessage(t.transaction.Transaction, s.transactions.signer, s.header.BaseFee)
+		if t.rejection == nil && t.message.GasLimit >= minOptimisticGas {
+			t.optimistic = &optimisticRun{done: make(chan struct{})}
+			t.optimistic.ctx, t.optimistic.cancel = context.WithCancel(ctx)
+		}
+	}
+	return tasks
+}
+
+func (s *scheduler) runOptimistically(t *task, overlay *state.Overlay) {
+	run := t.optimistic
+	if run == nil || run.isClaimed.Swap(true) {
 		return
 	}
-	t.message, t.rejection = core.TransactionToMessage(t.transaction.Transaction, s.transactions.signer, machine.Context.BaseFee)
-	if isAhead && t.rejection == nil && t.message.GasLimit >= minOptimisticGas {
-		t.optimistic = new(outcome)
-		machine.overlay.AssumeNonce(t.message.From, t.message.Nonce)
-		machine.runTransaction(t.message, t.message.GasLimit, t.optimistic)
-	}
-}
-
-// waitForTask returns the prepared task at index. It prepares tasks itself in place of waiting.
-func (s *scheduler) waitForTask(index int) *task {
-	awaited := &s.tasks[index]
-	for {
-		select {
-		case <-awaited.prepared:
-			return awaited
-		default:
-		}
-		if next := s.claimTask(); next != nil {
-			s.prepareTask(next, s.machines[0], next != awaited)
-		} else {
-			<-awaited.prepared
-		}
-	}
+	// A canceled machine cannot run again, so each run has its own.
+	machine := s.newMachine(run.ctx, overlay)
+	overlay.AssumeNonce(t.message.From, t.message.Nonce)
+	machine.runTransaction(t.message, t.message.GasLimit, &run.result)
+	machine.releaseResources()
+	close(run.done)
+	runtime.Gosched() // The applying goroutine may have been waiting, and is the critical path.
 }
 
 func (s *scheduler) stopWorkers() {
-	s.claimedCount.Store(int64(len(s.tasks)))
 	s.cancel()
 	s.workers.Wait()
-	for _, machine := range s.machines {
-		machine.releaseResources()
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/execution"
 )
 
 const (
@@ -25,11 +27,15 @@ func (p *Pool) newCandidate(raw []byte, head *chainHead) (*entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	return p.checkTransaction(transaction, head)
+}
+
+func (p *Pool) checkTransaction(transaction *execution.Transaction, head *chainHead) (*entry, error) {
 	options := &txpool.ValidationOptions{Config: p.chainConfig, Accept: acceptedTypes, MaxSize: maxTransactionBytes, MinTip: common.Big0}
 	if err := txpool.ValidateTransaction(transaction.Transaction, head.header, p.signer, options); err != nil {
 		return nil, err
 	}
-	return &entry{Transaction: transaction, hash: transaction.Hash(), cost: transaction.Cost(), fingerprint: p.payloads.computeFingerprint(raw)}, nil
+	return &entry{Transaction: transaction, hash: transaction.Hash(), cost: transaction.Cost(), fingerprint: p.payloads.computeFingerprint(transaction.Raw)}, nil
 }
 
 // admitCandidate adds candidate on behalf of origin, or renews the entry that equals it.

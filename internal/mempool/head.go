@@ -118,7 +118,8 @@ func (t *table) applyBlock(block *execution.Block) (submissionCount int) {
 // isTransientSkip reports whether reason depends on where a leader, perhaps a lying one, ordered
 // the transaction.
 func isTransientSkip(reason error) bool {
-	return errors.Is(reason, core.ErrNonceTooHigh) || errors.Is(reason, core.ErrFeeCapTooLow) || errors.Is(reason, core.ErrGasLimitReached)
+	return errors.Is(reason, core.ErrNonceTooHigh) || errors.Is(reason, core.ErrFeeCapTooLow) || errors.Is(reason, core.ErrGasLimitReached) ||
+		errors.Is(reason, execution.ErrSkipLimitReached)
 }
 
 // senderState is a sender's account at the pool's head.

@@ -65,7 +65,13 @@ func indexHistory(b *testing.B, data *dataset.Dataset, network *protocol.Network
 	b.Cleanup(func() { require.NoError(b, index.Close()) })
 	tip := headers.Get(data.HistoryTip.Hash)
 	for height := index.FindConnectedAncestor(tip).Height() + 1; height <= tip.Height(); height++ {
-		block, err := rawblock.Parse(readBlock(height))
+		var (
+			decoded  wire.MsgBlock
+			stripped bytes.Buffer
+		)
+		require.NoError(b, decoded.Deserialize(bytes.NewReader(readBlock(height))))
+		require.NoError(b, decoded.SerializeNoWitness(&stripped))
+		block, err := rawblock.Parse(stripped.Bytes())
 		require.NoError(b, err)
 		require.NoError(b, index.ConnectBlock(outputindex.PrepareBlock(tip.Ancestor(height), block), outputindex.Certified))
 	}

@@ -155,7 +155,7 @@ func (o *Overlay) SetTransientState(address common.Address, slot, value common.H
 // Prepare implements vm.StateDB. The overlay is new or reset, so there is nothing to clear.
 func (o *Overlay) Prepare(_ params.Rules, sender, coinbase common.Address, recipient *common.Address, precompiles []common.Address, accesses types.AccessList) {
 	// No code has run yet: the sender's balance was only compared with the transaction's cost.
-	// Transition.ValidateEffects repeats that comparison.
+	// Transition.ValidateSender repeats that comparison.
 	o.loadField(kindBalance, &sender).isObserved = false
 	o.precompiles = precompiles
 	o.AddAddressToAccessList(sender)

@@ -94,10 +94,17 @@ func (t *Transition) Fork(overlayCount int) []*Overlay {
 	return overlays
 }
 
-// ValidateEffects reports whether a transaction that was accepted in an overlay of Fork would have the
-// same effects now. cost is the balance that the transaction requires of sender. A collision of key
-// hashes can cause a false negative, but nothing causes a false positive.
-func (t *Transition) ValidateEffects(effects *Effects, sender common.Address, cost *big.Int) (bool, error) {
+// ValidateSender reports whether sender now has the given nonce, and a balance of at least cost.
+func (t *Transition) ValidateSender(sender common.Address, nonce uint64, cost *big.Int) (bool, error) {
+	overlay := t.NewOverlay()
+	isValid := overlay.GetNonce(sender) == nonce && overlay.GetBalance(sender).CmpBig(cost) >= 0
+	return isValid, overlay.CheckReads()
+}
+
+// ValidateEffects reports whether a transaction that was accepted in an overlay of Fork, and that passes
+// ValidateSender, would have the same effects now. A collision of key hashes can cause a false negative,
+// but nothing causes a false positive.
+func (t *Transition) ValidateEffects(effects *Effects) (bool, error) {
 	if slices.ContainsFunc(effects.readHashes, t.hasWriteSinceFork) {
 		return false, nil
 	}
@@ -109,12 +116,7 @@ func (t *Transition) ValidateEffects(effects *Effects, sender common.Address, co
 			}
 		}
 	}
-	var balanceKey wordKey
-	balanceKey.setFields(kindBalance, &sender, &common.Hash{})
-	if err := t.reader.readWord(&balanceKey, &current); err != nil {
-		return false, err
-	}
-	return current.Big().Cmp(cost) >= 0, nil
+	return true, nil
 }
 
 func (t *Transition) hasWriteSinceFork(keyHash uint32) bool {

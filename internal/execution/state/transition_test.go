@@ -57,8 +57,11 @@ func TestValidationRejectsOnlyRealConflicts(t *testing.T) {
 		payFee(forked)
 		test.runSecond(forked)
 		effects := extractEffects(forked)
-		isValid, err := transition.ValidateEffects(effects, sender, big.NewInt(cost))
+		isPayable, err := transition.ValidateSender(sender, 1, big.NewInt(cost))
 		require.NoError(t, err)
+		isValid, err := transition.ValidateEffects(effects)
+		require.NoError(t, err)
+		isValid = isValid && isPayable
 		require.Equal(t, test.isValid, isValid, name)
 		if isValid {
 			transition.ApplyEffects(effects)

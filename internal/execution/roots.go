@@ -1,0 +1,72 @@
+package execution
+
+import (
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/trie"
+)
+
+// hashChunkLength is the number of transactions for which the hasher is woken: about 0.5 ms of work.
+const hashChunkLength = 32
+
+// bodyPrefix is the transactions that a block has included so far, and their receipts.
+type bodyPrefix struct {
+	transactions types.Transactions
+	receipts     types.Receipts
+}
+
+// bodyHasher completes the receipts of a block and builds its transaction and receipt tries in
+// another goroutine, while later transactions run.
+type bodyHasher struct {
+	prefixes                     chan bodyPrefix
+	transactionTrie, receiptTrie *types.ListHashStream
+	// waitUntilDone ends the input. It may be called repeatedly.
+	waitUntilDone func()
+}
+
+// startBodyHasher returns a hasher for at most maxCount transactions. The caller must call waitUntilDone.
+func startBodyHasher(header *types.Header, signer types.Signer, maxCount int) *bodyHasher {
+	var worker sync.WaitGroup
+	h := &bodyHasher{
+		prefixes:        make(chan bodyPrefix, maxCount/hashChunkLength+1),
+		transactionTrie: types.NewListHashStream(trie.NewStackTrie(nil)),
+		receiptTrie:     types.NewListHashStream(trie.NewStackTrie(nil)),
+	}
+	h.waitUntilDone = sync.OnceFunc(func() {
+		close(h.prefixes)
+		worker.Wait()
+	})
+	worker.Go(func() { h.hashPrefixes(header, signer) })
+	return h
+}
+
+// hashPrefixes fills every field of the receipts and logs except the block hash.
+func (h *bodyHasher) hashPrefixes(header *types.Header, signer types.Signer) {
+	position := types.DeriveReceiptContext{BlockNumber: header.Number.Uint64(), BlockTime: header.Time, BaseFee: header.BaseFee}
+	for prefix := range h.prefixes {
+		var transactions, receipts types.DerivableList = prefix.transactions, prefix.receipts
+		for ; position.TxIndex < uint(len(prefix.receipts)); position.TxIndex++ {
+			receipt := prefix.receipts[position.TxIndex]
+			position.Tx, position.GasUsed = prefix.transactions[position.TxIndex], receipt.GasUsed
+			receipt.DeriveFields(signer, position)
+			position.LogIndex += uint(len(receipt.Logs))
+			h.transactionTrie.Update(transactions)
+			h.receiptTrie.Update(receipts)
+		}
+	}
+}
+
+// observePrefix is called after each transaction. The receipts belong to h until computeRoots returns.
+func (h *bodyHasher) observePrefix(prefix bodyPrefix) {
+	if len(prefix.receipts)%hashChunkLength == 0 {
+		h.prefixes <- prefix
+	}
+}
+
+func (h *bodyHasher) computeRoots(body bodyPrefix) (transactionRoot, receiptRoot common.Hash) {
+	h.prefixes <- body
+	h.waitUntilDone()
+	return h.transactionTrie.Hash(), h.receiptTrie.Hash()
+}
