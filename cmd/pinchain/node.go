@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/process"
 )
 
 func init() { subcommands = append(subcommands, newNodeCommand()) }
@@ -25,6 +26,7 @@ func newNodeCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
+			process.AddSchedulerHeadroom()
 			return node.Run(command.Context(), config, config.NewLogger(command.ErrOrStderr()))
 		},
 	}

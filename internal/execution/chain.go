@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"sync"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -25,6 +24,7 @@ import (
 	"github.com/pinchain/pinchain/internal/execution/precompile"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/watch"
 )
@@ -94,7 +94,7 @@ func (c Config) countThreads() int {
 	if c.TraceQuery != nil {
 		return 1
 	}
-	return cmp.Or(c.ThreadCount, min(runtime.GOMAXPROCS(0), runtime.NumCPU(), maxDefaultThreads))
+	return cmp.Or(c.ThreadCount, min(process.CountCores(), maxDefaultThreads))
 }
 
 // Chain is the executed chain. Calls of Execute and Close must not overlap; every other method is

@@ -14,7 +14,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +27,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -98,8 +98,8 @@ func New(config Config) *Pool {
 		chainConfig:    chainConfig,
 		signer:         types.LatestSigner(chainConfig),
 		getTime:        config.Now,
-		recoverySlots:  make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
-		admissionSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		recoverySlots:  make(chan struct{}, max(process.CountCores()/2, 1)),
+		admissionSlots: make(chan struct{}, max(process.CountCores()/2, 1)),
 		admissionQueue: semaphore.NewWeighted(maxQueuedAdmissions),
 		retryLimiter:   rate.NewLimiter(retryBytesPerSecond, retryBytesPerSecond),
 		hasUnsent:      make(chan struct{}, 1),

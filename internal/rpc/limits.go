@@ -1,8 +1,9 @@
 package rpc
 
 import (
-	"runtime"
 	"time"
+
+	"github.com/pinchain/pinchain/internal/process"
 )
 
 // Transport limits.
@@ -72,4 +73,4 @@ const (
 
 // countReadWorkers returns the number of lookups, and of scans, that run at once. Together they
 // leave half of the cores to consensus and execution.
-func countReadWorkers() int64 { return int64(max(1, runtime.GOMAXPROCS(0)/4)) }
+func countReadWorkers() int64 { return int64(max(1, process.CountCores()/4)) }

@@ -1,12 +1,12 @@
 package state
 
 import (
-	"runtime"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/execution/state/lthash"
+	"github.com/pinchain/pinchain/internal/process"
 )
 
 // hashChunkWords is the number of words in one unit of parallel hashing: about 0.5 ms.
@@ -42,7 +42,7 @@ type parallelSum struct {
 }
 
 func newParallelSum(initial *lthash.Sum) *parallelSum {
-	return &parallelSum{semaphore: make(chan struct{}, runtime.GOMAXPROCS(0)), total: *initial}
+	return &parallelSum{semaphore: make(chan struct{}, process.CountCores()), total: *initial}
 }
 
 func (s *parallelSum) startUpdate(update func(*lthash.Accumulator)) {

@@ -2,13 +2,13 @@ package outputindex
 
 import (
 	"iter"
-	"runtime"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/process"
 )
 
 // minLookupsPerWorker is the batch size that is worth a goroutine.
@@ -90,7 +90,7 @@ func (r *reader) readRecordsInParallel(ids []external.OutputID) ([]recordstore.R
 
 // readRecordsInto stores the record of each ids[index] in getTarget(index), in parallel.
 func (r *reader) readRecordsInto(ids []external.OutputID, getTarget func(index int) *recordstore.Record) error {
-	chunkSize := max(minLookupsPerWorker, len(ids)/runtime.GOMAXPROCS(0)+1)
+	chunkSize := max(minLookupsPerWorker, len(ids)/process.CountCores()+1)
 	var group errgroup.Group
 	for start := 0; start < len(ids); start += chunkSize {
 		end := min(start+chunkSize, len(ids))
