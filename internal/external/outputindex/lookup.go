@@ -92,16 +92,20 @@ func (l *lookup) storeBaseRecord(index int, versions []recordstore.Version) {
 func (l *lookup) findTransaction(prefix recordstore.TxidPrefix, window *spentWindow) (*recordstore.Record, error) {
 	l.window, l.shadowedVouts, l.found = window, 0, recordstore.Record{}
 	ids := recordstore.NewPrefixRange(prefix[:])
+	// The summary comes first, because the outputs of a large transaction can be in every run.
+	records, err := l.readRecords([]external.OutputID{replaceVout(ids.First, summaryVout)})
+	if err != nil || records[0].HasSummary {
+		return &records[0], err
+	}
 	if l.inspectDeltas(&ids) {
 		if err := l.reader.base.ScanRange(ids, l.visitTransaction); err != nil {
 			return nil, err
 		}
 	}
-	if !l.found.HasSummary {
-		return &l.found, nil
+	if l.found.HasSummary {
+		return &records[0], nil
 	}
-	records, err := l.readRecords([]external.OutputID{replaceVout(ids.First, summaryVout)})
-	return &records[0], err
+	return &l.found, nil
 }
 
 // inspectDeltas, inspectBaseOutput and inspectRecord report whether findTransaction must continue.

@@ -107,7 +107,7 @@ func TestConfirmationsOfALargeTransactionDoNotScanItsOutputs(t *testing.T) {
 		confirmations, err := h.getView(pin).GetConfirmations(payment.TxHash())
 		require.NoError(t, err)
 		require.Equal(t, expected, confirmations, "pin %s", pin.Ref)
-		require.Equal(t, 1, counter.visitedCount, "pin %s", pin.Ref)
+		require.LessOrEqual(t, counter.visitedCount, 1, "pin %s", pin.Ref)
 	}
 }
 

@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"bytes"
 	"math"
 	"runtime/debug"
 
@@ -66,6 +67,10 @@ func (s *shard) scanRange(buffers *readBuffers, ids recordstore.IDRange, visit f
 	scan := scanner{
 		readBuffers: buffers, shard: s, ids: ids, base: cursor{table: s.base},
 		runEntries: s.seekRunEntries(firstKey), lastTag: getTag(lastKey),
+	}
+	if txid := ids.First[:external.OutputIDPrefixBytes]; bytes.HasPrefix(ids.Last[:], txid) {
+		buffers.runEntries = s.appendRunEntries(buffers.runEntries[:0], firstKey, txid, math.MaxUint8)
+		scan.runEntries = buffers.runEntries
 	}
 	scan.base.index, _ = s.baseBuckets.getBounds(firstKey)
 	_, scan.base.end = s.baseBuckets.getBounds(max(firstKey, lastKey))

@@ -38,6 +38,8 @@ func newRunEntry(key shardKey, runIndex, recordIndex int) runEntry {
 	return runEntry(getTag(key))<<40 | runEntry(runIndex)<<33 | runEntry(recordIndex)<<8
 }
 
+func (e runEntry) getRunIndex() int { return int(e >> 33 % maxRunsPerShard) }
+
 func getVoutBit(id *external.OutputID) runEntry { return 1 << (id[len(id)-1] % 8) }
 
 // shard is the immutable content of one key range: a base table, and its part of the later runs.
@@ -47,6 +49,8 @@ type shard struct {
 	// runEntries are in ascending order: by tag, then from the oldest run to the newest.
 	runEntries []runEntry
 	runBuckets bucketDirectory
+	// overflowEntries are like runEntries, with tags from hashOverflowKey. See maxDirectEntries.
+	overflowEntries []runEntry
 	// runs are oldest first. The shards of a group share the array, which keeps it in the CPU cache.
 	runs []*table
 	// recordCount counts the shard's records in base and in runs.
@@ -121,7 +125,7 @@ func (s *shard) addRun(groupRuns []*table) error {
 		s.runBuckets.countKey(truncateToTag(shardKey(entry)))
 	}
 	s.runBuckets.sumCounts()
-	return nil
+	return s.addOverflowEntries()
 }
 
 // truncateToTag returns the key under which runBuckets holds the entries for key.
@@ -146,5 +150,5 @@ func (s *shard) seekRunEntries(key shardKey) []runEntry {
 }
 
 func (s *shard) locateRunRecords(entry runEntry) (run *table, start int) {
-	return s.runs[entry>>33%maxRunsPerShard], int(entry >> 8 % maxRunRecords)
+	return s.runs[entry.getRunIndex()], int(entry >> 8 % maxRunRecords)
 }

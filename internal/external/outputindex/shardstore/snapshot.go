@@ -51,6 +51,7 @@ type readBuffers struct {
 	prefetches prefetchQueue
 	versions   []recordstore.Version
 	cursors    []cursor
+	runEntries []runEntry
 }
 
 var readBufferPool = sync.Pool{New: func() any { return new(readBuffers) }}
@@ -115,16 +116,10 @@ func (p *probe) prefetchBuckets(queue *prefetchQueue) {
 }
 
 func (p *probe) prefetchRunRecords(queue *prefetchQueue, id *external.OutputID) {
-	p.runEntries = p.runEntries[:0]
-	for _, entry := range p.shard.seekRunEntries(p.key) {
-		if getTag(entry) != getTag(p.key) {
-			break
-		}
-		if entry&getVoutBit(id) != 0 {
-			p.runEntries = append(p.runEntries, entry)
-			run, start := p.shard.locateRunRecords(entry)
-			run.prefetchRecords(queue, start, start+prefetchedRunRecords)
-		}
+	p.runEntries = p.shard.appendRunEntries(p.runEntries[:0], p.key, id[:], getVoutBit(id))
+	for _, entry := range p.runEntries {
+		run, start := p.shard.locateRunRecords(entry)
+		run.prefetchRecords(queue, start, start+prefetchedRunRecords)
 	}
 }
 

@@ -194,6 +194,35 @@ func FuzzDecodeManifest(f *testing.F) {
 	})
 }
 
+func TestLookupSkipsRunsThatOnlyShareItsTag(t *testing.T) {
+	const runCount = 40
+	store, random, expected := openStore(t, newConfig()), rand.New(rand.NewPCG(2, 2)), model{}
+	defer store.Close()
+	var previous recordstore.Record
+	for run := range runCount {
+		records := newRecords(random, 20)
+		for _, record := range records {
+			clear(record.ID[:4])
+		}
+		if spent := previous; run > 0 {
+			spent.SpentHeight++
+			records = append(records, &spent)
+		}
+		previous = *records[0]
+		expected.commitRecords(t, store, 0, records)
+	}
+	for id, versions := range expected {
+		actual, err := readOutputs(store.current, id)
+		require.NoError(t, err)
+		require.Equal(t, versions, actual[id])
+		txid := id[:external.OutputIDPrefixBytes]
+		actual, err = scanRange(t, store.current, recordstore.NewPrefixRange(txid))
+		require.NoError(t, err)
+		require.Equal(t, expected.selectRange(recordstore.NewPrefixRange(txid)), actual)
+		require.Less(t, len(store.current.shards[0].appendRunEntries(nil, 0, id[:], getVoutBit(&id))), runCount/4)
+	}
+}
+
 // BenchmarkGroundPrefix measures the worst case of a lookup: a million txids share one bucket, and
 // every run has more of them.
 func BenchmarkGroundPrefix(b *testing.B) {
