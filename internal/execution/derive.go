@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/big"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
@@ -12,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/execution/precompile"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/external"
@@ -52,6 +54,14 @@ func newHeader(network *protocol.Network, payload *protocol.SealedPayload) *type
 type derivedBlock struct {
 	*Block
 	state *state.Snapshot
+
+	encodeOnce sync.Once
+	encoding   chainstore.EncodedBlock
+}
+
+func (b *derivedBlock) getEncoding() chainstore.EncodedBlock {
+	b.encodeOnce.Do(func() { b.encoding = chainstore.EncodeBlock(b.Block) })
+	return b.encoding
 }
 
 // deriveBlock executes payload on parent, and stores nothing. Every error is a local failure or that

@@ -138,7 +138,7 @@ func (s *stores) recoverHead(lastHeight protocol.Height) (*derivedBlock, error) 
 
 // appendBlock stores a finalized block and its state, and starts a sync if one is due.
 func (s *stores) appendBlock(block *derivedBlock) error {
-	if err := s.blocks.AppendBlock(block.Block); err != nil {
+	if err := s.blocks.AppendEncodedBlock(block.getEncoding()); err != nil {
 		return err
 	}
 	if err := s.states.FinalizeSnapshot(block.state); err != nil {

@@ -66,9 +66,12 @@ func (s *speculator) startSpeculation(payload *protocol.SealedPayload) {
 	s.byPayloadHash[payload.Hash] = started
 	parent := s.byPayloadHash[payload.ParentHash]
 	s.running.Go(func() {
-		defer close(started.done)
 		defer cancel()
 		started.block, started.err = s.runSpeculation(ctx, parent, payload)
+		close(started.done)
+		if started.err == nil {
+			started.block.getEncoding() // so that it does not delay the checkpoint vote
+		}
 	})
 }
 

@@ -6,8 +6,10 @@
 package chainstore
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -76,8 +78,31 @@ func Open(config Config) (*Store, error) {
 }
 
 // AppendBlock stores the child of the last block.
-func (s *Store) AppendBlock(block *Block) error {
-	return s.useBatch([]*Block{block}, setEntry, commitUnsynced)
+func (s *Store) AppendBlock(block *Block) error { return s.AppendEncodedBlock(EncodeBlock(block)) }
+
+// EncodedBlock is the stored form of a block and its index entries.
+type EncodedBlock struct{ entries []entry }
+
+// EncodeBlock does the part of AppendBlock that can precede the block's finalization.
+func EncodeBlock(block *Block) EncodedBlock {
+	entries := encodeBlock(block)
+	// A memtable inserts ascending keys faster.
+	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
+	return EncodedBlock{entries}
+}
+
+// AppendEncodedBlock stores the child of the last block.
+func (s *Store) AppendEncodedBlock(block EncodedBlock) error {
+	return s.useDatabase(func(database *pebble.DB) error {
+		batch := database.NewBatch()
+		defer batch.Close()
+		for _, added := range block.entries {
+			if err := setEntry(batch, added); err != nil {
+				return err
+			}
+		}
+		return commitUnsynced(batch)
+	})
 }
 
 // RemoveLastBlock deletes the block at height, which must be the last.
