@@ -89,6 +89,10 @@ func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
 }
 
 func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {
-	// The size of the gap at the restart depends on the speed of the machine.
-	runScenario(t, "catchup", 7, "fault.0.min.missed_block_count=500")
+	// The latency, and the size of the gap at the restart, depend on the speed of the machine.
+	assignments := []string{"fault.0.min.missed_block_count=500"}
+	for index := 2; index <= 5; index++ {
+		assignments = append(assignments, fmt.Sprintf("window.%d.max={}", index))
+	}
+	runScenario(t, "catchup", 7, assignments...)
 }

@@ -17,14 +17,17 @@ import (
 	"github.com/pinchain/pinchain/internal/powsim/mining"
 )
 
+func newOutput(value int64, hashByte byte) *wire.TxOut {
+	return wire.NewTxOut(value, append([]byte{txscript.OP_0, txscript.OP_DATA_32}, bytes.Repeat([]byte{hashByte}, 32)...))
+}
+
 // buildBlock returns a coinbase and transactionCount transactions with 2 inputs and 2 outputs.
 func buildBlock(transactionCount int) *wire.MsgBlock {
 	chain := externaltest.NewChain(1)
 	block := chain.MineBlock(chain.Genesis).Copy()
 	for index := range uint32(transactionCount) {
 		inputs := []wire.OutPoint{{Index: 2 * index}, {Index: 2*index + 1}}
-		block.Transactions = append(block.Transactions,
-			externaltest.NewTransaction(inputs, wire.NewTxOut(1, make([]byte, 34)), wire.NewTxOut(2, bytes.Repeat([]byte{byte(index % 4)}, 34))))
+		block.Transactions = append(block.Transactions, externaltest.NewTransaction(inputs, newOutput(1, 0), newOutput(2, byte(index%4))))
 	}
 	return block
 }

@@ -1,0 +1,69 @@
+# Catching up by replay
+
+All measurements are from a shared 32-core EPYC VM at a load average of 15 to 55, with the files in RAM, and from one run unless stated.
+None is at the full size, and none includes a real disk.
+
+## Problem
+
+A validator that missed 20,000 full external blocks must vote within seconds, and rebuild its index within 10 minutes, with a goal of 3, on
+4 cores and 1 Gbit/s. Its durable disk has 8 GiB, and the bodies are 14 GB.
+
+## Roofline
+
+Computed for 20,000 blocks of 0.71 MB on 40 million outputs, and 2 million local transactions.
+
+| Resource | Work | Time |
+|---|---|---|
+| Link | 14.2 GB of bodies | 114 s |
+| Disk | The bodies, and 2.7 MB of index for each block ([measured there](output-index-shards.md)): 68 GB | 136 s at 500 MB/s, 340 s at 200 MB/s |
+| CPU, index | 18 to 24 ms a block at 4 million outputs; more at 40 million | At least 90 to 120 s on 4 cores |
+| CPU, execution | About 0.3 ms a transaction with 34 queries | 150 s on 4 cores |
+
+New transactions take one of the four cores meanwhile, so the two CPU rows add up to about 6 minutes. The index cannot finish first: every
+local block needs the view at its own pin, so nothing above execution can be pruned. The goal of 3 minutes is therefore out of reach
+with this backlog. The 120 million transactions of a real 11-hour absence would take over 3 hours.
+
+A [snapshot](snapshots.md) takes about a minute. At mission load, each second of absence costs a third of a second of replay, so the snapshot
+wins after about 3 minutes, or 90 external blocks. On an idle local chain it wins after 4,600 to 10,000.
+
+## Changes
+
+`BenchmarkSync` in `internal/external/observer` synced 4 million outputs and then 2,000 full blocks from three simulator nodes, on 4 cores.
+
+| Program | Full blocks a second | CPU for a block | Validates |
+|---|---|---|---|
+| btcd v0.26.2, 2 GiB cache, one peer; its first 300 of these blocks | 4.3 | Not measured | Everything: also scripts, witnesses and lock times |
+| Observer, before | 71 | 47 ms | Work, Merkle root, structure, inputs, maturity, values, BIP 30 and 34 |
+| Observer, after (load average 50, and 19) | 149, 197 | 24, 18 ms | The same |
+
+The comparison with btcd is not like for like: it runs a script for each of 8,000 inputs, though these have no signatures.
+
+| Change | Effect |
+|---|---|
+| Scan a block in place | Parse, Merkle root and structure: 9.2 to 10.1 ms and 52,000 allocations became 3.8 to 4.2 ms and 7. The expected factor of 6 was for parsing and txids alone. |
+| Parse once | The cache held 16 blocks, but downloads run 256 ahead, so the indexer read and parsed each body again. Not measured by itself. |
+| Prepare deltas in parallel | Script hashes, sorting and spends within the block left the indexer's goroutine. Not measured by itself. |
+| Index at most 1,024 blocks above execution | No speed. Without it all 14 GB of bodies would wait for execution. |
+| One body request at a time until a peer's headers are complete | Voting needs headers, whose replies queued behind bodies. Not measured by itself. |
+
+The profile is now flat: system calls 13%, SHA-256 12%, sorting 11%, and lookups 15%.
+
+## Voting
+
+After missing 17,105 small blocks, a validator's vote was in another's finalization after 1.7 s, and its own block after 2.6 s. After 705 full
+blocks at 2,000 transactions a second on 4 threads, these took 2.4 and 2.6 s, and it answered after 11.3 s.
+
+## What failed
+
+- **Branches stalled each other.** A catch-up has a certified, an attested and an announced branch, each with its own requests on one connection.
+  On a slow link, one waited behind the other's bodies, counted that as a stall, and requested again: 29 MB were sent for a gap of about 20 MB.
+  A delivery of an earlier request now counts as progress, and a later run with 7 validators sent 23 MB to each.
+- **An empty disk voted only after its snapshot**, after 9 to 12 s. Consensus waited for the observer's tip to move, and a snapshot suspends indexing.
+- **A gap cannot be mined at any speed.** The pin moves at most 32 blocks in a local block, so a network follows at most 160 a second. The gap
+  fault now waits for the pin.
+
+## The simulator
+
+20,000 full blocks took 48 GB, because each of three nodes kept a copy. They now share one copy, without the bytes that follow from the rest:
+2,000 blocks take 713 MiB. Transactions are written and stripped of witnesses as bytes, which made the build of 4 million outputs take 5.4 s
+of CPU instead of 10.8 s, with the same tip hash. It mined 2,000 full blocks in 50 s, 80 times faster than real time.
