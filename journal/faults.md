@@ -27,7 +27,7 @@ Each kind has counts that are read from the validators, the simulator or the pro
 - A 30-block reorg showed 2 events. It removed a branch that an earlier reorg had removed and restored, and events were matched by block hash.
   The count is now a difference over time.
 
-The first scenarios required that no transaction is refused. That contradicts the design: after all validators are killed, each must answer "syncing" until it is
+The first scenarios required that no transaction is refused. That contradicts the protocol: after all validators are killed, each must answer "syncing" until it is
 current. Clients now retry, and every transaction must get its receipt.
 
 ## Runs on CometBFT, Pebble and go-ethereum's state

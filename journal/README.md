@@ -1,0 +1,17 @@
+# Journal
+
+One entry for each key design decision: the problem, the options with their numbers, what failed, and the choice.
+An entry describes the code and the measurements of its time. [The manual](../README.md#documentation) describes the present.
+
+| Area | Entries |
+|---|---|
+| Reference for comparisons | [The baseline](baseline.md) |
+| Protocol | [The pin rule](pin-rule.md), [pin lag and anchoring](lag-and-anchoring.md) |
+| Consensus | [Choice of the engine](consensus-engine.md), [Simplex](simplex.md) |
+| Transaction path | [Mempool and mesh](mempool.md), [overload](overload.md), [from certificate to receipt](receipt-path.md) |
+| Output index | [On Pebble](output-index.md) (replaced), [on sorted shards](output-index-shards.md) |
+| Execution | [On go-ethereum's state](execution.md) (replaced), [flat state](flat-state.md), [state commitment](state-commitment.md), [parallel execution](parallel-execution.md) |
+| Recovery | [Disk faults](disk-faults.md), [snapshots](snapshots.md) |
+| Dolmen Lend | [The contract](dolmen-lend.md), [custodian and verifier](custodian-and-verifier.md) |
+| Operations | [Setup and monitoring](operations.md) |
+| Testing | [Simulator](simulator.md), [benchmark](benchmark.md), [promise checker](promise-checker.md), [fault injection](faults.md), [lying validators](lying-validators.md) |
