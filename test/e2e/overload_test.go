@@ -20,6 +20,7 @@ func TestOverloadIsRefusedExplicitlyAndEveryTransactionIsAnswered(t *testing.T) 
 		"--set", "duration=20s", "--set", "drain=3m", "--set", `window=[{name="all"}]`)
 	result := readReport(t, reportPath)
 	require.Equal(t, result.Windows[0].RefusedCount, result.Windows[0].FailedCount, "every transaction without a receipt was refused")
+	require.Equal(t, result.Windows[0].AbandonedCount, result.Windows[0].UnansweredCount, "every transaction that was not abandoned has a receipt")
 	messages := slices.Collect(maps.Keys(result.ErrorCounts))
 	require.Contains(t, strings.Join(messages, "\n"), "transaction pool is overloaded")
 }

@@ -47,7 +47,11 @@ type Sample struct {
 	Outcome   Outcome
 	// IsRefused means that a validator refused a transaction as invalid or for overload, or that
 	// neither its entry validator nor a second one was current. It may still get a receipt later.
-	IsRefused    bool
+	IsRefused bool
+	// IsRejected means that a refusal had another cause than a syncing validator.
+	IsRejected bool
+	// IsAbandoned means that the client stopped resending a transaction that no validator accepted.
+	IsAbandoned  bool
 	AttemptCount uint32
 	// ScheduledAt is the arrival time, SentAt the start of the first attempt, and AnsweredAt the end
 	// of the receipt's verification.

@@ -61,15 +61,17 @@ func (g *generator) obtainReceipt(ctx context.Context, r *request, transaction *
 		case err == nil || ctx.Err() != nil:
 			return receipt
 		case client.IsOverloaded(err):
-			sample.IsRefused = true
+			sample.IsRejected = true
 		case client.IsSyncing(err):
 			sample.IsRefused = sample.IsRefused || !mayBeAccepted && sample.AttemptCount > 1
 		default:
-			sample.IsRefused = sample.IsRefused || !client.IsRetryable(err) && !errors.Is(err, errNotConnected)
+			sample.IsRejected = sample.IsRejected || !client.IsRetryable(err) && !errors.Is(err, errNotConnected)
 			mayBeAccepted = true
 		}
+		sample.IsRefused = sample.IsRefused || sample.IsRejected
 		isAbandonable := sample.IsRefused && !mayBeAccepted && !clients.RetryRefused
 		if r.operation == Invalid || isAbandonable && g.nonces.releaseNonce(r.sender, transaction.Nonce()) {
+			sample.IsAbandoned = true
 			return nil
 		}
 		if errors.Is(err, context.DeadlineExceeded) {

@@ -79,6 +79,8 @@ type Outcomes struct {
 	UnansweredCount int `json:"unanswered_count"`
 	UnsentCount     int `json:"unsent_count"`
 	RefusedCount    int `json:"refused_count"`
+	RejectedCount   int `json:"rejected_count"`
+	AbandonedCount  int `json:"abandoned_count"`
 	RetriedCount    int `json:"retried_count"`
 	// FailedCount counts the requests with infinite latency.
 	FailedCount int `json:"failed_count"`
@@ -97,6 +99,12 @@ func (o *Outcomes) addSample(sample *load.Sample) {
 	}
 	if sample.IsRefused {
 		o.RefusedCount++
+	}
+	if sample.IsRejected {
+		o.RejectedCount++
+	}
+	if sample.IsAbandoned {
+		o.AbandonedCount++
 	}
 	if computeLatency(sample) == infinity {
 		o.FailedCount++
