@@ -18,7 +18,8 @@ const (
 	CodeReceiptTimeout = 4
 	// CodeNotReady replaces CodeSyncing in eth_sendRawTransactionSync (EIP-7966).
 	CodeNotReady = 5
-	// CodeSyncing means that the node is catching up, cut off or stopping.
+	// CodeSyncing means that the node is catching up, cut off or stopping, or refuses a new
+	// transaction because it is late (NodeStatus.Late).
 	CodeSyncing = -32002
 	// CodeOverloaded means that a queue of the node is full.
 	CodeOverloaded = -32005
@@ -44,6 +45,8 @@ type NodeStatus struct {
 	// Syncing means that the node refuses reads, and that the values below may be old.
 	Syncing bool       `json:"syncing"`
 	Sync    SyncStatus `json:"sync"`
+	// Late means that the node executes blocks after most validators, and refuses new transactions.
+	Late bool `json:"late"`
 	// CertifiedHeight is the height of the latest block: the highest with a checkpoint certificate.
 	// It is 0 between a start of the node and its first certificate.
 	CertifiedHeight uint64      `json:"certifiedHeight"`

@@ -79,12 +79,14 @@ type Tracker struct {
 	// before a restart, and its peers may vote for lower ones again after theirs.
 	startHeight protocol.Height
 
-	// certifier belongs to the goroutine of Run.
+	// certifier and lateness belong to the goroutine of Run. A follower has no lateness.
 	certifier *Certifier
+	lateness  *latenessDetector
 
 	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
 	latestOwnVote              atomic.Pointer[[]byte]
 	networkHeight              atomic.Uint64
+	isLate                     atomic.Bool
 	// signedHeights has the height of each validator's latest vote, which need not be verified.
 	signedHeights []atomic.Uint64
 	// currentUntil is when the certified block stops counting as the latest; nil if it does not.
@@ -149,6 +151,9 @@ func (t *Tracker) isCurrent() bool {
 	return deadline != nil && t.config.Now().Before(*deadline)
 }
 
+// IsLate reports whether this node is current, but persistently executes blocks after most validators.
+func (t *Tracker) IsLate() bool { return t.isLate.Load() }
+
 // GetSignedHeight returns the height of the latest vote that validator sent, or 0.
 func (t *Tracker) GetSignedHeight(validator quorum.ValidatorIndex) protocol.Height {
 	return protocol.Height(t.signedHeights[validator].Load())
@@ -162,6 +167,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	if t.config.Signer == nil {
 		return t.followCertificates(ctx)
 	}
+	t.lateness = newLatenessDetector(t.config.Signer.Index(), t.config.Network.ValidatorSet.Size())
 	height, executed := t.config.WatchExecuted()
 	err := t.voteForBlocks(max(height, 1), height)
 	for err == nil {
@@ -227,6 +233,11 @@ func (t *Tracker) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 	if !t.isWithinLag(maxCurrentLagBlocks) {
 		t.currentUntil.Store(nil)
 	}
+	if !t.isCurrent() {
+		t.lateness.discardSamples() // The lag during catch-up does not predict the lag after it.
+	}
+	t.lateness.recordVote(signer, vote.Checkpoint.Height, t.config.Now())
+	t.isLate.Store(t.lateness.isLate)
 	return t.publishCertificates()
 }
 

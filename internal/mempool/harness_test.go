@@ -38,6 +38,7 @@ func newTestNode(t *testing.T, edits ...func(*protocol.Genesis)) *testNode {
 func (n *testNode) newPool(self int, mesh *p2p.Mesh, listNextLeaders func(int) []quorum.ValidatorIndex) *Pool {
 	return New(Config{
 		Network: n.Network, Self: quorum.ValidatorIndex(self), Mesh: mesh, Chain: n.Chain,
+		IsLate:       func() bool { return false },
 		Transactions: n.Config.Transactions, NextLeaders: listNextLeaders, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
 	})
 }

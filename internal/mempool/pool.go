@@ -57,6 +57,8 @@ type Config struct {
 	Transactions *execution.TransactionCache
 	// NextLeaders is consensus.Engine.NextLeaders. It is called only from Run.
 	NextLeaders func(count int) []quorum.ValidatorIndex
+	// IsLate is checkpoint.Tracker.IsLate. A late node refuses new submissions.
+	IsLate func() bool
 	// Now is a monotonic clock.
 	Now    func() time.Time
 	Logger *slog.Logger

@@ -90,6 +90,19 @@ func TestUnexecutedGasStopsLeadersAndCongestedEntryNodesUntilItDrains(t *testing
 	require.Equal(t, [][]byte{pooled, refused}, node.pool.SelectTransactions(backlog[3]))
 }
 
+func TestLateNodeRefusesOnlyNewSubmissions(t *testing.T) {
+	node := newTestNode(t)
+	executed, pooled, refused := node.signTransfer(1, 0), node.signTransfer(2, 0), node.signTransfer(3, 0)
+	node.ExecuteBlock(nil, executed)
+	node.submitTransaction(pooled)
+	node.pool.config.IsLate = func() bool { return true }
+	node.requireRefusal(refused, errLate)
+	node.submitTransaction(pooled)
+	node.submitTransaction(executed)
+	node.pool.payloads.isExecutionFarBehind.Store(true)
+	node.requireRefusal(refused, errLate)
+}
+
 func TestLongBacklogIsBoundedAndCountsAsOverload(t *testing.T) {
 	node := newTestNode(t)
 	first := node.finalizeChild(node.GetHeadPayload())

@@ -9,11 +9,15 @@ import (
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/gaps"
 )
 
-var errExecutionBehind = fmt.Errorf("%w: execution is behind ordering", ErrOverloaded)
+var (
+	errExecutionBehind = fmt.Errorf("%w: execution is behind ordering", ErrOverloaded)
+	errLate            = errkind.Unavailablef("this node executes blocks later than most validators: submit to another one")
+)
 
 // Submission reports the outcome of a transaction that this validator accepted from a client.
 type Submission struct {
@@ -57,18 +61,19 @@ func (p *Pool) Submit(raw []byte) (common.Hash, error) {
 
 // SubmitTracked validates and retains the signed transaction raw, and forwards it until it leaves
 // the pool. It also succeeds for a transaction that is already pooled or executed. A refusal wraps
-// ErrOverloaded or one of go-ethereum's error values.
+// ErrOverloaded, errkind.ErrUnavailable or one of go-ethereum's error values.
 func (p *Pool) SubmitTracked(raw []byte) (*Submission, error) {
 	if len(raw) > maxTransactionBytes {
 		return nil, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
 	}
 	submission, err := p.admitSubmission(raw)
-	if !errors.Is(err, core.ErrNonceTooLow) && !errors.Is(err, ErrOverloaded) {
+	isRetryable := errors.Is(err, ErrOverloaded) || errors.Is(err, errLate)
+	if !errors.Is(err, core.ErrNonceTooLow) && !isRetryable {
 		return submission, err
 	}
 	submission = newSubmission(crypto.Keccak256Hash(raw))
 	switch _, isExecuted, lookupErr := p.config.Chain.GetTransactionLocation(submission.hash); {
-	case errors.Is(lookupErr, gaps.ErrMissing) && errors.Is(err, ErrOverloaded):
+	case errors.Is(lookupErr, gaps.ErrMissing) && isRetryable:
 		return nil, err
 	case lookupErr != nil:
 		return nil, lookupErr
@@ -115,7 +120,9 @@ func (p *Pool) admitSubmission(raw []byte) (submission *Submission, err error) {
 // causes that too.
 func (p *Pool) checkLoad(raw []byte) error {
 	err := p.congestion.checkOpen()
-	if p.payloads.isExecutionFarBehind.Load() || (p.payloads.isExecutionBehind.Load() && p.congestion.isLimited.Load()) {
+	if p.config.IsLate() {
+		err = errLate
+	} else if p.payloads.isExecutionFarBehind.Load() || (p.payloads.isExecutionBehind.Load() && p.congestion.isLimited.Load()) {
 		err = errExecutionBehind
 	}
 	if err != nil && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) != nil {

@@ -54,6 +54,7 @@ type testNode struct {
 
 	finalized watch.Value[*protocol.SealedPayload]
 	certified watch.Value[protocol.CertifiedCheckpoint]
+	isLate    watch.Value[bool]
 	// These errors, if set, are the results of CheckCurrent, FindCertificate and GetView.
 	currentError, certificateError, viewError watch.Value[error]
 }
@@ -61,6 +62,8 @@ type testNode struct {
 func (n *testNode) Certified() *watch.Value[protocol.CertifiedCheckpoint] { return &n.certified }
 
 func (n *testNode) CheckCurrent() error { return n.currentError.Load() }
+
+func (n *testNode) IsLate() bool { return n.isLate.Load() }
 
 // FindCertificate holds only the last certificate, so proofs of earlier blocks need header chains.
 func (n *testNode) FindCertificate(protocol.Height) (protocol.CertifiedCheckpoint, error) {
@@ -85,6 +88,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	mesh := p2ptest.NewCluster(t, node.Fixture).Meshes[1]
 	node.pool = mempool.New(mempool.Config{
 		Network: node.Network, Self: 1, Mesh: mesh, Chain: node.Chain, Transactions: node.Config.Transactions, Logger: logger,
+		IsLate:      node.IsLate,
 		NextLeaders: func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
 		Now:         sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
 	})

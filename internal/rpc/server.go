@@ -44,6 +44,7 @@ type Checkpoints interface {
 	Certified() *watch.Value[protocol.CertifiedCheckpoint]
 	FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error)
 	CheckCurrent() error
+	IsLate() bool
 }
 
 // Observer is the part of observer.Observer that the server needs.

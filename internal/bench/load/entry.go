@@ -59,7 +59,7 @@ func (e *entry) maintainAvailability(ctx context.Context, verifier *client.Verif
 	}
 }
 
-func (e *entry) probeStatus(ctx context.Context, verifier *client.Verifier) (isCurrent bool) {
+func (e *entry) probeStatus(ctx context.Context, verifier *client.Verifier) (isReady bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	for index := range e.connections {
@@ -71,7 +71,7 @@ func (e *entry) probeStatus(ctx context.Context, verifier *client.Verifier) (isC
 			}
 			connection.Store(dialed)
 		}
-		if status, err := connection.Load().GetStatus(ctx); err != nil || status.Syncing {
+		if status, err := connection.Load().GetStatus(ctx); err != nil || status.Syncing || status.Late {
 			return false
 		}
 	}
