@@ -132,6 +132,27 @@ func TestRestartedNodeIsNotCurrentUntilANewBlockIsCertified(t *testing.T) {
 	}
 }
 
+func TestNodeIsCurrentFromCatchUpUntilItLagsFarBehind(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	cluster.Start()
+	lagging := validators[3]
+	requireCurrent := func(height, lag protocol.Height, expected bool) {
+		t.Helper()
+		for _, v := range validators[:3] {
+			v.executed.Store(height + lag)
+		}
+		require.Eventually(t, func() bool { return lagging.GetNetworkHeight() == height+lag }, time.Minute, time.Millisecond)
+		lagging.executed.Store(height)
+		waitForHeight(t, lagging.QuorumCertified(), height)
+		require.Equal(t, expected, lagging.CheckCurrent() == nil, "height %d, lag %d", height, lag)
+	}
+	requireCurrent(1, 0, true)
+	requireCurrent(2, maxCurrentLagBlocks-1, true)
+	requireCurrent(3, maxCurrentLagBlocks+1, false)
+	requireCurrent(20, caughtUpLagBlocks+1, false)
+	requireCurrent(21, caughtUpLagBlocks, true)
+}
+
 func TestDivergentNodeStops(t *testing.T) {
 	_, cluster, validators := startValidators(t)
 	cluster.Start()

@@ -66,6 +66,17 @@ func TestGapBetweenBlocksIsNotCongestion(t *testing.T) {
 	require.False(t, node.pool.congestion.isLimited.Load())
 }
 
+func TestHotSenderBehindCensoringLeadersIsNotCongestion(t *testing.T) {
+	const countPerBlock = 64
+	node := newTestNode(t)
+	for blockIndex := range uint64(4 * time.Second / blockInterval) {
+		node.submitNonces(0, blockIndex*countPerBlock, countPerBlock)
+		node.advanceTime(blockInterval)
+		node.commitPayload(node.NewPayload(node.GetHeadPayload(), nil).Seal())
+	}
+	require.False(t, node.pool.congestion.isLimited.Load())
+}
+
 func TestTransactionsBehindANonceGapAreNotCongestion(t *testing.T) {
 	node := newTestNode(t)
 	node.submitNonces(0, 1, 2*minBacklogLimit)

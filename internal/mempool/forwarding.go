@@ -63,7 +63,7 @@ func (p *Pool) retrySubmissions() error {
 func (p *Pool) takeOverdue() (transactions [][]byte, senders []common.Address) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.payloads.isExecutionBehind.Load() {
+	if p.isExecutionOverloaded() {
 		return nil, nil // Leaders would not order them now.
 	}
 	now, height := p.getTime(), p.payloads.proposedHeight

@@ -79,7 +79,6 @@ func TestUnexecutedGasStopsLeadersAndCongestedEntryNodesUntilItDrains(t *testing
 		backlog = append(backlog, node.finalizeChild(backlog[nonce], node.signTransfer(0, nonce, setMaxGas)))
 	}
 	require.Empty(t, node.pool.SelectTransactions(backlog[3]))
-	node.submitTransaction(node.signTransfer(2, 2))
 	node.pool.congestion.isLimited.Store(true)
 	node.requireRefusal(refused, errExecutionBehind)
 	node.submitTransaction(pooled)
@@ -101,6 +100,21 @@ func TestLateNodeRefusesOnlyNewSubmissions(t *testing.T) {
 	node.submitTransaction(executed)
 	node.pool.payloads.isExecutionFarBehind.Store(true)
 	node.requireRefusal(refused, errLate)
+}
+
+func TestShortExecutionLagStopsNeitherAdmissionNorRetries(t *testing.T) {
+	node := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.Gas = params.MaxTxGas })
+	tip := node.GetHeadPayload()
+	for nonce := range uint64(3) {
+		tip = node.finalizeChild(tip, node.signTransfer(0, nonce, setMaxGas))
+	}
+	require.True(t, node.pool.payloads.isExecutionBehind.Load())
+	raw := node.signTransfer(1, 0)
+	node.submitTransaction(raw)
+	require.Equal(t, [][]byte{raw}, node.pool.takeUnsent())
+	node.now = node.now.Add(retryTimeout)
+	overdue, _ := node.pool.takeOverdue()
+	require.Equal(t, [][]byte{raw}, overdue)
 }
 
 func TestLongBacklogIsBoundedAndCountsAsOverload(t *testing.T) {

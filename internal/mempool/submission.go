@@ -116,19 +116,24 @@ func (p *Pool) admitSubmission(raw []byte) (submission *Submission, err error) {
 }
 
 // checkLoad refuses a new transaction before it is decoded, so that overload takes little CPU time
-// from execution. A short execution lag is not overload by itself: one faulty leader's payload
-// causes that too.
+// from execution.
 func (p *Pool) checkLoad(raw []byte) error {
 	err := p.congestion.checkOpen()
 	if p.config.IsLate() {
 		err = errLate
-	} else if p.payloads.isExecutionFarBehind.Load() || (p.payloads.isExecutionBehind.Load() && p.congestion.isLimited.Load()) {
+	} else if p.isExecutionOverloaded() {
 		err = errExecutionBehind
 	}
 	if err != nil && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) != nil {
 		return nil
 	}
 	return err
+}
+
+// isExecutionOverloaded ignores a short execution lag without congestion, which a faulty leader's
+// payload or a briefly slow machine also causes. It needs no mutex.
+func (p *Pool) isExecutionOverloaded() bool {
+	return p.payloads.isExecutionFarBehind.Load() || (p.payloads.isExecutionBehind.Load() && p.congestion.isLimited.Load())
 }
 
 func (p *Pool) trackSubmission(entry *entry) *Submission {
