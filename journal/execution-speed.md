@@ -26,6 +26,10 @@ Eight signatures in the lanes of AVX-512 IFMA take 12 to 15 µs each, against 45
 at an entry validator, gain nothing. Validators with and without it must agree, so the formulas are complete, the fast path never rejects, and each result
 is checked against the curve equation in other arithmetic. A table for the generator and an AVX2 version were not built.
 
+**It is not in the node.** It is our own curve arithmetic in C, it decides who signed a transaction, and only some processors run it, so one wrong carry would
+split the validators by hardware. It saves 23 ms of CPU and 7 ms of wall time in a mission block, which does not pay for that risk. The code is in
+`experiments/ecrecover`. The "all changes" rows above include it; the node's figures are the first of each pair in the batch recovery row.
+
 ## The interpreter
 A mission block ran 6.3 million EVM instructions: 53 for each deposit, about 330 for each position, and 1.6 million in the benchmark's own QueryProbe.
 Unrolling the two loops cut an audited deposit from 3,087 to 2,999 gas. QueryProbe also uses the library's new `getOutput`, so part of that row's gain is in

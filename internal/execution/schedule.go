@@ -45,7 +45,7 @@ type scheduler struct {
 	environment
 	transactions *TransactionCache
 	taskCount    int
-	// batches[i] returns DecodeBatchLength tasks, which its first caller decodes.
+	// batches[i] returns decodeBatchLength tasks, which its first caller decodes.
 	batches []func() []task
 
 	claimedBatchCount, claimedTaskCount atomic.Int64
@@ -53,11 +53,14 @@ type scheduler struct {
 	cancel                              context.CancelFunc
 }
 
+// decodeBatchLength is the number of payload entries that a worker claims at once for decoding.
+const decodeBatchLength = 8
+
 // startScheduler starts a worker for each overlay. The caller must call stopWorkers.
 func (e environment) startScheduler(ctx context.Context, transactions *TransactionCache, encodings [][]byte, overlays []*state.Overlay) *scheduler {
 	s := &scheduler{environment: e, transactions: transactions, taskCount: len(encodings)}
 	ctx, s.cancel = context.WithCancel(ctx)
-	for batch := range slices.Chunk(encodings, DecodeBatchLength) {
+	for batch := range slices.Chunk(encodings, decodeBatchLength) {
 		s.batches = append(s.batches, sync.OnceValue(func() []task { return s.decodeTasks(ctx, batch) }))
 	}
 	for _, overlay := range overlays {
@@ -81,15 +84,14 @@ func claimIndexes(ctx context.Context, claimedCount *atomic.Int64, count int, pr
 }
 
 func (s *scheduler) getTask(index int) *task {
-	return &s.batches[index/DecodeBatchLength]()[index%DecodeBatchLength]
+	return &s.batches[index/decodeBatchLength]()[index%decodeBatchLength]
 }
 
 func (s *scheduler) decodeTasks(ctx context.Context, encodings [][]byte) []task {
 	tasks := make([]task, len(encodings))
-	transactions, errs := s.transactions.DecodeBatch(encodings)
 	for index := range tasks {
 		t := &tasks[index]
-		if t.transaction, t.rejection = transactions[index], errs[index]; t.rejection != nil {
+		if t.transaction, t.rejection = s.transactions.Decode(encodings[index]); t.rejection != nil {
 			continue
 		}
 		t.message, t.rejection = core.TransactionToMessage(t.transaction.Transaction, s.transactions.signer, s.header.BaseFee)

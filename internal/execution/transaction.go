@@ -10,15 +10,11 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/execution/ecrecover"
 	"github.com/pinchain/pinchain/internal/execution/system"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 const (
-	// DecodeBatchLength is the least length at which DecodeBatch reaches its full speed.
-	DecodeBatchLength = ecrecover.LaneCount
-
 	// transactionCacheBytes holds about 50,000 transactions of 200 bytes: 15 s at 3,000 tx/s.
 	transactionCacheBytes = 64 << 20
 	// transactionOverheadBytes estimates the memory of a decoded transaction apart from its data.
@@ -53,51 +49,26 @@ func NewTransactionCache(network *protocol.Network) *TransactionCache {
 // Decode parses raw, which it does not retain, and recovers the sender. It refuses blob
 // transactions and those of the system sender. Every error wraps errkind.ErrInvalid.
 func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
-	transactions, errs := c.DecodeBatch([][]byte{raw})
-	return transactions[0], errs[0]
-}
-
-// DecodeBatch returns the results of Decode for each of encodings.
-func (c *TransactionCache) DecodeBatch(encodings [][]byte) ([]*Transaction, []error) {
-	transactions, errs := make([]*Transaction, len(encodings)), make([]error, len(encodings))
-	keys, uncached := make([]common.Hash, len(encodings)), make([]*types.Transaction, len(encodings))
-	for index, raw := range encodings {
-		keys[index] = sha256.Sum256(raw) // several times faster than the transaction hash
-		var found bool
-		if transactions[index], found = c.decoded.getValue(keys[index]); !found {
-			uncached[index], errs[index] = parseTransaction(raw)
-		}
+	key := sha256.Sum256(raw) // several times faster than the transaction hash
+	if transaction, found := c.decoded.getValue(key); found {
+		return transaction, nil
 	}
-	prefetchSenders(c.signer, uncached)
-	for index, parsed := range uncached {
-		if parsed != nil {
-			transactions[index], errs[index] = c.addTransaction(keys[index], encodings[index], parsed)
-		}
-	}
-	return transactions, errs
-}
-
-func parseTransaction(raw []byte) (*types.Transaction, error) {
-	parsed := new(types.Transaction)
-	if err := parsed.UnmarshalBinary(raw); err != nil {
+	decoded := new(types.Transaction)
+	if err := decoded.UnmarshalBinary(raw); err != nil {
 		return nil, errkind.Invalidf("decode transaction: %w", err)
 	}
-	if parsed.Type() == types.BlobTxType {
+	if decoded.Type() == types.BlobTxType {
 		return nil, errkind.Invalidf("%w: blob transaction", types.ErrTxTypeNotSupported)
 	}
-	return parsed, nil
-}
-
-func (c *TransactionCache) addTransaction(key common.Hash, raw []byte, parsed *types.Transaction) (*Transaction, error) {
-	sender, err := types.Sender(c.signer, parsed)
+	sender, err := types.Sender(c.signer, decoded)
 	if err != nil {
 		return nil, errkind.Invalidf("%w: %w", txpool.ErrInvalidSender, err)
 	}
 	if sender == system.Sender {
 		return nil, errkind.Invalidf("%w: %s is reserved for system transactions", txpool.ErrInvalidSender, sender)
 	}
-	transaction := &Transaction{Transaction: parsed, Raw: bytes.Clone(raw), Sender: sender}
-	parsed.Hash() // caches the hash here, off the serial part of execution
+	transaction := &Transaction{Transaction: decoded, Raw: bytes.Clone(raw), Sender: sender}
+	decoded.Hash() // caches the hash here, off the serial part of execution
 	c.decoded.addValue(key, transaction)
 	return transaction, nil
 }

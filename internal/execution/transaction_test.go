@@ -2,10 +2,8 @@ package execution
 
 import (
 	"bytes"
-	"math/big"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
@@ -46,40 +44,6 @@ func FuzzDecodeAgreesWithReadGasLimit(f *testing.F) {
 		require.NoError(t, err)
 		require.Same(t, transaction, cached)
 	})
-}
-
-func TestDecodeBatchAgreesWithDecodeOnEverySignatureForm(t *testing.T) {
-	network := protocoltest.NewFixture(t, 1).Network
-	single, curve := NewTransactionCache(network), crypto.S256().Params()
-	chainID := single.signer.ChainID()
-	var encodings [][]byte
-	for _, base := range []*big.Int{common.Big0, big.NewInt(27), big.NewInt(34 + 2*chainID.Int64()), big.NewInt(256), new(big.Int).Lsh(common.Big1, 64)} {
-		for offset := range int64(4) {
-			v := new(big.Int).Add(base, big.NewInt(offset))
-			for _, s := range []*big.Int{common.Big0, common.Big3, new(big.Int).Sub(curve.N, common.Big3), new(big.Int).Lsh(curve.N, 1)} {
-				for _, data := range []types.TxData{
-					&types.LegacyTx{V: v, R: curve.Gx, S: s},
-					&types.AccessListTx{ChainID: chainID, V: v, R: curve.Gx, S: s},
-					&types.DynamicFeeTx{ChainID: chainID, V: v, R: curve.Gx, S: s},
-					&types.DynamicFeeTx{ChainID: chainID, V: v, R: s, S: common.Big1},
-					&types.DynamicFeeTx{V: v, R: curve.Gx, S: s},
-				} {
-					raw, err := types.NewTx(data).MarshalBinary()
-					require.NoError(t, err)
-					encodings = append(encodings, raw, raw) // a batch needs two valid signatures
-				}
-			}
-		}
-	}
-	transactions, errs := NewTransactionCache(network).DecodeBatch(encodings)
-	for index, raw := range encodings {
-		if expected, err := single.Decode(raw); err != nil {
-			require.EqualError(t, errs[index], err.Error(), "encoding %x", raw)
-		} else {
-			require.NoError(t, errs[index], "encoding %x", raw)
-			require.Equal(t, expected.Sender, transactions[index].Sender, "encoding %x", raw)
-		}
-	}
 }
 
 func TestSizedCacheEvictsLeastRecentlyUsedValues(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -86,16 +85,10 @@ func (p *Pool) renewRetried(origin *origin, transactions [][]byte) (unknown [][]
 func (p *Pool) newCandidates(transactions [][]byte, head *chainHead) ([]*entry, error) {
 	candidates, errs := make([]*entry, len(transactions)), make([]error, len(transactions))
 	var workers sync.WaitGroup
-	for start := 0; start < len(transactions); start += execution.DecodeBatchLength {
+	for index, raw := range transactions {
 		p.recoverySlots <- struct{}{}
 		workers.Go(func() {
-			batch, batchErrs := p.config.Transactions.DecodeBatch(transactions[start:min(start+execution.DecodeBatchLength, len(transactions))])
-			for offset, transaction := range batch {
-				index := start + offset
-				if errs[index] = batchErrs[offset]; errs[index] == nil {
-					candidates[index], errs[index] = p.checkTransaction(transaction, head)
-				}
-			}
+			candidates[index], errs[index] = p.newCandidate(raw, head)
 			<-p.recoverySlots
 		})
 	}
