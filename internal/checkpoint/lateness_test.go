@@ -59,3 +59,22 @@ func TestOnlyPersistentlySlowValidatorsBecomeLate(t *testing.T) {
 		})
 	}
 }
+
+func TestLateTrackerStaysCurrent(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	cluster.Start()
+	slow := validators[0]
+	for _, v := range validators {
+		v.executed.Store(1)
+	}
+	waitForHeight(t, slow.QuorumCertified(), 1)
+	for height := protocol.Height(2); height < maxCurrentLagBlocks; height++ {
+		for _, v := range validators[1:] {
+			v.executed.Store(height)
+			require.Eventually(t, func() bool { return slow.GetSignedHeight(v.config.Signer.Index()) == height }, time.Minute, time.Millisecond)
+		}
+		slow.elapsed.Store(time.Duration(height) * 250 * time.Millisecond)
+	}
+	require.True(t, slow.IsLate())
+	require.NoError(t, slow.CheckCurrent())
+}
