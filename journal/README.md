@@ -10,8 +10,8 @@ An entry describes the code and the measurements of its time. [The manual](../RE
 | Consensus | [Choice of the engine](consensus-engine.md), [Simplex](simplex.md) |
 | Transaction path | [Mempool and mesh](mempool.md), [overload](overload.md), [from certificate to receipt](receipt-path.md) |
 | Output index | [On Pebble](output-index.md) (replaced), [on sorted shards](output-index-shards.md) |
-| Execution | [On go-ethereum's state](execution.md) (replaced), [flat state](flat-state.md), [state commitment](state-commitment.md), [parallel execution](parallel-execution.md) |
-| Recovery | [Disk faults](disk-faults.md), [snapshots](snapshots.md) |
+| Execution | [On go-ethereum's state](execution.md) (replaced), [flat state](flat-state.md), [state commitment](state-commitment.md), [parallel execution](parallel-execution.md), [execution speed](execution-speed.md) |
+| Recovery | [Disk faults](disk-faults.md), [snapshots](snapshots.md), [replay](replay-route.md) |
 | Dolmen Lend | [The contract](dolmen-lend.md), [custodian and verifier](custodian-and-verifier.md) |
 | Operations | [Setup and monitoring](operations.md) |
 | Testing | [Simulator](simulator.md), [benchmark](benchmark.md), [promise checker](promise-checker.md), [fault injection](faults.md), [lying validators](lying-validators.md) |

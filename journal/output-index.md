@@ -91,3 +91,13 @@ and the window) each failed it within 15 cases.
 - `GetConfirmations` scans a transaction's outputs until one is visible. For a transaction with thousands of expired outputs
   that are still on disk, the cost is linear in their number. A view caches the result, so repeating the query is cheap.
 - Nothing expires while the executed pin stalls, so the disk then grows with the tip. Memory does not.
+
+## Through the observer
+
+One run against three simulator nodes on loopback, on a shared and busy 32-core VM.
+
+| Operation | Time |
+|---|---|
+| Initial sync: 1,086 blocks, 10 million unspent outputs | 17.6 s, on 6 cores on average |
+| Block of 4,000 transactions, from the end of the simulator's mine call to the new tip (20 blocks) | median 24 ms, maximum 72 ms |
+| Reorg of 8 such blocks, from the end of the simulator's reorg call to the new tip | 105 ms |
