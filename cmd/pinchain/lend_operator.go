@@ -111,7 +111,7 @@ func (s *lendSession) parseCustodianKey(text string) (*btcec.PublicKey, error) {
 	}
 	key, err := lend.LoadKey(s.directory.CustodianKeyPath())
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("required outside a devnet (see `pinchain lend create-key`): %w", err)
 	}
 	return btcec.ParsePubKey(crypto.CompressPubkey(&key.PublicKey))
 }

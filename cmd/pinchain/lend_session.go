@@ -81,7 +81,7 @@ func (s *lendSession) loadSigningKey() (*ecdsa.PrivateKey, error) {
 func (s *lendSession) loadNamedKey(name string) (*ecdsa.PrivateKey, error) {
 	key, err := lend.LoadKey(s.directory.AccountKeyPath(strings.TrimSpace(name)))
 	if err != nil {
-		return nil, fmt.Errorf("devnet account %q: %w", name, err)
+		return nil, fmt.Errorf("devnet account %q (outside a devnet, give --key-file or a hex address): %w", name, err)
 	}
 	return key, nil
 }

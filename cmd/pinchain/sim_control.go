@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -132,7 +133,7 @@ func (s *simCommands) newPayCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
-		if !value.IsInt64() {
+		if !value.IsInt64() || value.Int64() > btcutil.MaxSatoshi {
 			return "", fmt.Errorf("AMOUNT is %s, which exceeds the coin supply", call.arguments[1])
 		}
 		outpoints, err := call.Pay(ctx, []wire.TxOut{{Value: value.Int64(), PkScript: script}})
