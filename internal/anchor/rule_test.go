@@ -13,7 +13,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/anchor/anchortest"
-	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/execution/system/systemtest"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/propertytest"
@@ -27,11 +27,11 @@ const oldestKnownHeight, executingHeight = 10, 100
 type ruleHarness struct {
 	*anchortest.Chain
 	t       require.TestingT
-	storage system.MemoryStorage
+	storage systemtest.MemoryStorage
 }
 
 func newRuleHarness(t require.TestingT, fixture *anchortest.Fixture) *ruleHarness {
-	return &ruleHarness{Chain: anchortest.NewChain(fixture), t: t, storage: system.MemoryStorage{}}
+	return &ruleHarness{Chain: anchortest.NewChain(fixture), t: t, storage: systemtest.MemoryStorage{}}
 }
 
 func (h *ruleHarness) newBlockContext() anchor.BlockContext {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/bench/hosts"
-	"github.com/pinchain/pinchain/internal/bench/load"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/report"
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 const (
@@ -90,7 +90,7 @@ func (r *roleHost) waitForRoles(ctx context.Context, expected roleState, deadlin
 func (r *roleHost) waitForRole(ctx context.Context, address hosts.Address, expected roleState, deadline time.Time) error {
 	for {
 		err := r.checkRole(ctx, address, expected)
-		if err == nil || time.Now().After(deadline) || !load.Sleep(ctx, pollInterval) {
+		if err == nil || time.Now().After(deadline) || !concurrency.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

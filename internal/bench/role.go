@@ -18,6 +18,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/report"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/configfile"
 	"github.com/pinchain/pinchain/internal/watch"
 )
@@ -127,7 +128,7 @@ func (r *roleHost) runGenerator(ctx context.Context) error {
 
 // mirrorFeed copies the coordinator's feed until ctx ends.
 func (r *roleHost) mirrorFeed(ctx context.Context) {
-	for load.Sleep(ctx, load.FeedInterval) {
+	for concurrency.Sleep(ctx, load.FeedInterval) {
 		url := r.formatURL(r.Hosts.Coordinator, feedResource+strconv.Itoa(len(r.feed.ListBlocks(0))))
 		if blocks, err := fetchValue[[]load.FeedBlock](ctx, url, requestTimeout); err == nil {
 			r.feed.AppendBlocks(blocks...)
@@ -216,7 +217,7 @@ func (r *roleHost) playAndPublish(ctx context.Context, runBackground func(contex
 
 // waitForState returns once the role at address has reached expected or exited.
 func (r *roleHost) waitForState(ctx context.Context, address hosts.Address, expected roleState) error {
-	for lastContact := time.Now(); load.Sleep(ctx, pollInterval); {
+	for lastContact := time.Now(); concurrency.Sleep(ctx, pollInterval); {
 		switch status, err := r.fetchStatus(ctx, address); {
 		case status.State >= expected || errors.Is(err, syscall.ECONNREFUSED):
 			return nil

@@ -1,4 +1,4 @@
-// Package concurrency provides a sleep and a parallel loop that end with a context.
+// Package concurrency provides a sleep, a queue consumer and a parallel loop that end with a context.
 package concurrency
 
 import (
@@ -17,6 +17,21 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// ConsumeQueue handles the items of queue in order. It returns the first error of handle, or nil
+// when ctx ends.
+func ConsumeQueue[Item any](ctx context.Context, queue <-chan Item, handle func(context.Context, Item) error) error {
+	for {
+		select {
+		case item := <-queue:
+			if err := handle(ctx, item); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 // RunParallel calls task for each index below count, with at most workerCount calls at a time. The

@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
@@ -123,10 +124,7 @@ func (m *Mesh) dialPeer(ctx context.Context, index quorum.ValidatorIndex, lane l
 
 // waitWithJitter waits for between half of delay and delay, or until ctx ends.
 func waitWithJitter(ctx context.Context, delay time.Duration) {
-	select {
-	case <-time.After(delay/2 + rand.N(delay/2)):
-	case <-ctx.Done():
-	}
+	concurrency.Sleep(ctx, delay/2+rand.N(delay/2))
 }
 
 // timeoutConn fails any single read or write that takes longer than timeout. TLS writes one

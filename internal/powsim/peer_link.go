@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/powsim/blockfile"
@@ -44,10 +45,8 @@ func (n *node) maintainLink(ctx context.Context, address string) {
 				n.logger.Info("link to simulator node ended", "address", address, "error", err)
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, redialInterval) {
 			return
-		case <-time.After(redialInterval):
 		}
 	}
 }

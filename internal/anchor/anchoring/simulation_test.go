@@ -18,7 +18,7 @@ import (
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/anchor/anchortest"
 	"github.com/pinchain/pinchain/internal/anchor/publisher"
-	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/execution/system/systemtest"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -84,7 +84,7 @@ type simulation struct {
 
 	nextPin             external.BlockRef
 	finalized, executed *protocol.SealedPayload
-	storage             system.MemoryStorage
+	storage             systemtest.MemoryStorage
 	checkpoints         watch.Value[protocol.CertifiedCheckpoint]
 
 	claimCount  int
@@ -102,7 +102,7 @@ func newSimulation(t require.TestingT, fixture *anchortest.Fixture, scenario sce
 		random: rand.New(rand.NewPCG(scenario.seed, 0)), miningRandom: rand.New(rand.NewPCG(scenario.seed, 1)),
 		minedByBlock: make(map[chainhash.Hash][]mempoolEntry), views: lru.NewBasicLRU[chainhash.Hash, external.View](16),
 		nextPin: network.External.Pin(), finalized: network.GenesisPayload(), executed: network.GenesisPayload(),
-		storage: system.MemoryStorage{}, eventCounts: make(map[anchor.EventKind]int),
+		storage: systemtest.MemoryStorage{}, eventCounts: make(map[anchor.EventKind]int),
 	}
 	for index := range scenario.validatorCount {
 		v := &validator{simulation: s, index: quorum.ValidatorIndex(index)}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/anchor/anchortest"
-	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/execution/system/systemtest"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -19,13 +19,13 @@ type harness struct {
 	t       testing.TB
 	tracker *Tracker
 	parent  *protocol.SealedPayload
-	storage system.MemoryStorage
+	storage systemtest.MemoryStorage
 
 	hashReadCount int
 }
 
 func newHarness(t testing.TB) *harness {
-	h := &harness{Chain: anchortest.NewChain(anchortest.NewFixture(t, 4)), t: t, storage: system.MemoryStorage{}}
+	h := &harness{Chain: anchortest.NewChain(anchortest.NewFixture(t, 4)), t: t, storage: systemtest.MemoryStorage{}}
 	h.tracker, h.parent = New(h.Network, h), h.Network.GenesisPayload()
 	h.executeUpTo(100)
 	return h

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/external"
 )
 
@@ -29,9 +30,7 @@ func pollUntil(ctx context.Context, probe func() error) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("at the end of the run: %w", err)
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/bench/load"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 const (
@@ -35,7 +35,7 @@ func (r *faultRun) isReachable(ctx context.Context, validator *supervisor.Valida
 // reports whether validator stopped answering before the end of the fault.
 func (r *faultRun) suspendValidator(ctx context.Context, validator *supervisor.Validator) bool {
 	validator.Process().Signal(syscall.SIGSTOP)
-	for r.clock.GetOffset() < r.getEnd() && load.Sleep(ctx, pollInterval) {
+	for r.clock.GetOffset() < r.getEnd() && concurrency.Sleep(ctx, pollInterval) {
 		if !r.isReachable(ctx, validator) {
 			return true
 		}
@@ -158,7 +158,7 @@ func (r *faultRun) observeStall(ctx context.Context, index int) error {
 	const minStall = minDuration / 2
 	var height uint64
 	var longestStall time.Duration
-	for progressTime := time.Now(); r.clock.GetOffset() < r.getEnd() && load.Sleep(ctx, pollInterval); {
+	for progressTime := time.Now(); r.clock.GetOffset() < r.getEnd() && concurrency.Sleep(ctx, pollInterval); {
 		status, _ := r.getStatus(ctx, index) // No answer is no progress.
 		longestStall = max(longestStall, time.Since(progressTime))
 		if status.ExecutedHeight > height {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/bench/load"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 // maxCurrentLagBlocks is a node's own limit of 32 blocks, plus a margin for the delay of a poll.
@@ -77,7 +77,7 @@ func (o *rejoinObserver) observeCatchUp(ctx context.Context) (err error) {
 	}
 	o.addEvidence(missedBlockCount, o.figures.MissedExternalBlocks)
 	defer o.updateObservation(func(observation *Observation) { observation.Rejoins = append(observation.Rejoins, o.figures) })
-	for (o.figures.VoteMs == 0 || o.figures.AnswerMs == 0) && load.Sleep(ctx, pollInterval) {
+	for (o.figures.VoteMs == 0 || o.figures.AnswerMs == 0) && concurrency.Sleep(ctx, pollInterval) {
 		if err := cmp.Or(checkRunning(o.validator), o.pollOnce(ctx)); err != nil {
 			return err
 		}

@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"time"
+
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 // Clock converts between times and the offsets of a scenario.
@@ -16,16 +18,5 @@ func (c Clock) GetOffset() time.Duration { return time.Since(c.Start) }
 
 // WaitUntil sleeps until offset. It returns false if ctx has ended.
 func (c Clock) WaitUntil(ctx context.Context, offset time.Duration) bool {
-	return Sleep(ctx, offset-c.GetOffset())
-}
-
-// Sleep waits for duration. It returns false if ctx has ended.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return concurrency.Sleep(ctx, offset-c.GetOffset())
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 const (
@@ -42,7 +43,7 @@ func newEntry(index int, url string, connectionCount int) *entry {
 
 // maintainAvailability makes e available whenever it is not suspended and has passed a probe.
 func (e *entry) maintainAvailability(ctx context.Context, verifier *client.Verifier) {
-	for delay, suspension := time.Duration(0), time.Duration(0); Sleep(ctx, delay); {
+	for delay, suspension := time.Duration(0), time.Duration(0); concurrency.Sleep(ctx, delay); {
 		if delay = minSuspension; !e.probeStatus(ctx, verifier) {
 			continue
 		}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/external"
 )
 
@@ -151,7 +152,7 @@ func (g *generator) addSample(sample Sample) {
 
 // followPin polls the available validators in turn.
 func (g *generator) followPin(ctx context.Context) {
-	for index := 0; Sleep(ctx, FeedInterval); index++ {
+	for index := 0; concurrency.Sleep(ctx, FeedInterval); index++ {
 		entry := g.entries[index%len(g.entries)]
 		connection, err := entry.selectConnection()
 		if err != nil || !entry.isAvailable.Load() {

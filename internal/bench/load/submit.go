@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 const (
@@ -52,7 +53,7 @@ func (g *generator) submitTransaction(ctx context.Context, r *request, transacti
 // is invalid by design, or if no validator has accepted it and its nonce can be used again.
 func (g *generator) obtainReceipt(ctx context.Context, r *request, transaction *types.Transaction, entry *entry, sample *Sample) *types.Receipt {
 	clients, mayBeAccepted := r.stage.Clients, false
-	for timeout, delay := clients.AttemptTimeout.Duration, time.Duration(0); Sleep(ctx, delay); {
+	for timeout, delay := clients.AttemptTimeout.Duration, time.Duration(0); concurrency.Sleep(ctx, delay); {
 		if sample.AttemptCount++; sample.AttemptCount > 1 {
 			entry = g.selectEntry(r.arrival, entry)
 		}
@@ -116,7 +117,7 @@ func (g *generator) watchForStall(ctx context.Context, entry *entry, timeout tim
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() {
 		for time.Duration(g.lastReceiptAt.Load()-entry.lastReceiptAt.Load()) < timeout/2 {
-			if !Sleep(ctx, timeout/4) {
+			if !concurrency.Sleep(ctx, timeout/4) {
 				return
 			}
 		}

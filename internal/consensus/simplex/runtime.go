@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 )
 
@@ -61,25 +62,12 @@ func (r *runtime) run(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.runMachine(ctx, machine) })
-	group.Go(func() error { return consumeQueue(ctx, r.logWrites, r.writeLog) })
-	group.Go(func() error { return consumeQueue(ctx, r.applicationCalls, r.callApplication) })
-	group.Go(func() error { return consumeQueue(ctx, r.deliveries, r.deliverSegment) })
-	group.Go(func() error { return consumeQueue(ctx, r.evidence, r.recordEvidence) })
-	group.Go(func() error { return consumeQueue(ctx, r.transport.segmentRequests, r.serveSegment) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.logWrites, r.writeLog) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.applicationCalls, r.callApplication) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.deliveries, r.deliverSegment) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.evidence, r.recordEvidence) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.transport.segmentRequests, r.serveSegment) })
 	return group.Wait()
-}
-
-func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(context.Context, T) error) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case item := <-queue:
-			if err := handle(ctx, item); err != nil {
-				return err
-			}
-		}
-	}
 }
 
 func (r *runtime) runMachine(ctx context.Context, machine *Machine) error {
@@ -195,9 +183,6 @@ func (r *runtime) serveSegment(ctx context.Context, event Event) error {
 		return fmt.Errorf("serve finalized blocks: %w", err)
 	}
 	byteCount := r.transport.sendMessage(received.From, segment)
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Duration(byteCount) * time.Second / segmentBytesPerSecond):
-	}
+	concurrency.Sleep(ctx, time.Duration(byteCount)*time.Second/segmentBytesPerSecond)
 	return nil
 }

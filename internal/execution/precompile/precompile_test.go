@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/execution/precompile"
 	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/execution/system/systemtest"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/propertytest"
@@ -46,7 +47,7 @@ func newFixture() *fixture {
 	tip = chain.MineBlock(tip, externaltest.NewTransaction([]wire.OutPoint{externaltest.GetOutpoint(payment, 0)}, externaltest.NewOutput(900)))
 	pin := chain.MineEmptyBlocks(tip, 3)
 
-	f := &fixture{view: chain.NewView(pin), records: system.Records{Storage: system.MemoryStorage{}}}
+	f := &fixture{view: chain.NewView(pin), records: system.Records{Storage: systemtest.MemoryStorage{}}}
 	for vout := range 3 {
 		f.outpoints = append(f.outpoints, externaltest.GetOutpoint(payment, vout))
 	}

@@ -123,12 +123,3 @@ type accountStorage struct{ stateDB vm.StateDB }
 func (s accountStorage) Load(key common.Hash) common.Hash { return s.stateDB.GetState(Address, key) }
 
 func (s accountStorage) Store(key, value common.Hash) { s.stateDB.SetState(Address, key, value) }
-
-// MemoryStorage backs Records in an offline EVM, whose state has no system account.
-type MemoryStorage map[common.Hash]common.Hash
-
-// Load implements anchor.Storage.
-func (s MemoryStorage) Load(key common.Hash) common.Hash { return s[key] }
-
-// Store implements anchor.Storage.
-func (s MemoryStorage) Store(key, value common.Hash) { s[key] = value }

@@ -120,7 +120,7 @@ func (o *Observer) fetchFromValidators(ctx context.Context, hash chainhash.Hash)
 }
 
 // acceptDelivery leaves the request for a malformed body to its timeout. It returns only local failures.
-func (o *Observer) acceptDelivery(received delivery) error {
+func (o *Observer) acceptDelivery(_ context.Context, received delivery) error {
 	block, err := rawblock.Parse(received.raw)
 	if err != nil {
 		o.logDroppedBody(received.source, err)

@@ -27,6 +27,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
@@ -157,11 +158,10 @@ func (o *Observer) Run(ctx context.Context) error {
 	group.Go(func() error { return newIndexer(o).run(ctx) })
 	group.Go(func() error { return o.peers.Run(ctx) })
 	for range bodyWorkerCount {
-		group.Go(func() error { return consumeQueue(ctx, o.deliveries, o.acceptDelivery) })
+		group.Go(func() error { return concurrency.ConsumeQueue(ctx, o.deliveries, o.acceptDelivery) })
 	}
-	fetchBody := func(hash chainhash.Hash) error { return o.fetchFromValidators(ctx, hash) }
 	for range validatorFetcherCount {
-		group.Go(func() error { return consumeQueue(ctx, o.validatorRequests, fetchBody) })
+		group.Go(func() error { return concurrency.ConsumeQueue(ctx, o.validatorRequests, o.fetchFromValidators) })
 	}
 	return group.Wait()
 }
@@ -193,17 +193,3 @@ func (o *Observer) updateScheduler(update func(*scheduler)) {
 }
 
 func (o *Observer) signalEvent() { o.events.Store(struct{}{}) }
-
-// consumeQueue handles the items of queue until ctx ends or handle fails.
-func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(T) error) error {
-	for {
-		select {
-		case item := <-queue:
-			if err := handle(item); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
@@ -116,9 +117,7 @@ func (d *Direction) readChunks(source net.Conn, queue chan<- *chunk) {
 }
 
 func (d *Direction) waitForDelivery(ctx context.Context, dueTime time.Time) error {
-	select {
-	case <-time.After(time.Until(dueTime)):
-	case <-ctx.Done():
+	if !concurrency.Sleep(ctx, time.Until(dueTime)) {
 		return ctx.Err()
 	}
 	_, err := d.impairments.WaitUntil(ctx, func(impairments []*Impairment) bool {
