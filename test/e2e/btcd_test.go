@@ -127,6 +127,7 @@ func (n *btcdNode) replaceBlocks(txid *chainhash.Hash) {
 }
 
 func TestLendingCycleOnBtcd(t *testing.T) {
+	runInParallel(t)
 	btcd := startBtcd(t)
 	blockHashes := btcd.mineBlocks(110)
 	devnet := startDevnet(t, t.TempDir(), "--external-peer", btcd.peerAddress, "--custodian")
@@ -175,6 +176,7 @@ func TestLendingCycleOnBtcd(t *testing.T) {
 
 // Regtest has no checkpoints, so btcd runs every script of the history, the live traffic and the anchors.
 func TestBtcdSyncsTheSimulatorsChainWithFullValidation(t *testing.T) {
+	runInParallel(t)
 	devnet := startDevnet(t, t.TempDir(), "--validators", "1")
 	devnet.runCommand("sim", "set", "--block-interval", "300ms")
 	devnet.creditDeposit()

@@ -20,6 +20,7 @@ func flipLogBit(t *testing.T, directory string) {
 }
 
 func TestCorruptionOutsideDerivedDataDoesNotDiscardIt(t *testing.T) {
+	runInParallel(t)
 	devnet := startDevnet(t, t.TempDir(), "--validators", "1")
 	require.NoError(t, devnet.stop(syscall.SIGTERM))
 	home := devnet.directory.ValidatorDirectory(0)

@@ -44,10 +44,12 @@ func (d *runningDevnet) creditDeposit() string {
 }
 
 func TestDemo(t *testing.T) {
+	runInParallel(t)
 	require.Contains(t, runProgram(t, "pinchain", "demo"), "Every step passed")
 }
 
 func TestDevnetLeavesNoProcessAndResumes(t *testing.T) {
+	runInParallel(t)
 	directory := t.TempDir()
 	devnet := startDevnet(t, directory)
 	outpoint := devnet.creditDeposit()
@@ -72,6 +74,7 @@ func TestDevnetLeavesNoProcessAndResumes(t *testing.T) {
 }
 
 func TestDevnetReportsABusyRPCPort(t *testing.T) {
+	runInParallel(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -80,6 +83,7 @@ func TestDevnetReportsABusyRPCPort(t *testing.T) {
 }
 
 func TestReorgsOfExactDepthsThenRecomputationFromGenesis(t *testing.T) {
+	runInParallel(t)
 	directory := t.TempDir()
 	devnet := startDevnet(t, directory)
 	node := devnet.dialValidator(0)

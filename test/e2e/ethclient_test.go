@@ -23,6 +23,7 @@ import (
 )
 
 func TestUnmodifiedEthclient(t *testing.T) {
+	runInParallel(t)
 	d := startDevnet(t, t.TempDir())
 	waitForStatus(t, d.dialValidator(0), func(status pinapi.NodeStatus) bool {
 		d.runCommand("sim", "mine")

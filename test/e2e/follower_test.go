@@ -38,6 +38,7 @@ func waitForLogMatch(t *testing.T, configPath string, pattern *regexp.Regexp) (m
 }
 
 func TestArchiveFollowerSyncsServesAndRelays(t *testing.T) {
+	runInParallel(t)
 	devnet := startDevnet(t, t.TempDir())
 	devnet.creditDeposit()
 	devnet.runCommand("sim", "reorg", "5")

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -27,7 +29,12 @@ const (
 	// waitTimeout only ends a stuck test. No test asserts speed.
 	waitTimeout  = 5 * time.Minute
 	pollInterval = 100 * time.Millisecond
+	// coresPerNetwork is the CPU budget of a network without a load generator.
+	coresPerNetwork = 3
 )
+
+// networkSlots limits the networks that run at once.
+var networkSlots = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerNetwork)))
 
 // binaryDirectory holds the programs that TestMain builds.
 var binaryDirectory string
@@ -42,6 +49,14 @@ func TestMain(m *testing.M) {
 		panic(fmt.Sprintf("go build: %v\n%s", err, output))
 	}
 	m.Run()
+}
+
+// runInParallel marks t as parallel and holds a network slot until its cleanup has ended. Tests
+// that generate load on a schedule do not call it, so they run alone.
+func runInParallel(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, networkSlots.Acquire(t.Context(), 1))
+	t.Cleanup(func() { networkSlots.Release(1) })
 }
 
 func newCommand(program string, args ...string) *exec.Cmd {

@@ -59,6 +59,7 @@ func (d *runningDevnet) startCustodian() (custodian *process.Child, readLog func
 }
 
 func TestCustodianPaysOnceDespiteKillsAndReorgs(t *testing.T) {
+	runInParallel(t)
 	devnet := startDevnet(t, t.TempDir())
 	custodian, readLog := devnet.startCustodian()
 	devnet.runCommand("sim", "set", "--block-interval", "300ms", "--fork-rate", "0")
@@ -94,6 +95,7 @@ func TestCustodianPaysOnceDespiteKillsAndReorgs(t *testing.T) {
 
 // A second network runs from the same genesis file and validator key, on the same external chain.
 func TestVerifyRejectsASecondHistoryThatOldKeysAnchorLater(t *testing.T) {
+	runInParallel(t)
 	honest := startDevnet(t, t.TempDir(), "--validators", "1")
 	honest.runCommand("sim", "set", "--block-interval", "300ms")
 	waitForStatus(t, honest.dialValidator(0), func(status pinapi.NodeStatus) bool { return status.SuperfinalHeight > 0 })

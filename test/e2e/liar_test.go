@@ -135,6 +135,7 @@ func (n *lyingNetwork) checkHonestValidators() {
 }
 
 func TestHonestValidatorsTolerateEachLie(t *testing.T) {
+	t.Parallel()
 	// The value is what an honest validator must log, if anything.
 	for lies, expectedLog := range map[string]string{
 		"unknown_pin":            "signature does not match the pinchain/pin-attestation",
@@ -154,6 +155,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 		"false_attestations,false_checkpoint_votes,false_anchors": "",
 	} {
 		t.Run(lies, func(t *testing.T) {
+			runInParallel(t)
 			network := startLyingNetwork(t, lies)
 			network.waitForEvidence()
 			network.transferUntil("the log line "+expectedLog, func() bool { return strings.Contains(network.readHonestLogs(), expectedLog) })
@@ -166,6 +168,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 }
 
 func TestClientRefusesFalseReceiptsUntilTheLieEnds(t *testing.T) {
+	runInParallel(t)
 	network := startLyingNetwork(t, "false_receipts", "--after", "1s", "--for", "15s")
 	var entry *client.Client
 	require.NoError(t, network.process.WaitReady(t.Context(), func(ctx context.Context) error {
@@ -188,8 +191,10 @@ func TestClientRefusesFalseReceiptsUntilTheLieEnds(t *testing.T) {
 }
 
 func TestMinorityOfASplitFetchesBodiesDespiteALiar(t *testing.T) {
+	t.Parallel()
 	for _, lie := range []string{"corrupt_replies", "stale_replies", "slow_replies"} {
 		t.Run(lie, func(t *testing.T) {
+			runInParallel(t)
 			network := startLyingNetwork(t, lie+",false_attestations")
 			network.runCommand("sim", "split", "validator-3")
 			network.waitForEvidence()

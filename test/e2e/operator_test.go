@@ -124,6 +124,7 @@ func setUpOperators(t *testing.T, externalPeers string, fundedAccount common.Add
 }
 
 func TestOperatorsSetUpMonitorAndRepairANetwork(t *testing.T) {
+	runInParallel(t)
 	simulatorDirectory, externalPeers := startExternalChain(t)
 	key, err := crypto.GenerateKey()
 	require.NoError(t, err)

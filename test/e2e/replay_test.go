@@ -29,6 +29,7 @@ func (d *runningDevnet) getConfigPath(index int) string {
 }
 
 func TestReplayOfAKilledValidatorThroughOrphanedPinsAndPrunedBodies(t *testing.T) {
+	runInParallel(t)
 	devnet := startDevnet(t, t.TempDir())
 	txid, _, _ := strings.Cut(devnet.creditDeposit(), ":")
 	devnet.runCommand("sim", "reorg", "10")

@@ -153,6 +153,7 @@ func hasAllHistory(status pinapi.NodeStatus) bool {
 }
 
 func TestEmptyValidatorResumesASnapshotAndReplaysFromGenesis(t *testing.T) {
+	runInParallel(t)
 	const joiner = 3
 	n := startSyncNetwork(t, 4, 250_000, func(config *node.Config) { config.Sync.ServeMiBPerSecond = 1 })
 	n.configureSnapshotRoute(joiner)
@@ -201,6 +202,7 @@ func TestEmptyValidatorResumesASnapshotAndReplaysFromGenesis(t *testing.T) {
 }
 
 func TestValidatorsReturnAtOnceDespiteCorruptAndSlowPeers(t *testing.T) {
+	runInParallel(t)
 	n := startSyncNetwork(t, 7, 100_000, func(*node.Config) {})
 	n.configureSnapshotRoute(5)
 	n.configureSnapshotRoute(6)
@@ -227,6 +229,7 @@ func TestValidatorsReturnAtOnceDespiteCorruptAndSlowPeers(t *testing.T) {
 }
 
 func TestValidatorSelectsASnapshotWhenItsPeersHavePruned(t *testing.T) {
+	runInParallel(t)
 	const joiner, retainedBlocks = 3, 512
 	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = retainedBlocks })
 	n.killValidator(joiner)

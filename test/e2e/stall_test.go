@@ -12,6 +12,7 @@ import (
 )
 
 func TestStoppedExternalChainKeepsBlocksComingAndLogsSmall(t *testing.T) {
+	runInParallel(t)
 	// stallDuration exceeds the observer's peer timeout and three attestation slots.
 	const stallDuration, maxLogBytesPerSecond = 35 * time.Second, 50
 	devnet := startDevnet(t, t.TempDir())
