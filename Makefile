@@ -4,7 +4,7 @@ FORGE = $(CURDIR)/node_modules/@foundry-rs/forge-$(shell go env GOHOSTOS)-$(shel
 VERSION = $(shell sed -n 's/^const Version = "\(.*\)"/\1/p' internal/node/node.go)
 DIST_NAME = pinchain-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build demo dist test lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts
+.PHONY: build demo dist test test-unit test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts
 
 build:
 	go build -o bin/ ./cmd/...
@@ -20,11 +20,19 @@ dist:
 	tar -C dist --owner=0 --group=0 -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
 	rm -r dist/$(DIST_NAME)
 
-# The end-to-end tests start whole networks, so they run after the other packages, not beside them.
 test:
+	$(MAKE) test-unit
+	$(MAKE) test-networks
+
+test-unit:
 	go test -race -timeout 30m $$(go list ./... | grep -v /test/)
+	go test -timeout 30m ./internal/execution/state
+	go test -count 1 -timeout 30m $$(go list ./test/... | grep -vE '/(e2e|scenario)$$')
 	go test -C experiments -timeout 30m ./...
-	go test -count 1 -timeout 50m -p 1 ./test/...
+
+# These tests put whole networks under load, so nothing else may run beside them.
+test-networks:
+	go test -count 1 -timeout 50m -p 1 ./test/e2e ./test/scenario
 
 lint: $(GOLANGCI_LINT)
 	go vet ./...
@@ -33,10 +41,8 @@ lint: $(GOLANGCI_LINT)
 	cd experiments && go vet ./... && ../$(GOLANGCI_LINT) run ./... && go mod tidy -diff
 
 # Designs that lost are in a module of their own, so that the node does not depend on them.
-experiments: $(GOLANGCI_LINT)
+experiments:
 	go build -C experiments -o ../bin/ ./...
-	go test -C experiments ./...
-	cd experiments && ../$(GOLANGCI_LINT) run ./... && go mod tidy -diff
 
 # The targets that depend on node_modules need Node.js 20.
 contracts: node_modules

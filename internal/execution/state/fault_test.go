@@ -1,3 +1,8 @@
+// In a race build Pebble captures a stack trace on each read, which makes TestDiskFaults about 40
+// times slower. `make test` also runs this package without the race detector.
+
+//go:build !race
+
 package state
 
 import (
