@@ -192,6 +192,62 @@ func TestForgedVotesDoNotForceSingleChecks(t *testing.T) {
 	}
 }
 
+func (h *harness) receiveForgedCertificate(from quorum.ValidatorIndex) {
+	forged := h.signCertificate(NewNullifyBallot(1000))
+	forged.View++
+	h.receiveMessage(from, &Update{Certificates: []*Certificate{forged}})
+}
+
+func TestBanEndsWhenFinalizationNeedsTheRepairedPeer(t *testing.T) {
+	// Each case lasts one view timeout, in which a faulty validator casts only some kinds of votes.
+	for name, runWithoutFinalization := range map[string]func(*harness){
+		"no certificate": func(h *harness) { h.advanceClock(initialTimeout) },
+		"only nullifications": func(h *harness) {
+			h.advanceClock(initialTimeout / 2)
+			h.nullifyViews(1, 1)
+			h.advanceClock(initialTimeout / 2)
+		},
+		"only notarizations": func(h *harness) {
+			h.advanceClock(initialTimeout / 2)
+			h.receiveCertificate(Ballot{Notarize, h.receiveProposal(1, genesisRef, "a")})
+			h.advanceClock(initialTimeout / 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 4)
+			h.receiveForgedCertificate(h.peers[1])
+			runWithoutFinalization(h)
+			h.nullifyViews(h.machine.view, 2)
+			ref := h.receiveProposal(3, h.machine.notarized.BlockRef, "b")
+			h.receiveVotes(Ballot{Notarize, ref}, h.peers[1:]...)
+			h.receiveVotes(Ballot{Finalize, ref}, h.peers[1:]...)
+			require.Contains(t, h.listDelivered(), "b")
+			require.False(t, h.machine.isBanned(h.peers[1]))
+		})
+	}
+}
+
+func TestBanLastsWhileBlocksAreFinalized(t *testing.T) {
+	h := newHarness(t, 4)
+	h.receiveForgedCertificate(h.peers[1])
+	for blockCount := 1; blockCount <= 10; blockCount++ {
+		h.advanceClock(initialTimeout / 2)
+		h.receiveCertificate(h.buildSegment(blockCount).Finalization.Ballot)
+		require.True(t, h.machine.isBanned(h.peers[1]))
+	}
+}
+
+func TestBansEndOncePerTimeoutDuringAStall(t *testing.T) {
+	h := newHarness(t, 4)
+	for range 3 {
+		h.receiveForgedCertificate(h.peers[1])
+		h.advanceClock(initialTimeout - time.Millisecond)
+		require.True(t, h.machine.isBanned(h.peers[1]))
+		h.advanceClock(time.Millisecond)
+		require.False(t, h.machine.isBanned(h.peers[1]))
+	}
+}
+
 func TestRelayedShardCarriesOnlyAVerifiedSignature(t *testing.T) {
 	h := newHarness(t, 7)
 	commitment, shards := h.decoder.codec.EncodePayload([]byte("a"))

@@ -62,6 +62,8 @@ type Machine struct {
 	blocks map[BlockRef]*Block
 	// applicationCallCount is the number of incomplete BuildPayload and VerifyPayload effects.
 	applicationCallCount int
+	// clearBansAt is when all bans end, unless a new finalization arrives first.
+	clearBansAt time.Duration
 
 	peers    []peerState
 	leaders  *leaderTracker
@@ -133,6 +135,7 @@ func (m *Machine) applyRules() {
 		m.voteInRound(m.getRound(m.notarized.View))
 	}
 	m.checkTimeout()
+	m.clearBansIfStalled()
 	m.voteInRound(m.getRound(m.view))
 	m.requestPayload()
 	m.skipExcludedLeaders()

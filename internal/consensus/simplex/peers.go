@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// banDuration is how long the sender of a bad signature is ignored. It bounds the pairing
-	// checks that a liar can waste.
+	// banDuration is how long the sender of a bad signature is ignored while blocks are finalized. It
+	// bounds the pairing checks that a liar can waste.
 	banDuration = time.Minute
 	// replyBytesPerSecond bounds the machine's replies. Each peer has an equal share, and may be
 	// replyBurst ahead of it.
@@ -32,6 +32,21 @@ func (m *Machine) banPeer(peer quorum.ValidatorIndex) {
 }
 
 func (m *Machine) isBanned(peer quorum.ValidatorIndex) bool { return m.now < m.peers[peer].bannedUntil }
+
+// clearBansIfStalled ends all bans after each base timeout without a finalization. A banned peer may
+// have been repaired, and the quorum needs it if f others are faulty. A liar is banned again at its
+// next bad signature.
+func (m *Machine) clearBansIfStalled() {
+	if m.now >= m.clearBansAt {
+		for index := range m.peers {
+			m.peers[index].bannedUntil = 0
+		}
+		m.postponeBanClearing()
+	}
+	m.wakeAt(m.clearBansAt)
+}
+
+func (m *Machine) postponeBanClearing() { m.clearBansAt = m.now + m.timing.getBaseTimeout() }
 
 // reserveReply reports whether the share of peer allows a reply with payloadBytes, and charges it.
 func (m *Machine) reserveReply(peer quorum.ValidatorIndex, payloadBytes int) bool {

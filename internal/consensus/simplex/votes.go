@@ -110,6 +110,7 @@ func (m *Machine) applyCertificate(certificate *Certificate) *round {
 	}
 	if certificate.Kind == Finalize && certificate.View > m.finalized.View {
 		m.finalized = certificate
+		m.postponeBanClearing()
 	}
 	return r
 }
