@@ -54,8 +54,8 @@ func (v *validator) runServices(ctx context.Context) error {
 	return group.Wait()
 }
 
-// runConsensus starts the engine once the observer has the header of the genesis pin, from which
-// every pin proof descends.
+// runConsensus starts the engine once the observer has the headers of the genesis pin and of the
+// finalized pin, against which the next pin proof is verified.
 func (v *validator) runConsensus(ctx context.Context) error {
 	expected := v.network.External.Pin()
 	if v.observer.Headers().Get(expected.Hash) == nil {
@@ -68,6 +68,9 @@ func (v *validator) runConsensus(ctx context.Context) error {
 	if actual := header.Ref(); !actual.Equal(expected) {
 		return fmt.Errorf("the genesis file gives its pin height %d and work %#x, but the external chain has height %d and work %#x",
 			expected.Height, expected.Work, actual.Height, actual.Work)
+	}
+	if err := v.pins.RestoreHeaders(ctx, v.payloads.GetPayload); err != nil {
+		return fmt.Errorf("restore the headers of the finalized pin: %w", err)
 	}
 	return v.engine.Run(ctx)
 }
