@@ -9,17 +9,20 @@ import (
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/external"
 )
 
 // orphanBackfill fetches the external bodies that the recorded reorgs removed from the pinned chain.
 // A replay needs them, the external network has forgotten them, and a node that installed a snapshot
-// has none below its pin.
+// has none below its pin. It also lets the observer prune the bodies of all other forks.
 type orphanBackfill struct {
 	config Config
 	// incomplete has those of the first listedCount reorgs whose bodies may be missing.
 	incomplete    []system.Reorg
 	listedCount   uint64
 	completeCount atomic.Uint64
+	// orphanedHeights has the height of each block that the first listedCount reorgs removed.
+	orphanedHeights map[external.Height]bool
 }
 
 func (b *orphanBackfill) countMissingBranches() uint64 {
@@ -30,6 +33,9 @@ func (b *orphanBackfill) countMissingBranches() uint64 {
 func (b *orphanBackfill) run(ctx context.Context) error {
 	var retry backoff
 	for concurrency.Sleep(ctx, pollInterval) {
+		if err := b.pruneForkBodies(); err != nil {
+			return err
+		}
 		if b.countMissingBranches() == 0 || !retry.isDue() || b.config.Checkpoints.CheckCurrent() != nil {
 			continue
 		}
@@ -55,6 +61,15 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// pruneForkBodies does nothing while an executed reorg is not yet listed.
+func (b *orphanBackfill) pruneForkBodies() error {
+	pin := b.config.Chain.Head().Load().Payload.Pin
+	if pin.ReorgCount != b.listedCount {
+		return nil
+	}
+	return b.config.Observer.PruneForkBodies(pin.Height, b.orphanedHeights)
+}
+
 func (b *orphanBackfill) listReorgs(head *execution.Block) error {
 	state, err := b.config.Chain.GetState(head.Height())
 	if err != nil {
@@ -66,8 +81,14 @@ func (b *orphanBackfill) listReorgs(head *execution.Block) error {
 			added = append(added, records.GetReorg(index))
 		}
 	})
-	if err == nil {
-		b.incomplete, b.listedCount = append(b.incomplete, added...), head.Payload.Pin.ReorgCount
+	if err != nil {
+		return err
 	}
-	return err
+	for _, reorg := range added {
+		for height := reorg.ForkHeight + 1; height <= reorg.OldPinHeight; height++ {
+			b.orphanedHeights[height] = true
+		}
+	}
+	b.incomplete, b.listedCount = append(b.incomplete, added...), head.Payload.Pin.ReorgCount
+	return nil
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/p2p"
@@ -82,6 +83,7 @@ type Syncer struct {
 func New(config Config) *Syncer {
 	s := &Syncer{config: config, server: newServer(config), selector: routeSelector{route: config.Route}}
 	s.reporter.logger, s.orphans.config = config.Logger, config
+	s.orphans.orphanedHeights = make(map[external.Height]bool)
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve})
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 )
@@ -20,7 +19,7 @@ const (
 	progressLogInterval = 10 * time.Second
 )
 
-// indexer is the one goroutine that writes to the output index and prunes bodies.
+// indexer is the one goroutine that writes to the output index and prunes the bodies of the pinned chain.
 type indexer struct {
 	*Observer
 	// executedPin is the saved pin, or nil before the first one of this run.
@@ -155,14 +154,9 @@ func (x *indexer) applyExecutedPin(pin *headertree.Node) error {
 }
 
 // pruneBodies deletes old bodies of the executed pin's chain only. Any body off that chain may
-// belong to an orphaned pin, which replay needs.
+// belong to an orphaned pin, and is left to PruneForkBodies.
 func (x *indexer) pruneBodies() error {
-	retainedCount := external.Height(max(x.config.SpentWindow, outputindex.MaxUnflushedBlocks))
-	if x.config.Archive || x.executedPin.Height() < retainedCount {
-		x.pruneHorizon = x.Headers().Genesis()
-		return nil
-	}
-	horizon := x.executedPin.Ancestor(x.executedPin.Height() - retainedCount)
+	horizon := x.findPruneHorizon(x.executedPin)
 	for _, node := range headertree.ListPath(headertree.FindFork(x.pruneHorizon, horizon), horizon) {
 		if err := x.store.DeleteBody(node.Hash()); err != nil {
 			return err
