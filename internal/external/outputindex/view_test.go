@@ -107,7 +107,11 @@ func TestConfirmationsOfALargeTransactionDoNotScanItsOutputs(t *testing.T) {
 		confirmations, err := h.getView(pin).GetConfirmations(payment.TxHash())
 		require.NoError(t, err)
 		require.Equal(t, expected, confirmations, "pin %s", pin.Ref)
-		require.LessOrEqual(t, counter.visitedCount, 1, "pin %s", pin.Ref)
+		expectedVisitedCount := 0
+		if pin == parent {
+			expectedVisitedCount = 1 // the chain of parent has no summary record
+		}
+		require.Equal(t, expectedVisitedCount, counter.visitedCount, "pin %s", pin.Ref)
 	}
 }
 
