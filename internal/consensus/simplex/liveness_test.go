@@ -227,6 +227,13 @@ func TestBanEndsWhenFinalizationNeedsTheRepairedPeer(t *testing.T) {
 	}
 }
 
+func TestBannedPeerGetsARecoveryReply(t *testing.T) {
+	h := newHarness(t, 4)
+	h.receiveForgedCertificate(h.peers[1])
+	h.receiveMessage(h.peers[1], &RecoveryRequest{Nonce: 1})
+	require.Len(t, listSent[*RecoveryReply](h), 1)
+}
+
 func TestBanLastsWhileBlocksAreFinalized(t *testing.T) {
 	h := newHarness(t, 4)
 	h.receiveForgedCertificate(h.peers[1])

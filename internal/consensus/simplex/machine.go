@@ -145,7 +145,8 @@ func (m *Machine) applyRules() {
 }
 
 func (m *Machine) handleMessage(from quorum.ValidatorIndex, message Message) {
-	if m.isBanned(from) {
+	// A repaired peer must complete its recovery before the quorum needs it. The request has no signature to check.
+	if _, isRecoveryRequest := message.(*RecoveryRequest); m.isBanned(from) && !isRecoveryRequest {
 		return
 	}
 	switch message := message.(type) {
