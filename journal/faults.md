@@ -50,7 +50,7 @@ large payloads miss CometBFT's 700 ms proposal timeout. After a kill, execution 
 | Scenario | Validators | Result at 500 transactions a second |
 |---|---|---|
 | split | 10 | Passed. p99 0.28 s in the split, 0.44 s with 3 down, 0.77 s with 3 lying. |
-| chaos, 3 runs | 16 | Passed. Longest gap 4.1, **9.8** and 3.4 s under the random faults, against a limit of 10 s; the cause of the 9.8 s is not known. About 5 s after all were killed. |
+| chaos, 3 runs | 16 | Passed. Longest gap 4.1, **9.8** and 3.4 s under the random faults, against a limit of 10 s; see [the ban that outlasted the fault](simplex.md#a-ban-that-outlasted-the-fault). About 5 s after all were killed. |
 | faults, 2 runs | 4 | Passed. |
 | reorg, first run | 4 | **Failed on evidence**: two deep reorgs showed no orphaned credit. |
 | reorg, corrected | 4 | Passed, with 56,757 queries a block. |

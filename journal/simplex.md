@@ -74,6 +74,28 @@ Real processes showed what the simulation did not check: a validator that restar
 Two weaknesses remain. 49 validators that vote but never propose cost a timeout each in their first turn, which gives a p99 of 3.0 s for about 45 s. 49 that send nothing to a third of
 their peers hold p99 at 0.92 s for good.
 
+## A ban that outlasted the fault
+
+Three chaos runs of 16 real validators had longest block gaps of 3.4, 4.1 and 9.8 s. The suspects were recovery, skewed clocks and the backoff. A temporary log line
+for each view, with its voters and banned peers, showed something else. A validator that had forged votes stayed banned for up to a minute after its repair, so it was
+missing from the quorum in addition to the f faulty ones. Its recovery requests were ignored too. The simulation missed this because it never repairs a liar.
+
+The traced run reached only 2.5 s, so the 9.8 s run itself is not explained by a trace. A reduced scenario gives a gap of that size: of 4 validators, one forges votes for
+6 s, and 7 s after its repair another is paused for 9 s. Longest gaps on a busy shared 32-core VM:
+
+| Design | Reduced scenario | Chaos, random faults |
+|---|---|---|
+| A ban lasts a minute | 9.2 s | 3.4, 4.1, 9.8 and 2.5 s |
+| Bans end after each base timeout without a finalization | 2.3 s | 1.3, 1.4 and 0.8 s |
+| **A banned peer's recovery request is also answered** | 0.9 s | 1.1 s |
+
+The trigger is a missing finalization and not a view timeout, because faulty validators that vote only to notarize cause no timeout. A short fixed ban was not tried:
+liars would then waste pairing checks in a healthy network too.
+
+One related gap remains. Validators whose clocks are behind vote to nullify but not to notarize. If f of them coincide with a restarted validator, the nullifications
+postpone its stall poll, and the rest of its f+8 views pass by timeouts. That gave 4.2 s in one run with 16 validators, and grows with f. Ignoring nullifications there
+would let two failed leaders in a row end a recovery early, so the rule stays.
+
 ## CPU and catch-up
 
 Real time, single runs on a busy shared 32-core VM, with 0.5 MB payloads:
