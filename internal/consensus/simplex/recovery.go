@@ -56,7 +56,8 @@ func (m *Machine) advanceRecovery() {
 
 func (m *Machine) finishPoll() {
 	r := &m.recovery
-	if r.firstSafeView != unknownView || r.poll.recoveringCount > m.set.Size()-m.set.Quorum() {
+	// Up to f replies may claim recovery falsely. The others must leave too few voters for a quorum.
+	if r.firstSafeView != unknownView || r.poll.recoveringCount-m.set.MaxFaulty() > m.set.Size()-m.set.Quorum() {
 		r.firstSafeView = 0
 		m.finishRecovery(true)
 		return

@@ -191,3 +191,14 @@ func TestRecoveryIgnoresStaleAndForgedReplies(t *testing.T) {
 	require.Empty(t, listEffects[ReportRecovery](h))
 	require.Empty(t, h.log)
 }
+
+func TestFalseRecoveryClaimsDoNotEndRecovery(t *testing.T) {
+	h := newHarness(t, 4)
+	h.restartMachine()
+	nonce := h.machine.recovery.poll.nonce
+	for index, peer := range h.peers {
+		h.receiveMessage(peer, &RecoveryReply{Nonce: nonce, IsRecovering: index == 0})
+	}
+	require.Nil(t, h.machine.recovery.poll)
+	require.Empty(t, listEffects[ReportRecovery](h))
+}
