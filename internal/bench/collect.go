@@ -45,19 +45,38 @@ func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	r.Logger.Info("downloading the results of the other roles")
-	if err := r.forEachOtherRole(func(role hosts.Role) error { return r.downloadResults(ctx, role) }); err != nil {
-		return nil, err
+	recordPaths, err := r.downloadAllResults(ctx)
+	if err != nil {
+		return nil, errors.Join(err, r.record.Close())
 	}
 	r.state.Store(stateFinished)
 	if err := errors.Join(r.collectReplay(ctx), r.record.Close()); err != nil {
 		return nil, err
 	}
 	r.state.Store(stateReplayed)
+	return r.buildReport(ctx, recordPaths...)
+}
+
+// downloadAllResults returns the paths of the records. A lost validator host fails the run, but
+// the run can still be checked: only generators record acknowledgements.
+func (r *roleHost) downloadAllResults(ctx context.Context) ([]string, error) {
+	isLost := make([]bool, len(r.Hosts.Validators))
+	err := r.forEachOtherRole(func(role hosts.Role) error {
+		err := r.downloadResults(ctx, role)
+		if err == nil || role.Kind != hosts.Validator {
+			return err
+		}
+		isLost[role.Index] = true
+		r.addFailure(fmt.Errorf("%s: %w", role.Name, err))
+		return nil
+	})
 	var recordPaths []string
 	for _, role := range r.Hosts.ListRoles() {
-		recordPaths = append(recordPaths, r.getRecordPath(role))
+		if role.Kind != hosts.Validator || !isLost[role.Index] {
+			recordPaths = append(recordPaths, r.getRecordPath(role))
+		}
 	}
-	return r.buildReport(ctx, recordPaths...)
+	return recordPaths, err
 }
 
 func (r *roleHost) getRecordPath(role hosts.Role) string {
