@@ -29,3 +29,9 @@ Only the last option was built.
 - The node answered any corruption by discarding its index and state. For a damaged payload log that destroyed good data and then failed again.
   Such errors now carry `errkind.ErrIrreplaceable`.
 - Pebble preallocated each log at more than its memtable's size, about 1 GB for an idle validator. Preallocation is off. Its effect on fsync time was not measured.
+
+## Power loss on real machines
+
+`scenarios/power-loss.toml` ran once on four VMs at 500 tx/s. All four lost power at once, twice, which dropped the unsynced writes in their data directories; the derived
+directories were on a disk that keeps them. Every exercised promise held: `no_loss` made 64,925 checks, and the replay matched all 758 blocks. The longest gap between
+blocks was 3.8 s, including the restart.

@@ -1,0 +1,56 @@
+# The mission on 150 machines
+
+[The manual](../docs/performance.md) has the method and the latest figures. This entry has the runs that led to them.
+
+## Light load
+
+| Run | Result | Consequence |
+|---|---|---|
+| `failover.toml`, 16 machines | Steady p99 of 489 to 674 ms, but infinite in four windows | Returning validators refused transactions; see [failover-refusals.md](failover-refusals.md) |
+| The same, 150 machines, commit `75580ec` | Healthy 591 ms; 49 down or paused 656, 711, 741 and 721 ms; longest gap 1,543 ms. **49 lying: 4,082 ms, above the required 4 s.** | Execution now stops examining a payload of mostly invalid entries, and late validators refuse submissions. The two were not measured separately. |
+
+## Mission load, healthy
+
+The first run (commit `75580ec`, 40 s, all exercised promises held) had a p50 of 765 ms and a p99 of 3,011 ms, with 535 refusals. Seven machines had given
+416 and 898 ms. Validators used about 2 of their 4 cores, over half of it in execution, 7% in the mesh and 2% in the consensus state machine.
+
+We had expected votes and dispersal to be the cost of scale. The tail came from the slowest hosts instead: among 150 shared VMs some are starved (one showed
+36% CPU steal), execute seconds behind, and still accepted submissions. Now a validator that lags two thirds of the others by 200 ms in 7 of 8 blocks refuses new
+submissions. A moving average was rejected, because pauses that rotate among validators would make all of them late. With that and the changes in
+[execution-speed.md](execution-speed.md), not separated, p50 fell to 620 ms and p99 to 1,370 ms.
+
+The stages of a block in that second run, from each validator's `pinchain_block_stage_seconds` over 39 s:
+
+| Mean of one validator, ms | Fastest tenth | Median | Slowest tenth | Slowest |
+|---|---|---|---|---|
+| Proposed to verified: dispersal | 95 | 127 | 176 | 244 |
+| To finalized: two rounds of votes | 128 | 134 | 140 | 151 |
+| To executed: what speculation did not hide | 33 | 98 | 431 | 11,898 |
+| To certified: checkpoint votes | 20 | 31 | 69 | 96 |
+| Submit to receipt at the entry validator | 557 | 627 | 781 | 1,235 |
+
+By subtraction, entry, forwarding and waiting for a block take about 240 ms at the median. **Execution is the bottleneck.** It starts at verification, so it takes
+about 230 ms on the median host, which is about one block interval, and it is the only stage with a long tail. The same block takes 61 ms on the development VM.
+Blocks in the first run came every 260 ms, not 200, so they carried 67,000 queries, a third more than the mission needs. We did not resize the load.
+
+## Mission load with faults: not solved
+
+With so little slack in execution, 49 liars pushed the network into overload, and **it did not recover in the 135 s that remained after the lies ended**. Receipts stayed
+between 800 and 1,500 a second. The generators made over 3 million failed attempts: 1.4 million refused for congestion, 0.9 million stall timeouts, and 0.8 million
+from senders more than 4,096 nonces ahead. Our guess is that hot senders' backlog and its retries sustain the overload; that is unconfirmed. All reachable
+validators were current again after the load stopped. `overload.toml` recovers within seconds at 4 validators, so it does not cover this.
+
+One host was lost at an unknown time after the load had started, and the coordinator gave up without closing its record. So this run has client latencies, and no promise check.
+A lost validator host now fails the run but still yields a report; no test covers that yet.
+
+## Catch-up at full size: failed
+
+`catchup-full.toml` ran once on 7 machines at commit `b72563a`, with about 23 GB of free disk each. The dataset and the template took about 10 GB of that.
+
+- Both returning validators voted 12 s after their start, of which 8 s passed before the stores were open.
+- The snapshot (4.6 GB) took 43 s to describe, and was half downloaded after another 30 s.
+- Then all five serving validators stopped on full disks, and the network lost its quorum. An index that takes 30 blocks a second rewrites its tables quickly, and the
+  likely cause is that an open snapshot keeps the replaced ones. Serving a snapshot must not be able to fill a disk.
+- The replaying validator indexed about 55 external blocks a second, and reached the last of 2,664 local blocks after 7 min 20 s. The stalled network added no load for most of that time.
+
+So neither route has a figure for answering again.
