@@ -5,7 +5,7 @@ An entry describes the code and the measurements of its time. [The manual](../RE
 
 | Area | Entries |
 |---|---|
-| Reference for comparisons | [The baseline](baseline.md) |
+| Reference for comparisons | [The baseline](baseline.md), [comparison with it](baseline-comparison.md) |
 | Full scale | [The mission on 150 machines](full-scale.md) |
 | Protocol | [The pin rule](pin-rule.md), [pin lag and anchoring](lag-and-anchoring.md) |
 | Consensus | [Choice of the engine](consensus-engine.md), [Simplex](simplex.md) |

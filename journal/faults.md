@@ -1,6 +1,6 @@
 # Fault injection
 
-All runs were on a shared 32-core VM with a load average between 30 and 190. They show behavior, not speed.
+Unless stated, runs were on a shared 32-core VM with a load average between 30 and 190. They show behavior, not speed.
 
 ## Problem
 
@@ -63,3 +63,31 @@ samples all orphaned outputs instead of the oldest 200.
 **A stopping node reported accepted transactions as refused.** It ended waiting submissions with the "syncing" code, although a leader could already hold them.
 The generator reuses the nonce of a refused transaction, which explains the "nonce too low" errors of the failover run. The node now answers with the
 receipt-timeout code and the transaction's hash.
+
+## Runs with 150 validator processes
+
+One run each at commit `e5bcbaf`, on a 32-core VM that ran nothing else. The faults, bounds and seeds are those of the files. The load and the block rate were
+reduced to fit one machine.
+
+```sh
+ulimit -n 20000
+pinbench run scenarios/split.toml --set load.rate=25 --set node.consensus.block_interval=1s    # and chaos.toml
+```
+
+**split passed**, and all 7 faults happened. No transaction failed.
+
+| Window | p50 | p99 | Longest block gap | Pin delay p99 | Pin recovery |
+|---|---|---|---|---|---|
+| 105/45 | 0.86 s | 1.41 s | 1.15 s | 1.34 s | 1.14 s |
+| 105/45 with 49 down | 0.91 s | 4.82 s | 4.83 s | 1.83 s | 0.94 s |
+| 105/45 with 49 lying | 1.14 s | 3.06 s | 1.59 s | 5.15 s | 0.01 s |
+| 75/75 and three ways | 1.10 s | 1.74 s | 1.33 s | 1.31 s | 1.17 s |
+
+**chaos failed.** All 67 faults happened, and two checks were violated. No safety check was.
+
+- `blocks_continue`: no block followed block 24 for 80 s with at most f faulty validators, against a limit of 10 s. The whole gap was 91 s.
+- `pin_freshness`: 31 violations.
+
+1,495 transactions failed in the window of the random faults, and 84 in the last window. Blocks resumed only in the last window, in which every validator is restarted.
+The cause was not isolated, and the logs were not kept. The commit precedes the fix for [the ban that outlasted the fault](simplex.md#a-ban-that-outlasted-the-fault),
+which is a possible cause. This run says nothing about the code after that fix.
