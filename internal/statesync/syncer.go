@@ -155,14 +155,13 @@ func (s *Syncer) executePayloads(ctx context.Context) error {
 	return s.config.ExecutePayloads(ctx)
 }
 
-// suspendReplayWhileBehind first waits up to minRateWindow for the votes that show the network's height.
+// suspendReplayWhileBehind first waits minRateWindow for the votes that show the network's height.
+// The first f+1 votes can understate it, because they may include those of returning validators.
 func (s *Syncer) suspendReplayWhileBehind(ctx context.Context) error {
 	s.config.Observer.SetSuspended(true)
 	defer s.config.Observer.SetSuspended(false)
 	for startTime := time.Now(); concurrency.Sleep(ctx, pollInterval/10); {
-		networkHeight := s.config.Checkpoints.GetNetworkHeight()
-		isKnown := networkHeight > 0 || time.Since(startTime) > minRateWindow
-		if isKnown && networkHeight < s.getExecutedHeight()+snapshotInterval {
+		if time.Since(startTime) > minRateWindow && s.config.Checkpoints.GetNetworkHeight() < s.getExecutedHeight()+snapshotInterval {
 			break
 		}
 	}
