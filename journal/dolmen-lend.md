@@ -66,6 +66,20 @@ If the liquidator chose the repayment, one base unit would seize a whole output 
 surplus backs nothing until it is paid, confirmed and claimed, so the rest of the position could be liquidated as well. The
 repayment is therefore as much as the output covers, and a surplus exists only when no debt remains.
 
+## Payee scripts
+
+The first version checked only the length of a payee script, 22 to 34 bytes. One external transaction pays the payee and the surplus,
+so a liquidator who gave up the payee's share could name a non-standard script and block the borrower's surplus for ever.
+
+| Option | Result |
+|---|---|
+| The custodian omits a non-standard output | The payee's share needs another owner, and `reconcile` a second rule. A mistyped release still loses the deposit. |
+| Two transactions | The second spends an output of the first, so attempts no longer all conflict on the deposit. |
+| The contract accepts only the five standard templates | Chosen. The refusal comes before anything is irrevocable, for releases too. |
+
+Witness versions above 1 are refused: Bitcoin Core relays such outputs, but btcd does not. Dust needed no change. The custodian already
+adds a share below 546 satoshis to the fee, and a property test now checks its payments against btcd's relay policy.
+
 ## Merkle proofs
 
 Refusing 64-byte transactions stops an inner node from passing as a transaction. It does not stop the converse: a mined

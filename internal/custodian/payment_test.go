@@ -2,14 +2,19 @@ package custodian
 
 import (
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/mempool"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/propertytest"
 )
 
 func TestFeeAndDustRules(t *testing.T) {
@@ -49,4 +54,24 @@ func TestFeeAndDustRules(t *testing.T) {
 			require.LessOrEqual(t, blockchain.GetTransactionWeight(btcutil.NewTx(transaction)), int64(blockchain.WitnessScaleFactor*paymentVirtualBytes))
 		})
 	}
+}
+
+func TestEveryPaymentPassesTheRelayPolicy(t *testing.T) {
+	key, publicKey := btcec.PrivKeyFromBytes([]byte{1})
+	scheme, account := lend.DepositScheme{CustodianKey: publicKey}, common.Address{}
+	minDeposit := lend.DefaultParameters(publicKey).Risk.MinDepositValue
+	propertytest.Check(t, func(r *rapid.T) {
+		value := rapid.Uint64Range(minDeposit, coin).Draw(r, "value")
+		order := lend.PayoutOrder{PayeeScript: rapid.SampledFrom(lendtest.ListPayeeScripts()).Draw(r, "script")}
+		order.SurplusValue = rapid.Uint64Range(0, value).Draw(r, "surplus")
+		if order.PayeeValue = value - order.SurplusValue; rapid.Bool().Draw(r, "swap shares") {
+			order.PayeeValue, order.SurplusValue = order.SurplusValue, order.PayeeValue
+		}
+		terms := paymentTerms{PayoutOrder: order, witnessScript: scheme.BuildWitnessScript(account), surplusScript: scheme.BuildOutputScript(account)}
+		transaction, fee, err := terms.signPayment(key, DefaultFeePolicy(), rapid.IntRange(0, 12).Draw(r, "send count"))
+		require.NoError(r, err)
+		payment := btcutil.NewTx(transaction)
+		require.NoError(r, mempool.CheckTransactionStandard(payment, 1, time.Time{}, mempool.DefaultMinRelayTxFee, transactionVersion))
+		require.GreaterOrEqual(r, fee, mempool.GetTxVirtualSize(payment))
+	})
 }

@@ -1,9 +1,12 @@
 package lend_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
@@ -47,6 +50,39 @@ func TestReleaseKeepsTheDebtWithinTheLimit(t *testing.T) {
 	require.EqualValues(t, coin, payout.PayeeValue)
 	require.Empty(t, payout.SurplusScript)
 	f.requireRevert("DebtLimitExceeded")(f.borrower.RequestRelease(ctx, deposits.getID(1), payeeScript))
+}
+
+// listScriptMutations returns script, and copies with one more byte, one less, or one byte changed.
+func listScriptMutations(script []byte) [][]byte {
+	mutations := [][]byte{script, append(slices.Clone(script), txscript.OP_NOP), script[:len(script)-1]}
+	for index := range script {
+		mutations = append(mutations, slices.Clone(script))
+		mutations[len(mutations)-1][index]++
+	}
+	return mutations
+}
+
+func TestReleaseAcceptsExactlyTheStandardScripts(t *testing.T) {
+	f := newFixture(t)
+	id := f.creditDeposits(coin).getID(0)
+	for _, template := range lendtest.ListPayeeScripts() {
+		for _, script := range listScriptMutations(template) {
+			call := ethereum.CallMsg{From: f.borrower.Address(), To: &f.deployment.Lend, Data: binding.PackRequestRelease(id, script)}
+			_, err := f.CallContract(t.Context(), call, nil)
+			require.Equal(t, txscript.GetScriptClass(script) != txscript.NonStandardTy, err == nil, "script %x: %v", script, err)
+		}
+	}
+}
+
+func TestLiquidatorCannotBlockTheSurplusWithANonStandardScript(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	id, budget := f.creditDeposits(coin).getID(0), lend.NewAmount(32_000)
+	f.requireSuccess(f.borrowTokens(32_000))
+	f.setPrice(35_000)
+	f.requireSuccess(f.operator.MintTokens(ctx, f.thirdParty.Address(), budget))
+	f.requireRevert("InvalidPayeeScript")(f.thirdParty.Liquidate(ctx, id, budget, make([]byte, len(payeeScript))))
+	f.requireSuccess(f.thirdParty.Liquidate(ctx, id, budget, payeeScript))
+	require.Positive(t, f.requirePayout(lend.PayoutPending, id).SurplusValue)
 }
 
 func TestPaidReleaseThatBecomesUnspentNeverCountsAgain(t *testing.T) {

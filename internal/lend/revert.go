@@ -47,7 +47,7 @@ var reasonTemplates = map[string]string{
 	"InsufficientLiquidity":            "$amount exceeds the pool's balance of $poolBalance",
 	"InvalidCustodianKey":              "the custodian key is not a compressed public key",
 	"InvalidParameter":                 "$name is zero, out of range or inconsistent with the other parameters",
-	"InvalidPayeeScript":               "a payee script of $length bytes matches no address type",
+	"InvalidPayeeScript":               "the payee script of $length bytes is not P2PKH, P2SH, P2WPKH, P2WSH or P2TR",
 	"NoDebt":                           "account $account has no debt",
 	"NotDepositOwner":                  "the deposit belongs to $owner",
 	"OutputNotFound":                   "output $txid:$vout is not on the pinned chain: the pin has not reached it, it does not exist, or it was spent long ago",

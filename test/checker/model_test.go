@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
 )
 
 const (
@@ -157,6 +158,7 @@ func (w *workload) callProbe() {
 }
 
 func (w *workload) callLendFunctions() {
+	payeeScripts := append(lendtest.ListPayeeScripts(), make([]byte, 21+w.random.IntN(15)))
 	var inputs [][]byte
 	for range 20 {
 		outpoint := w.pickOutpoint()
@@ -168,8 +170,8 @@ func (w *workload) callLendFunctions() {
 			lendBinding.PackRepay(w.pickAddress(), w.pickAmount()),
 			lendBinding.PackCheckCollateral(w.pickAddress()),
 			lendBinding.PackAuditPositions([]common.Address{w.pickAddress(), w.pickAddress()}),
-			lendBinding.PackLiquidate(external.NewOutputID(outpoint), math.MaxBig256, slices.Repeat([]byte{7}, 21+w.random.IntN(15))),
-			lendBinding.PackLiquidate(external.NewOutputID(outpoint), w.pickAmount(), make([]byte, 22)),
+			lendBinding.PackLiquidate(external.NewOutputID(outpoint), math.MaxBig256, pickElement(w.random, payeeScripts...)),
+			lendBinding.PackLiquidate(external.NewOutputID(outpoint), w.pickAmount(), payeeScripts[0]),
 			lendBinding.PackSetPrice(pickElement(w.random, common.Big0, math.MaxBig256, w.book.Price)),
 		)
 		if w.random.IntN(30) == 0 {

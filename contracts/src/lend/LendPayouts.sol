@@ -1,4 +1,4 @@
-// SPDX-License-Identifier: MIT
+// SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
@@ -12,10 +12,6 @@ import {DepositState, PayoutStatus, PayoutView} from "./LendTypes.sol";
 /// @dev An output has at most one payout, whose payees and values never change. Its status is
 /// derived from the pin at each read.
 abstract contract LendPayouts is LendDeposits {
-    // The range of the scripts of all address types: P2WPKH is the shortest, P2WSH and P2TR the longest.
-    uint256 private constant MIN_PAYEE_SCRIPT_BYTES = 22;
-    uint256 private constant MAX_PAYEE_SCRIPT_BYTES = 34;
-
     event PayoutCreated(bytes32 indexed outputId, uint256 index, bytes payeeScript, uint64 payeeValue, uint64 surplusValue);
     event PayoutRefreshed(bytes32 indexed outputId, bytes32 externalBlockHash);
 
@@ -58,10 +54,7 @@ abstract contract LendPayouts is LendDeposits {
     /// @dev The caller has checked that the deposit is spendable and has no payout, and has removed it
     /// from its position.
     function _createPayout(bytes32 outputId, DepositState state, bytes calldata payeeScript, uint64 surplusValue) internal {
-        require(
-            payeeScript.length >= MIN_PAYEE_SCRIPT_BYTES && payeeScript.length <= MAX_PAYEE_SCRIPT_BYTES,
-            InvalidPayeeScript(payeeScript.length)
-        );
+        require(_isStandardScript(payeeScript), InvalidPayeeScript(payeeScript.length));
         Payout storage payout = _payouts[outputId];
         payout.surplusKeyVersion = getKeyVersion();
         payout.surplusValue = surplusValue;
@@ -90,5 +83,15 @@ abstract contract LendPayouts is LendDeposits {
         if (state == ExternalChain.SpendState.SPENT) return PayoutStatus.PAID;
         if (state == ExternalChain.SpendState.ORPHANED) return PayoutStatus.UNPAYABLE;
         return payout.localHeight <= EXTERNAL_CHAIN.getSuperfinalHeight() ? PayoutStatus.PAYABLE : PayoutStatus.PENDING;
+    }
+
+    /// @dev Whether external nodes relay an output with `script`. One transaction pays the payee and the
+    /// surplus, so any other script would also block the borrower's share.
+    function _isStandardScript(bytes calldata script) private pure returns (bool) {
+        bytes2 prefix = bytes2(script);
+        if (script.length == 22) return prefix == 0x0014; // P2WPKH
+        if (script.length == 34) return prefix == 0x0020 || prefix == 0x5120; // P2WSH, P2TR
+        if (script.length == 23) return prefix == 0xa914 && script[22] == 0x87; // P2SH
+        return script.length == 25 && bytes3(script) == 0x76a914 && bytes2(script[23:]) == 0x88ac; // P2PKH
     }
 }

@@ -4,14 +4,14 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 )
 
-const (
-	minPayeeScriptBytes = 22
-	maxPayeeScriptBytes = 34
-)
+var payeeScriptClasses = []txscript.ScriptClass{
+	txscript.PubKeyHashTy, txscript.ScriptHashTy, txscript.WitnessV0PubKeyHashTy, txscript.WitnessV0ScriptHashTy, txscript.WitnessV1TaprootTy,
+}
 
 func decodeLiquidate(arguments *decoder) *Call {
 	id, maxRepayment, payeeScript := arguments.readWord(), arguments.readAmount(), arguments.readArray(1)
@@ -38,7 +38,7 @@ func (m *Model) seizeDeposit(liquidator common.Address, id common.Hash, maxRepay
 		return errors.New("PositionHealthy")
 	case repayment.Gt(&maxRepayment):
 		return errors.New("RepaymentAboveMaximum")
-	case len(payeeScript) < minPayeeScriptBytes || len(payeeScript) > maxPayeeScriptBytes:
+	case !slices.Contains(payeeScriptClasses, txscript.GetScriptClass(payeeScript)):
 		return errors.New("InvalidPayeeScript")
 	}
 	m.removeDeposit(account, index)
