@@ -1,4 +1,4 @@
-// SPDX-License-Identifier: MIT
+// SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
 import {BPS_SCALE, DepositView, MAX_POSITION_DEPOSITS, PositionView} from "../src/lend/LendTypes.sol";

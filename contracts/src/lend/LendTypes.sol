@@ -1,4 +1,4 @@
-// SPDX-License-Identifier: MIT
+// SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
 // Units: a `value` or `collateral` is in satoshis, an `amount` or `debt` is in base units of the

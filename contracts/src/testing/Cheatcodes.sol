@@ -1,4 +1,4 @@
-// SPDX-License-Identifier: MIT
+// SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
 ICheatcodes constant CHEATCODES = ICheatcodes(address(uint160(uint256(keccak256("hevm cheat code")))));
