@@ -39,6 +39,8 @@ type host struct {
 	schedule *fault.Schedule
 	injector *fault.Injector
 	verifier *client.Verifier
+	// datasetComplete is closed once all of dataset may be read.
+	datasetComplete chan struct{}
 
 	// name identifies this process in the report.
 	name         string

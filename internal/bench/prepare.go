@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/bench/dataset"
 	"github.com/pinchain/pinchain/internal/bench/fault"
@@ -67,34 +69,50 @@ func Prepare(ctx context.Context, s *scenario.Scenario, options Options, withTem
 	return err
 }
 
-func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, withTemplate bool) (_ *host, err error) {
+func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, withTemplate bool) (*host, error) {
 	if err := cmp.Or(options.validate(), report.CheckBoundNames(s), fault.CheckScenario(s)); err != nil {
 		return nil, err
 	}
-	h := &host{Options: options, scenario: s}
-	config := dataset.Config{Dataset: s.Dataset, ValidatorCount: s.ValidatorCount}
-	if h.dataset, err = dataset.Open(ctx, h.Directory, config, h.Logger); err != nil {
-		return nil, err
-	}
+	h := &host{Options: options, scenario: s, datasetComplete: make(chan struct{})}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		config := dataset.Config{Dataset: s.Dataset, ValidatorCount: s.ValidatorCount}
+		if _, err := dataset.OpenInStages(ctx, h.Directory, config, h.Logger, func(data *dataset.Dataset) {
+			if h.dataset = data; withTemplate {
+				group.Go(func() error { return h.openTemplate(ctx) })
+			}
+		}); err != nil {
+			return err
+		}
+		close(h.datasetComplete)
+		return h.planRun()
+	})
+	return h, group.Wait()
+}
+
+// planRun derives the load and the faults from the scenario and the complete dataset.
+func (h *host) planRun() (err error) {
 	h.runDirectory = layout.Directory(filepath.Join(string(h.dataset.Directory()), "runs", h.RunName))
-	if h.plan, err = load.NewPlan(s, h.dataset); err != nil {
-		return nil, err
+	if h.plan, err = load.NewPlan(h.scenario, h.dataset); err != nil {
+		return err
 	}
 	if h.verifier, err = client.LoadVerifier(h.dataset.Directory().GenesisPath()); err != nil {
-		return nil, err
+		return err
 	}
 	network, err := protocol.LoadNetwork(h.dataset.Directory().GenesisPath())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if h.schedule, err = fault.BuildSchedule(s, node.ListLeaderOrder(network)); err != nil {
-		return nil, err
+	if h.schedule, err = fault.BuildSchedule(h.scenario, node.ListLeaderOrder(network)); err != nil {
+		return err
 	}
 	h.Logger.Info("the dataset is ready", "genesis", h.verifier.GenesisHash())
-	if withTemplate {
-		h.template, err = template.Open(ctx, template.Config{
-			Dataset: h.dataset, Name: h.TemplateName, Node: h.Node, SimulatorExecutable: h.SimulatorExecutable, Logger: h.Logger,
-		})
-	}
-	return h, err
+	return nil
+}
+
+func (h *host) openTemplate(ctx context.Context) (err error) {
+	h.template, err = template.Open(ctx, template.Config{
+		Dataset: h.dataset, DatasetComplete: h.datasetComplete, Name: h.TemplateName, Node: h.Node, SimulatorExecutable: h.SimulatorExecutable, Logger: h.Logger,
+	})
+	return err
 }

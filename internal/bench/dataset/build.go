@@ -9,12 +9,15 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/contracts/queryprobe"
 	"github.com/pinchain/pinchain/internal/concurrency"
+	"github.com/pinchain/pinchain/internal/configfile"
 	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node"
@@ -34,7 +37,7 @@ var (
 	liquidatableDebt = debtRange{75, 120}
 )
 
-func (d *Dataset) build(ctx context.Context, logger *slog.Logger) error {
+func (d *Dataset) build(ctx context.Context, logger *slog.Logger, onHistoryReady func(*Dataset)) error {
 	logger.Info("deriving the accounts", "count", d.Config.AccountCount, "directory", d.directory)
 	deposits, err := d.planDeposits()
 	if err != nil {
@@ -59,13 +62,18 @@ func (d *Dataset) build(ctx context.Context, logger *slog.Logger) error {
 			for index := range deposits {
 				deposits[index].Outpoint = history.PaymentOutpoints[index].Outpoint
 			}
-			logger.Info("sampling the external outputs")
-			if err := d.sampleOutputs(ctx, history); err != nil {
+			genesis.Timestamp = protocol.Timestamp(genesisTime.UnixMilli())
+			if err := configfile.WriteJSON(d.GetEmptyGenesisPath(), genesis, 0o644); err != nil {
 				return err
 			}
-			logger.Info("executing the loan book", "positions", len(d.Positions))
-			genesis.Timestamp = protocol.Timestamp(genesisTime.UnixMilli())
-			return d.writeGenesisAccounts(ctx, genesis, deployment, newPaymentView(genesis.External.Pin(), payments, history))
+			onHistoryReady(d)
+			logger.Info("sampling the external outputs and executing the loan book", "positions", len(d.Positions))
+			group, ctx := errgroup.WithContext(ctx)
+			group.Go(func() error { return d.sampleOutputs(ctx, history) })
+			group.Go(func() error {
+				return d.writeGenesisAccounts(ctx, genesis, deployment, newPaymentView(genesis.External.Pin(), payments, history))
+			})
+			return group.Wait()
 		},
 	}); err != nil {
 		return err
@@ -111,8 +119,15 @@ func (d *Dataset) planDebts(positions []Position, debt debtRange, random *rand.R
 func (d *Dataset) deriveAddresses(ctx context.Context) error {
 	d.Addresses = make([]common.Address, d.OperatorIndex()+1)
 	return concurrency.RunParallel(ctx, countShards(len(d.Addresses)), runtime.GOMAXPROCS(0), func(_ context.Context, shard int) error {
+		var point, generator btcec.JacobianPoint
+		btcec.GeneratorJacobian(&generator)
+		_, firstKey := btcec.PrivKeyFromBytes(d.DeriveAccountKey(shard * shardAccountCount))
+		firstKey.AsJacobian(&point)
 		for index := shard * shardAccountCount; index < min((shard+1)*shardAccountCount, len(d.Addresses)); index++ {
-			d.Addresses[index] = d.deriveAddress(index)
+			point.ToAffine()
+			d.Addresses[index] = common.BytesToAddress(crypto.Keccak256(point.X.Bytes()[:], point.Y.Bytes()[:]))
+			previous := point
+			btcec.AddNonConst(&previous, &generator, &point)
 		}
 		return nil
 	})

@@ -22,7 +22,6 @@ import (
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/configfile"
@@ -38,7 +37,8 @@ const (
 	// The manifest is the gob encoding of a Dataset. It is written last.
 	manifestName = "dataset.gob"
 	// The marker is written first, so that an interrupted build is distinct from a user's devnet.
-	markerName = "pinbench-dataset"
+	markerName       = "pinbench-dataset"
+	emptyGenesisName = "empty-genesis.json"
 
 	// AccountTokenBalance is the loan tokens of every account at genesis, in base units, apart from
 	// the principal that it has borrowed.
@@ -100,12 +100,21 @@ type Dataset struct {
 
 // Open returns the dataset in directory, after building it if there is none.
 func Open(ctx context.Context, directory string, config Config, logger *slog.Logger) (*Dataset, error) {
+	return OpenInStages(ctx, directory, config, logger, func(*Dataset) {})
+}
+
+// OpenInStages is Open, and calls onHistoryReady once the history exists. Until OpenInStages returns,
+// only Config, HistoryTip, the history, the validators' keys and the empty genesis of that dataset may be read.
+func OpenInStages(ctx context.Context, directory string, config Config, logger *slog.Logger, onHistoryReady func(*Dataset)) (*Dataset, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
 	}
 	d := &Dataset{directory: layout.Directory(directory)}
-	if err = d.readManifest(config); !errors.Is(err, fs.ErrNotExist) {
+	if err = d.readManifest(config); err == nil {
+		onHistoryReady(d)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
 		return d, err
 	}
 	lock, err := process.LockDirectory(directory)
@@ -117,7 +126,7 @@ func Open(ctx context.Context, directory string, config Config, logger *slog.Log
 		return nil, err
 	}
 	d.FormatVersion, d.Config = formatVersion, config
-	if err := d.build(ctx, logger); err != nil {
+	if err := d.build(ctx, logger, onHistoryReady); err != nil {
 		return nil, err
 	}
 	var manifest bytes.Buffer
@@ -164,11 +173,20 @@ func (d *Dataset) joinPath(elements ...string) string {
 // Directory returns the absolute path of the dataset.
 func (d *Dataset) Directory() layout.Directory { return d.directory }
 
+// GetEmptyGenesisPath returns the path of a genesis file that differs from the dataset's only by having no accounts.
+func (d *Dataset) GetEmptyGenesisPath() string { return d.joinPath(emptyGenesisName) }
+
 // OperatorIndex returns the account index of the operator of Dolmen Lend.
 func (d *Dataset) OperatorIndex() int { return d.Config.AccountCount }
 
-// DeriveAccountKey returns the private key of the account at index.
-func (d *Dataset) DeriveAccountKey(index int) []byte { return d.deriveSecret("account", index) }
+// DeriveAccountKey returns the private key of the account at index. The keys are consecutive
+// integers, so that each public key costs one point addition.
+func (d *Dataset) DeriveAccountKey(index int) []byte {
+	var key btcec.PrivateKey
+	key.Key.SetByteSlice(d.deriveSecret("account", 0))
+	key.Key.Add(new(btcec.ModNScalar).SetInt(uint32(index)))
+	return key.Serialize()
+}
 
 // GetParameters returns the parameters of the deployment at genesis.
 func (d *Dataset) GetParameters() lend.Parameters {
@@ -209,9 +227,4 @@ func newDeposit(accountIndex int, random *rand.Rand) Deposit {
 func (d *Dataset) deriveSecret(purpose string, index int) []byte {
 	secret := sha256.Sum256(fmt.Appendf(nil, "pinbench/%s/%d/%d", purpose, d.Config.Seed, index))
 	return secret[:]
-}
-
-func (d *Dataset) deriveAddress(accountIndex int) common.Address {
-	_, publicKey := btcec.PrivKeyFromBytes(d.DeriveAccountKey(accountIndex))
-	return common.BytesToAddress(crypto.Keccak256(publicKey.SerializeUncompressed()[1:]))
 }

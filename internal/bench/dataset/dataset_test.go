@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/bench/scenario/scenariotest"
@@ -45,6 +46,13 @@ func TestDatasetDependsOnlyOnItsConfig(t *testing.T) {
 
 	_, err := openDataset(t.Context(), t, directory, "dataset.seed=9")
 	require.ErrorContains(t, err, "choose another --dir")
+}
+
+func TestEveryAddressBelongsToItsKey(t *testing.T) {
+	data, _ := buildNetwork(t, t.TempDir())
+	for index, address := range data.Addresses {
+		require.Equal(t, crypto.PubkeyToAddress(crypto.ToECDSAUnsafe(data.DeriveAccountKey(index)).PublicKey), address, "account %d", index)
+	}
 }
 
 func TestOpenRepeatsAnInterruptedBuild(t *testing.T) {

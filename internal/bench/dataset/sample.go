@@ -1,7 +1,6 @@
 package dataset
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -14,7 +13,9 @@ import (
 
 	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/rawblock"
 	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/powsim/mining"
 )
 
 const (
@@ -50,9 +51,6 @@ func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) er
 	}
 	defer blocks.Close()
 	stride := uint64(history.UnspentOutputCount/maxSampleCount + 1)
-	isOmitted := func(outpoint wire.OutPoint) bool {
-		return (binary.LittleEndian.Uint64(outpoint.Hash[8:])+uint64(outpoint.Index))%stride != 0
-	}
 	blockCount := int(history.Tip().Height)
 	createdByBlock, spentByBlock := make([][]wire.OutPoint, blockCount), make([][]wire.OutPoint, blockCount)
 	if err := concurrency.RunParallel(ctx, blockCount, runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
@@ -60,13 +58,15 @@ func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) er
 		if err != nil {
 			return err
 		}
-		var block wire.MsgBlock
-		if err := block.Deserialize(bytes.NewReader(stored.Raw)); err != nil {
+		raw, err := mining.RemoveWitnesses(stored.Raw)
+		if err != nil {
 			return err
 		}
-		created, spent := ListOutpoints(&block)
-		createdByBlock[index] = slices.Clone(slices.DeleteFunc(created, isOmitted))
-		spentByBlock[index] = slices.Clone(slices.DeleteFunc(spent, isOmitted))
+		block, err := rawblock.Parse(raw)
+		if err != nil {
+			return err
+		}
+		createdByBlock[index], spentByBlock[index] = sampleBlock(block, stride)
 		return nil
 	}); err != nil {
 		return err
@@ -84,6 +84,26 @@ func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) er
 		}
 	}
 	return nil
+}
+
+// sampleBlock returns about one in stride of the outputs that block creates, and of those that it spends.
+func sampleBlock(block *rawblock.Block, stride uint64) (created, spent []wire.OutPoint) {
+	appendIfSampled := func(sample []wire.OutPoint, outpoint wire.OutPoint) []wire.OutPoint {
+		if (binary.LittleEndian.Uint64(outpoint.Hash[8:])+uint64(outpoint.Index))%stride != 0 {
+			return sample
+		}
+		return append(sample, outpoint)
+	}
+	for position := range block.Transactions {
+		transaction := &block.Transactions[position]
+		for vout := range block.GetOutputs(transaction) {
+			created = appendIfSampled(created, wire.OutPoint{Hash: transaction.Txid, Index: uint32(vout)})
+		}
+	}
+	for _, input := range block.Inputs[1:] { // The first is the coinbase's.
+		spent = appendIfSampled(spent, input.Outpoint)
+	}
+	return created, spent
 }
 
 // ListOutpoints returns the outputs that block creates, and those that it spends.

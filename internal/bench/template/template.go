@@ -43,7 +43,9 @@ type Template struct {
 
 // Config names a template, and the binaries that can build it.
 type Config struct {
+	// Dataset may have only its history until DatasetComplete is closed.
 	Dataset             *dataset.Dataset
+	DatasetComplete     <-chan struct{}
 	Name                string
 	Node                supervisor.Program
 	SimulatorExecutable string

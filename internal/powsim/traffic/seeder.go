@@ -10,7 +10,8 @@ const (
 	// minOutputCount is the smallest set on which Generate works.
 	minOutputCount = 2
 	// A seeding transaction has 1 input and QueueCount outputs.
-	growthPerTransaction = QueueCount - 1
+	growthPerTransaction    = QueueCount - 1
+	seedingTransactionBytes = inputCountOffset + 1 + inputBytes + 1 + QueueCount*outputBytes + witnessBytes + lockTimeBytes
 	// A full block takes 2,000 outputs from each queue, so outputs of queue 2 are spent after
 	// 10 full blocks, and those of queue 3 in the same block or the next.
 	maxQueue2Length = 20_000
@@ -65,7 +66,7 @@ func (s *Seeder) BuildBatch(height external.Height) Batch {
 		}
 	}
 	builder := batchBuilder{
-		Batch:       Batch{Cursors: s.cursors},
+		Batch:       Batch{Cursors: s.cursors, Encoding: make(Encoding, 0, min(s.countRemainingTransactions(), MaxTransactionsPerBlock)*seedingTransactionBytes)},
 		height:      height,
 		random:      s.random,
 		loadOutputs: func(height external.Height) (*Outputs, error) { return s.pending[height], nil },
