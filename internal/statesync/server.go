@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -90,7 +91,10 @@ func (s *server) run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return ctx.Err()
 		case held := <-s.buildQueue:
-			err = s.buildManifest(ctx, held)
+			if err = s.buildManifest(ctx, held); errors.Is(err, execution.ErrStatePruned) {
+				// This node has installed a snapshot, which closed the exported state.
+				err = s.dropSnapshots(func(other *heldSnapshot) bool { return other == held })
+			}
 		case <-time.After(pollInterval):
 		}
 		err = errors.Join(err, s.dropSnapshots((*heldSnapshot).isExpired))
