@@ -1,6 +1,9 @@
 package execution
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -14,20 +17,30 @@ import (
 // maxPrunedBlocks bounds the work of one PruneBlocks.
 const maxPrunedBlocks = 128
 
-// transferredBlock has only what the block hash commits to.
+// transferredBlock has only what the block hash commits to. The lists stay encoded until their lengths
+// are checked, because a decoded item can take 100 times its encoded size.
 type transferredBlock struct {
 	Header       *types.Header
-	Transactions types.Transactions
-	Receipts     []*types.ReceiptForStorage
+	Transactions rlp.RawList[*types.Transaction]
+	Receipts     rlp.RawList[*types.ReceiptForStorage]
 }
 
-// EncodeBlock returns the input of Chain.DecodeBlock.
+// EncodeBlock returns the input of Chain.DecodeBlock: the RLP of a transferredBlock.
 func EncodeBlock(block *Block) []byte {
-	transferred := transferredBlock{Header: block.Header(), Transactions: block.Transactions()}
-	for _, receipt := range block.Receipts {
-		transferred.Receipts = append(transferred.Receipts, (*types.ReceiptForStorage)(receipt))
+	receipts := make([]*types.ReceiptForStorage, len(block.Receipts))
+	for index, receipt := range block.Receipts {
+		receipts[index] = (*types.ReceiptForStorage)(receipt)
 	}
-	return protocol.MustEncodeRLP(&transferred)
+	return protocol.MustEncodeRLP([]any{block.Header(), block.Transactions(), receipts})
+}
+
+func (b *transferredBlock) decodeLists(maxCount int) (types.Transactions, []*types.ReceiptForStorage, error) {
+	if count := max(b.Transactions.Len(), b.Receipts.Len()); count > maxCount {
+		return nil, nil, fmt.Errorf("it has %d transactions or receipts, expected at most %d", count, maxCount)
+	}
+	transactions, transactionsErr := b.Transactions.Items()
+	receipts, receiptsErr := b.Receipts.Items()
+	return transactions, receipts, errors.Join(transactionsErr, receiptsErr)
 }
 
 // DecodeBlock returns the block with expectedHash, which was derived from payload. It verifies or
@@ -37,7 +50,11 @@ func (c *Chain) DecodeBlock(encoding []byte, expectedHash common.Hash, payload *
 	if err := rlp.DecodeBytes(encoding, &transferred); err != nil {
 		return nil, errkind.Invalidf("decode block %d: %w", payload.Height, err)
 	}
-	header, transactions := transferred.Header, transferred.Transactions
+	header := transferred.Header
+	transactions, receipts, err := transferred.decodeLists(len(payload.Transactions) + 1) // with the system transaction
+	if err != nil {
+		return nil, errkind.Invalidf("decode block %d: %w", payload.Height, err)
+	}
 	if header.Hash() != expectedHash || header.MixDigest != payload.Hash || types.DeriveSha(transactions, trie.NewStackTrie(nil)) != header.TxHash {
 		return nil, errkind.Invalidf("the header or the transactions of block %d do not match hash %s", payload.Height, expectedHash)
 	}
@@ -52,10 +69,10 @@ func (c *Chain) DecodeBlock(encoding []byte, expectedHash common.Hash, payload *
 		}
 		block.Senders = append(block.Senders, sender)
 	}
-	for _, receipt := range transferred.Receipts {
+	for _, receipt := range receipts {
 		block.Receipts = append(block.Receipts, (*types.Receipt)(receipt))
 	}
-	err := block.Receipts.DeriveFields(c.processor.chainConfig, expectedHash, block.NumberU64(), header.Time, header.BaseFee, nil, transactions)
+	err = block.Receipts.DeriveFields(c.processor.chainConfig, expectedHash, block.NumberU64(), header.Time, header.BaseFee, nil, transactions)
 	if err != nil || types.DeriveSha(block.Receipts, trie.NewStackTrie(nil)) != header.ReceiptHash {
 		return nil, errkind.Invalidf("the receipts of block %d do not match root %s", payload.Height, header.ReceiptHash)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/crashtest"
@@ -133,6 +134,7 @@ func TestDecodeBlockAcceptsNoChangedByte(t *testing.T) {
 	h := newHarness(t)
 	for _, expected := range executeLoggingBlocks(h)[1:4] {
 		payload := &protocol.SealedPayload{Payload: protocol.Payload{PayloadHeader: expected.Payload}, Hash: expected.PayloadHash()}
+		payload.Transactions = make([][]byte, len(expected.Transactions()))
 		encoding := execution.EncodeBlock(expected)
 		decoded, err := h.Chain.DecodeBlock(encoding, expected.Hash(), payload)
 		require.NoError(t, err)
@@ -143,6 +145,22 @@ func TestDecodeBlockAcceptsNoChangedByte(t *testing.T) {
 			_, err := h.Chain.DecodeBlock(changed, expected.Hash(), payload)
 			require.ErrorIs(t, err, errkind.ErrInvalid, "offset %d", offset)
 		}
+	}
+}
+
+func TestDecodeBlockCountsItemsBeforeItAllocatesThem(t *testing.T) {
+	const itemCount = 100_000
+	h := newHarness(t)
+	expected := h.ExecuteBlock(h.External.MineBlock(h.External.Genesis), h.SignCall(h.Accounts[0], nil, nil))
+	transactions := slices.Repeat(types.Transactions{types.NewTx(&types.LegacyTx{})}, itemCount)
+	receipts := slices.Repeat([]*types.ReceiptForStorage{{}}, itemCount)
+	for _, fields := range [][]any{{expected.Header(), transactions, receipts}, {expected.Header(), expected.Transactions(), receipts}} {
+		encoding := protocol.MustEncodeRLP(fields)
+		allocationCount := testing.AllocsPerRun(1, func() {
+			_, err := h.Chain.DecodeBlock(encoding, expected.Hash(), h.GetHeadPayload())
+			require.ErrorIs(t, err, errkind.ErrInvalid)
+		})
+		require.Less(t, allocationCount, float64(itemCount))
 	}
 }
 
