@@ -154,13 +154,12 @@ func TestSumStoredSpendableClassifiesEverySubset(t *testing.T) {
 				}
 				ids = append(ids, candidates.ids[index])
 			}
-			sum := readLibrary(t, f, library.PackSumStoredSpendable(ids, minConfirmations), library.UnpackSumStoredSpendable)
+			sum := readLibrary(t, f, library.PackStoreAndSumSpendable(ids, minConfirmations), library.UnpackStoreAndSumSpendable)
 			require.Equal(t, []uint64{expectedValue, expectedMask}, []uint64{sum.Value.Uint64(), sum.Mask.Uint64()}, "subset %b", subset)
 		}
 	}
 }
 
-// The loops are unrolled, so each count and each position take a different path.
 func TestSumStoredSpendableReadsEveryPosition(t *testing.T) {
 	const maxCount = 12
 	f := newFixture(t)
@@ -178,7 +177,7 @@ func TestSumStoredSpendableReadsEveryPosition(t *testing.T) {
 			if absentIndex < count {
 				ids[absentIndex], expectedMask = [32]byte{1}, 1<<absentIndex
 			}
-			sum := readLibrary(t, f, library.PackSumStoredSpendable(ids, common.Big1), library.UnpackSumStoredSpendable)
+			sum := readLibrary(t, f, library.PackStoreAndSumSpendable(ids, common.Big1), library.UnpackStoreAndSumSpendable)
 			require.Equal(t, []uint64{1<<count - 1 - expectedMask, expectedMask}, []uint64{sum.Value.Uint64(), sum.Mask.Uint64()})
 		}
 	}

@@ -52,8 +52,6 @@ library OutputSummaries {
 library OutputBatches {
     /// @dev The confirmations that a coinbase output needs before it can be spent.
     uint256 internal constant COINBASE_MATURITY = 100;
-    /// @dev The confirmations, the height and 56 bits of the value. 256 such values sum without a carry into the height.
-    uint256 private constant COMMON_CASE_BITS = 0xffffffff_ffffffff_00ffffffffffffff;
 
     error BatchTooLargeForMask(uint256 count);
 
@@ -78,53 +76,7 @@ library OutputBatches {
         uint256 minConfirmations
     ) internal pure returns (uint256 value, uint256 excludedMask) {
         if (batch.words.length > 2 * 256) revert BatchTooLargeForMask(getCount(batch));
-        return sumSpendableWords(batch.words, minConfirmations);
-    }
-
-    /// @dev `sumSpendable` on the words of a batch. It allocates no memory.
-    function sumSpendableWords(
-        bytes32[] memory words,
-        uint256 minConfirmations
-    ) internal pure returns (uint256 value, uint256 excludedMask) {
-        uint256 unspent = uint256(IExternalChain.Status.UNSPENT);
-        uint256 differenceBits;
-        assembly ("memory-safe") {
-            // A summary exceeds this by less than 2^128 only if it is unspent, deep enough and no coinbase.
-            let leastSummary := or(shl(160, unspent), shl(96, minConfirmations))
-            let cursor := words
-            let end := add(words, shl(5, mload(words)))
-            // One and two summaries as the count requires, then four in each iteration.
-            if and(mload(words), 2) {
-                value := sub(mload(add(cursor, 32)), leastSummary)
-                differenceBits := value
-                cursor := add(cursor, 64)
-            }
-            if and(mload(words), 4) {
-                let first := sub(mload(add(cursor, 32)), leastSummary)
-                let second := sub(mload(add(cursor, 96)), leastSummary)
-                differenceBits := or(differenceBits, or(first, second))
-                value := add(value, add(first, second))
-                cursor := add(cursor, 128)
-            }
-            for {} lt(cursor, end) { cursor := add(cursor, 256) } {
-                let first := sub(mload(add(cursor, 32)), leastSummary)
-                let second := sub(mload(add(cursor, 96)), leastSummary)
-                let third := sub(mload(add(cursor, 160)), leastSummary)
-                let fourth := sub(mload(add(cursor, 224)), leastSummary)
-                differenceBits := or(differenceBits, or(or(first, second), or(third, fourth)))
-                value := add(value, add(add(first, second), add(third, fourth)))
-            }
-        }
-        if ((differenceBits & ~COMMON_CASE_BITS) | (minConfirmations >> 32) != 0) {
-            return _classifyOutputs(words, minConfirmations);
-        }
-        value = uint64(value);
-    }
-
-    function _classifyOutputs(
-        bytes32[] memory words,
-        uint256 minConfirmations
-    ) private pure returns (uint256 value, uint256 excludedMask) {
+        bytes32[] memory words = batch.words;
         uint256 unspent = uint256(IExternalChain.Status.UNSPENT);
         assembly ("memory-safe") {
             let start := add(words, 32)

@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Bytes} from "@openzeppelin/contracts/utils/Bytes.sol";
 
-import {OutputBatch, OutputBatches, UnspentBatch} from "./ExternalBatches.sol";
+import {OutputBatch, UnspentBatch} from "./ExternalBatches.sol";
 import {EXTERNAL_CHAIN, IExternalChain} from "./IExternalChain.sol";
 
 /// @notice Typed batch queries, permanent spent answers and Merkle proofs. For other queries,
@@ -87,52 +87,31 @@ library ExternalChain {
         return getOutputsById(outputIds);
     }
 
-    /// @notice `getStoredOutputs(storedIds, count).sumSpendable(minConfirmations)`, but faster. It
-    /// allocates no memory, so its cost does not grow when a loop calls it.
+    /// @notice `getStoredOutputs(storedIds, count).sumSpendable(minConfirmations)`, but several times faster,
+    /// because the precompile reads the ids. It allocates no memory, so its cost does not grow in a loop.
     function sumStoredSpendable(
         bytes32[256] storage storedIds,
         uint8 count,
         uint256 minConfirmations
     ) internal view returns (uint256 value, uint256 excludedMask) {
-        (address precompile, bytes4 selector) = (address(EXTERNAL_CHAIN), IExternalChain.getOutputByIdBatch.selector);
-        uint256 idCount = count;
-        bytes32[] memory words;
+        (address precompile, bytes4 selector) = (address(EXTERNAL_CHAIN), IExternalChain.sumStoredSpendable.selector);
+        uint256 countWord = count;
         assembly ("memory-safe") {
-            // The input and then the reply use the memory above the free memory pointer.
-            let buffer := mload(0x40)
-            mstore(buffer, selector)
-            mstore(add(buffer, 4), 32)
-            mstore(add(buffer, 36), idCount)
-            let slot := storedIds.slot
-            let cursor := add(buffer, 68)
-            let end := add(cursor, shl(5, idCount))
-            // One and two ids as the count requires, then four in each iteration.
-            if and(idCount, 1) {
-                mstore(cursor, sload(slot))
-                cursor := add(cursor, 32)
-                slot := add(slot, 1)
+            // The input is above the free memory pointer, and the reply in the scratch space.
+            let input := mload(0x40)
+            mstore(input, selector)
+            mstore(add(input, 4), address())
+            mstore(add(input, 36), storedIds.slot)
+            mstore(add(input, 68), countWord)
+            mstore(add(input, 100), minConfirmations)
+            let isSuccessful := staticcall(gas(), precompile, input, 132, 0, 64)
+            if iszero(and(isSuccessful, eq(returndatasize(), 64))) {
+                returndatacopy(input, 0, returndatasize())
+                revert(input, returndatasize())
             }
-            if and(idCount, 2) {
-                mstore(cursor, sload(slot))
-                mstore(add(cursor, 32), sload(add(slot, 1)))
-                cursor := add(cursor, 64)
-                slot := add(slot, 2)
-            }
-            for {} lt(cursor, end) { cursor := add(cursor, 128) } {
-                mstore(cursor, sload(slot))
-                mstore(add(cursor, 32), sload(add(slot, 1)))
-                mstore(add(cursor, 64), sload(add(slot, 2)))
-                mstore(add(cursor, 96), sload(add(slot, 3)))
-                slot := add(slot, 4)
-            }
-            if iszero(staticcall(gas(), precompile, buffer, sub(end, buffer), 0, 0)) {
-                returndatacopy(buffer, 0, returndatasize())
-                revert(buffer, returndatasize())
-            }
-            returndatacopy(buffer, 32, sub(returndatasize(), 32))
-            words := buffer
+            value := mload(0)
+            excludedMask := mload(32)
         }
-        return OutputBatches.sumSpendableWords(words, minConfirmations);
     }
 
     /// @notice `getOutput` for each of `outpoints`, in one call.

@@ -82,6 +82,18 @@ interface IExternalChain {
     /// @return confirmations 0 for a transaction that is not found.
     function getConfirmationsBatch(bytes32[] calldata txids) external view returns (uint256[] memory confirmations);
 
+    /// @notice Sums the spendable outputs among the ids in `count` consecutive storage slots of `account`:
+    /// those that are unspent, have `minConfirmations`, and are mature if they are coinbase outputs.
+    /// @dev It reads the current values of the slots, and does not add them to the access list.
+    /// @return value The sum in satoshis.
+    /// @return excludedMask Bit `i` is set if the output in slot `firstSlot + i` is not spendable.
+    function sumStoredSpendable(
+        address account,
+        bytes32 firstSlot,
+        uint8 count,
+        uint256 minConfirmations
+    ) external view returns (uint256 value, uint256 excludedMask);
+
     function getPin() external view returns (Pin memory);
 
     /// @notice Reverts if `height` is above the pin.

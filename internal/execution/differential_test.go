@@ -1,14 +1,17 @@
 package execution_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -28,6 +31,7 @@ import (
 	"github.com/pinchain/pinchain/internal/execution/precompile"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/execution/system"
+	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/propertytest"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -205,6 +209,16 @@ func (g *workloadGenerator) generateTransactions(t *rapid.T, nonces map[common.A
 	return encodings
 }
 
+// checksumView answers a query by id with the id's checksum as value, so that the query digest covers stored ids.
+type checksumView struct{ external.View }
+
+func (checksumView) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
+	for index, id := range ids {
+		outputs[index] = external.Output{Status: external.StatusUnspent, Value: uint64(crc32.ChecksumIEEE(id[:])) << index}
+	}
+	return nil
+}
+
 func openInMemory(t *rapid.T, config execution.Config, threadCount int, cacheBytes int64) *execution.Chain {
 	config.FS, config.ThreadCount, config.CacheBytes = vfs.NewMem(), threadCount, cacheBytes
 	chain, err := execution.Open(config)
@@ -220,6 +234,10 @@ func TestSerialAndParallelExecutionMatchGoEthereum(t *testing.T) {
 		generator, network := newWorkloadGenerator(h, rapid.Uint64Min(1<<32).Draw(t, "seed"))
 		config := h.Config
 		config.Network = network
+		config.Views = viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (external.View, error) {
+			view, err := h.Config.Views.GetView(pinHash)
+			return checksumView{view}, err
+		})
 		reference, serial, parallel := newReferenceChain(t, config), openInMemory(t, config, 1, 0), openInMemory(t, config, 4, 1<<20)
 		payload := h.GetHeadPayload()
 		for range 4 {

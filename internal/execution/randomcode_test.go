@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
+	"github.com/pinchain/pinchain/internal/execution/abiword"
 	"github.com/pinchain/pinchain/internal/execution/system"
 )
 
@@ -76,7 +77,7 @@ func (g codeGenerator) appendCreation(code *program.Program, depth int) {
 
 func (g codeGenerator) generateStatement(depth int) *program.Program {
 	code := program.New()
-	switch choice := g.IntN(20); {
+	switch choice := g.IntN(22); {
 	case choice < 6:
 		g.pushValue(code).Push(g.IntN(randomSlotCount)).Op(drawElement(g.Rand, vm.SSTORE, vm.SSTORE, vm.TSTORE))
 	case choice < 11:
@@ -89,6 +90,9 @@ func (g codeGenerator) generateStatement(depth int) *program.Program {
 		g.pushAddress(code).Op(vm.SELFDESTRUCT)
 	case choice == 15:
 		code.Op(vm.PUSH0, vm.PUSH0, drawElement(g.Rand, vm.REVERT, vm.REVERT, vm.INVALID))
+	case choice == 16 || choice == 17:
+		input := binding.PackSumStoredSpendable(common.Address{}, abiword.FromUint(g.Uint64N(2)), uint8(g.IntN(randomSlotCount)), common.Big0)
+		g.pushAddress(code.Mstore(input, 0)).Push(4).Op(vm.MSTORE).StaticCall(nil, system.Address, 0, len(input), 0, 0).Op(vm.POP)
 	default:
 		logTopOfStack(g.pushValue(code))
 	}

@@ -55,10 +55,10 @@ func decodeCall(call precompile.Call) (methodName string, queries []query, err e
 	if err != nil {
 		return "", nil, err
 	}
-	return method.Name, listQueries(method, arguments, results), nil
+	return method.Name, listQueries(method, arguments, results, call.StoredIDs), nil
 }
 
-func listQueries(method *abi.Method, arguments, results []any) (queries []query) {
+func listQueries(method *abi.Method, arguments, results []any, storedIDs []common.Hash) (queries []query) {
 	addQuery := func(arguments fields, answer any) {
 		queries = append(queries, query{Arguments: arguments, Answer: answer})
 	}
@@ -80,6 +80,11 @@ func listQueries(method *abi.Method, arguments, results []any) (queries []query)
 		for index, txid := range arguments[0].([][32]byte) {
 			confirmations := results[0].([]*big.Int)[index].Uint64()
 			addQuery(fields{"txid": common.Hash(txid)}, fields{"confirmations": confirmations, "found": confirmations > 0})
+		}
+	case "sumStoredSpendable":
+		for index, id := range storedIDs {
+			addQuery(fields{"outputId": id, "minConfirmations": formatValue(arguments[3])},
+				fields{"excluded": results[1].(*big.Int).Bit(index) == 1, "value": formatValue(results[0])})
 		}
 	default:
 		answer := formatValue(results[0])
@@ -122,7 +127,7 @@ func formatValue(value any) any {
 		return hexutil.Bytes(value)
 	case *big.Int:
 		return (*hexutil.Big)(value)
-	case uint8: // Status is the interface's only uint8.
+	case uint8: // Status is the only uint8 that is formatted.
 		return external.Status(value).String()
 	}
 	tuple := reflect.ValueOf(value)

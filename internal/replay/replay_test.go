@@ -142,6 +142,7 @@ func TestTraceListsEveryQueryOfTheRangeWithItsAnswer(t *testing.T) {
 		binding.PackIsOnPinnedChain(pinHash),
 		binding.PackGetPin(),
 		binding.PackGetHeader(255),
+		binding.PackSumStoredSpendable(common.Address{1}, common.Hash{}, 1, common.Big3),
 	)
 	f.appendBlock(f.replacement, binding.PackGetPin())
 	f.writeNode()
@@ -179,5 +180,6 @@ func TestTraceListsEveryQueryOfTheRangeWithItsAnswer(t *testing.T) {
 		"isOnPinnedChain {blockHash:PIN} true",
 		fmt.Sprintf("getPin {} {blockHash:PIN,height:102,movedAt:%d,reorgCount:0,work:%#x}", f.blocks[0].Time(), f.orphaned.Ref.Work),
 		"getHeader {encoded:255} height is above the pin",
+		"sumStoredSpendable {minConfirmations:0x3,outputId:ZERO} {excluded:true,value:0x0}",
 	}, queries)
 }

@@ -22,7 +22,7 @@ contract LibraryHarness {
         return ExternalChain.getPackedOutputs(outpoints).sumSpendable(minConfirmations);
     }
 
-    function sumStoredSpendable(
+    function storeAndSumSpendable(
         bytes32[] calldata outputIds,
         uint256 minConfirmations
     ) external returns (uint256 value, uint256 mask) {

@@ -13,5 +13,6 @@ interface ICheatcodes {
     function rpc(string calldata method, string calldata parameters) external returns (bytes memory);
     function startBroadcast() external;
     function warp(uint256 timestamp) external;
+    function load(address account, bytes32 slot) external view returns (bytes32);
     function toString(bytes calldata value) external pure returns (string memory);
 }

@@ -6,10 +6,12 @@ import {Bytes} from "@openzeppelin/contracts/utils/Bytes.sol";
 import {ExternalChain} from "../ExternalChain.sol";
 import {EXTERNAL_CHAIN, IExternalChain} from "../IExternalChain.sol";
 import {CHEATCODES} from "./Cheatcodes.sol";
+import {StoredOutputReader} from "./StoredOutputReader.sol";
 
 /// @dev Deploys the mock at the address of the precompile, with the pin at height 0. Call it once in `setUp`.
 function installMockExternalChain() returns (MockExternalChain chain) {
     CHEATCODES.etch(address(EXTERNAL_CHAIN), type(MockExternalChain).runtimeCode);
+    CHEATCODES.allowCheatcodes(address(EXTERNAL_CHAIN));
     chain = MockExternalChain(address(EXTERNAL_CHAIN));
     chain.setSpentWindow(1024);
     chain.mineBlocks(1);
@@ -17,7 +19,7 @@ function installMockExternalChain() returns (MockExternalChain chain) {
 
 /// @notice An external chain for forge tests. Its last block is the pin.
 /// @dev It validates nothing, its headers have no proof of work, and its gas differs from the precompile's.
-contract MockExternalChain is IExternalChain {
+contract MockExternalChain is IExternalChain, StoredOutputReader {
     /// @dev A creation or a spend counts only while its block is on the pinned chain.
     struct OutputRecord {
         bytes32 txid;
@@ -154,6 +156,15 @@ contract MockExternalChain is IExternalChain {
     function getConfirmationsBatch(bytes32[] calldata txids) external view returns (uint256[] memory confirmations) {
         confirmations = new uint256[](txids.length);
         for (uint256 index; index < txids.length; ++index) (confirmations[index], ) = getConfirmations(txids[index]);
+    }
+
+    function sumStoredSpendable(
+        address account,
+        bytes32 firstSlot,
+        uint8 count,
+        uint256 minConfirmations
+    ) public view override(IExternalChain, StoredOutputReader) returns (uint256 value, uint256 excludedMask) {
+        return super.sumStoredSpendable(account, firstSlot, count, minConfirmations);
     }
 
     /// @dev Each block counts as one unit of work.

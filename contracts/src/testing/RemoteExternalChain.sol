@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {EXTERNAL_CHAIN} from "../IExternalChain.sol";
 import {CHEATCODES} from "./Cheatcodes.sol";
+import {StoredOutputReader} from "./StoredOutputReader.sol";
 
 /// @dev Makes `EXTERNAL_CHAIN` answer from the forked node. Call it before `vm.roll` and `vm.startBroadcast`.
 function installRemoteExternalChain() {
@@ -12,7 +13,7 @@ function installRemoteExternalChain() {
 
 /// @notice Forwards queries to the node in forge scripts and fork tests, whose local EVM has no precompile.
 /// @dev Every answer is from the pin of the forked block. Gas and revert data differ from the precompile's.
-contract RemoteExternalChain {
+contract RemoteExternalChain is StoredOutputReader {
     bytes16 private constant HEX_DIGITS = "0123456789abcdef";
     uint256 private immutable FORK_BLOCK_NUMBER = block.number;
 

@@ -14,6 +14,8 @@ import (
 const (
 	baseGas   = 100
 	lookupGas = 400
+	// storedLookupGas also pays for a storage slot, which may be cold.
+	storedLookupGas = lookupGas + params.ColdSloadCostEIP2929
 	// cachedSlotGas pays for a system storage slot that is read at most once per block from the database.
 	cachedSlotGas = params.WarmStorageReadCostEIP2929
 	// reorgGas pays for nine slots that may be cold.
@@ -33,6 +35,7 @@ const (
 	staticTuple argumentKind = iota // one item
 	wordArray                       // bytes32[]: the length counts items
 	packedBytes                     // bytes: the length counts bytes
+	slotRange                       // a static tuple that names storage slots, which are the items
 )
 
 type method struct {
@@ -53,6 +56,7 @@ var methodsBySelector = indexMethods([]*method{
 	{"getOutputByIdBatch(bytes32[])", wordArray, abiword.Size, lookupGas, (*Contract).getOutputByIDBatch},
 	{"isUnspentBatch(bytes32[])", wordArray, abiword.Size, lookupGas, (*Contract).isUnspentBatch},
 	{"getConfirmationsBatch(bytes32[])", wordArray, abiword.Size, lookupGas, (*Contract).getConfirmationsBatch},
+	{"sumStoredSpendable(address,bytes32,uint8,uint256)", slotRange, slotRangeBytes, storedLookupGas, (*Contract).sumStoredSpendable},
 	{"getPin()", staticTuple, 0, 2 * cachedSlotGas, (*Contract).getPin},
 	{"getHeader(uint32)", staticTuple, abiword.Size, lookupGas, (*Contract).getHeader},
 	{"isOnPinnedChain(bytes32)", staticTuple, abiword.Size, lookupGas, (*Contract).isOnPinnedChain},
@@ -92,6 +96,12 @@ func parseQuery(input []byte) (query, bool) {
 	}
 	if method.kind == staticTuple {
 		return query{method, arguments, 1}, len(arguments) == method.itemBytes
+	}
+	if method.kind == slotRange {
+		if len(arguments) != method.itemBytes {
+			return query{}, false
+		}
+		return query{method, arguments, getSlotCount(arguments)}, true
 	}
 	elementBytes := 1
 	if method.kind == wordArray {

@@ -118,6 +118,11 @@ func (c *Contract) lookUpIDs(ids []byte) ([]external.Output, error) {
 	for id := range slices.Chunk(ids, abiword.Size) {
 		c.ids = append(c.ids, external.OutputID(id))
 	}
+	return c.readOutputs()
+}
+
+// readOutputs returns the outputs of c.ids, in a buffer that the next call overwrites.
+func (c *Contract) readOutputs() ([]external.Output, error) {
 	c.outputs = append(c.outputs[:0], make([]external.Output, len(c.ids))...)
 	c.queryCount += uint64(len(c.ids))
 	return c.outputs, c.view.GetOutputsByID(c.ids, c.outputs)

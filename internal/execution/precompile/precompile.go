@@ -1,6 +1,6 @@
 // Package precompile implements contracts/src/IExternalChain.sol at system.Address.
 //
-// An answer depends only on the input, the view and the system records, and gas depends only on
+// An answer depends only on the input, the view and the state, and gas depends only on
 // the input. A view error is never an answer: it cancels the EVM and is reported by Contract.Err,
 // and the caller must then discard everything that the EVM computed.
 package precompile
@@ -25,6 +25,8 @@ import (
 type Call struct {
 	Input, Output []byte
 	IsReverted    bool
+	// StoredIDs are the output ids that the call read from storage.
+	StoredIDs []common.Hash
 }
 
 // Contract is the precompile of one EVM. It is not safe for concurrent use.
@@ -35,6 +37,7 @@ type Contract struct {
 	evm     *vm.EVM
 	view    external.View
 	records system.Records
+	slots   slotReader
 
 	digest     hash.Hash
 	hasCalls   bool
@@ -43,6 +46,7 @@ type Contract struct {
 
 	// Scratch buffers, reused between calls.
 	digestPrefix [9]byte
+	storedIDs    []common.Hash
 	ids          []external.OutputID
 	outputs      []external.Output
 }
@@ -50,7 +54,7 @@ type Contract struct {
 // Install adds the precompile to evm, and makes its address warm in every transaction. The
 // caller keeps ownership of view.
 func Install(evm *vm.EVM, view external.View, records system.Records) *Contract {
-	contract := &Contract{evm: evm, view: view, records: records, digest: sha256.New()}
+	contract := &Contract{evm: evm, view: view, records: records, slots: newSlotReader(evm.StateDB), digest: sha256.New()}
 	precompiles := vm.ActivePrecompiledContracts(evm.GetRules())
 	precompiles[system.Address] = contract
 	evm.SetPrecompiles(precompiles)
@@ -85,6 +89,7 @@ func (c *Contract) Run(input []byte) ([]byte, error) {
 		// This is not a query: the result is the same in every view, and the gas does not pay for hashing the input.
 		return errMalformedInput.encodeABI(), vm.ErrExecutionReverted
 	}
+	c.storedIDs = c.storedIDs[:0]
 	output, err := query.method.answer(c, query.items)
 	if reason, isRevert := errors.AsType[revertReason](err); isRevert {
 		output, err = reason.encodeABI(), vm.ErrExecutionReverted
@@ -95,7 +100,7 @@ func (c *Contract) Run(input []byte) ([]byte, error) {
 	}
 	c.updateDigest(input, output, err != nil)
 	if c.Trace != nil {
-		c.Trace(Call{Input: input, Output: output, IsReverted: err != nil})
+		c.Trace(Call{Input: input, Output: output, IsReverted: err != nil, StoredIDs: c.storedIDs})
 	}
 	return output, err
 }

@@ -32,11 +32,28 @@ var binding = contracts.NewIExternalChain()
 type fixture struct {
 	view    external.View
 	records system.Records
-	// outpoints are recently spent, unspent, unspendable, a coinbase, an absent vout, and a txid that
-	// differs from a real one in its last displayed byte.
+	// outpoints are recently spent, unspent, unspendable, a coinbase, an absent vout, a txid that
+	// differs from a real one in its last displayed byte, and coinbases with 99 and 100 confirmations.
 	outpoints []wire.OutPoint
 	// blockHashes are the pin, its parent, its child and its sibling, in display order.
 	blockHashes [][32]byte
+	// storedIDs is the storage of storingAccount.
+	storedIDs systemtest.MemoryStorage
+}
+
+var storingAccount = common.Address{0xc0}
+
+// fixtureState is a vm.StateDB in which only storingAccount has storage.
+type fixtureState struct {
+	vm.StateDB
+	storage systemtest.MemoryStorage
+}
+
+func (s fixtureState) GetState(address common.Address, slot common.Hash) (value common.Hash) {
+	if address == storingAccount {
+		value = s.storage[slot]
+	}
+	return value
 }
 
 func newFixture() *fixture {
@@ -57,6 +74,12 @@ func newFixture() *fixture {
 	for _, block := range []*externaltest.Block{pin, pin.Parent, chain.MineBlock(pin), chain.MineBlock(pin.Parent)} {
 		f.blockHashes = append(f.blockHashes, external.ToDisplayOrder(block.Ref.Hash))
 	}
+	f.outpoints = append(f.outpoints, externaltest.GetOutpoint(pin.Ancestor(pin.Ref.Height - 98).Transactions[0], 0),
+		externaltest.GetOutpoint(pin.Ancestor(pin.Ref.Height - 99).Transactions[0], 0))
+	f.storedIDs = systemtest.MemoryStorage{}
+	for slot := range int64(300) {
+		f.storedIDs[common.BigToHash(big.NewInt(slot))] = common.Hash(external.NewOutputID(f.outpoints[int(slot)%len(f.outpoints)]))
+	}
 	f.records.SetPinMovedAt(pinMovedAt)
 	f.records.AppendReorg(system.Reorg{
 		LocalHeight: 9, OldPinHash: [32]byte{1}, OldPinHeight: 20, NewPinHash: [32]byte{2}, NewPinHeight: 21,
@@ -66,7 +89,7 @@ func newFixture() *fixture {
 }
 
 func (f *fixture) newContract() *precompile.Contract {
-	evm := vm.NewEVM(vm.BlockContext{BlockNumber: new(big.Int), Random: new(common.Hash)}, nil, params.MergedTestChainConfig, vm.Config{})
+	evm := vm.NewEVM(vm.BlockContext{BlockNumber: new(big.Int), Random: new(common.Hash)}, fixtureState{storage: f.storedIDs}, params.MergedTestChainConfig, vm.Config{})
 	return precompile.Install(evm, f.view, f.records)
 }
 
@@ -78,6 +101,9 @@ func (f *fixture) listInputs(outpoints []wire.OutPoint) [][]byte {
 	}
 	for _, hash := range f.blockHashes {
 		inputs = append(inputs, binding.PackIsOnPinnedChain(hash))
+	}
+	for _, minConfirmations := range []int64{0, 5, 6, 1 << 32} {
+		inputs = append(inputs, binding.PackSumStoredSpendable(storingAccount, common.MaxHash, uint8(len(outpoints)), big.NewInt(minConfirmations)))
 	}
 	var (
 		ids, txids [][32]byte
@@ -166,6 +192,7 @@ func TestGasSchedule(t *testing.T) {
 		{binding.PackGetHeader(0), 500},
 		{binding.PackIsOnPinnedChain([32]byte{}), 500},
 		{binding.PackGetReorg(0), 3700},
+		{binding.PackSumStoredSpendable(storingAccount, common.Hash{}, 255, common.Big0), 637_600},
 		{binding.PackGetOutputBatch(make([]byte, 10*36)), 4100},
 		{binding.PackGetOutputByIdBatch(make([][32]byte, 1000)), 400_100},
 	} {

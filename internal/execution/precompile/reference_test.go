@@ -18,8 +18,9 @@ const pinMovedAt = 1_700_000_123
 
 // reference answers one call with go-ethereum's reflective codec and the compiled ABI.
 type reference struct {
-	t    require.TestingT
-	view external.View
+	t     require.TestingT
+	view  external.View
+	state fixtureState
 
 	output       []byte
 	revertReason string
@@ -40,7 +41,7 @@ func (f *fixture) computeReference(t require.TestingT, input []byte) *reference 
 	if canonical, err := method.Inputs.Pack(arguments...); err != nil || !bytes.Equal(canonical, input[4:]) {
 		return malformed
 	}
-	r := &reference{t: t, view: f.view}
+	r := &reference{t: t, view: f.view, state: fixtureState{storage: f.storedIDs}}
 	if results := r.computeResults(method.Name, arguments); r.revertReason == "" {
 		r.output, err = method.Outputs.Pack(results...)
 		require.NoError(t, err)
@@ -61,6 +62,8 @@ func (r *reference) computeResults(method string, arguments []any) []any {
 		return []any{confirmations, confirmations != 0}
 	case "getOutputBatch":
 		return []any{r.computeOutpointBatch(arguments[0].([]byte))}
+	case "sumStoredSpendable":
+		return r.computeStoredSum(arguments[0].(common.Address), arguments[1].([32]byte), arguments[2].(uint8), arguments[3].(*big.Int))
 	case "getPin":
 		pin := r.view.Pin()
 		return []any{contracts.IExternalChainPin{
@@ -99,6 +102,21 @@ func (r *reference) computeOutpointBatch(outpoints []byte) (packed [][32]byte) {
 		packed = append(packed, packOutput(r.lookUpOutpoint([32]byte(outpoint), binary.BigEndian.Uint32(outpoint[32:])))...)
 	}
 	return packed
+}
+
+func (r *reference) computeStoredSum(account common.Address, firstSlot common.Hash, count uint8, minConfirmations *big.Int) []any {
+	value, excludedMask := new(big.Int), new(big.Int)
+	for index := range int(count) {
+		slot := common.BigToHash(new(big.Int).Add(firstSlot.Big(), big.NewInt(int64(index))))
+		output := r.lookUpID(external.OutputID(r.state.GetState(account, slot)))
+		isImmature := output.Coinbase && output.Confirmations < 100
+		if output.Status != external.StatusUnspent || isImmature || big.NewInt(int64(output.Confirmations)).Cmp(minConfirmations) < 0 {
+			excludedMask.SetBit(excludedMask, index, 1)
+		} else {
+			value.Add(value, new(big.Int).SetUint64(output.Value))
+		}
+	}
+	return []any{value, excludedMask}
 }
 
 func (r *reference) computeWordBatch(method string, keys [][32]byte) any {

@@ -68,8 +68,10 @@ func newWordCache(maxBytes int64) (*wordCache, error) {
 	return cache, nil
 }
 
+func (c *wordCache) getShard(key *wordKey) *cacheShard { return &c.shards[key.hash>>(32-shardBits)] }
+
 func (c *wordCache) lockShard(key *wordKey) *cacheShard {
-	shard := &c.shards[key.hash>>(32-shardBits)]
+	shard := c.getShard(key)
 	shard.mutex.Lock()
 	return shard
 }
@@ -78,10 +80,27 @@ func (c *wordCache) lockShard(key *wordKey) *cacheShard {
 func (c *wordCache) readWord(key *wordKey, height protocol.Height, value *common.Hash) bool {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	cached := shard.words.findValue(key)
+	return shard.readWord(key, height, value)
+}
+
+// readWords is readWord for keys that mostly share a shard. It returns false if any word is unknown.
+func (c *wordCache) readWords(keys []wordKey, height protocol.Height, values []common.Hash) bool {
+	areKnown := true
+	for index := 0; index < len(keys) && areKnown; {
+		shard := c.lockShard(&keys[index])
+		for ; index < len(keys) && areKnown && c.getShard(&keys[index]) == shard; index++ {
+			areKnown = shard.readWord(&keys[index], height, &values[index])
+		}
+		shard.mutex.Unlock()
+	}
+	return areKnown
+}
+
+func (s *cacheShard) readWord(key *wordKey, height protocol.Height, value *common.Hash) bool {
+	cached := s.words.findValue(key)
 	if cached == nil {
 		*value = common.Hash{}
-		return !shard.isPartial
+		return !s.isPartial
 	}
 	*value = cached.value
 	return cached.firstHeight <= height

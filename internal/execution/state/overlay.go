@@ -14,10 +14,13 @@ type Overlay struct {
 	reader  *reader
 	readErr error
 
-	// words has every word that the transaction accessed, also in reverted frames.
+	// words has every word that the transaction accessed outside ReadSlots, also in reverted frames.
 	words table[overlayWord]
 	// lastIndex is the most recently loaded entry. The EVM names a slot three times for one SLOAD.
-	lastIndex  int
+	lastIndex int
+	// slotHashes has the key hash of each slot that ReadSlots did not find in words. slotKeys is its buffer.
+	slotHashes []uint32
+	slotKeys   []wordKey
 	codeByHash map[common.Hash][]byte
 	journal    []journalEntry
 	revisions  []revision
@@ -63,7 +66,7 @@ func (o *Overlay) CheckReads() error { return o.readErr }
 func (o *Overlay) Reset() {
 	o.words.removeAll()
 	clear(o.codeByHash)
-	o.journal, o.revisions = o.journal[:0], o.revisions[:0]
+	o.journal, o.revisions, o.slotHashes = o.journal[:0], o.revisions[:0], o.slotHashes[:0]
 	o.logs, o.refund, o.precompiles, o.hasSelfDestruct, o.isStorageReplaced = nil, 0, nil, false, nil
 }
 

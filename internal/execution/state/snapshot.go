@@ -71,13 +71,34 @@ func (s *Snapshot) newReader(topLayers ...*layer) *reader {
 	return &reader{database: s.database, layers: layers, version: source.version}
 }
 
-// readWord stores the word with key in value.
-func (r *reader) readWord(key *wordKey, value *common.Hash) error {
+// findChange returns the newest change of the word with key in the layers, or nil.
+func (r *reader) findChange(key *wordKey) *change {
 	for _, layer := range r.layers {
 		if changed := layer.changes.findValue(key); changed != nil {
-			*value = changed.current
-			return nil
+			return changed
 		}
+	}
+	return nil
+}
+
+// readWords stores the word with keys[i] in values[i].
+func (r *reader) readWords(keys []wordKey, values []common.Hash) (err error) {
+	areCached := r.database.words.readWords(keys, r.version.height, values)
+	for index := 0; index < len(keys) && err == nil; index++ {
+		if !areCached {
+			err = r.readWord(&keys[index], &values[index])
+		} else if changed := r.findChange(&keys[index]); changed != nil {
+			values[index] = changed.current
+		}
+	}
+	return err
+}
+
+// readWord stores the word with key in value.
+func (r *reader) readWord(key *wordKey, value *common.Hash) error {
+	if changed := r.findChange(key); changed != nil {
+		*value = changed.current
+		return nil
 	}
 	if r.database.words.readWord(key, r.version.height, value) {
 		return nil

@@ -112,8 +112,13 @@ var errWrongValue = errors.New("a read returned a wrong value and no error")
 func (m model) compareSnapshot(snapshot *Snapshot) error {
 	overlay := snapshot.NewOverlay()
 	isEqual := string(overlay.GetCode(contract)) == m.code
+	var run [8]common.Hash
 	for index := range uint64(modelSlotCount) {
-		isEqual = isEqual && overlay.GetState(contract, deriveSlot(index)) == abiword.FromUint(m.storage[index])
+		if index%8 == 0 {
+			overlay.ReadSlots(contract, deriveSlot(index), run[:])
+		}
+		expected := common.Hash(abiword.FromUint(m.storage[index]))
+		isEqual = isEqual && run[index%8] == expected && overlay.GetState(contract, deriveSlot(index)) == expected
 	}
 	if err := overlay.CheckReads(); err != nil || isEqual {
 		return err

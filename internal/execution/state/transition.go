@@ -34,7 +34,8 @@ func (o *Overlay) AssumeNonce(sender common.Address, nonce uint64) {
 
 // ExtractEffects overwrites effects with those of the finalized transaction, and resets o.
 func (o *Overlay) ExtractEffects(effects *Effects) {
-	*effects = Effects{Logs: o.logs, writes: effects.writes[:0], readHashes: slices.Grow(effects.readHashes[:0], len(o.words.entries))}
+	*effects = Effects{Logs: o.logs, writes: effects.writes[:0], readHashes: effects.readHashes[:0]}
+	effects.readHashes = append(slices.Grow(effects.readHashes, len(o.slotHashes)+len(o.words.entries)), o.slotHashes...)
 	for index := range o.words.entries {
 		accessed := &o.words.entries[index]
 		switch kind, word := accessed.key.getKind(), &accessed.value; {

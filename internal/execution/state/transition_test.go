@@ -31,13 +31,14 @@ func TestValidationRejectsOnlyRealConflicts(t *testing.T) {
 		isValid             bool
 	}{
 		"same sender, and a slot written before the fork": {readSlot, readSlot, true},
-		"write after read":    {readSlot, writeSlot, true},
-		"read after write":    {writeSlot, readSlot, false},
-		"write after write":   {writeSlot, writeSlot, false},
-		"sender's balance":    {readSlot, func(o *Overlay) { o.GetBalance(sender) }, false},
-		"account's existence": {readSlot, func(o *Overlay) { o.Empty(coinbase) }, false},
-		"wrong nonce":         {func(o *Overlay) { o.SetNonce(sender, 2, 0) }, readSlot, false},
-		"insufficient funds":  {func(o *Overlay) { o.SubBalance(sender, uint256.NewInt(6), 0) }, readSlot, false},
+		"write after read":       {readSlot, writeSlot, true},
+		"read after write":       {writeSlot, readSlot, false},
+		"range read after write": {writeSlot, func(o *Overlay) { o.ReadSlots(contract, common.MaxHash, make([]common.Hash, 2)) }, false},
+		"write after write":      {writeSlot, writeSlot, false},
+		"sender's balance":       {readSlot, func(o *Overlay) { o.GetBalance(sender) }, false},
+		"account's existence":    {readSlot, func(o *Overlay) { o.Empty(coinbase) }, false},
+		"wrong nonce":            {func(o *Overlay) { o.SetNonce(sender, 2, 0) }, readSlot, false},
+		"insufficient funds":     {func(o *Overlay) { o.SubBalance(sender, uint256.NewInt(6), 0) }, readSlot, false},
 		"read in a reverted frame": {writeSlot, func(o *Overlay) {
 			defer o.RevertToSnapshot(o.Snapshot())
 			readSlot(o)
