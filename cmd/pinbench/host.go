@@ -34,6 +34,7 @@ func newHostCommand() *cobra.Command {
 	flags.StringVar(&hostsPath, "hosts", "", "TOML file with the address of every role")
 	flags.StringVar(&role.RoleName, "role", "", "coordinator, generator-N or validator-N")
 	flags.StringVar(&role.DurableDirectory, "durable-dir", "", "directory for a validator's irreplaceable data (default: under --dir)")
+	flags.BoolVar(&role.DiscardDataset, "discard-dataset", false, "on a validator with a --dir of its own, delete the history and the template before the run")
 	flags.Func("start", "start of the warm-up, the same for all roles: Unix seconds or RFC 3339 `time`", func(text string) (err error) {
 		role.StartTime, err = parseTime(strings.TrimSpace(text))
 		return err

@@ -39,6 +39,10 @@ type RoleOptions struct {
 	StartTime time.Time
 	// DurableDirectory, if set, holds a validator's data directory.
 	DurableDirectory string
+	// DiscardDataset makes a validator delete the history and the template once it has its own files.
+	// That frees 9 GB at 40 million outputs, but no other role or run can then use the dataset's
+	// directory. Set it if the disk is small; see journal/full-scale.md.
+	DiscardDataset bool
 }
 
 // roleHost is a host with one role. It takes no commands: it only reads from the other roles.
@@ -100,7 +104,7 @@ func newRoleHost(ctx context.Context, s *scenario.Scenario, options Options, rol
 		return nil, err
 	}
 	options.RunName += "-" + r.role.Name
-	if r.host, err = prepareHost(ctx, s, options, r.role.Kind == hosts.Validator); err != nil {
+	if r.host, err = prepareHost(ctx, s, options, false); err != nil {
 		return nil, err
 	}
 	r.name, r.topology = r.role.Name, r.Hosts.BuildTopology(r.role)
@@ -108,6 +112,9 @@ func newRoleHost(ctx context.Context, s *scenario.Scenario, options Options, rol
 	r.clock.Start = time.Now().Add(time.Until(r.StartTime) + s.WarmUp.Duration)
 	identity, err := json.Marshal([]any{s, r.Hosts, r.StartTime.UnixMilli(), r.verifier.GenesisHash()})
 	r.runID = fmt.Sprintf("%.8x", sha256.Sum256(identity))
+	if err == nil && r.role.Kind == hosts.Validator && !r.isResumed() {
+		err = r.openTemplate(ctx)
+	}
 	return r, err
 }
 
@@ -193,6 +200,11 @@ func (r *roleHost) initializeValidator(validator *supervisor.Validator) error {
 	}
 	if err := r.template.CopyTo(validator.Config); err != nil {
 		return err
+	}
+	if r.DiscardDataset {
+		if err := errors.Join(r.template.Remove(), os.RemoveAll(r.dataset.Directory().HistoryDirectory())); err != nil {
+			return err
+		}
 	}
 	if r.DurableDirectory != "" {
 		syscall.Sync() // The node takes the files that it finds to be durable.

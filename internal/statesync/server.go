@@ -1,16 +1,21 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -30,14 +35,21 @@ const (
 	maxSnapshotLifetime = 15 * time.Minute
 	// maxHeldSnapshots exceeds the snapshot heights in one lifetime at the default block interval.
 	maxHeldSnapshots = 64
+	// No snapshot is held while the disk has less than minFreeBytes. That exceeds what a disk of 2 GB/s
+	// takes in one expiryInterval, plus the index merges in progress.
+	minFreeBytes   = 1 << 30
+	expiryInterval = 250 * time.Millisecond
 
 	// historyRateDivisor gives the part of the upload limit that backfill can take, and the part of that for one validator.
 	historyRateDivisor = 4
 )
 
-// heldSnapshot is a reference to the node's own data, and no copy of it. server.mutex guards its fields.
+// heldSnapshot is a reference to the node's own data, and no copy of it.
 type heldSnapshot struct {
-	source                chunkSource
+	// sourceMutex guards source, which is nil once the snapshot is dropped. server.mutex guards the rest.
+	sourceMutex sync.RWMutex
+	source      *chunkSource
+
 	manifest              manifest
 	offer                 offer
 	openTime, lastUseTime time.Time
@@ -45,8 +57,6 @@ type heldSnapshot struct {
 	encodedManifest []byte
 	positions       map[common.Hash]chunkPosition
 	servedCounts    map[quorum.ValidatorIndex]int
-	// readers counts the requests that use source.
-	readers sync.WaitGroup
 }
 
 // server answers the requests of validators that catch up. It builds one manifest at a time, on one core.
@@ -56,6 +66,7 @@ type server struct {
 	// These two are indexed by validator.
 	buildLimiters, peerHistoryLimiters []*rate.Limiter
 	buildQueue                         chan *heldSnapshot
+	getDiskUsage                       func(directory string) (vfs.DiskUsage, error)
 
 	mutex     sync.Mutex
 	snapshots []*heldSnapshot
@@ -69,6 +80,7 @@ func newServer(config Config) *server {
 		uploadLimiter:  rate.NewLimiter(bytesPerSecond, targetChunkBytes),
 		historyLimiter: rate.NewLimiter(bytesPerSecond/historyRateDivisor, targetChunkBytes),
 		buildQueue:     make(chan *heldSnapshot, maxHeldSnapshots),
+		getDiskUsage:   vfs.Default.GetDiskUsage,
 	}
 	for range config.Network.ValidatorSet.Size() {
 		s.buildLimiters = append(s.buildLimiters, rate.NewLimiter(rate.Every(buildInterval), buildBurst))
@@ -77,29 +89,63 @@ func newServer(config Config) *server {
 	return s
 }
 
-func (s *server) run(ctx context.Context) (err error) {
-	defer func() {
+func (s *server) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, s.buildQueue, s.buildManifest) })
+	group.Go(func() (err error) {
+		for err == nil && concurrency.Sleep(ctx, expiryInterval) {
+			err = s.expireSnapshots()
+		}
 		s.mutex.Lock()
 		s.isStopped = true
 		s.mutex.Unlock()
-		if dropErr := s.dropSnapshots(func(*heldSnapshot) bool { return true }); dropErr != nil {
-			err = errors.Join(err, dropErr)
-		}
-	}()
-	for err == nil {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case held := <-s.buildQueue:
-			if err = s.buildManifest(ctx, held); errors.Is(err, execution.ErrStatePruned) {
-				// This node has installed a snapshot, which closed the exported state.
-				err = s.dropSnapshots(func(other *heldSnapshot) bool { return other == held })
-			}
-		case <-time.After(pollInterval):
-		}
-		err = errors.Join(err, s.dropSnapshots((*heldSnapshot).isExpired))
+		return cmp.Or(errors.Join(err, s.dropSnapshots(matchAnySnapshot)), ctx.Err())
+	})
+	return group.Wait()
+}
+
+func matchAnySnapshot(*heldSnapshot) bool { return true }
+
+// expireSnapshots drops the snapshots that have timed out, or all if the disk is almost full.
+func (s *server) expireSnapshots() error {
+	s.mutex.Lock()
+	heldCount := len(s.snapshots)
+	s.mutex.Unlock()
+	if heldCount == 0 {
+		return nil
+	}
+	if err := s.checkFreeSpace(); err != nil {
+		s.config.Logger.Warn("dropping all snapshots", "count", heldCount, "reason", err)
+		return s.dropSnapshots(matchAnySnapshot)
+	}
+	return s.dropSnapshots((*heldSnapshot).isExpired)
+}
+
+func (s *server) checkFreeSpace() error {
+	directory := filepath.Dir(s.config.Directory)
+	usage, err := s.getDiskUsage(directory)
+	if err == nil && usage.AvailBytes < minFreeBytes {
+		return errkind.Unavailablef("the disk of %s has %d free bytes, expected at least %d", directory, usage.AvailBytes, minFreeBytes)
 	}
 	return err
+}
+
+// readChunk is chunkSource.readChunk, or errkind.ErrUnavailable after releaseSource.
+func (h *heldSnapshot) readChunk(position chunkPosition, buffer []byte) (chunk, nextKey []byte, err error) {
+	h.sourceMutex.RLock()
+	defer h.sourceMutex.RUnlock()
+	if h.source == nil {
+		return nil, nil, errkind.Unavailablef("the snapshot was dropped")
+	}
+	return h.source.readChunk(position, buffer)
+}
+
+func (h *heldSnapshot) releaseSource() error {
+	h.sourceMutex.Lock()
+	defer h.sourceMutex.Unlock()
+	source := h.source
+	h.source = nil
+	return source.releaseExports()
 }
 
 func (h *heldSnapshot) hasQuota(peer quorum.ValidatorIndex) bool {
@@ -117,8 +163,7 @@ func (s *server) dropSnapshots(shouldDrop func(*heldSnapshot) bool) (err error) 
 		if !shouldDrop(held) {
 			return false
 		}
-		held.readers.Wait()
-		err = errors.Join(err, held.source.releaseExports())
+		err = errors.Join(err, held.releaseSource())
 		return true
 	})
 	return err
@@ -150,8 +195,11 @@ func (s *server) openSnapshot(from quorum.ValidatorIndex, height protocol.Height
 	if height%snapshotInterval != 0 {
 		return errkind.Invalidf("height %d is not a multiple of %d", height, snapshotInterval)
 	}
-	if s.isStopped || len(s.snapshots) == maxHeldSnapshots || s.buildLimiters[from].Tokens() < 1 {
+	if s.isStopped || max(len(s.snapshots), len(s.buildQueue)) == maxHeldSnapshots || s.buildLimiters[from].Tokens() < 1 {
 		return errkind.Unavailablef("the limit on snapshots is reached")
+	}
+	if err := s.checkFreeSpace(); err != nil {
+		return err
 	}
 	header, err := s.config.Chain.GetHeader(height)
 	if err != nil {
@@ -167,7 +215,7 @@ func (s *server) openSnapshot(from quorum.ValidatorIndex, height protocol.Height
 	}
 	s.buildLimiters[from].Allow()
 	held := &heldSnapshot{
-		source: source, manifest: manifest{Height: height, BlockHash: header.Hash(), PayloadHash: header.MixDigest},
+		source: &source, manifest: manifest{Height: height, BlockHash: header.Hash(), PayloadHash: header.MixDigest},
 		offer: offer{ID: snapshotID{Height: height}}, openTime: time.Now(), servedCounts: make(map[quorum.ValidatorIndex]int),
 	}
 	s.snapshots = append(s.snapshots, held)
@@ -180,7 +228,11 @@ func (s *server) buildManifest(ctx context.Context, held *heldSnapshot) error {
 	built, positions, startTime := held.manifest, make(map[common.Hash]chunkPosition), time.Now()
 	buffer := make([]byte, 0, 2*targetChunkBytes)
 	for position := (chunkPosition{}); position.section < len(built.Sections); {
-		chunk, nextKey, err := held.source.readChunk(position, buffer)
+		chunk, nextKey, err := held.readChunk(position, buffer)
+		// The installation of a snapshot on this node closes the exported state.
+		if errors.Is(err, errkind.ErrUnavailable) || errors.Is(err, execution.ErrStatePruned) {
+			return s.dropSnapshots(func(other *heldSnapshot) bool { return other == held })
+		}
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return fmt.Errorf("build the manifest of block %d: %w", built.Height, err)
 		}
@@ -215,8 +267,7 @@ func (s *server) serveChunk(from quorum.ValidatorIndex, request []byte) ([]byte,
 	return chunk, err
 }
 
-// reserveChunk charges the chunk or manifest with hash to the quota of validator from. The caller
-// must call readChunk exactly once.
+// reserveChunk charges the chunk or manifest with hash to the quota of validator from.
 func (s *server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (readChunk func() ([]byte, error), err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -231,10 +282,8 @@ func (s *server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (rea
 		if isManifest {
 			return func() ([]byte, error) { return held.encodedManifest, nil }, nil
 		}
-		held.readers.Add(1)
 		return func() ([]byte, error) {
-			defer held.readers.Done()
-			chunk, _, err := held.source.readChunk(position, make([]byte, 0, targetChunkBytes+outputRecordBytes))
+			chunk, _, err := held.readChunk(position, make([]byte, 0, targetChunkBytes+outputRecordBytes))
 			return chunk, err
 		}, nil
 	}

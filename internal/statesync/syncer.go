@@ -51,7 +51,7 @@ type Config struct {
 	Settings
 	Network *protocol.Network
 	Signer  *quorum.Signer
-	// Directory holds the downloaded chunks until their snapshot is installed.
+	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.
 	Directory string
 
 	Mesh        *p2p.Mesh

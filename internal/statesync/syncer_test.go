@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
@@ -120,9 +121,42 @@ func TestOneValidatorExhaustsOnlyItsOwnQuotas(t *testing.T) {
 	require.NoError(t, err)
 
 	held.openTime = held.openTime.Add(-maxSnapshotLifetime)
-	require.NoError(t, s.dropSnapshots((*heldSnapshot).isExpired))
+	require.NoError(t, s.expireSnapshots())
 	_, err = s.serveChunk(honest, hash[:])
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
+}
+
+func TestNoSnapshotIsHeldOnAnAlmostFullDisk(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	s, freeBytes := h.servers[0].server, uint64(minFreeBytes)
+	s.getDiskUsage = func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: freeBytes}, nil }
+	h.extendSource(2 * snapshotInterval)
+	requestBuild(t, s, 1, snapshotInterval)
+	requestBuild(t, s, 1, 2*snapshotInterval)
+	built, queued := <-s.buildQueue, <-s.buildQueue
+	require.NoError(t, s.buildManifest(t.Context(), built))
+	hash := built.manifest.Sections[0][0].Hash
+	require.NoError(t, s.expireSnapshots())
+	readChunk, err := s.reserveChunk(1, hash)
+	require.NoError(t, err)
+
+	freeBytes--
+	require.NoError(t, s.expireSnapshots())
+	_, err = readChunk()
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
+	require.NoError(t, s.buildManifest(t.Context(), queued))
+	require.Nil(t, queued.positions, "the build continued after the drop")
+	requestBuild(t, s, 2, snapshotInterval)
+	require.Empty(t, s.snapshots)
+
+	freeBytes++
+	requestBuild(t, s, 2, snapshotInterval)
+	require.NoError(t, s.buildManifest(t.Context(), <-s.buildQueue))
+	chunk, err := s.serveChunk(2, hash[:])
+	require.NoError(t, err)
+	require.Equal(t, hash, hashChunk(chunk))
+	require.NoError(t, s.dropSnapshots(matchAnySnapshot))
 }
 
 func FuzzDecodeOutputRecords(f *testing.F) {

@@ -50,7 +50,7 @@ func TestBenchmarkMergesSeparateRolesAndResumesAKilledHost(t *testing.T) {
 
 	start := time.Now().Add(roleStartDelay).Truncate(time.Second)
 	hostArguments := []string{
-		"--hosts", hostsPath, "--start", strconv.FormatInt(start.Unix(), 10), "--report", reportPath, "--durable-dir", directory,
+		"--hosts", hostsPath, "--start", strconv.FormatInt(start.Unix(), 10), "--report", reportPath, "--durable-dir", directory, "--discard-dataset",
 		"--set", "warm_up=0s", "--set", "groups={paused={from=2,count=1}, killed={from=3,count=1}}",
 		"--set", `fault=[{kind="manual",group="killed",at="2s",duration="8s"}, {kind="pause",group="paused",at="15s",duration="3s"}]`,
 	}
@@ -80,5 +80,7 @@ func TestBenchmarkMergesSeparateRolesAndResumesAKilledHost(t *testing.T) {
 	result := readReport(t, reportPath)
 	requireSmokeReport(t, result)
 	require.Len(t, result.Processes, len(commands)+len(file.Validators))
+	require.NoDirExists(t, filepath.Join(directory, "validator-3", "history"))
+	require.NoDirExists(t, filepath.Join(directory, "validator-3", "templates", "default"))
 	require.Error(t, startRole("generator-0").Wait(), "the start time has passed")
 }

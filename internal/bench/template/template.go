@@ -78,6 +78,14 @@ func (t *Template) CopyTo(config node.Config) error {
 	return t.copyTree(derivedName, config.DerivedDirectory)
 }
 
+// Remove deletes t. Its hard links would otherwise keep the files that a validator replaces on disk.
+func (t *Template) Remove() error {
+	if err := os.Remove(filepath.Join(t.directory, manifestName)); err != nil {
+		return err
+	}
+	return os.RemoveAll(t.directory)
+}
+
 func (t *Template) copyTree(name, targetRoot string) error {
 	sourceRoot := filepath.Join(t.directory, name)
 	return filepath.Walk(sourceRoot, func(source string, info fs.FileInfo, err error) error {
