@@ -45,6 +45,7 @@ type cacheShard struct {
 	// words never exceeds the capacity of its entries. Eviction is FIFO, from evictionIndex.
 	words         table[cachedWord]
 	evictionIndex int
+	hasEvicted    bool
 	// isPartial is false while a missing word is known to be zero.
 	isPartial       bool
 	lastWriteHeight protocol.Height
@@ -62,6 +63,7 @@ func newWordCache(maxBytes int64) (*wordCache, error) {
 	for index := range cache.shards {
 		region := mapping[index*shardBytes:][:shardBytes]
 		cache.shards[index].words.entries = unsafe.Slice((*entry[cachedWord])(unsafe.Pointer(&region[0])), shardEntries)[:0]
+		cache.shards[index].isPartial = true
 	}
 	// Readers may outlive the Database. Munmap fails only for a range that is not mapped.
 	runtime.AddCleanup(cache, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
@@ -126,18 +128,25 @@ func (c *wordCache) fillWord(key *wordKey, height protocol.Height, value *common
 	}
 }
 
-// preloadWord adds a word of the initial state, before any concurrent use. Once it returns false,
-// the cache is full and expects no further word.
+// preloadWord adds a word of the initial state, unless it is cached. It returns false after an
+// eviction, from which on a missing word may be one that a block has changed.
 func (c *wordCache) preloadWord(key *wordKey, value *common.Hash) bool {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	*shard.allocateWord(key) = cachedWord{value: *value}
-	if shard.isPartial {
-		for index := range c.shards {
-			c.shards[index].isPartial = true
-		}
+	if !shard.hasEvicted && shard.words.findValue(key) == nil {
+		*shard.allocateWord(key) = cachedWord{value: *value}
 	}
-	return !shard.isPartial
+	return !shard.hasEvicted
+}
+
+// completePreload follows a successful preloadWord for every word of the initial state.
+func (c *wordCache) completePreload() {
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		shard.isPartial = shard.hasEvicted
+		shard.mutex.Unlock()
+	}
 }
 
 func (s *cacheShard) allocateWord(key *wordKey) *cachedWord {
@@ -145,6 +154,6 @@ func (s *cacheShard) allocateWord(key *wordKey) *cachedWord {
 		return s.words.insertKey(key)
 	}
 	index := s.evictionIndex
-	s.isPartial, s.evictionIndex = true, (index+1)%len(s.words.entries)
+	s.isPartial, s.hasEvicted, s.evictionIndex = true, true, (index+1)%len(s.words.entries)
 	return s.words.replaceKey(index, key)
 }

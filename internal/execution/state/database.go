@@ -13,10 +13,12 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -51,6 +53,10 @@ type Database struct {
 	words *wordCache
 	codes *lru.SizeConstrainedCache[common.Hash, []byte]
 
+	preloader      sync.WaitGroup
+	preloadFailure watch.Value[error]
+	isClosing      atomic.Bool
+
 	writeQueue chan *Snapshot
 	writer     sync.WaitGroup
 	progress   watch.Value[writerProgress]
@@ -69,7 +75,7 @@ type writerProgress struct {
 }
 
 // Open opens the database that an import created. If its state is above maxHeight, Open undoes
-// the blocks above that height. It loads as much of the state as the cache holds.
+// the blocks above that height.
 func Open(config Config, maxHeight protocol.Height) (*Database, error) {
 	words, err := newWordCache(config.CacheBytes - config.CacheBytes/blockCacheDivisor)
 	if err != nil {
@@ -102,7 +108,28 @@ func (d *Database) loadStates(maxHeight protocol.Height) error {
 	if d.recent, err = d.restoreAncestors(d.newSnapshot(head, snapshotSource{version: d.openVersion(head.Height)})); err != nil {
 		return err
 	}
-	return scanWords(d.disk, nil, nil, func(_ Record, word *decodedRecord) bool { return d.words.preloadWord(&word.key, &word.value) })
+	d.startPreload(d.GetHead().source.Load().version)
+	return nil
+}
+
+// startPreload loads as much of version as the cache holds, in the background, so that a node votes
+// without waiting for it. Until then, reads use the disk.
+func (d *Database) startPreload(version *diskVersion) {
+	d.acquireVersion(version)
+	d.preloader.Go(func() {
+		isComplete := true
+		err := version.useSnapshot(func(source pebble.Reader) error {
+			return scanWords(source, nil, nil, func(_ Record, word *decodedRecord) bool {
+				isComplete = !d.isClosing.Load() && d.words.preloadWord(&word.key, &word.value)
+				return isComplete
+			})
+		})
+		if err = errors.Join(err, d.releaseVersion(version)); err != nil {
+			d.preloadFailure.Store(fmt.Errorf("preload the state of block %d: %w", version.height, err))
+		} else if isComplete {
+			d.words.completePreload()
+		}
+	})
 }
 
 // GetHead returns the last finalized state.
@@ -127,9 +154,9 @@ func (d *Database) GetSnapshot(height protocol.Height) (*Snapshot, error) {
 }
 
 // FinalizeSnapshot makes snapshot, a child of the head, the new head, and queues it for the writer.
-// It waits while MaxUnwrittenLayers are queued, and returns the failure of an earlier write.
+// It waits while MaxUnwrittenLayers are queued, and returns the failure of an earlier write or of the preload.
 func (d *Database) FinalizeSnapshot(snapshot *Snapshot) error {
-	if err := d.progress.Load().err; err != nil {
+	if err := cmp.Or(d.progress.Load().err, d.preloadFailure.Load()); err != nil {
 		return err
 	}
 	if head := d.GetHead(); snapshot.source.Load().parent != head {
@@ -229,6 +256,8 @@ func (d *Database) Sync() (protocol.Height, error) {
 
 // Close makes every finalized state durable, and invalidates all snapshots and exports.
 func (d *Database) Close() error {
+	d.isClosing.Store(true)
+	d.preloader.Wait()
 	close(d.writeQueue)
 	d.writer.Wait()
 	_, err := d.Sync()
