@@ -2,18 +2,11 @@ package lend
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"math/big"
 	"slices"
-	"strconv"
-	"strings"
 
-	"github.com/btcsuite/btcd/address/v2"
 	"github.com/btcsuite/btcd/btcec/v2"
-	"github.com/btcsuite/btcd/chaincfg/v2"
-	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 )
@@ -47,37 +40,4 @@ func (s DepositScheme) BuildWitnessScript(account common.Address) []byte {
 func (s DepositScheme) BuildOutputScript(account common.Address) []byte {
 	program := sha256.Sum256(s.BuildWitnessScript(account))
 	return append([]byte{txscript.OP_0, txscript.OP_DATA_32}, program[:]...)
-}
-
-// FormatScript returns the external address of script, or its hex encoding if it has no address.
-func FormatScript(script []byte, params *chaincfg.Params) string {
-	if parsed, err := txscript.ParsePkScript(script); err == nil {
-		if decoded, err := parsed.Address(params); err == nil {
-			return decoded.EncodeAddress()
-		}
-	}
-	return fmt.Sprintf("script %x", script)
-}
-
-// ParseExternalAddress returns the output script of an address on the external network of params.
-func ParseExternalAddress(text string, params *chaincfg.Params) ([]byte, error) {
-	decoded, err := address.DecodeAddress(strings.TrimSpace(text), params)
-	if err != nil {
-		return nil, fmt.Errorf("invalid %s address %q: expected a Bech32 (%s1...) or Base58 address with a valid checksum", params.Name, text, params.Bech32HRPSegwit)
-	}
-	if !decoded.IsForNet(params) {
-		return nil, fmt.Errorf("address %q does not belong to the external network %s", text, params.Name)
-	}
-	return txscript.PayToAddrScript(decoded)
-}
-
-// ParseOutpoint parses TXID:VOUT, with the txid in display order and an optional 0x prefix.
-func ParseOutpoint(text string) (wire.OutPoint, error) {
-	txidText, voutText, _ := strings.Cut(trimHex(text), ":")
-	txid, txidErr := chainhash.NewHashFromStr(txidText)
-	vout, voutErr := strconv.ParseUint(voutText, 10, 32)
-	if len(txidText) != chainhash.MaxHashStringSize || txidErr != nil || voutErr != nil {
-		return wire.OutPoint{}, fmt.Errorf("invalid output %q: expected TXID:VOUT, with a txid of 64 hex digits and a decimal index", text)
-	}
-	return wire.OutPoint{Hash: *txid, Index: uint32(vout)}, nil
 }

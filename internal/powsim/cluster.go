@@ -105,9 +105,6 @@ func (c *Cluster) startNodes(ctx context.Context, config ClusterConfig) error {
 // PeerAddresses returns the nodes' Bitcoin peer addresses. An observer connects to all of them.
 func (c *Cluster) PeerAddresses() []string { return c.manifest.PeerAddresses }
 
-// ControlAddresses returns the argument for NewController.
-func (c *Cluster) ControlAddresses() []string { return c.manifest.ControlAddresses }
-
 // Children returns the node processes in index order.
 func (c *Cluster) Children() []*process.Child { return c.children }
 

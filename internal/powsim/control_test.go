@@ -30,7 +30,7 @@ func TestControlAPIRefusesBrowsersAndBadInput(t *testing.T) {
 		{"negative depth", `{"depth":-1}`, func(*http.Request) {}, http.StatusBadRequest},
 		{"negative length", `{"replacement_length":-1}`, func(*http.Request) {}, http.StatusBadRequest},
 	} {
-		request, err := http.NewRequestWithContext(cluster.ctx, http.MethodPost, "http://"+cluster.ControlAddresses()[0]+string(mineEndpoint), strings.NewReader(test.body))
+		request, err := http.NewRequestWithContext(cluster.ctx, http.MethodPost, "http://"+cluster.manifest.ControlAddresses[0]+string(mineEndpoint), strings.NewReader(test.body))
 		require.NoError(t, err)
 		request.Header.Set("Content-Type", controlContentType)
 		test.modify(request)
