@@ -33,38 +33,64 @@ contract QueryProbe {
         emit QueriesAnswered(keccak256(bytes.concat(outputs, _queryConfirmations(txids, singleTxidCount))));
     }
 
+    /// @dev The queries use the library, as any contract would. The probe's own bookkeeping is in assembly,
+    /// so that the benchmark does not mostly measure that.
     function _queryOutputs(bytes calldata outpoints, uint256 singleCount) private view returns (bytes memory) {
+        bytes calldata singleOutpoints = outpoints[:singleCount * OUTPOINT_BYTES];
+        outpoints = outpoints[singleOutpoints.length:];
         bytes32[] memory singles = new bytes32[](2 * singleCount);
-        for (uint256 index; index < singles.length; index += 2) {
-            uint32 vout = uint32(bytes4(outpoints[32:OUTPOINT_BYTES]));
-            (singles[index], singles[index + 1]) = _queryOutput(bytes32(outpoints), vout);
-            outpoints = outpoints[OUTPOINT_BYTES:];
+        for (uint256 index; index < singleCount; ++index) {
+            bytes32 txid;
+            uint32 vout;
+            assembly ("memory-safe") {
+                let outpoint := add(singleOutpoints.offset, mul(index, OUTPOINT_BYTES))
+                txid := calldataload(outpoint)
+                vout := shr(224, calldataload(add(outpoint, 32)))
+            }
+            IExternalChain.Output memory output = ExternalChain.getOutput(txid, vout);
+            bool isInconsistent;
+            assembly ("memory-safe") {
+                let status := mload(add(output, 32))
+                isInconsistent := iszero(eq(mload(output), mul(gt(status, 0), or(shl(32, shr(32, txid)), vout))))
+                let summary := or(mload(add(output, 64)), shl(160, status))
+                summary := or(summary, or(shl(64, mload(add(output, 128))), shl(96, mload(add(output, 160)))))
+                summary := or(summary, or(shl(168, mload(add(output, 192))), shl(128, mload(add(output, 224)))))
+                let answer := add(singles, shl(6, index))
+                mstore(add(answer, 32), summary)
+                mstore(add(answer, 64), mload(add(output, 96)))
+                mstore(0x40, output) // It was the last allocation, and is not used again.
+            }
+            if (isInconsistent) revert InconsistentAnswer(txid);
         }
         bytes32[] memory batched;
         if (outpoints.length != 0) batched = ExternalChain.getPackedOutputs(outpoints).words;
-        return abi.encodePacked(singles, batched);
-    }
-
-    function _queryOutput(bytes32 txid, uint32 vout) private view returns (bytes32 summary, bytes32 scriptHash) {
-        IExternalChain.Output memory output = ExternalChain.getOutput(txid, vout);
-        bytes32 expectedId;
-        if (output.status != IExternalChain.Status.ABSENT) expectedId = bytes28(txid) | bytes32(uint256(vout));
-        require(output.outputId == expectedId, InconsistentAnswer(txid));
-        uint256 bits = output.value | (uint256(output.height) << 64) | (uint256(output.confirmations) << 96);
-        bits |= (uint256(output.spentHeight) << 128) | (uint256(output.status) << 160);
-        if (output.coinbase) bits |= 1 << 168;
-        return (bytes32(bits), output.scriptHash);
+        return _joinWords(singles, batched);
     }
 
     function _queryConfirmations(bytes32[] calldata txids, uint256 singleCount) private view returns (bytes memory) {
-        uint256[] memory singles = new uint256[](singleCount);
+        bytes32[] memory singles = new bytes32[](singleCount);
         for (uint256 index; index < singleCount; ++index) {
-            (uint32 confirmations, bool found) = EXTERNAL_CHAIN.getConfirmations(txids[index]);
-            require(found == (confirmations != 0), InconsistentAnswer(txids[index]));
-            singles[index] = confirmations;
+            bytes32 txid = txids[index];
+            (uint32 confirmations, bool found) = EXTERNAL_CHAIN.getConfirmations(txid);
+            if (found != (confirmations != 0)) revert InconsistentAnswer(txid);
+            singles[index] = bytes32(uint256(confirmations));
         }
         uint256[] memory batched;
         if (singleCount < txids.length) batched = ExternalChain.getConfirmations(txids[singleCount:]);
-        return abi.encodePacked(singles, batched);
+        bytes32[] memory batchedWords;
+        assembly ("memory-safe") {
+            batchedWords := batched
+        }
+        return _joinWords(singles, batchedWords);
+    }
+
+    /// @dev `abi.encodePacked(first, second)`, without its loops.
+    function _joinWords(bytes32[] memory first, bytes32[] memory second) private pure returns (bytes memory joined) {
+        joined = new bytes(32 * (first.length + second.length));
+        assembly ("memory-safe") {
+            let firstBytes := shl(5, mload(first))
+            mcopy(add(joined, 32), add(first, 32), firstBytes)
+            mcopy(add(add(joined, 32), firstBytes), add(second, 32), shl(5, mload(second)))
+        }
     }
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // optimizerRuns trades code size for run-time cost. See journal/dolmen-lend.md.
-const optimizerRuns = 200
+const optimizerRuns = 2000
 
 // artifactsBySource maps a source path and a contract name to the compiled contract.
 type artifactsBySource map[string]map[string]struct {

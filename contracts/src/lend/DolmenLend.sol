@@ -124,7 +124,7 @@ contract DolmenLend is LendPayouts, UUPSUpgradeable {
 
     function getPosition(address account) external view returns (PositionView memory result) {
         Position storage position = _positions[account];
-        (result.collateral, ) = _queryCollateral(position);
+        (result.collateral, ) = _queryCollateral(position, position.depositCount);
         result.debt = _getDebt(position);
         result.debtLimit = _getDebtLimit(result.collateral);
         result.badDebt = _getBadDebt(result.debt, result.collateral);

@@ -40,8 +40,9 @@ abstract contract LendCollateral is LendDebt {
 
     function _recheckCollateral(address account) internal returns (uint64) {
         Position storage position = _positions[account];
-        (uint64 collateral, uint256 impairedMask) = _queryCollateral(position);
-        if (impairedMask != position.impairedMask) _recordChanges(account, impairedMask, collateral);
+        (uint8 depositCount, uint256 recordedMask) = (position.depositCount, position.impairedMask);
+        (uint64 collateral, uint256 impairedMask) = _queryCollateral(position, depositCount);
+        if (impairedMask != recordedMask) _recordChanges(account, impairedMask, collateral);
         return collateral;
     }
 
@@ -55,10 +56,8 @@ abstract contract LendCollateral is LendDebt {
         delete position.outputIds[lastIndex];
     }
 
-    /// @dev Returns the collateral and the impaired mask at the pin, with one SLOAD for each deposit and
-    /// one precompile call.
-    function _queryCollateral(Position storage position) internal view returns (uint64, uint256) {
-        uint8 depositCount = position.depositCount;
+    /// @dev Returns the collateral and the impaired mask at the pin, with one precompile call.
+    function _queryCollateral(Position storage position, uint8 depositCount) internal view returns (uint64, uint256) {
         if (depositCount == 0) return (0, 0);
         (uint256 collateral, uint256 impairedMask) = ExternalChain.sumStoredSpendable(
             position.outputIds,
