@@ -34,6 +34,12 @@ Only the chosen column was built. The others were rejected on paper.
   300 ms would have multiplied every request on a slow link. It now counts open requests, and waits three times the median latency.
 - **The first end-to-end test never saw a download.** Replay indexed its 250,000 outputs before the manifest was signed, so only 25 kB of state was
   fetched. A configured snapshot route now suspends replay.
+- **A valid block could be too large to backfill.** The reply limit of 112 MiB assumed 800 million gas, but the default is 1.2 billion: 150 MB of logs.
+  The server also waited for its three rate limits before replying, which by calculation passes the request timeout of 30 s at 80 MiB. One such block would
+  have stopped every backfill for ever. The limit now follows from the genesis, and a reply is charged to the later requests. A protocol cap on logs was
+  rejected: filling it would exclude other transactions without raising the base fee. `-history.transactions 71` runs the test at full size.
+- **A lying peer could make the decoder allocate about 100 times its reply**, with millions of empty receipts. Items are now counted against the payload first.
+- **Installing a snapshot closed the state that a queued manifest needed**, and the failed build stopped the node. That snapshot is now dropped.
 
 ## Measured
 

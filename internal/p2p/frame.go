@@ -10,8 +10,9 @@ import (
 
 const (
 	frameHeaderBytes = 10
-	// maxFrameBytes bounds every body, including one that is skipped. It exceeds the largest payload.
-	maxFrameBytes = 128 << 20
+	// MaxFrameBytes bounds every body, including one that is skipped. It exceeds the largest payload,
+	// and the largest block of the default genesis.
+	MaxFrameBytes = 256 << 20
 )
 
 type frameKind uint8
@@ -71,7 +72,7 @@ func readFrameHeader(reader io.Reader) (frameHeader, error) {
 	if header.kind >= frameKindCount {
 		return frameHeader{}, errkind.Invalidf("unknown frame kind %d", header.kind)
 	}
-	return header, header.checkLength(maxFrameBytes)
+	return header, header.checkLength(MaxFrameBytes)
 }
 
 func (h frameHeader) checkLength(maxBytes int) error {

@@ -62,7 +62,7 @@ func TestInvalidHeaderEndsLinkBeforeItsBodyIsRead(t *testing.T) {
 		"oversized request":   {kind: frameRequest, channel: ChannelExternalBlock, bodyBytes: testMaxBytes + 1},
 		"oversized reply":     {kind: frameReply, requestID: 1, bodyBytes: testMaxBytes + 1},
 		"oversized failure":   {kind: frameFailure, requestID: 1, bodyBytes: maxFailureBytes + 1},
-		"oversized skip":      {kind: frameMessage, channel: 200, bodyBytes: maxFrameBytes + 1},
+		"oversized skip":      {kind: frameMessage, channel: 200, bodyBytes: MaxFrameBytes + 1},
 	} {
 		_, err := readStream(t, fixture, laneBulk, encodeFrames(t, frame{frameHeader: header}))
 		require.ErrorIs(t, err, errkind.ErrInvalid, name)

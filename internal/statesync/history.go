@@ -2,13 +2,17 @@ package statesync
 
 import (
 	"context"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/gaps"
+	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -16,9 +20,14 @@ import (
 const (
 	// A reply ends with the item that reaches targetChunkBytes or maxHistoryItems.
 	maxHistoryItems = 256
-	// maxHistoryReplyBytes fits a block that spends 800 million gas on log data.
-	maxHistoryReplyBytes = 112 << 20
+	// maxHistoryDelay bounds the wait for the upload limits. It is below the timeout of a request.
+	maxHistoryDelay = 20 * time.Second
 )
+
+// getMaxHistoryReplyBytes fits a reply whose last item is a block that spends all its gas on log data.
+func getMaxHistoryReplyBytes(network *protocol.Network) int {
+	return min(targetChunkBytes+network.MaxPayloadBytes()+int(network.Limits.Gas/params.LogDataGas), p2p.MaxFrameBytes)
+}
 
 // historyRequest is a request on p2p.ChannelHistory. The reply is the RLP list of the encodings of
 // at least one payload or block, from Heights.Last downward.
@@ -27,12 +36,43 @@ type historyRequest struct {
 	Heights     gaps.Range
 }
 
+// serveHistory charges a reply to the later requests, so that no item is too large for the request's timeout.
 func (s *server) serveHistory(from quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
 	request, err := decodeMessage[historyRequest](encoding)
 	if err != nil {
 		return nil, err
 	}
-	var items [][]byte
+	ctx, cancel := context.WithTimeout(context.Background(), maxHistoryDelay)
+	defer cancel()
+	if s.peerHistoryLimiters[from].Wait(ctx) != nil {
+		return nil, errkind.Unavailablef("validator %d has used its upload limit for history", from)
+	}
+	s.historyMutex.Lock()
+	defer s.historyMutex.Unlock()
+	if s.historyLimiter.Wait(ctx) != nil || s.uploadLimiter.Wait(ctx) != nil {
+		return nil, errkind.Unavailablef("the upload limit for history is used")
+	}
+	items, err := s.readHistoryItems(request)
+	if err != nil {
+		return nil, err
+	}
+	reply := protocol.MustEncodeRLP(items)
+	// Small items cost more to read than their size suggests.
+	cost := max(len(reply), len(items)*(targetChunkBytes/maxHistoryItems))
+	chargeBytes(s.peerHistoryLimiters[from], cost)
+	chargeBytes(s.historyLimiter, cost)
+	chargeBytes(s.uploadLimiter, len(reply))
+	return reply, nil
+}
+
+// chargeBytes takes byteCount tokens without waiting, which may leave limiter in debt.
+func chargeBytes(limiter *rate.Limiter, byteCount int) {
+	for ; byteCount > 0; byteCount -= limiter.Burst() {
+		limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst()))
+	}
+}
+
+func (s *server) readHistoryItems(request historyRequest) (items [][]byte, err error) {
 	for height, byteCount := request.Heights.Last, 0; height >= max(request.Heights.First, 1); height-- {
 		item, err := s.readHistoryItem(request.IsForBlocks, height)
 		if err != nil && len(items) == 0 {
@@ -46,13 +86,7 @@ func (s *server) serveHistory(from quorum.ValidatorIndex, encoding []byte) ([]by
 			break
 		}
 	}
-	reply := protocol.MustEncodeRLP(items)
-	// Small items cost more to read than their size suggests.
-	cost := max(len(reply), len(items)*(targetChunkBytes/maxHistoryItems))
-	waitForBytes(s.peerHistoryLimiters[from], cost)
-	waitForBytes(s.historyLimiter, cost)
-	waitForBytes(s.uploadLimiter, len(reply))
-	return reply, nil
+	return items, nil
 }
 
 func (s *server) readHistoryItem(isBlock bool, height protocol.Height) ([]byte, error) {

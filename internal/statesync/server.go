@@ -67,6 +67,8 @@ type server struct {
 	buildLimiters, peerHistoryLimiters []*rate.Limiter
 	buildQueue                         chan *heldSnapshot
 	getDiskUsage                       func(directory string) (vfs.DiskUsage, error)
+	// historyMutex makes one reply of history at a time wait for the shared limiters, and be read.
+	historyMutex sync.Mutex
 
 	mutex     sync.Mutex
 	snapshots []*heldSnapshot

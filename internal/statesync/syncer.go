@@ -89,7 +89,7 @@ func New(config Config) *Syncer {
 	}
 	s.offerService = openService(p2p.ChannelSnapshotOffer, maxOffersBytes, s.server.serveOffers)
 	s.chunkService = openService(p2p.ChannelSnapshotChunk, maxChunkBytes, s.server.serveChunk)
-	s.historyFetcher = peerfetch.New(config.Mesh, openService(p2p.ChannelHistory, maxHistoryReplyBytes, s.server.serveHistory))
+	s.historyFetcher = peerfetch.New(config.Mesh, openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory))
 	return s
 }
 
