@@ -29,6 +29,8 @@ type (
 	Header = chainstore.Header
 	// SkippedTransaction is a payload entry that had no effect.
 	SkippedTransaction = chainstore.SkippedTransaction
+	// IncludedTransaction is a transaction of a block, with its result.
+	IncludedTransaction = chainstore.IncludedTransaction
 	// TransactionLocation is the position of a transaction in the chain.
 	TransactionLocation = chainstore.TransactionLocation
 	// LogFilter selects logs as eth_getLogs does.
@@ -97,6 +99,34 @@ func (c *Chain) GetHeightByHash(hash common.Hash) (protocol.Height, bool, error)
 func (c *Chain) GetTransactionLocation(hash common.Hash) (TransactionLocation, bool, error) {
 	location, found, err := c.stores.blocks.GetTransactionLocation(hash)
 	return location, found && location.Height <= c.head.Load().Height(), err
+}
+
+// GetTransaction returns the transaction at a result of GetTransactionLocation.
+func (c *Chain) GetTransaction(location TransactionLocation) (*IncludedTransaction, error) {
+	if block, found := c.recentBlocks.getValue(location.Height); found {
+		return block.ExtractTransaction(location.Index), nil
+	}
+	return c.stores.blocks.GetTransaction(location)
+}
+
+// FilterBlockLogs returns all matching logs of the block at height, and fails as GetBlock does. It
+// ignores the range and the limit of filter.
+func (c *Chain) FilterBlockLogs(height protocol.Height, filter LogFilter) (logs []*types.Log, err error) {
+	if err := c.checkExecuted(height); err != nil {
+		return nil, err
+	}
+	block, found := c.recentBlocks.getValue(height)
+	if !found {
+		return c.stores.blocks.FilterBlockLogs(height, filter)
+	}
+	for _, receipt := range block.Receipts {
+		for _, log := range receipt.Logs {
+			if filter.Matches(log) {
+				logs = append(logs, log)
+			}
+		}
+	}
+	return logs, nil
 }
 
 // FilterLogs returns the matching logs in chain order, or errkind.ErrUnavailable unless the chain has the whole range.

@@ -58,6 +58,9 @@ func TestStoredBlocksEqualExecutedBlocks(t *testing.T) {
 			require.NoError(t, err)
 			require.True(t, found)
 			require.Equal(t, execution.TransactionLocation{Height: height, Index: uint(index)}, location)
+			included, err := h.Chain.GetTransaction(location)
+			require.NoError(t, err)
+			require.Equal(t, encodeJSON(t, expected.ExtractTransaction(location.Index)), encodeJSON(t, included))
 		}
 	}
 	_, err := h.Chain.GetBlock(13)
@@ -88,6 +91,14 @@ func TestFilterLogsEqualsLinearScan(t *testing.T) {
 		expected = slices.DeleteFunc(expected, func(log *types.Log) bool { return !filter.Matches(log) })
 		logs, err := h.Chain.FilterLogs(ctx, filter)
 		require.NoError(t, err)
+		require.Equal(t, encodeJSON(t, slices.Concat(expected)), encodeJSON(t, logs))
+
+		logs = nil
+		for height := filter.From; height <= filter.To; height++ {
+			blockLogs, err := h.Chain.FilterBlockLogs(height, filter)
+			require.NoError(t, err)
+			logs = append(logs, blockLogs...)
+		}
 		require.Equal(t, encodeJSON(t, slices.Concat(expected)), encodeJSON(t, logs))
 	})
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -47,8 +48,12 @@ func (api ethAPI) GetBlockByHash(ctx context.Context, hash common.Hash, hasFullT
 
 // GetBlockTransactionCountByNumber implements eth_getBlockTransactionCountByNumber.
 func (api ethAPI) GetBlockTransactionCountByNumber(ctx context.Context, id pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveBlock(ctx, api.server.lookups, id, func(block *execution.Block) (any, error) {
-		return hexutil.Uint(len(block.Transactions())), nil
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+		header, err := chain.getHeader(id)
+		if err != nil {
+			return nil, err
+		}
+		return hexutil.Uint(header.TransactionCount), nil
 	})
 }
 
@@ -62,7 +67,7 @@ func (api ethAPI) GetBlockReceipts(ctx context.Context, id pinapi.BlockID) (json
 	return api.server.serveBlock(ctx, api.server.scans, id, func(block *execution.Block) (any, error) {
 		receipts := make([]*receiptJSON, len(block.Receipts))
 		for index := range receipts {
-			receipts[index] = newReceiptJSON(block, uint(index))
+			receipts[index] = newReceiptJSON(block.ExtractTransaction(uint(index)))
 		}
 		return receipts, nil
 	})
@@ -70,11 +75,16 @@ func (api ethAPI) GetBlockReceipts(ctx context.Context, id pinapi.BlockID) (json
 
 // GetTransactionByBlockNumberAndIndex implements eth_getTransactionByBlockNumberAndIndex.
 func (api ethAPI) GetTransactionByBlockNumberAndIndex(ctx context.Context, id pinapi.BlockID, index hexutil.Uint) (json.RawMessage, error) {
-	return api.server.serveBlock(ctx, api.server.lookups, id, func(block *execution.Block) (any, error) {
-		if uint(index) >= uint(len(block.Transactions())) {
-			return nil, errNullResult
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+		header, err := chain.getHeader(id)
+		if err != nil || uint64(index) >= header.TransactionCount {
+			return nil, cmp.Or(err, errNullResult)
 		}
-		return newTransactionJSON(block, uint(index))
+		included, err := chain.executed.GetTransaction(execution.TransactionLocation{Height: header.Payload.Height, Index: uint(index)})
+		if err != nil {
+			return nil, err
+		}
+		return newTransactionJSON(included)
 	})
 }
 
@@ -98,14 +108,14 @@ func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (j
 		case !isExecuted:
 			return newPendingTransactionJSON(pooled.Transaction, pooled.Sender)
 		}
-		block, err := chain.executed.GetBlock(location.Height)
+		included, err := chain.executed.GetTransaction(location)
 		if err != nil {
 			return nil, err
 		}
 		if location.Height > chain.latest {
-			return newPendingTransactionJSON(block.Transactions()[location.Index], block.Senders[location.Index])
+			return newPendingTransactionJSON(included.Transaction, included.Sender)
 		}
-		return newTransactionJSON(block, location.Index)
+		return newTransactionJSON(included)
 	})
 }
 
@@ -126,9 +136,9 @@ func (api ethAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (
 
 // readReceipt returns the receipt at a certified location.
 func (s *Server) readReceipt(location execution.TransactionLocation) (*receiptJSON, error) {
-	block, err := s.config.Chain.GetBlock(location.Height)
+	included, err := s.config.Chain.GetTransaction(location)
 	if err != nil {
 		return nil, err
 	}
-	return newReceiptJSON(block, location.Index), nil
+	return newReceiptJSON(included), nil
 }

@@ -12,8 +12,8 @@ import (
 // queue: a slow reader, or one whose node is syncing or overloaded, falls behind and later receives
 // every block in order. It is not safe for concurrent use.
 type cursor struct {
-	// listChanges returns what the reader receives for one block.
-	listChanges func(snapshot, pinapi.BlockID) ([]any, error)
+	// listChanges returns what the reader receives for one visible block.
+	listChanges func(snapshot, protocol.Height) ([]any, error)
 	nextHeight  protocol.Height
 	// lastBlock is a height, or a tag that the cursor follows.
 	lastBlock pinapi.BlockID
@@ -32,19 +32,12 @@ func newLogCursor(arguments filterArguments) (cursor, error) {
 	if lastHeight, isHeight := lastBlock.Height(); isHeight && firstHeight > lastHeight {
 		return cursor{}, newReversedRangeError(firstHeight, lastHeight)
 	}
-	listLogs := func(chain snapshot, id pinapi.BlockID) (logs []any, err error) {
-		block, err := chain.getBlock(id)
-		if err != nil {
-			return nil, err
+	listLogs := func(chain snapshot, height protocol.Height) (changes []any, err error) {
+		logs, err := chain.executed.FilterBlockLogs(height, filter)
+		for _, log := range logs {
+			changes = append(changes, log)
 		}
-		for _, receipt := range block.Receipts {
-			for _, log := range receipt.Logs {
-				if filter.Matches(log) {
-					logs = append(logs, log)
-				}
-			}
-		}
-		return logs, nil
+		return changes, err
 	}
 	return cursor{listChanges: listLogs, nextHeight: protocol.Height(firstHeight), lastBlock: lastBlock}, nil
 }
@@ -73,7 +66,7 @@ func (c *cursor) readChanges(chain snapshot, maxBytes int) ([]json.RawMessage, e
 	}
 	encodings, byteCount, height := []json.RawMessage{}, 0, c.nextHeight
 	for startTime := time.Now(); height <= lastHeight && byteCount < maxBytes && time.Since(startTime) < maxCursorReadTime; height++ {
-		changes, err := c.listChanges(chain, pinapi.AtHeight(uint64(height)))
+		changes, err := c.listChanges(chain, height)
 		if err != nil {
 			return nil, err
 		}

@@ -39,7 +39,7 @@ func newBlockJSON(block *execution.Block, hasFullTransactions bool) (jsonObject,
 		var err error
 		if !hasFullTransactions {
 			transactions[index] = transaction.Hash()
-		} else if transactions[index], err = newTransactionJSON(block, uint(index)); err != nil {
+		} else if transactions[index], err = newTransactionJSON(block.ExtractTransaction(uint(index))); err != nil {
 			return nil, err
 		}
 	}
@@ -51,16 +51,16 @@ func newBlockJSON(block *execution.Block, hasFullTransactions bool) (jsonObject,
 	}.mergeObject(block.Header())
 }
 
-func newTransactionJSON(block *execution.Block, index uint) (jsonObject, error) {
-	transaction := block.Transactions()[index]
+func newTransactionJSON(included *execution.IncludedTransaction) (jsonObject, error) {
+	transaction, receipt := included.Transaction, included.Receipt
 	return jsonObject{
-		"blockHash":        block.Hash(),
-		"blockNumber":      hexutil.Uint64(block.NumberU64()),
-		"blockTimestamp":   hexutil.Uint64(block.Time()),
-		"transactionIndex": hexutil.Uint(index),
-		"from":             block.Senders[index],
+		"blockHash":        receipt.BlockHash,
+		"blockNumber":      hexutil.Uint64(receipt.BlockNumber.Uint64()),
+		"blockTimestamp":   hexutil.Uint64(included.BlockTime),
+		"transactionIndex": hexutil.Uint(receipt.TransactionIndex),
+		"from":             included.Sender,
 		"to":               transaction.To(),
-		"gasPrice":         (*hexutil.Big)(block.Receipts[index].EffectiveGasPrice),
+		"gasPrice":         (*hexutil.Big)(receipt.EffectiveGasPrice),
 	}.mergeObject(transaction)
 }
 
@@ -94,16 +94,16 @@ type receiptJSON struct {
 	LogsBloom         types.Bloom     `json:"logsBloom"`
 }
 
-func newReceiptJSON(block *execution.Block, index uint) *receiptJSON {
-	receipt := block.Receipts[index]
+func newReceiptJSON(included *execution.IncludedTransaction) *receiptJSON {
+	receipt := included.Receipt
 	result := &receiptJSON{
 		Type:              hexutil.Uint64(receipt.Type),
 		TransactionHash:   receipt.TxHash,
-		TransactionIndex:  hexutil.Uint(index),
+		TransactionIndex:  hexutil.Uint(receipt.TransactionIndex),
 		BlockHash:         receipt.BlockHash,
-		BlockNumber:       hexutil.Uint64(block.NumberU64()),
-		From:              block.Senders[index],
-		To:                block.Transactions()[index].To(),
+		BlockNumber:       hexutil.Uint64(receipt.BlockNumber.Uint64()),
+		From:              included.Sender,
+		To:                included.Transaction.To(),
 		Status:            hexutil.Uint64(receipt.Status),
 		GasUsed:           hexutil.Uint64(receipt.GasUsed),
 		CumulativeGasUsed: hexutil.Uint64(receipt.CumulativeGasUsed),

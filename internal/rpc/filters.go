@@ -10,6 +10,7 @@ import (
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // errFilterNotFound has go-ethereum's code and text, on which clients install a new filter.
@@ -20,8 +21,8 @@ func (api ethAPI) NewBlockFilter(ctx context.Context) (json.RawMessage, error) {
 	return api.server.installFilter(ctx, &pollingFilter{cursor: cursor{listChanges: listBlockHash}})
 }
 
-func listBlockHash(chain snapshot, id pinapi.BlockID) ([]any, error) {
-	header, err := chain.getHeader(id)
+func listBlockHash(chain snapshot, height protocol.Height) ([]any, error) {
+	header, err := chain.executed.GetHeader(height)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/errkind"
 )
 
@@ -64,8 +65,7 @@ func TestLogFilterDeliversOnlyItsBlockRange(t *testing.T) {
 
 func TestCursorResumesAfterItsByteLimitAndAfterAnError(t *testing.T) {
 	readErr := errors.New("read failed")
-	position := cursor{nextHeight: 1, listChanges: func(_ snapshot, id pinapi.BlockID) ([]any, error) {
-		height, _ := id.Height()
+	position := cursor{nextHeight: 1, listChanges: func(_ snapshot, height protocol.Height) ([]any, error) {
 		if height == 3 {
 			return []any{height}, readErr
 		}

@@ -6,7 +6,7 @@ import (
 
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // NewHeads implements eth_subscribe("newHeads").
@@ -14,8 +14,8 @@ func (api ethAPI) NewHeads(ctx context.Context) (*ethrpc.Subscription, error) {
 	return api.server.startSubscription(ctx, cursor{listChanges: listHeader})
 }
 
-func listHeader(chain snapshot, id pinapi.BlockID) ([]any, error) {
-	header, err := chain.getHeader(id)
+func listHeader(chain snapshot, height protocol.Height) ([]any, error) {
+	header, err := chain.executed.GetHeader(height)
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ func (g blockGenerator) drawOperation() (input []byte, logs []*types.Log) {
 	newLog := func(address common.Address, event byte, wordCount int, topics ...common.Hash) *types.Log {
 		return &types.Log{Address: address, Topics: append([]common.Hash{{event, event}}, topics...), Data: g.drawWords(wordCount, 5)}
 	}
-	transfer, input := newLog(tokenAddress, 1, 1, account, common.Hash{1}), g.drawWords(2, common.AddressLength)
+	transfer, input := newLog(tokenAddress, 1, 1, account, common.BytesToHash(lendAddress[:])), g.drawWords(2, common.AddressLength)
 	switch percent := g.IntN(100); {
 	case percent < 30:
 		return input, []*types.Log{newLog(lendAddress, 2, 2, account)}
@@ -113,6 +113,12 @@ func BenchmarkHistory(b *testing.B) {
 			b.ReportMetric(float64(len(logs)), "logs")
 		})
 	}
+	b.Run("Transaction", func(b *testing.B) {
+		for b.Loop() {
+			_, err := store.GetTransaction(TransactionLocation{protocol.Height(generator.IntN(*historyBlockCount)), generator.UintN(transactionsPerBlock)})
+			require.NoError(b, err)
+		}
+	})
 	b.Run("Block", func(b *testing.B) {
 		for b.Loop() {
 			_, err := store.GetBlock(protocol.Height(generator.IntN(*historyBlockCount)))

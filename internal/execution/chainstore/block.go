@@ -48,6 +48,19 @@ func (b *Block) ExtractHeader() *Header {
 	return &Header{Header: b.Header(), Payload: b.Payload, TransactionCount: uint64(len(b.Receipts)), QueryCount: b.QueryCount}
 }
 
+// IncludedTransaction is a transaction of a block, with its result. It is never mutated.
+type IncludedTransaction struct {
+	Transaction *types.Transaction
+	Sender      common.Address
+	Receipt     *types.Receipt
+	BlockTime   uint64
+}
+
+// ExtractTransaction returns the transaction of b at index.
+func (b *Block) ExtractTransaction(index uint) *IncludedTransaction {
+	return &IncludedTransaction{Transaction: b.Transactions()[index], Sender: b.Senders[index], Receipt: b.Receipts[index], BlockTime: b.Time()}
+}
+
 // TransactionLocation is the position of a transaction in the chain.
 type TransactionLocation struct {
 	Height protocol.Height

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -44,68 +45,85 @@ func (f LogFilter) Matches(log *types.Log) bool {
 	return true
 }
 
-// FilterLogs returns the matching logs in chain order. It scans the fingerprints of the blocks in
-// the range that have logs, and decodes the receipts only of those that may match.
-func (s *Store) FilterLogs(ctx context.Context, filter LogFilter) ([]*types.Log, error) {
-	collector, query := logCollector{filter: filter}, newFingerprintQuery(filter)
-	err := s.useRange(filter.From, filter.To, func(database *pebble.DB) error {
+// FilterLogs returns the matching logs in chain order.
+func (s *Store) FilterLogs(ctx context.Context, filter LogFilter) (logs []*types.Log, err error) {
+	dataBytes := 0
+	if err := s.visitLogs(ctx, filter, func(log *types.Log) error {
+		if logs, dataBytes = append(logs, log), dataBytes+len(log.Data); len(logs) > filter.MaxLogs || dataBytes > maxLogDataBytes {
+			return fmt.Errorf("%w: the matches in blocks %d to %d exceed %d logs or %d bytes of data",
+				ErrTooManyLogs, filter.From, log.BlockNumber, filter.MaxLogs, maxLogDataBytes)
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return logs, nil
+}
+
+// FilterBlockLogs returns all matching logs of the block at height. It ignores the range and the limit of filter.
+func (s *Store) FilterBlockLogs(height protocol.Height, filter LogFilter) (logs []*types.Log, err error) {
+	filter.From, filter.To = height, height
+	err = s.visitLogs(context.Background(), filter, func(log *types.Log) error {
+		logs = append(logs, log)
+		return nil
+	})
+	return logs, err
+}
+
+// visitLogs scans the fingerprints of the blocks in the range that have logs, and the receipts only
+// of those that may match.
+func (s *Store) visitLogs(ctx context.Context, filter LogFilter, visit func(*types.Log) error) error {
+	query := newFingerprintQuery(filter)
+	return s.useRange(filter.From, filter.To, func(database *pebble.DB) error {
 		iterator, err := database.NewIter(&pebble.IterOptions{
 			LowerBound: encodeHeightKey(prefixFingerprints, filter.From),
-			UpperBound: []byte{prefixFingerprints + 1},
+			UpperBound: append(encodeHeightKey(prefixFingerprints, filter.To), 0),
 		})
 		if err != nil {
 			return err
 		}
 		defer iterator.Close()
 		for iterator.First(); iterator.Valid() && ctx.Err() == nil; iterator.Next() {
-			height := decodeHeightKey(iterator.Key())
-			if height > filter.To {
-				break
-			}
 			if !query.mayMatch(iterator.Value()) {
 				continue
 			}
-			if err := collector.collectBlock(database, height); err != nil {
+			logs, err := readMatchingLogs(database, decodeHeightKey(iterator.Key()), filter)
+			if err != nil {
 				return err
+			}
+			for _, log := range logs {
+				if err := visit(log); err != nil {
+					return err
+				}
 			}
 		}
 		return errors.Join(iterator.Error(), ctx.Err())
 	})
-	if err != nil {
+}
+
+func readMatchingLogs(database *pebble.DB, height protocol.Height, filter LogFilter) (logs []*types.Log, err error) {
+	if err := useBlockRecord(database, prefixReceipts, height, func(encoding []byte) error {
+		scanner := newReceiptScanner(encoding)
+		for scanner.scanLog() {
+			if filter.Matches(&scanner.logKeys) {
+				log := &types.Log{BlockNumber: uint64(height), TxHash: scanner.transactionHash, TxIndex: scanner.recordCount - 1, Index: scanner.logCount - 1}
+				if err := rlp.DecodeBytes(scanner.log, log); err != nil {
+					return err
+				}
+				logs = append(logs, log)
+			}
+		}
+		return scanner.err
+	}); err != nil || len(logs) == 0 {
 		return nil, err
 	}
-	return collector.logs, nil
-}
-
-type logCollector struct {
-	filter    LogFilter
-	logs      []*types.Log
-	dataBytes int
-}
-
-func (c *logCollector) collectBlock(database *pebble.DB, height protocol.Height) error {
-	var (
-		header   headerRecord
-		receipts []receiptRecord
-	)
-	err := errors.Join(readBlockRecord(database, prefixHeader, height, &header), readBlockRecord(database, prefixReceipts, height, &receipts))
-	if err != nil {
-		return err
+	var header headerRecord
+	if err := readBlockRecord(database, prefixHeader, height, &header); err != nil {
+		return nil, err
 	}
-	blockHash, logIndex := header.Header.Hash(), uint(0)
-	for transactionIndex, record := range receipts {
-		for _, log := range record.Receipt.Logs {
-			if c.filter.Matches(log) {
-				log.BlockNumber, log.BlockHash, log.BlockTimestamp = uint64(height), blockHash, header.Header.Time
-				log.TxHash, log.TxIndex, log.Index = record.TransactionHash, uint(transactionIndex), logIndex
-				c.logs, c.dataBytes = append(c.logs, log), c.dataBytes+len(log.Data)
-			}
-			logIndex++
-		}
+	blockHash := header.Header.Hash()
+	for _, log := range logs {
+		log.BlockHash, log.BlockTimestamp = blockHash, header.Header.Time
 	}
-	if len(c.logs) > c.filter.MaxLogs || c.dataBytes > maxLogDataBytes {
-		return fmt.Errorf("%w: the matches in blocks %d to %d exceed %d logs or %d bytes of data",
-			ErrTooManyLogs, c.filter.From, height, c.filter.MaxLogs, maxLogDataBytes)
-	}
-	return nil
+	return logs, nil
 }

@@ -3,6 +3,7 @@ package chainstore
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -76,6 +77,60 @@ func (s *Store) GetBlock(height protocol.Height) (*Block, error) {
 	return block, nil
 }
 
+// GetTransaction returns the transaction at a result of GetTransactionLocation. It decodes no other
+// transaction of the block.
+func (s *Store) GetTransaction(location TransactionLocation) (*IncludedTransaction, error) {
+	var (
+		header   headerRecord
+		included = &IncludedTransaction{Transaction: new(types.Transaction)}
+		position = types.DeriveReceiptContext{Tx: included.Transaction, TxIndex: location.Index}
+	)
+	decodeTransaction := func(encoding []byte) error {
+		var body struct {
+			Transactions []rlp.RawValue
+			Senders      []common.Address
+		}
+		if err := rlp.DecodeBytes(encoding, &body); err != nil || location.Index >= uint(min(len(body.Transactions), len(body.Senders))) {
+			return cmp.Or(err, fmt.Errorf("no transaction has index %d", location.Index))
+		}
+		included.Sender = body.Senders[location.Index]
+		return rlp.DecodeBytes(body.Transactions[location.Index], included.Transaction)
+	}
+	decodeReceipt := func(encoding []byte) error {
+		var previousGas uint64
+		for scanner := newReceiptScanner(encoding); scanner.scanRecord(); {
+			if scanner.recordCount < location.Index {
+				continue
+			}
+			var record receiptRecord
+			if err := rlp.DecodeBytes(scanner.record, &record); err != nil {
+				return err
+			}
+			if scanner.recordCount > location.Index {
+				included.Receipt = (*types.Receipt)(record.Receipt)
+				position.GasUsed, position.LogIndex = record.Receipt.CumulativeGasUsed-previousGas, scanner.logCount
+				return nil
+			}
+			previousGas = record.Receipt.CumulativeGasUsed
+		}
+		return fmt.Errorf("no valid receipt has index %d", location.Index)
+	}
+	height := location.Height
+	if err := s.useRange(height, height, func(database *pebble.DB) error {
+		return errors.Join(
+			readBlockRecord(database, prefixHeader, height, &header),
+			useBlockRecord(database, prefixBody, height, decodeTransaction),
+			useBlockRecord(database, prefixReceipts, height, decodeReceipt),
+		)
+	}); err != nil {
+		return nil, err
+	}
+	included.BlockTime = header.Header.Time
+	position.BlockHash, position.BlockNumber, position.BlockTime, position.BaseFee = header.Header.Hash(), uint64(height), header.Header.Time, header.Header.BaseFee
+	included.Receipt.DeriveFields(types.LatestSigner(s.chainConfig), position)
+	return included, nil
+}
+
 // GetHeightByHash returns the height of the block with the given hash, or false.
 func (s *Store) GetHeightByHash(hash common.Hash) (height protocol.Height, found bool, err error) {
 	found, err = s.findRecord(encodeHashKey(prefixBlockHash, hash), &height)
@@ -101,9 +156,13 @@ func (s *Store) findRecord(key []byte, record any) (found bool, err error) {
 	return false, cmp.Or(gapsBefore.CheckStored(0, math.MaxUint64), s.ListGaps().CheckStored(0, math.MaxUint64))
 }
 
-// readBlockRecord decodes a record that every stored block has.
 func readBlockRecord(database *pebble.DB, prefix byte, height protocol.Height, record any) error {
-	found, err := readRecord(database, encodeHeightKey(prefix, height), record)
+	return useBlockRecord(database, prefix, height, func(encoding []byte) error { return rlp.DecodeBytes(encoding, record) })
+}
+
+// useBlockRecord is useRecord for a record that every stored block has.
+func useBlockRecord(database *pebble.DB, prefix byte, height protocol.Height, decode func([]byte) error) error {
+	found, err := useRecord(database, encodeHeightKey(prefix, height), decode)
 	if err == nil && !found {
 		return errkind.Corruptf("block %d has no record with prefix %q", height, prefix)
 	}
@@ -111,6 +170,11 @@ func readBlockRecord(database *pebble.DB, prefix byte, height protocol.Height, r
 }
 
 func readRecord(database *pebble.DB, key []byte, record any) (found bool, err error) {
+	return useRecord(database, key, func(encoding []byte) error { return rlp.DecodeBytes(encoding, record) })
+}
+
+// useRecord calls decode with the value at key, which is valid only during the call.
+func useRecord(database *pebble.DB, key []byte, decode func([]byte) error) (found bool, err error) {
 	value, closer, err := database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
@@ -118,7 +182,7 @@ func readRecord(database *pebble.DB, key []byte, record any) (found bool, err er
 		return false, err
 	}
 	defer closer.Close()
-	if err := rlp.DecodeBytes(value, record); err != nil {
+	if err := decode(value); err != nil {
 		return false, errkind.Corruptf("decode block store key %x: %w", key, err)
 	}
 	return true, nil

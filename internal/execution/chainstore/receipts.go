@@ -1,0 +1,88 @@
+package chainstore
+
+import (
+	"cmp"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+// receiptScanner reads the encoding of a []receiptRecord in place, so that a reader decodes only
+// what it returns. Decoding a receipt also hashes its topics for the Bloom filter.
+//
+//	record: [transaction hash, [status, cumulative gas, [log, ...]]]
+//	log:    [address, [topic, ...], data]
+type receiptScanner struct {
+	// records and logs are the unread parts of the list, and of the current record's logs.
+	records, logs []byte
+	// err is the first failure, after which no scan succeeds.
+	err error
+
+	// record is the encoding of the current record, and log that of the current log.
+	record, log     []byte
+	transactionHash common.Hash
+	// recordCount and logCount include the current ones.
+	recordCount, logCount uint
+	// logKeys has the address and the topics of the current log. The next scan overwrites it.
+	logKeys types.Log
+}
+
+func newReceiptScanner(encoding []byte) *receiptScanner {
+	s := new(receiptScanner)
+	_, s.records = s.takeElement(&encoding)
+	return s
+}
+
+// takeElement removes the first element of list, and returns it with and without its RLP prefix.
+func (s *receiptScanner) takeElement(list *[]byte) (encoding, content []byte) {
+	_, content, rest, err := rlp.Split(*list)
+	if err != nil {
+		s.err, *list = cmp.Or(s.err, err), nil
+		return nil, nil
+	}
+	encoding, *list = (*list)[:len(*list)-len(rest)], rest
+	return encoding, content
+}
+
+func (s *receiptScanner) takeContent(list *[]byte) []byte {
+	_, content := s.takeElement(list)
+	return content
+}
+
+// scanRecord skips the remaining logs of the current record, and moves to the next one.
+func (s *receiptScanner) scanRecord() bool {
+	for ; len(s.logs) > 0; s.logCount++ {
+		s.takeElement(&s.logs)
+	}
+	if len(s.records) == 0 {
+		return false
+	}
+	var fields []byte
+	s.record, fields = s.takeElement(&s.records)
+	s.transactionHash.SetBytes(s.takeContent(&fields))
+	receipt := s.takeContent(&fields)
+	s.takeElement(&receipt)
+	s.takeElement(&receipt)
+	s.logs = s.takeContent(&receipt)
+	s.recordCount++
+	return s.err == nil
+}
+
+// scanLog moves to the next log of the block.
+func (s *receiptScanner) scanLog() bool {
+	for len(s.logs) == 0 {
+		if !s.scanRecord() {
+			return false
+		}
+	}
+	var fields []byte
+	s.log, fields = s.takeElement(&s.logs)
+	s.logKeys.Address.SetBytes(s.takeContent(&fields))
+	s.logKeys.Topics = s.logKeys.Topics[:0]
+	for topics := s.takeContent(&fields); len(topics) > 0; {
+		s.logKeys.Topics = append(s.logKeys.Topics, common.BytesToHash(s.takeContent(&topics)))
+	}
+	s.logCount++
+	return s.err == nil
+}
