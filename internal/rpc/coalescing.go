@@ -11,15 +11,18 @@ import (
 
 var writeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// coalescingHijacker gives a WebSocket handler a coalescingConn.
-type coalescingHijacker struct{ http.ResponseWriter }
+// coalescingHijacker gives a WebSocket handler a coalescingConn, which receives within window.
+type coalescingHijacker struct {
+	http.ResponseWriter
+	window *readWindow
+}
 
 func (h coalescingHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	connection, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
 	if err != nil {
 		return nil, nil, err
 	}
-	return newCoalescingConn(connection), buffers, nil
+	return newCoalescingConn(windowedConn{connection, h.window}), buffers, nil
 }
 
 // coalescingConn sends the writes that arrive during one system call with the next one, and adds

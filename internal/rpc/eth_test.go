@@ -204,6 +204,7 @@ func TestBadParametersNameTheirCause(t *testing.T) {
 		{"is 1001, and the limit is 1000", "eth_getLogs", []any{jsonObject{"address": make([]common.Address, maxFilterValues+1)}}},
 		{"chainId is 1, expected 1337", "eth_call", []any{jsonObject{"chainId": "0x1"}}},
 		{`both "data" and "input"`, "eth_estimateGas", []any{jsonObject{"data": "0x01", "input": "0x02"}}},
+		{"invalid argument 0: json: cannot unmarshal hex string of odd length", "eth_call", []any{jsonObject{"data": "0x1"}}},
 		{"65 hex digits", "eth_getStorageAt", []any{common.Address{}, strings.Repeat("1", 65)}},
 		{"invalid hex", "eth_getStorageAt", []any{common.Address{}, "0xzz"}},
 		{"percentiles must ascend", "eth_feeHistory", []any{1, "latest", []int{50, 10}}},

@@ -53,7 +53,10 @@ func (s *Server) newHandler() http.Handler {
 		case origin != "" && !isOriginAllowed(origin):
 			http.Error(writer, fmt.Sprintf("origin %q is not among the node's allowed RPC origins", origin), http.StatusForbidden)
 		case websocket.IsWebSocketUpgrade(request):
-			webSocketHandler.ServeHTTP(coalescingHijacker{writer}, request)
+			window := newReadWindow()
+			s.readWindows.Store(request.RemoteAddr, window)
+			defer s.readWindows.CompareAndDelete(request.RemoteAddr, window)
+			webSocketHandler.ServeHTTP(coalescingHijacker{writer, window}, request)
 		default:
 			httpHandler.ServeHTTP(writer, request)
 		}

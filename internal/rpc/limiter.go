@@ -73,6 +73,7 @@ func (s *Server) serveRequest(ctx context.Context, limiter *limiter, handle func
 
 // serveRead is serveRequest for a read of the certified chain, which ends after readTimeout.
 func (s *Server) serveRead(ctx context.Context, limiter *limiter, read func(context.Context, snapshot) (any, error)) (json.RawMessage, error) {
+	defer s.enterReadWindow(ctx)()
 	return s.serveRequest(ctx, limiter, func(ctx context.Context) (any, error) {
 		if err := s.config.Checkpoints.CheckCurrent(); err != nil {
 			return nil, err

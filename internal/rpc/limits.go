@@ -29,6 +29,8 @@ const (
 	maxUnsentBytes = 256 << 10
 	maxFlushStall  = time.Second
 	flushTimeout   = 10 * time.Second
+	// While a WebSocket has maxWebSocketReads reads in progress, its further requests are not read.
+	maxWebSocketReads = 32
 	// shutdownTimeout is the time in which clients may read their last replies.
 	shutdownTimeout = time.Second
 )

@@ -20,7 +20,7 @@ import (
 
 // GetMerkleProof implements pin_getMerkleProof.
 func (api pinAPI) GetMerkleProof(ctx context.Context, txid common.Hash, height uint32, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveQueries(ctx, getOrZero(id), 1, func(_ protocol.PayloadHeader, view external.View) (any, error) {
+	return api.server.serveView(ctx, getOrZero(id), func(_ protocol.PayloadHeader, view external.View) (any, error) {
 		header, isPinned := view.GetHeader(external.Height(height))
 		if !isPinned {
 			return nil, errNullResult

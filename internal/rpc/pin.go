@@ -1,9 +1,9 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -28,29 +28,20 @@ func (api pinAPI) GetPin(ctx context.Context, id *pinapi.BlockID) (json.RawMessa
 
 // outpointArgument is a pinapi.Outpoint with both members required: with a default, a mistyped
 // member would get the answer for another output.
-type outpointArgument wire.OutPoint
-
-func (a *outpointArgument) UnmarshalJSON(data []byte) error {
-	var members struct {
-		Txid *common.Hash `json:"txid"`
-		Vout *uint32      `json:"vout"`
-	}
-	if err := decodeKnownMembers(data, &members); err != nil {
-		return err
-	}
-	if members.Txid == nil || members.Vout == nil {
-		return errors.New(`an outpoint needs the members "txid" and "vout"`)
-	}
-	*a = outpointArgument{Hash: external.FromDisplayOrder(*members.Txid), Index: *members.Vout}
-	return nil
+type outpointArgument struct {
+	Txid *common.Hash `json:"txid"`
+	Vout *uint32      `json:"vout"`
 }
 
 // GetOutputs implements pin_getOutputs.
-func (api pinAPI) GetOutputs(ctx context.Context, outpoints []outpointArgument, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveQueries(ctx, getOrZero(id), len(outpoints), func(block protocol.PayloadHeader, view external.View) (any, error) {
+func (api pinAPI) GetOutputs(ctx context.Context, keys deferredArgument[[]outpointArgument], id *pinapi.BlockID) (json.RawMessage, error) {
+	return serveQueries(ctx, api.server, keys, getOrZero(id), func(outpoints []outpointArgument, block protocol.PayloadHeader, view external.View) (any, error) {
 		outputs := make([]pinapi.Output, len(outpoints))
 		for index, outpoint := range outpoints {
-			output, err := view.GetOutput(wire.OutPoint(outpoint))
+			if outpoint.Txid == nil || outpoint.Vout == nil {
+				return nil, newError(pinapi.CodeInvalidParams, `outpoint %d needs the members "txid" and "vout"`, index)
+			}
+			output, err := view.GetOutput(wire.OutPoint{Hash: external.FromDisplayOrder(*outpoint.Txid), Index: *outpoint.Vout})
 			if err != nil {
 				return nil, err
 			}
@@ -61,8 +52,8 @@ func (api pinAPI) GetOutputs(ctx context.Context, outpoints []outpointArgument, 
 }
 
 // GetConfirmations implements pin_getConfirmations.
-func (api pinAPI) GetConfirmations(ctx context.Context, txids []common.Hash, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveQueries(ctx, getOrZero(id), len(txids), func(block protocol.PayloadHeader, view external.View) (result any, err error) {
+func (api pinAPI) GetConfirmations(ctx context.Context, keys deferredArgument[[]common.Hash], id *pinapi.BlockID) (json.RawMessage, error) {
+	return serveQueries(ctx, api.server, keys, getOrZero(id), func(txids []common.Hash, block protocol.PayloadHeader, view external.View) (result any, err error) {
 		confirmations := make([]uint32, len(txids))
 		for index, txid := range txids {
 			if confirmations[index], err = view.GetConfirmations(external.FromDisplayOrder(txid)); err != nil {
@@ -73,11 +64,21 @@ func (api pinAPI) GetConfirmations(ctx context.Context, txids []common.Hash, id 
 	})
 }
 
-// serveQueries replies with the result of read on the view at the pin of a block.
-func (s *Server) serveQueries(ctx context.Context, id pinapi.BlockID, queryCount int, read func(protocol.PayloadHeader, external.View) (any, error)) (json.RawMessage, error) {
-	if err := checkLimit("the number of queries", queryCount, pinapi.MaxQueries); err != nil {
-		return nil, err
-	}
+// serveQueries is serveView for a list of keys.
+func serveQueries[Key any](ctx context.Context, s *Server, keys deferredArgument[[]Key], id pinapi.BlockID,
+	read func([]Key, protocol.PayloadHeader, external.View) (any, error),
+) (json.RawMessage, error) {
+	return s.serveView(ctx, id, func(block protocol.PayloadHeader, view external.View) (any, error) {
+		decoded, err := keys.decodeValue(0, decodeKnownMembers)
+		if err := cmp.Or(err, checkLimit("the number of queries", len(decoded), pinapi.MaxQueries)); err != nil {
+			return nil, err
+		}
+		return read(decoded, block, view)
+	})
+}
+
+// serveView replies with the result of read on the view at the pin of a block.
+func (s *Server) serveView(ctx context.Context, id pinapi.BlockID, read func(protocol.PayloadHeader, external.View) (any, error)) (json.RawMessage, error) {
 	return s.serveScan(ctx, func(_ context.Context, chain snapshot) (any, error) {
 		header, err := chain.getHeader(id)
 		if err != nil {

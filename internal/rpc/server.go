@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -110,6 +111,8 @@ type Server struct {
 	certifiedWaiters                     *heightWaiters
 	provers                              *heightCache[*receiptproof.Prover]
 	blockProofs                          *heightCache[receiptproof.BlockProof]
+	// readWindows maps the remote address of each WebSocket to its *readWindow.
+	readWindows sync.Map
 
 	// lifetime ends when the server begins to stop, and cancels every request.
 	lifetime    context.Context

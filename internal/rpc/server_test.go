@@ -8,12 +8,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -94,6 +97,41 @@ func TestRequestAndBatchLimits(t *testing.T) {
 	}
 	require.Equal(t, maxBatchLength, strings.Count(postBatch(maxBatchLength), `"result"`))
 	require.Contains(t, postBatch(maxBatchLength+1), "batch too large")
+}
+
+func TestWebSocketIsNotReadWhileItsWindowIsFull(t *testing.T) {
+	node, ctx := startNode(t), t.Context()
+	workers, flooding := node.server.scans.workers, node.dial("ws")
+	for range cap(workers) {
+		workers <- struct{}{}
+	}
+	var calls errgroup.Group
+	for range maxWebSocketReads {
+		calls.Go(func() error { return getError(flooding.CallContract(ctx, ethereum.CallMsg{}, nil)) })
+	}
+	require.Eventually(t, func() (isFull bool) {
+		for _, value := range node.server.readWindows.Range {
+			window := value.(*readWindow)
+			window.mutex.Lock()
+			isFull = window.readCount == maxWebSocketReads
+			window.mutex.Unlock()
+		}
+		return isFull
+	}, testTimeout, pollInterval)
+
+	// This request needs no worker, and is longer than what one pending system call receives.
+	var isAnswered atomic.Bool
+	waitForReply := startCall(func() (result any, err error) {
+		defer isAnswered.Store(true)
+		return nil, flooding.Client.Client().CallContext(ctx, &result, "eth_chainId", strings.Repeat(" ", 64<<10))
+	})
+	mustSucceed(node.dial("ws").BlockNumber(ctx))(t)
+	require.Never(t, isAnswered.Load, 100*time.Millisecond, pollInterval)
+	for range cap(workers) {
+		<-workers
+	}
+	require.NoError(t, calls.Wait())
+	requireCode(t, pinapi.CodeInvalidParams, "too many arguments", getError(waitForReply()))
 }
 
 func TestScanOverloadIsRetryableAndBlocksNoOtherClass(t *testing.T) {

@@ -135,19 +135,24 @@ func (a *overrideArgument) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-type overrideArguments map[common.Address]overrideArgument
+type (
+	deferredCall      = deferredArgument[callArguments]
+	deferredOverrides = deferredArgument[map[common.Address]overrideArgument]
+)
 
 // serveSimulation replies with the result of simulate on the state after a block, with overrides.
-func serveSimulation[Result any](ctx context.Context, s *Server, arguments callArguments, id *pinapi.BlockID, overrides *overrideArguments,
+func serveSimulation[Result any](ctx context.Context, s *Server, arguments deferredCall, id *pinapi.BlockID, overrides *deferredOverrides,
 	simulate func(*execution.State, context.Context, ethereum.CallMsg) (Result, error), formatResult func(Result) any,
 ) (json.RawMessage, error) {
-	message, err := arguments.buildMessage(s.config.Network.ChainID)
-	if err != nil {
-		return nil, err
-	}
 	return s.serveState(ctx, s.scans, id, func(ctx context.Context, state *execution.State) (any, error) {
+		call, callErr := arguments.decodeValue(0, json.Unmarshal)
+		decodedOverrides, overridesErr := overrides.decodeValue(2, json.Unmarshal)
+		message, messageErr := call.buildMessage(s.config.Network.ChainID)
+		if err := cmp.Or(callErr, overridesErr, messageErr); err != nil {
+			return nil, err
+		}
 		overrideByAddress := make(map[common.Address]execution.AccountOverride)
-		for address, override := range getOrZero(overrides) {
+		for address, override := range decodedOverrides {
 			overrideByAddress[address] = execution.AccountOverride(override)
 		}
 		overridden, err := state.OverrideAccounts(overrideByAddress)
@@ -160,12 +165,12 @@ func serveSimulation[Result any](ctx context.Context, s *Server, arguments callA
 }
 
 // Call implements eth_call.
-func (api ethAPI) Call(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *overrideArguments) (json.RawMessage, error) {
+func (api ethAPI) Call(ctx context.Context, arguments deferredCall, id *pinapi.BlockID, overrides *deferredOverrides) (json.RawMessage, error) {
 	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).Call, func(output []byte) any { return hexutil.Bytes(output) })
 }
 
 // EstimateGas implements eth_estimateGas.
-func (api ethAPI) EstimateGas(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *overrideArguments) (json.RawMessage, error) {
+func (api ethAPI) EstimateGas(ctx context.Context, arguments deferredCall, id *pinapi.BlockID, overrides *deferredOverrides) (json.RawMessage, error) {
 	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).EstimateGas, func(gas uint64) any { return hexutil.Uint64(gas) })
 }
 
@@ -176,7 +181,7 @@ type accessListJSON struct {
 }
 
 // CreateAccessList implements eth_createAccessList.
-func (api ethAPI) CreateAccessList(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *overrideArguments) (json.RawMessage, error) {
+func (api ethAPI) CreateAccessList(ctx context.Context, arguments deferredCall, id *pinapi.BlockID, overrides *deferredOverrides) (json.RawMessage, error) {
 	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).CreateAccessList, func(result execution.AccessListResult) any {
 		return accessListJSON{AccessList: result.AccessList, GasUsed: hexutil.Uint64(result.GasUsed), Error: result.Failure}
 	})
