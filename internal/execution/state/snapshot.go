@@ -25,21 +25,6 @@ type snapshotSource struct {
 	parent  *Snapshot
 }
 
-// layer is the difference between two states.
-type layer struct {
-	changes table[change]
-	// codeByHash has the code for every non-zero code hash in changes.
-	codeByHash map[common.Hash][]byte
-}
-
-type change struct {
-	previous, current common.Hash
-	// isForked is set while current is the value that Transition.Fork captured.
-	isForked bool
-}
-
-func newLayer() *layer { return &layer{codeByHash: make(map[common.Hash][]byte)} }
-
 func (d *Database) newSnapshot(head *headRecord, source snapshotSource) *Snapshot {
 	snapshot := &Snapshot{database: d, head: *head}
 	snapshot.source.Store(&source)
@@ -74,6 +59,9 @@ func (s *Snapshot) newReader(topLayers ...*layer) *reader {
 // findChange returns the newest change of the word with key in the layers, or nil.
 func (r *reader) findChange(key *wordKey) *change {
 	for _, layer := range r.layers {
+		if !layer.mayContainHash(key.hash) {
+			continue
+		}
 		if changed := layer.changes.findValue(key); changed != nil {
 			return changed
 		}

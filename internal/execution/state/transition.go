@@ -86,6 +86,7 @@ func (t *Transition) Fork(overlayCount int) []*Overlay {
 	}
 	forked := t.parent.newReader(&layer{
 		changes:    table[change]{buckets: slices.Clone(changes.buckets), entries: slices.Clone(changes.entries)},
+		filter:     t.layer.filter,
 		codeByHash: maps.Clone(t.layer.codeByHash),
 	})
 	overlays := make([]*Overlay, overlayCount)
@@ -121,6 +122,9 @@ func (t *Transition) ValidateEffects(effects *Effects) (bool, error) {
 }
 
 func (t *Transition) hasWriteSinceFork(keyHash uint32) bool {
+	if !t.layer.mayContainHash(keyHash) {
+		return false
+	}
 	changes := &t.layer.changes
 	for link := changes.getFirstLink(keyHash); link != 0; link = changes.entries[link-1].next {
 		if changed := &changes.entries[link-1]; changed.key.hash == keyHash && !changed.value.isForked {
@@ -137,7 +141,7 @@ func (t *Transition) ApplyEffects(effects *Effects) {
 		write := &effects.writes[index]
 		changed := t.layer.changes.findValue(&write.key)
 		if changed == nil {
-			changed = t.layer.changes.insertKey(&write.key)
+			changed = t.layer.insertChange(&write.key)
 			changed.previous, changed.current = write.value.original, write.value.original
 		}
 		changed.isForked = false

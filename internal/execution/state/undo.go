@@ -133,7 +133,7 @@ func (d *Database) restoreParent(child *Snapshot, undoRecords []Record) (*Snapsh
 		if !isValid {
 			return nil, newMalformedRecordError(record)
 		}
-		undoLayer.changes.insertKey(&word.key).current = word.value
+		undoLayer.insertChange(&word.key).current = word.value
 		if word.code != nil {
 			undoLayer.codeByHash[word.value] = word.code
 		}
