@@ -27,6 +27,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			process.AddSchedulerHeadroom()
+			process.AdviseHugeHeap()
 			return node.Run(command.Context(), config, config.NewLogger(command.ErrOrStderr()))
 		},
 	}

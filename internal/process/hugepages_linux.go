@@ -1,0 +1,27 @@
+package process
+
+import (
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxHugeHeapBytes is above the heap of a validator under load.
+	maxHugeHeapBytes = 4 << 30
+	// hugeHeapMemoryDivisor keeps the range so far below the machine's memory that the kernel grants it.
+	hugeHeapMemoryDivisor = 4
+)
+
+// AdviseHugeHeap asks for transparent huge pages for the Go heap, which most distributions give only on
+// request. Call it at start. It allocates, advises and frees one range that it never touches. The
+// runtime keeps that mapping, and places later allocations there first. See journal/execution-speed.md.
+func AdviseHugeHeap() {
+	var system unix.Sysinfo_t
+	if unix.Sysinfo(&system) != nil {
+		return
+	}
+	heap := make([]byte, min(maxHugeHeapBytes, system.Totalram*uint64(system.Unit)/hugeHeapMemoryDivisor))
+	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // A kernel without huge pages refuses, which costs only time.
+	debug.FreeOSMemory()
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package process
+
+// AdviseHugeHeap does nothing: only Linux has transparent huge pages.
+func AdviseHugeHeap() {}
