@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// recentBlockBytes bounds the cache of the last executed blocks: about 60 of 600 transactions.
-	recentBlockBytes = 96 << 20
+	// recentBlockBytes bounds the cache of the last executed blocks: about 50 of 600 transactions.
+	recentBlockBytes = 128 << 20
 	// These estimate the memory of a value apart from its variable-length data.
 	blockOverheadBytes   = 2048
 	receiptOverheadBytes = 600
@@ -145,7 +145,7 @@ func (c *Chain) checkExecuted(height protocol.Height) error {
 }
 
 func estimateBlockBytes(block *Block) int {
-	size := blockOverheadBytes + len(block.Skipped)*skippedEntryBytes
+	size := blockOverheadBytes + len(block.Skipped)*skippedEntryBytes + block.TransactionTrie.EstimateBytes() + block.ReceiptTrie.EstimateBytes()
 	for index, transaction := range block.Transactions() {
 		size += int(transaction.Size()) + transactionOverheadBytes + receiptOverheadBytes
 		for _, log := range block.Receipts[index].Logs {

@@ -146,7 +146,8 @@ func (b *blockBuilder) includeTransaction(transaction *types.Transaction, sender
 func (b *blockBuilder) sealBlock() *derivedBlock {
 	header, receipts := types.CopyHeader(b.header), b.block.Receipts
 	snapshot := b.transition.Commit()
-	header.TxHash, header.ReceiptHash = b.hasher.computeRoots(bodyPrefix{b.included, receipts})
+	b.block.TransactionTrie, b.block.ReceiptTrie = b.hasher.finishTries(bodyPrefix{b.included, receipts})
+	header.TxHash, header.ReceiptHash = b.block.TransactionTrie.Root, b.block.ReceiptTrie.Root
 	header.Root, header.Bloom = snapshot.ComputeRoot(), types.MergeBloom(receipts)
 	header.GasUsed, header.Extra, header.Nonce = b.gasUsed, b.queryDigest.Sum(nil), types.EncodeNonce(b.block.QueryCount)
 	header.UncleHash, header.WithdrawalsHash = types.EmptyUncleHash, &types.EmptyWithdrawalsHash

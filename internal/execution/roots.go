@@ -3,9 +3,9 @@ package execution
 import (
 	"sync"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/trie"
+
+	"github.com/pinchain/pinchain/internal/execution/listtrie"
 )
 
 // hashChunkLength is the number of transactions for which the hasher is woken: about 0.5 ms of work.
@@ -21,7 +21,7 @@ type bodyPrefix struct {
 // another goroutine, while later transactions run.
 type bodyHasher struct {
 	prefixes                     chan bodyPrefix
-	transactionTrie, receiptTrie *types.ListHashStream
+	transactionTrie, receiptTrie *listtrie.Builder
 	// waitUntilDone ends the input. It may be called repeatedly.
 	waitUntilDone func()
 }
@@ -31,8 +31,8 @@ func startBodyHasher(header *types.Header, signer types.Signer, maxCount int) *b
 	var worker sync.WaitGroup
 	h := &bodyHasher{
 		prefixes:        make(chan bodyPrefix, maxCount/hashChunkLength+1),
-		transactionTrie: types.NewListHashStream(trie.NewStackTrie(nil)),
-		receiptTrie:     types.NewListHashStream(trie.NewStackTrie(nil)),
+		transactionTrie: listtrie.NewBuilder(maxCount),
+		receiptTrie:     listtrie.NewBuilder(maxCount),
 	}
 	h.waitUntilDone = sync.OnceFunc(func() {
 		close(h.prefixes)
@@ -52,21 +52,21 @@ func (h *bodyHasher) hashPrefixes(header *types.Header, signer types.Signer) {
 			position.Tx, position.GasUsed = prefix.transactions[position.TxIndex], receipt.GasUsed
 			receipt.DeriveFields(signer, position)
 			position.LogIndex += uint(len(receipt.Logs))
-			h.transactionTrie.Update(transactions)
-			h.receiptTrie.Update(receipts)
+			h.transactionTrie.AddNextElement(transactions)
+			h.receiptTrie.AddNextElement(receipts)
 		}
 	}
 }
 
-// observePrefix is called after each transaction. The receipts belong to h until computeRoots returns.
+// observePrefix is called after each transaction. The receipts belong to h until finishTries returns.
 func (h *bodyHasher) observePrefix(prefix bodyPrefix) {
 	if len(prefix.receipts)%hashChunkLength == 0 {
 		h.prefixes <- prefix
 	}
 }
 
-func (h *bodyHasher) computeRoots(body bodyPrefix) (transactionRoot, receiptRoot common.Hash) {
+func (h *bodyHasher) finishTries(body bodyPrefix) (transactionTrie, receiptTrie *listtrie.Trie) {
 	h.prefixes <- body
 	h.waitUntilDone()
-	return h.transactionTrie.Hash(), h.receiptTrie.Hash()
+	return h.transactionTrie.FinishTrie(), h.receiptTrie.FinishTrie()
 }

@@ -31,7 +31,7 @@ func (api pinAPI) GetReceiptProof(ctx context.Context, hash common.Hash) (json.R
 
 // waitForProof returns the proof of an executed transaction, once its block is certified.
 func (s *Server) waitForProof(ctx context.Context, location execution.TransactionLocation) (any, error) {
-	// The tries are hashed first, while the checkpoint votes are in flight.
+	// Tries that execution did not keep are hashed first, while the checkpoint votes are in flight.
 	prover, err := s.provers.getValue(location.Height)
 	if err != nil {
 		return nil, err
@@ -50,6 +50,9 @@ func (s *Server) buildProver(height protocol.Height) (*receiptproof.Prover, erro
 	block, err := s.config.Chain.GetBlock(height)
 	if err != nil {
 		return nil, err
+	}
+	if block.ReceiptTrie != nil {
+		return &receiptproof.Prover{Transactions: block.TransactionTrie, Receipts: block.ReceiptTrie}, nil
 	}
 	return receiptproof.NewProver(block.Header(), block.Transactions(), block.Receipts)
 }

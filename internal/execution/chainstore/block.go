@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/internal/execution/listtrie"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -19,6 +20,8 @@ type Block struct {
 	Skipped []SkippedTransaction
 	// QueryCount is the number of output and confirmation lookups, reverted calls included.
 	QueryCount uint64
+	// TransactionTrie and ReceiptTrie save hashing the block again for proofs. They are not stored either.
+	TransactionTrie, ReceiptTrie *listtrie.Trie
 }
 
 // SkippedTransaction is a payload entry that had no effect.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/execution/listtrie"
 	"github.com/pinchain/pinchain/internal/propertytest"
 )
 
@@ -23,13 +24,13 @@ func TestFindValueReturnsExactlyTheElementsOfAList(t *testing.T) {
 		for index := range list {
 			list[index] = bytes.Repeat([]byte{byte(index >> 8), byte(index)}, repeatCount)
 		}
-		built := buildListTrie(list)
+		built := listtrie.BuildTrie(list)
 		var nodes nodeSet
-		for _, encoding := range built.nodeByPath {
+		for _, encoding := range built.NodeByPath {
 			nodes = append(nodes, hashedNode{crypto.Keccak256Hash(encoding), encoding})
 		}
 		for index := range len(list) + 300 {
-			if value, err := nodes.findValue(built.root, uint32(index)); index < len(list) {
+			if value, err := nodes.findValue(built.Root, uint32(index)); index < len(list) {
 				require.NoError(t, err)
 				require.Equal(t, list[index], value)
 			} else {
@@ -40,7 +41,7 @@ func TestFindValueReturnsExactlyTheElementsOfAList(t *testing.T) {
 }
 
 func FuzzFindValue(f *testing.F) {
-	f.Add(buildListTrie(byteList{{1}, {2}, {3}}).nodeByPath[""], uint32(2))
+	f.Add(listtrie.BuildTrie(byteList{{1}, {2}, {3}}).NodeByPath[""], uint32(2))
 	f.Fuzz(func(t *testing.T, encoding []byte, index uint32) {
 		root := hashedNode{crypto.Keccak256Hash(encoding), encoding}
 		value, _ := nodeSet{root}.findValue(root.hash, index)
