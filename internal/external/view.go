@@ -66,6 +66,8 @@ type View interface {
 	Pin() BlockRef
 	// GetOutput compares all 32 bytes of the txid.
 	GetOutput(outpoint wire.OutPoint) (Output, error)
+	// GetOutputs stores the answer of GetOutput for outpoints[i] in outputs[i]. The slices have equal length.
+	GetOutputs(outpoints []wire.OutPoint, outputs []Output) error
 	// GetOutputsByID stores the answer for ids[i] in outputs[i]. The slices have equal length.
 	GetOutputsByID(ids []OutputID, outputs []Output) error
 	// GetConfirmations returns 0 if every output of the transaction is absent.

@@ -17,7 +17,8 @@ func (c *Contract) getOutput(arguments []byte) ([]byte, error) {
 	if !isValid {
 		return nil, errMalformedInput
 	}
-	output, err := c.lookUpOutpoint(arguments[:abiword.Size], vout)
+	c.queryCount++
+	output, err := c.view.GetOutput(decodeOutpoint(arguments, vout))
 	if err != nil {
 		return nil, err
 	}
@@ -49,17 +50,15 @@ func (c *Contract) getConfirmations(txid []byte) ([]byte, error) {
 }
 
 func (c *Contract) getOutputBatch(outpoints []byte) ([]byte, error) {
-	count := len(outpoints) / outpointBytes
-	encoding, packed := newDynamicResult(2*count, abiword.Size)
-	for index := range count {
-		outpoint := outpoints[index*outpointBytes:]
-		output, err := c.lookUpOutpoint(outpoint[:abiword.Size], binary.BigEndian.Uint32(outpoint[abiword.Size:]))
-		if err != nil {
-			return nil, err
-		}
-		putPackedOutput(packed, index, &output)
+	c.outpoints = c.outpoints[:0]
+	for outpoint := range slices.Chunk(outpoints, outpointBytes) {
+		c.outpoints = append(c.outpoints, decodeOutpoint(outpoint, binary.BigEndian.Uint32(outpoint[abiword.Size:])))
 	}
-	return encoding, nil
+	outputs := c.prepareOutputs(len(c.outpoints))
+	if err := c.view.GetOutputs(c.outpoints, outputs); err != nil {
+		return nil, err
+	}
+	return encodePackedOutputs(outputs), nil
 }
 
 func (c *Contract) getOutputByIDBatch(ids []byte) ([]byte, error) {
@@ -67,11 +66,7 @@ func (c *Contract) getOutputByIDBatch(ids []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoding, packed := newDynamicResult(2*len(outputs), abiword.Size)
-	for index := range outputs {
-		putPackedOutput(packed, index, &outputs[index])
-	}
-	return encoding, nil
+	return encodePackedOutputs(outputs), nil
 }
 
 func (c *Contract) isUnspentBatch(ids []byte) ([]byte, error) {
@@ -102,9 +97,9 @@ func (c *Contract) getConfirmationsBatch(txids []byte) ([]byte, error) {
 	return encoding, nil
 }
 
-func (c *Contract) lookUpOutpoint(txid []byte, vout uint32) (external.Output, error) {
-	c.queryCount++
-	return c.view.GetOutput(wire.OutPoint{Hash: external.FromDisplayOrder([32]byte(txid)), Index: vout})
+// decodeOutpoint reads the txid from the first word of encoding.
+func decodeOutpoint(encoding []byte, vout uint32) wire.OutPoint {
+	return wire.OutPoint{Hash: external.FromDisplayOrder([32]byte(encoding)), Index: vout}
 }
 
 func (c *Contract) lookUpConfirmations(txid []byte) (uint32, error) {
@@ -123,9 +118,15 @@ func (c *Contract) lookUpIDs(ids []byte) ([]external.Output, error) {
 
 // readOutputs returns the outputs of c.ids, in a buffer that the next call overwrites.
 func (c *Contract) readOutputs() ([]external.Output, error) {
-	c.outputs = append(c.outputs[:0], make([]external.Output, len(c.ids))...)
-	c.queryCount += uint64(len(c.ids))
-	return c.outputs, c.view.GetOutputsByID(c.ids, c.outputs)
+	outputs := c.prepareOutputs(len(c.ids))
+	return outputs, c.view.GetOutputsByID(c.ids, outputs)
+}
+
+// prepareOutputs counts lookupCount lookups, and returns the zeroed buffer for their answers.
+func (c *Contract) prepareOutputs(lookupCount int) []external.Output {
+	c.outputs = append(c.outputs[:0], make([]external.Output, lookupCount)...)
+	c.queryCount += uint64(lookupCount)
+	return c.outputs
 }
 
 // encodeOutput returns output as IExternalChain.Output.
@@ -140,6 +141,14 @@ func encodeOutput(output *external.Output) []byte {
 		abiword.FromBool(output.Coinbase),
 		abiword.FromUint(output.SpentHeight),
 	)
+}
+
+func encodePackedOutputs(outputs []external.Output) []byte {
+	encoding, packed := newDynamicResult(2*len(outputs), abiword.Size)
+	for index := range outputs {
+		putPackedOutput(packed, index, &outputs[index])
+	}
+	return encoding
 }
 
 // putPackedOutput stores the two words of a batch answer: the summary, then the script hash. The summary is

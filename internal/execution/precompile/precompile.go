@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
@@ -48,6 +49,7 @@ type Contract struct {
 	digestPrefix [9]byte
 	storedIDs    []common.Hash
 	ids          []external.OutputID
+	outpoints    []wire.OutPoint
 	outputs      []external.Output
 }
 

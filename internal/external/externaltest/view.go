@@ -124,6 +124,13 @@ func (v *naiveView) GetOutput(outpoint wire.OutPoint) (external.Output, error) {
 	return v.findVisibleOutput(v.listOutputs(outpoint.Hash), external.NewOutputID(outpoint)), nil
 }
 
+func (v *naiveView) GetOutputs(outpoints []wire.OutPoint, outputs []external.Output) error {
+	for index, outpoint := range outpoints {
+		outputs[index], _ = v.GetOutput(outpoint)
+	}
+	return nil
+}
+
 func (v *naiveView) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
 	for index, id := range ids {
 		outputs[index] = v.findVisibleOutput(v.transactions[txidPrefix(id[:])].outputs, id)

@@ -1,6 +1,7 @@
 package outputindex
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 
@@ -198,8 +199,8 @@ func listIDs(outpoints []wire.OutPoint) []external.OutputID {
 
 // answer holds the result of each kind of output query for one outpoint.
 type answer struct {
-	byOutpoint, byID external.Output
-	confirmations    uint32
+	byOutpoint, inBatch, byID external.Output
+	confirmations             uint32
 }
 
 // maxSingleQueries bounds the outpoints that queryOutpoints also queries one at a time.
@@ -207,14 +208,14 @@ const maxSingleQueries = 96
 
 // queryOutpoints queries all outpoints in one batch, and a sample that depends on the pin singly.
 func queryOutpoints(view external.View, outpoints []wire.OutPoint) ([]answer, error) {
-	outputs := make([]external.Output, len(outpoints))
-	err := view.GetOutputsByID(listIDs(outpoints), outputs)
+	outputs, batchOutputs := make([]external.Output, len(outpoints)), make([]external.Output, len(outpoints))
+	err := cmp.Or(view.GetOutputsByID(listIDs(outpoints), outputs), view.GetOutputs(outpoints, batchOutputs))
 	if err != nil {
 		return nil, err
 	}
 	answers, stride := make([]answer, len(outpoints)), len(outpoints)/maxSingleQueries+1
 	for index, outpoint := range outpoints {
-		answers[index].byID = outputs[index]
+		answers[index].byID, answers[index].inBatch = outputs[index], batchOutputs[index]
 		if (index+int(view.Pin().Height))%stride != 0 {
 			continue
 		}

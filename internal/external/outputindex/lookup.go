@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 )
@@ -14,6 +16,8 @@ type lookup struct {
 	reader  *reader
 	records []recordstore.Record
 	probes  []filterProbe
+	// outpointIDs is the buffer of readOutpoints.
+	outpointIDs []external.OutputID
 	// baseIDs are the ids that no delta holds, and baseIndexes their indexes in records.
 	baseIDs     []external.OutputID
 	baseIndexes []int
@@ -60,6 +64,22 @@ func (l *lookup) readRecords(ids []external.OutputID) ([]recordstore.Record, err
 		l.baseIDs, l.baseIndexes = append(l.baseIDs, ids[index]), append(l.baseIndexes, index)
 	}
 	return l.records, l.reader.base.ReadOutputs(l.baseIDs, l.visitOutput)
+}
+
+// readOutpoints returns the record of each of outpoints, or the zero Record if the txid differs in the
+// bytes that an id omits.
+func (l *lookup) readOutpoints(outpoints []wire.OutPoint) ([]recordstore.Record, error) {
+	l.outpointIDs = l.outpointIDs[:0]
+	for _, outpoint := range outpoints {
+		l.outpointIDs = append(l.outpointIDs, external.NewOutputID(outpoint))
+	}
+	records, err := l.readRecords(l.outpointIDs)
+	for index := range records {
+		if records[index].TxidSuffix != getTxidSuffix(&outpoints[index].Hash) {
+			records[index] = recordstore.Record{}
+		}
+	}
+	return records, err
 }
 
 type filterProbe struct {

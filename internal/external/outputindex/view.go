@@ -25,14 +25,25 @@ type view struct {
 func (v *view) Pin() external.BlockRef { return v.window.pin }
 
 func (v *view) GetOutput(outpoint wire.OutPoint) (external.Output, error) {
+	var outputs [1]external.Output
+	err := v.GetOutputs([]wire.OutPoint{outpoint}, outputs[:])
+	return outputs[0], err
+}
+
+func (v *view) GetOutputs(outpoints []wire.OutPoint, outputs []external.Output) error {
 	query := v.reader.acquireLookup()
 	defer query.release()
-	var output external.Output
-	records, err := query.readRecords([]external.OutputID{external.NewOutputID(outpoint)})
-	if err == nil && records[0].TxidSuffix == getTxidSuffix(&outpoint.Hash) {
-		v.convertRecord(&records[0], &output)
+	for start := 0; start < len(outpoints); start += maxIDsPerRead {
+		chunk := outpoints[start:min(start+maxIDsPerRead, len(outpoints))]
+		records, err := query.readOutpoints(chunk)
+		if err != nil {
+			return err
+		}
+		for index := range records {
+			v.convertRecord(&records[index], &outputs[start+index])
+		}
 	}
-	return output, err
+	return nil
 }
 
 func (v *view) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
