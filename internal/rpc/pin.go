@@ -35,17 +35,20 @@ type outpointArgument struct {
 
 // GetOutputs implements pin_getOutputs.
 func (api pinAPI) GetOutputs(ctx context.Context, keys deferredArgument[[]outpointArgument], id *pinapi.BlockID) (json.RawMessage, error) {
-	return serveQueries(ctx, api.server, keys, getOrZero(id), func(outpoints []outpointArgument, block protocol.PayloadHeader, view external.View) (any, error) {
-		outputs := make([]pinapi.Output, len(outpoints))
-		for index, outpoint := range outpoints {
-			if outpoint.Txid == nil || outpoint.Vout == nil {
+	return serveQueries(ctx, api.server, keys, getOrZero(id), func(arguments []outpointArgument, block protocol.PayloadHeader, view external.View) (any, error) {
+		outpoints, answers := make([]wire.OutPoint, len(arguments)), make([]external.Output, len(arguments))
+		for index, argument := range arguments {
+			if argument.Txid == nil || argument.Vout == nil {
 				return nil, newError(pinapi.CodeInvalidParams, `outpoint %d needs the members "txid" and "vout"`, index)
 			}
-			output, err := view.GetOutput(wire.OutPoint{Hash: external.FromDisplayOrder(*outpoint.Txid), Index: *outpoint.Vout})
-			if err != nil {
-				return nil, err
-			}
-			outputs[index] = convertOutput(output)
+			outpoints[index] = wire.OutPoint{Hash: external.FromDisplayOrder(*argument.Txid), Index: *argument.Vout}
+		}
+		if err := view.GetOutputs(outpoints, answers); err != nil {
+			return nil, err
+		}
+		outputs := make([]pinapi.Output, len(answers))
+		for index, answer := range answers {
+			outputs[index] = convertOutput(answer)
 		}
 		return pinapi.OutputsAtPin{LocalHeight: uint64(block.Height), Pin: convertPin(block.Pin), Outputs: outputs}, nil
 	})

@@ -113,7 +113,7 @@ func TestWebSocketIsNotReadWhileItsWindowIsFull(t *testing.T) {
 		for _, value := range node.server.readWindows.Range {
 			window := value.(*readWindow)
 			window.mutex.Lock()
-			isFull = window.readCount == maxWebSocketReads
+			isFull = isFull || window.readCount == maxWebSocketReads
 			window.mutex.Unlock()
 		}
 		return isFull
