@@ -4,6 +4,8 @@
 // genesis file, and the pin_ methods. SendTransactionVerified and GetVerifiedReceipt trust only
 // that fewer than a third of the validators lie. Every other result, and every error, is the
 // unverified statement of the one node that answered.
+//
+// A MultiClient adds retries, failover and latency-aware routing over several nodes.
 package client
 
 import (

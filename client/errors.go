@@ -19,6 +19,9 @@ var (
 	// ErrInvalidProof means that the node is faulty or lies. The outcome of the transaction is
 	// unknown: ask another node.
 	ErrInvalidProof = errors.New("receipt proof failed verification")
+	// ErrSenderBacklog means that a MultiClient holds a transaction back, because a node has refused a
+	// lower nonce of its sender for overload, or because 4,096 are unfinished.
+	ErrSenderBacklog = errors.New("the sender's earlier transactions wait for an overloaded network")
 
 	// errNoReply marks a call that ended without a well-formed reply.
 	errNoReply = errors.New("no valid reply")
@@ -44,8 +47,11 @@ func IsSyncing(err error) bool {
 	return hasCode(err, pinapi.CodeSyncing) || hasCode(err, pinapi.CodeNotReady)
 }
 
-// IsOverloaded reports whether a node refused a request because one of its queues is full.
-func IsOverloaded(err error) bool { return hasCode(err, pinapi.CodeOverloaded) }
+// IsOverloaded reports whether a node refused a request because one of its queues is full, or
+// err is ErrSenderBacklog.
+func IsOverloaded(err error) bool {
+	return hasCode(err, pinapi.CodeOverloaded) || errors.Is(err, ErrSenderBacklog)
+}
 
 func hasCode(err error, code int) bool {
 	nodeError, isNodeError := errors.AsType[rpc.Error](err)

@@ -13,7 +13,6 @@ import (
 	"iter"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +28,7 @@ const (
 	maxPendingRequests = 65536
 	// minConnectionCount spreads the decoding of replies, which is sequential on one connection.
 	minConnectionCount = 16
+	pollTimeout        = 2 * time.Second
 )
 
 // Recorder receives every attempt. It must be safe for concurrent use.
@@ -60,11 +60,9 @@ type Result struct {
 
 type generator struct {
 	Config
-	supply  *supply
-	nonces  nonceTable
-	entries []*entry
-	// lastReceiptAt is the maximum of the entries' fields of that name.
-	lastReceiptAt atomic.Int64
+	supply *supply
+	nonces nonceTable
+	nodes  *client.MultiClient
 
 	mutex  sync.Mutex
 	result Result
@@ -73,26 +71,25 @@ type generator struct {
 // Run sends the requests of one generator. It returns once all are complete, config.Drain has
 // passed, or ctx ends.
 func Run(ctx context.Context, config Config) (Result, error) {
-	g := &generator{Config: config, result: Result{ErrorCounts: make(map[string]int)}}
+	nodes, err := client.NewMultiClient(config.URLs, config.Verifier, (minConnectionCount-1)/len(config.URLs)+1)
+	if err != nil {
+		return Result{}, err
+	}
+	g := &generator{Config: config, nodes: nodes, result: Result{ErrorCounts: make(map[string]int)}}
 	g.supply = newSupply(g.Plan.dataset, g.Feed, g.isOwnAccount)
 	g.nonces.next = map[int]uint64{g.Plan.dataset.OperatorIndex(): g.Plan.dataset.OperatorNonce}
 	end := g.Plan.stages[len(g.Plan.stages)-1].To + g.Drain
 	runContext, cancel := context.WithDeadline(ctx, g.Clock.Start.Add(end))
 	var background sync.WaitGroup
-	for index, url := range g.URLs {
-		entry := newEntry(index, url, (minConnectionCount-1)/len(g.URLs)+1)
-		g.entries = append(g.entries, entry)
-		background.Go(func() { entry.maintainAvailability(runContext, g.Verifier) })
-		defer entry.closeConnections()
-	}
 	background.Go(func() { g.followPin(runContext) })
 
 	var streams errgroup.Group
 	streams.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listTransactions) })
 	streams.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listReads) })
-	err := streams.Wait()
+	err = streams.Wait()
 	cancel()
 	background.Wait()
+	nodes.Close()
 	return g.result, cmp.Or(ctx.Err(), err)
 }
 
@@ -137,8 +134,8 @@ func (g *generator) runRequest(ctx context.Context, next arrival, nonce uint64) 
 		g.sendRead(ctx, r, &sample)
 	} else if transaction, err := r.buildTransaction(nonce); err != nil {
 		return err
-	} else {
-		g.submitTransaction(ctx, r, transaction, &sample)
+	} else if err := g.submitTransaction(ctx, r, transaction, &sample); err != nil {
+		return err
 	}
 	g.addSample(sample)
 	return nil
@@ -150,18 +147,18 @@ func (g *generator) addSample(sample Sample) {
 	g.result.Samples = append(g.result.Samples, sample)
 }
 
-// followPin polls the available validators in turn.
+// followPin polls the available validators.
 func (g *generator) followPin(ctx context.Context) {
-	for index := 0; concurrency.Sleep(ctx, FeedInterval); index++ {
-		entry := g.entries[index%len(g.entries)]
-		connection, err := entry.selectConnection()
-		if err != nil || !entry.isAvailable.Load() {
-			continue
-		}
-		pollContext, cancel := context.WithTimeout(ctx, probeTimeout)
-		if status, err := connection.GetStatus(pollContext); err == nil && !status.Syncing {
-			g.supply.updatePin(external.Height(status.Pin.Height))
-		}
+	for concurrency.Sleep(ctx, FeedInterval) {
+		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		// The next poll replaces one that fails.
+		_ = g.nodes.CallNode(pollContext, client.Route{}, func(_ int, connection *client.Client) error {
+			status, err := connection.GetStatus(pollContext)
+			if err == nil && !status.Syncing {
+				g.supply.updatePin(external.Height(status.Pin.Height))
+			}
+			return err
+		})
 		cancel()
 	}
 }

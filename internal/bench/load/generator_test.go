@@ -1,14 +1,12 @@
 package load
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -125,17 +123,4 @@ func TestOnlyTheLastNonceCanBeReleased(t *testing.T) {
 	require.False(t, nonces.releaseNonce(7, first))
 	require.True(t, nonces.releaseNonce(7, second))
 	require.Equal(t, second, nonces.takeNonce(7))
-}
-
-func TestStallNeedsReceiptsFromAnotherValidator(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := new(generator)
-		ctx, stop := g.watchForStall(t.Context(), new(entry), time.Second)
-		defer stop()
-		time.Sleep(time.Minute)
-		require.NoError(t, ctx.Err())
-		g.lastReceiptAt.Store(time.Now().UnixNano())
-		time.Sleep(time.Second)
-		require.ErrorIs(t, context.Cause(ctx), errStalled)
-	})
 }

@@ -20,18 +20,20 @@ const (
 // sendRead makes one attempt at a read. Half of the reads are a position through eth_call, and the
 // others are keys through the pin_ methods.
 func (g *generator) sendRead(ctx context.Context, r *request, sample *Sample) {
-	entry := g.selectEntry(r.arrival, nil)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
-	if g.callEntry(ctx, r, entry, readTimeout, func(ctx context.Context, connection *client.Client) error {
+	err := g.nodes.CallNode(ctx, g.getRoute(r.arrival), func(nodeIndex int, connection *client.Client) error {
 		if r.random.IntN(2) == 0 {
 			return readPosition(ctx, r, connection)
 		}
-		read := &record.Read{Validator: uint(entry.index), ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset))}
+		read := &record.Read{Validator: uint(nodeIndex), ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset))}
 		err := readKeys(ctx, r, connection, read)
 		read.AnsweredAt, read.Error = record.Now(), formatError(err)
 		g.Recorder.Write(read)
 		return err
-	}) == nil {
+	})
+	if g.countError(r, err); err == nil {
 		sample.AnsweredAt, sample.Outcome = g.Clock.GetOffset(), Succeeded
 	}
 }

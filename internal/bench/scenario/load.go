@@ -48,10 +48,11 @@ type Clients struct {
 	Failover bool `toml:"failover"`
 	// RetryRefused resends every refused transaction, not only those that a later nonce waits for.
 	RetryRefused bool `toml:"retry_refused"`
-	// StallTimeout ends an attempt at a validator that delivers no receipts while others do.
-	StallTimeout Duration `toml:"stall_timeout"`
-	// AttemptTimeout ends any attempt. It doubles with each attempt that times out.
-	AttemptTimeout Duration `toml:"attempt_timeout"`
+	// LatencyRouting prefers the validators that deliver receipts soonest to the account's own one. It
+	// needs Failover and no EntrySkew.
+	LatencyRouting bool `toml:"latency_routing"`
+	// Hedging also sends a late transaction to a second validator, within the client's budget.
+	Hedging bool `toml:"hedging"`
 	// DuplicateShare is the fraction of transactions that are also sent to a second validator.
 	DuplicateShare float64 `toml:"duplicate_share"`
 	// InvalidShare is the number of invalid submissions for each transaction.
@@ -165,7 +166,7 @@ func newDefaultLoad() Load {
 		Rate: 500,
 		Mix:  Mix{CheckCollateral: 30, Borrow: 25, Repay: 20, Claim: 10, Transfer: 10, Audit: 4, Liquidate: 0.8, SetPrice: 0.2},
 		Clients: Clients{
-			AccountSkew: 1, EntryGroup: AllGroup, Failover: true, StallTimeout: newDuration(1500 * time.Millisecond), AttemptTimeout: newDuration(10 * time.Second),
+			AccountSkew: 1, EntryGroup: AllGroup, Failover: true, LatencyRouting: true, Hedging: true,
 		},
 		Operations: Operations{LiveClaimShare: 0.3, PriceFactor: 1, LiquidatorCount: 1},
 		Queries: Queries{

@@ -103,8 +103,6 @@ func (s *Scenario) validateLoad(load *Load) error {
 		checkWeights("load.mix", load.Mix.ListWeights()),
 		CheckRange("load.clients.account_skew", clients.AccountSkew, 0, maxSkew),
 		CheckRange("load.clients.entry_skew", clients.EntrySkew, 0, maxSkew),
-		CheckRange("load.clients.stall_timeout", clients.StallTimeout.Duration, 10*time.Millisecond, time.Minute),
-		CheckRange("load.clients.attempt_timeout", clients.AttemptTimeout.Duration, 10*time.Millisecond, time.Minute),
 		CheckRange("load.clients.duplicate_share", clients.DuplicateShare, 0, 1),
 		CheckRange("load.clients.invalid_share", clients.InvalidShare, 0, 1),
 		CheckRange("load.clients.read_rate", clients.ReadRate, 0, maxRate),

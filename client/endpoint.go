@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/concurrency"
+	"github.com/pinchain/pinchain/internal/watch"
+)
+
+const (
+	probeTimeout = 2 * time.Second
+	// A suspended node gets no requests while another is available. Its suspension grows by
+	// suspensionFactor each time that it passes a probe and then delivers no receipt.
+	minSuspension    = 500 * time.Millisecond
+	maxSuspension    = time.Minute
+	suspensionFactor = 16
+)
+
+// endpoint is a MultiClient's view of one node.
+type endpoint struct {
+	index    int
+	url      string
+	verifier *Verifier
+	// connections are set once, by the holder of dialSlot. Each reconnects by itself.
+	connections []atomic.Pointer[Client]
+	dialSlot    *semaphore.Weighted
+
+	isAvailable watch.Value[bool]
+	// suspension is the time.Duration of the call of suspend that cleared isAvailable.
+	suspension   atomic.Int64
+	receiptCount atomic.Uint64
+
+	// MultiClient.mutex guards the remaining fields.
+	excessLatency decayingMean
+	// nextFreeHedgeAt is when a request that is late at this node may be hedged without a token.
+	nextFreeHedgeAt time.Time
+}
+
+func newEndpoint(index int, url string, verifier *Verifier, connectionCount int) *endpoint {
+	return &endpoint{index: index, url: url, verifier: verifier, connections: make([]atomic.Pointer[Client], connectionCount), dialSlot: semaphore.NewWeighted(1)}
+}
+
+// maintainAvailability makes e available whenever it is not suspended and has passed a probe.
+func (e *endpoint) maintainAvailability(ctx context.Context) {
+	for delay, previousDelay := time.Duration(0), time.Duration(0); concurrency.Sleep(ctx, delay); {
+		if delay = minSuspension; !e.probeStatus(ctx) {
+			continue
+		}
+		receiptCount := e.receiptCount.Load()
+		e.isAvailable.Store(true)
+		_, _ = e.isAvailable.WaitUntil(ctx, func(isAvailable bool) bool { return !isAvailable }) // Sleep checks ctx.
+		if delay = time.Duration(e.suspension.Load()); e.receiptCount.Load() == receiptCount {
+			delay = min(max(delay, suspensionFactor*previousDelay), maxSuspension)
+		}
+		previousDelay = delay
+	}
+}
+
+func (e *endpoint) probeStatus(ctx context.Context) (isReady bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	for index := range e.connections {
+		connection, err := e.getConnection(ctx, index)
+		if err != nil {
+			return false
+		}
+		if status, err := connection.GetStatus(ctx); err != nil || status.Syncing || status.Late {
+			return false
+		}
+	}
+	return true
+}
+
+func (e *endpoint) getConnection(ctx context.Context, index int) (connection *Client, err error) {
+	if connection = e.connections[index].Load(); connection != nil {
+		return connection, nil
+	}
+	if err := e.dialSlot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer e.dialSlot.Release(1)
+	if connection = e.connections[index].Load(); connection == nil {
+		connection, err = DialWithVerifier(ctx, e.url, e.verifier)
+		e.connections[index].Store(connection)
+	}
+	return connection, err
+}
+
+// runCall suspends e if the error of call shows it to be faulty. A timeout or an overload does not:
+// either is usually the same at every node.
+func (e *endpoint) runCall(ctx context.Context, call func(*Client) error) error {
+	connection, err := e.getConnection(ctx, rand.IntN(len(e.connections)))
+	if err == nil {
+		err = call(connection)
+	}
+	switch {
+	case errors.Is(err, ErrInvalidProof):
+		e.suspend(maxSuspension)
+	case IsRetryable(err) && !IsOverloaded(err) && !isTimeout(err):
+		e.suspend(minSuspension)
+	}
+	return err
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || hasCode(err, pinapi.CodeReceiptTimeout)
+}
+
+func (e *endpoint) suspend(duration time.Duration) {
+	if e.isAvailable.Load() {
+		e.suspension.Store(int64(duration))
+		e.isAvailable.Store(false)
+	}
+}
+
+func (e *endpoint) closeConnections() {
+	for index := range e.connections {
+		if connection := e.connections[index].Load(); connection != nil {
+			connection.Close()
+		}
+	}
+}

@@ -1,0 +1,316 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+const (
+	// attemptTimeout exceeds a node's own timeout for a receipt. Hedges detect a stalled node much sooner.
+	attemptTimeout = 30 * time.Second
+	// A node is suspended if it has not delivered a receipt within a quarter of the hedge delay, and
+	// minLagTolerance, after another node did.
+	minLagTolerance = 150 * time.Millisecond
+)
+
+var errLagging = errors.New("the node did not deliver a receipt that another node had delivered")
+
+// SendOptions adjusts MultiClient.SendTransactionVerified. The zero value suits most callers.
+type SendOptions struct {
+	Route
+	// DisableHedgeBudget leaves only the one hedge a second for each node that detects a stall.
+	DisableHedgeBudget bool
+	// IsDuplicated sends to a second node at once, outside the hedge budget.
+	IsDuplicated bool
+	// ShouldAbandon, if set, is called for every failure except that of a hedge. If it returns true, the
+	// send ends with err. Unless mayBeAccepted, every node has refused the transaction, so the caller can
+	// shed load by using its nonce for a later one.
+	ShouldAbandon func(err error, mayBeAccepted bool) bool
+	// ObserveAttempt, if set, gets the outcome of every request. Calls are concurrent, and may follow
+	// the end of the send. A request that has become unnecessary ends with context.Canceled.
+	ObserveAttempt func(nodeIndex int, receipt *types.Receipt, err error)
+}
+
+// attempt is one request to one node. receipt and err are set before done is closed.
+type attempt struct {
+	node    *endpoint
+	cancel  context.CancelCauseFunc
+	done    chan struct{}
+	receipt *types.Receipt
+	err     error
+}
+
+// getDone returns nil for no attempt, which blocks in a select statement.
+func (a *attempt) getDone() <-chan struct{} {
+	if a == nil {
+		return nil
+	}
+	return a.done
+}
+
+func (a *attempt) cancelRequest() {
+	if a != nil {
+		a.cancel(nil)
+	}
+}
+
+// send is one call of MultiClient.SendTransactionVerified, and belongs to that goroutine.
+type send struct {
+	SendOptions
+	client      *MultiClient
+	transaction *types.Transaction
+	queue       *senderQueue
+	// isOutsideWindow, under the mutex, asks queue to signal windowOpened.
+	isOutsideWindow bool
+	windowOpened    chan struct{}
+
+	// primary is the attempt at the sender's node. hedge is a second attempt, or a former primary.
+	primary, hedge *attempt
+	primaryCount   int
+	firstSentAt    time.Time
+	hedgeDelay     time.Duration
+	// hedgeDue and pauseEnded are nil or fire once.
+	hedgeDue, pauseEnded <-chan time.Time
+	// rejectedBy is the node that returned an error that is not retryable.
+	rejectedBy    *endpoint
+	mayBeAccepted bool
+	lastErr       error
+}
+
+// SendTransactionVerified is Client.SendTransactionVerified with retries. It returns a receipt, an
+// error that is not retryable once two nodes have returned one, or the error of ctx joined with the
+// last failure. Call it concurrently for consecutive nonces.
+//
+// The unfinished transactions of one sender go to one node. After an overload refusal the sender
+// pauses, and then sends only its lowest nonces until their receipts arrive.
+func (m *MultiClient) SendTransactionVerified(ctx context.Context, transaction *types.Transaction, options SendOptions) (receipt *types.Receipt, err error) {
+	if err := m.checkRoute(options.Route); err != nil {
+		return nil, err
+	}
+	// An invalid signature yields the zero address here, and its error from the nodes.
+	sender, _ := types.Sender(m.verifier.Signer(), transaction)
+	s := &send{SendOptions: options, client: m, transaction: transaction, windowOpened: make(chan struct{}, 1)}
+	m.mutex.Lock()
+	if s.queue = m.queueBySender[sender]; s.queue == nil {
+		s.queue = &senderQueue{window: maxSenderWindow}
+		m.queueBySender[sender] = s.queue
+	}
+	s.queue.addSend(s)
+	m.mutex.Unlock()
+
+	receipt, err = s.waitForReceipt(ctx)
+	s.primary.cancelRequest()
+	s.hedge.cancelRequest()
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if s.queue.removeSend(s, err == nil); len(s.queue.sends) == 0 {
+		delete(m.queueBySender, sender)
+	}
+	return receipt, err
+}
+
+func (s *send) waitForReceipt(ctx context.Context) (*types.Receipt, error) {
+	for {
+		if err := cmp.Or(ctx.Err(), context.Cause(s.client.lifetime)); err != nil {
+			return nil, errors.Join(err, s.lastErr)
+		}
+		availabilityChanged, isHeldBack := s.updatePrimary()
+		if isHeldBack && s.primaryCount == 0 && s.lastErr == nil && s.recordFailure(ErrSenderBacklog) {
+			return nil, ErrSenderBacklog
+		}
+		select {
+		case <-s.primary.getDone():
+			finished := s.primary
+			if s.primary = nil; finished.err == nil {
+				return s.acceptReceipt(finished, finished.node), nil
+			}
+			if s.handlePrimaryError(finished) {
+				return nil, finished.err
+			}
+		case <-s.hedge.getDone():
+			finished := s.hedge
+			if s.hedge = nil; finished.err == nil {
+				return s.acceptHedgeReceipt(finished), nil
+			}
+			s.mayBeAccepted = s.mayBeAccepted || !isRefusal(finished.err)
+		case <-s.hedgeDue:
+			s.handleLatePrimary()
+		case <-availabilityChanged:
+		case <-s.windowOpened:
+		case <-s.pauseEnded:
+		case <-s.client.lifetime.Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// updatePrimary starts a primary attempt if there is none, or if its node was suspended. isHeldBack
+// means that an overload of the sender prevents that.
+func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack bool) {
+	m, q := s.client, s.queue
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if s.primary != nil {
+		isAvailable, changed := s.primary.node.isAvailable.Watch()
+		if isAvailable || !s.selectPrimaryNode().isAvailable.Load() {
+			return changed, false
+		}
+		s.hedge.cancelRequest()
+		s.primary, s.hedge, s.mayBeAccepted = nil, s.primary, true
+	}
+	if s.isOutsideWindow = q.getRank(s) >= q.window; s.isOutsideWindow {
+		return nil, true
+	}
+	if pause := time.Until(q.resumeAt); pause > 0 {
+		s.pauseEnded = time.After(pause)
+		return nil, q.window < maxSenderWindow
+	}
+	s.primary = s.startAttempt(s.selectPrimaryNode())
+	s.hedgeDelay = cmp.Or(m.latencies.hedgeDelay, initialHedgeDelay)
+	s.hedgeDue = time.After(s.hedgeDelay)
+	if s.primaryCount++; s.primaryCount == 1 {
+		s.firstSentAt = time.Now()
+		if s.IsDuplicated {
+			s.startHedge(m.selectEndpoint(s.Route, s.primary.node))
+		}
+	}
+	_, changed := s.primary.node.isAvailable.Watch()
+	return changed, false
+}
+
+// selectPrimaryNode requires the mutex.
+func (s *send) selectPrimaryNode() *endpoint {
+	q := s.queue
+	if q.node == nil || !q.node.isAvailable.Load() || !s.permitsNode(q.node) {
+		q.node = s.client.selectEndpoint(s.Route, nil)
+	}
+	if q.node == s.rejectedBy {
+		return s.client.selectEndpoint(s.Route, s.rejectedBy)
+	}
+	return q.node
+}
+
+// startAttempt requires the mutex.
+func (s *send) startAttempt(node *endpoint) *attempt {
+	ctx, cancel := context.WithCancelCause(s.client.lifetime)
+	a := &attempt{node: node, cancel: cancel, done: make(chan struct{})}
+	if ctx.Err() != nil {
+		return a
+	}
+	s.client.goroutines.Go(func() {
+		defer cancel(nil)
+		requestContext, cancelTimeout := context.WithTimeout(ctx, attemptTimeout)
+		defer cancelTimeout()
+		a.err = node.runCall(requestContext, func(connection *Client) (err error) {
+			a.receipt, err = connection.SendTransactionVerified(requestContext, s.transaction)
+			return err
+		})
+		if a.err == nil {
+			node.receiptCount.Add(1)
+		} else if errors.Is(context.Cause(ctx), errLagging) {
+			a.err = errLagging
+			node.suspend(minSuspension)
+		} else if ctx.Err() != nil {
+			a.err = context.Canceled
+		}
+		close(a.done)
+		if s.ObserveAttempt != nil {
+			s.ObserveAttempt(node.index, a.receipt, a.err)
+		}
+	})
+	return a
+}
+
+// startHedge requires the mutex.
+func (s *send) startHedge(node *endpoint) {
+	s.hedge.cancelRequest()
+	s.hedge = s.startAttempt(node)
+}
+
+// handleLatePrimary counts the wait so far against the node, since a stalled one yields no other sample.
+func (s *send) handleLatePrimary() {
+	if s.primary == nil {
+		return
+	}
+	m := s.client
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordNodeLatency(s.primary.node, s.hedgeDelay)
+	node := m.selectEndpoint(Route{NodeIndexes: s.NodeIndexes}, s.primary.node)
+	isUseful := node != s.primary.node && (node.isAvailable.Load() || !s.primary.node.isAvailable.Load())
+	if isUseful && m.takeHedgeToken(s.primary.node, s.queue.getRank(s) == 0, !s.DisableHedgeBudget) {
+		s.mayBeAccepted = s.mayBeAccepted || s.hedge != nil
+		s.startHedge(node)
+		s.hedgeDelay = min(2*s.hedgeDelay, attemptTimeout/4)
+	}
+	s.hedgeDue = time.After(s.hedgeDelay)
+}
+
+// handlePrimaryError reports whether the send ends with the error of failed.
+func (s *send) handlePrimaryError(failed *attempt) (isFinal bool) {
+	s.mayBeAccepted = s.mayBeAccepted || !isRefusal(failed.err)
+	if s.client.lifetime.Err() != nil {
+		return false
+	}
+	if s.recordFailure(failed.err) {
+		return true
+	}
+	m := s.client
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch alternative := m.selectEndpoint(s.Route, failed.node); {
+	case IsOverloaded(failed.err):
+		m.recordNodeLatency(failed.node, 2*m.latencies.median)
+		s.queue.recordRefusal(s)
+	case !IsRetryable(failed.err):
+		isFinal = s.rejectedBy != nil || alternative == failed.node
+		s.rejectedBy = failed.node
+	case failed.node.isAvailable.Load() || !alternative.isAvailable.Load():
+		s.queue.pauseSends()
+	}
+	return isFinal
+}
+
+// recordFailure reports whether the caller abandons the send.
+func (s *send) recordFailure(err error) (isAbandoned bool) {
+	s.lastErr = err
+	return s.ShouldAbandon != nil && s.ShouldAbandon(err, s.mayBeAccepted || s.hedge != nil)
+}
+
+// isRefusal reports whether err states that the node has not accepted the transaction.
+func isRefusal(err error) bool { return IsOverloaded(err) || IsSyncing(err) }
+
+// acceptHedgeReceipt leaves the primary attempt running, to learn whether its node lags.
+func (s *send) acceptHedgeReceipt(finished *attempt) *types.Receipt {
+	lagging := s.primary
+	if s.primary = nil; lagging == nil {
+		return s.acceptReceipt(finished, nil)
+	}
+	s.client.mutex.Lock()
+	tolerance := max(s.client.latencies.hedgeDelay/4, minLagTolerance)
+	s.client.mutex.Unlock()
+	time.AfterFunc(tolerance, func() { lagging.cancel(errLagging) })
+	return s.acceptReceipt(finished, lagging.node)
+}
+
+// acceptReceipt attributes the latency to primaryNode. It ignores that of a retry, which may have found
+// the transaction executed.
+func (s *send) acceptReceipt(finished *attempt, primaryNode *endpoint) *types.Receipt {
+	m, now := s.client, time.Now()
+	if s.rejectedBy != nil && s.rejectedBy != finished.node {
+		s.rejectedBy.suspend(minSuspension)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hedgeTokens = min(m.hedgeTokens+hedgeTokensPerReceipt, maxHedgeTokens)
+	if latency := now.Sub(s.firstSentAt); s.primaryCount == 1 && primaryNode != nil {
+		m.latencies.addSample(now, latency)
+		m.recordNodeLatency(primaryNode, latency)
+	}
+	return finished.receipt
+}

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// The window is the number of a sender's lowest nonces that may be in flight. A congested node
+	// still gives priority to minSenderWindow nonces, and no node accepts more than maxSenderWindow.
+	minSenderWindow = 16
+	maxSenderWindow = 4096
+	// A pause doubles between these bounds until the sender gets a receipt.
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 3 * time.Second
+)
+
+// senderQueue coordinates the unfinished sends of one account. A transaction executes only after all
+// lower nonces, so they share one node and one retry timer, and the lowest are sent first.
+// MultiClient.mutex guards it.
+type senderQueue struct {
+	// sends is ordered by nonce.
+	sends []*send
+	// node is nil until the next attempt selects one.
+	node       *endpoint
+	window     int
+	retryDelay time.Duration
+	resumeAt   time.Time
+}
+
+// getRank returns the number of sends with a lower nonce than s.
+func (q *senderQueue) getRank(s *send) int {
+	rank, _ := slices.BinarySearchFunc(q.sends, s, func(a, b *send) int { return cmp.Compare(a.transaction.Nonce(), b.transaction.Nonce()) })
+	return rank
+}
+
+func (q *senderQueue) addSend(s *send) { q.sends = slices.Insert(q.sends, q.getRank(s), s) }
+
+// removeSend doubles the window in each round trip that has only receipts.
+func (q *senderQueue) removeSend(s *send, hasReceipt bool) {
+	index := slices.Index(q.sends, s)
+	q.sends = slices.Delete(q.sends, index, index+1)
+	if hasReceipt {
+		q.window, q.retryDelay = min(q.window+1, maxSenderWindow), 0
+	}
+	for _, other := range q.sends[:min(len(q.sends), q.window)] {
+		if other.isOutsideWindow {
+			other.isOutsideWindow = false
+			select {
+			case other.windowOpened <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// recordRefusal closes the window at refused. If that is the lowest nonce, the node holds nothing
+// that can execute, and the sender may move to another.
+func (q *senderQueue) recordRefusal(refused *send) {
+	rank := q.getRank(refused)
+	if q.window = min(q.window, max(rank, minSenderWindow)); rank == 0 {
+		q.node = nil
+	}
+	q.pauseSends()
+}
+
+// pauseSends has no effect during a pause, so concurrent failures count as one.
+func (q *senderQueue) pauseSends() {
+	if now := time.Now(); !now.Before(q.resumeAt) {
+		q.retryDelay = min(max(2*q.retryDelay, minRetryDelay), maxRetryDelay)
+		q.resumeAt = now.Add(q.retryDelay/2 + rand.N(q.retryDelay/2))
+	}
+}
