@@ -23,11 +23,12 @@ const (
 	suspensionFactor = 16
 )
 
+type dialFunc func(context.Context) (*Client, error)
+
 // endpoint is a MultiClient's view of one node.
 type endpoint struct {
-	index    int
-	url      string
-	verifier *Verifier
+	index int
+	dial  dialFunc
 	// connections are set once, by the holder of dialSlot. Each reconnects by itself.
 	connections []atomic.Pointer[Client]
 	dialSlot    *semaphore.Weighted
@@ -43,8 +44,8 @@ type endpoint struct {
 	nextFreeHedgeAt time.Time
 }
 
-func newEndpoint(index int, url string, verifier *Verifier, connectionCount int) *endpoint {
-	return &endpoint{index: index, url: url, verifier: verifier, connections: make([]atomic.Pointer[Client], connectionCount), dialSlot: semaphore.NewWeighted(1)}
+func newEndpoint(index int, dial dialFunc, connectionCount int) *endpoint {
+	return &endpoint{index: index, dial: dial, connections: make([]atomic.Pointer[Client], connectionCount), dialSlot: semaphore.NewWeighted(1)}
 }
 
 // maintainAvailability makes e available whenever it is not suspended and has passed a probe.
@@ -87,7 +88,7 @@ func (e *endpoint) getConnection(ctx context.Context, index int) (connection *Cl
 	}
 	defer e.dialSlot.Release(1)
 	if connection = e.connections[index].Load(); connection == nil {
-		connection, err = DialWithVerifier(ctx, e.url, e.verifier)
+		connection, err = e.dial(ctx)
 		e.connections[index].Store(connection)
 	}
 	return connection, err

@@ -42,14 +42,22 @@ func NewMultiClient(urls []string, verifier *Verifier, connectionsPerNode int) (
 	if len(urls) == 0 || connectionsPerNode < 1 {
 		return nil, errors.New("urls must not be empty, and connectionsPerNode must be at least 1")
 	}
+	var dials []dialFunc
+	for _, url := range urls {
+		dials = append(dials, func(ctx context.Context) (*Client, error) { return DialWithVerifier(ctx, url, verifier) })
+	}
+	return newMultiClient(dials, verifier, connectionsPerNode), nil
+}
+
+func newMultiClient(dials []dialFunc, verifier *Verifier, connectionsPerNode int) *MultiClient {
 	m := &MultiClient{verifier: verifier, queueBySender: make(map[common.Address]*senderQueue), hedgeTokens: initialHedgeTokens}
 	m.lifetime, m.endLifetime = context.WithCancelCause(context.Background())
-	for index, url := range urls {
-		node := newEndpoint(index, url, verifier, connectionsPerNode)
+	for index, dial := range dials {
+		node := newEndpoint(index, dial, connectionsPerNode)
 		m.endpoints = append(m.endpoints, node)
 		m.goroutines.Go(func() { node.maintainAvailability(m.lifetime) })
 	}
-	return m, nil
+	return m
 }
 
 // Close ends all sends with rpc.ErrClientQuit, waits for their callbacks and releases the connections.

@@ -210,12 +210,13 @@ func (s *send) startAttempt(node *endpoint) *attempt {
 			a.receipt, err = connection.SendTransactionVerified(requestContext, s.transaction)
 			return err
 		})
-		if a.err == nil {
+		switch {
+		case a.err == nil:
 			node.receiptCount.Add(1)
-		} else if errors.Is(context.Cause(ctx), errLagging) {
+		case errors.Is(context.Cause(ctx), errLagging):
 			a.err = errLagging
 			node.suspend(minSuspension)
-		} else if ctx.Err() != nil {
+		case ctx.Err() != nil:
 			a.err = context.Canceled
 		}
 		close(a.done)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -135,6 +136,16 @@ func (t *Tracker) QuorumCertified() *watch.Value[protocol.CertifiedCheckpoint] {
 
 // GetNetworkHeight returns a height that an honest validator has executed, or 0 before f+1 have voted.
 func (t *Tracker) GetNetworkHeight() protocol.Height { return protocol.Height(t.networkHeight.Load()) }
+
+// GetVotedHeights returns the highest heights that f+1 validators, and a majority, claim to have executed.
+func (t *Tracker) GetVotedHeights() (weakQuorumHeight, majorityHeight protocol.Height) {
+	heights := make([]protocol.Height, len(t.signedHeights))
+	for index := range heights {
+		heights[index] = protocol.Height(t.signedHeights[index].Load())
+	}
+	slices.Sort(heights)
+	return t.GetNetworkHeight(), heights[(len(heights)-1)/2]
+}
 
 // CheckCurrent returns an error that wraps errkind.ErrUnavailable while this node is catching up
 // or cut off, and so must not present its certified block as the latest.

@@ -77,6 +77,9 @@ func (p *Pool) insertEntry(candidate *entry, origin *origin, sender senderState)
 		return fmt.Errorf("%w: balance %s, transaction cost %s, cost of pooled transactions %s", core.ErrInsufficientFunds, sender.balance, candidate.cost, otherCost)
 	}
 	nonceOffset := candidate.Nonce() - sender.nonce
+	if !origin.isLocal && p.payloads.isExecutionBehind {
+		nonceOffset = min(nonceOffset, maxSenderNonces-1) // sender.nonce is outdated.
+	}
 	if err := checkSenderLimits(nonceOffset, otherBytes+len(candidate.Raw)); err != nil {
 		return err
 	}

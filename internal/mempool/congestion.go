@@ -13,8 +13,13 @@ const (
 	// targetDelay is the time that a submission spends in a congested pool: by Little's law, the
 	// backlog is limited to the submissions that were executed in the last targetDelay.
 	targetDelay = 2 * time.Second
-	// minBacklogLimit lets an idle or stalled entry node accept transactions.
-	minBacklogLimit = 128
+	// The lower bound of the limit lets an idle or stalled entry node accept transactions. It is a share
+	// of minNetworkBacklogLimit, since the backlogs of all entry nodes add up, and at least minBacklogLimit.
+	minNetworkBacklogLimit = 512
+	minBacklogLimit        = 2 * priorityNonceCount
+	// The limit refuses nothing while no recent submission has waited for minRefusalDelay. Otherwise a
+	// hot sender that moves to a node with a low limit would prolong its refusals in a healthy network.
+	minRefusalDelay = targetDelay * 3 / 4
 	// A backlog above the limit is congestion once a part of it has waited for congestionDelay and
 	// for congestionBlockCount blocks. So a burst, a gap between blocks, or a sequence of faulty
 	// leaders refuses nothing.
@@ -26,6 +31,11 @@ const (
 	historyDuration = 10 * time.Second
 	minStallBacklog = 2048
 	stallDelay      = time.Second
+	// Once execution has been the bottleneck for saturationDelay, the limit measures this node's share of
+	// its capacity. A backlog of saturationPercent of the limit is then congestion after stallDelay, however
+	// small that share. Only priority nonces count, because a hot sender may have just arrived.
+	saturationDelay   = 2 * time.Second
+	saturationPercent = 150
 	// limitUpdateInterval is the longest time between updates while submissions arrive.
 	limitUpdateInterval = 100 * time.Millisecond
 	// congestionHoldTime keeps the limit in force after the last refusal. Without it, each end of
@@ -49,6 +59,8 @@ type backlog struct {
 type executionSample struct {
 	time  time.Time
 	count int
+	// maxDelay is the longest time from submission to execution.
+	maxDelay time.Duration
 }
 
 // congestionControl limits the admission of local submissions to the rate at which they are
@@ -57,49 +69,56 @@ type congestionControl struct {
 	// executions covers the last historyDuration.
 	executions              []executionSample
 	updatedAt, limitedUntil time.Time
-	limit                   int
-	backlog                 backlog
+	// saturatedSince is zero while f+1 validators execute each block before the next but one is finalized.
+	saturatedSince  time.Time
+	minLimit, limit int
+	backlog         backlog
 
 	// isClosed means that a new transaction is refused whoever sent it. These flags need no mutex.
 	isLimited, isClosed, hasRefused atomic.Bool
 }
 
-func (c *congestionControl) recordExecutions(now time.Time, count int) {
-	if count > 0 {
-		c.executions = append(c.executions, executionSample{now, count})
+func (c *congestionControl) recordExecutions(now time.Time, executed []*entry) {
+	if len(executed) > 0 {
+		oldest := slices.MinFunc(executed, func(a, b *entry) int { return a.submittedAt.Compare(b.submittedAt) })
+		c.executions = append(c.executions, executionSample{now, len(executed), now.Sub(oldest.submittedAt)})
 	}
 }
 
-func (c *congestionControl) countExecutionsAfter(start time.Time) (count int) {
+func (c *congestionControl) sumExecutionsAfter(start time.Time) (sum executionSample) {
 	for _, sample := range c.executions {
 		if sample.time.After(start) {
-			count += sample.count
+			sum.count, sum.maxDelay = sum.count+sample.count, max(sum.maxDelay, sample.maxDelay)
 		}
 	}
-	return count
+	return sum
 }
 
 func (c *congestionControl) isCongested(now time.Time) bool {
 	limit := c.limit
 	if c.backlog.maxDelay < congestionDelay || c.backlog.maxBlockCount < congestionBlockCount {
-		limit = max(c.countExecutionsAfter(now.Add(-historyDuration)), minStallBacklog)
+		limit = max(c.sumExecutionsAfter(now.Add(-historyDuration)).count, minStallBacklog)
 	}
-	return c.backlog.maxDelay >= stallDelay && c.backlog.totalCount > limit
+	isSaturated := !c.saturatedSince.IsZero() && now.Sub(c.saturatedSince) >= saturationDelay
+	return c.backlog.maxDelay >= stallDelay &&
+		(c.backlog.totalCount > limit || (isSaturated && c.backlog.priorityCount > c.limit*saturationPercent/100))
 }
 
 // updateLimit calls measureBacklog only if localCount, its upper bound, could matter.
 func (c *congestionControl) updateLimit(now time.Time, localCount int, measureBacklog func() backlog) {
 	c.executions = slices.DeleteFunc(c.executions, func(sample executionSample) bool { return now.Sub(sample.time) >= historyDuration })
 	// The mean holds the limit while a large block executes, and the recent count lets it rise quickly.
-	meanCount := c.countExecutionsAfter(now.Add(-historyDuration)) / int(historyDuration/targetDelay)
-	c.updatedAt, c.limit, c.backlog = now, max(c.countExecutionsAfter(now.Add(-targetDelay)), meanCount, minBacklogLimit), backlog{}
-	if c.isLimited.Load() || localCount > c.limit {
+	meanCount := c.sumExecutionsAfter(now.Add(-historyDuration)).count / int(historyDuration/targetDelay)
+	recent := c.sumExecutionsAfter(now.Add(-targetDelay))
+	c.updatedAt, c.limit, c.backlog = now, max(recent.count, meanCount, c.minLimit), backlog{}
+	if now.Before(c.limitedUntil) || localCount > c.limit {
 		c.backlog = measureBacklog()
 	}
-	if c.hasRefused.Swap(false) || c.isCongested(now) {
+	isCongested := c.isCongested(now)
+	if c.hasRefused.Swap(false) || isCongested {
 		c.limitedUntil = now.Add(congestionHoldTime)
 	}
-	c.isLimited.Store(now.Before(c.limitedUntil))
+	c.isLimited.Store(isCongested || (now.Before(c.limitedUntil) && max(recent.maxDelay, c.backlog.maxDelay) >= minRefusalDelay))
 	c.publishState()
 }
 
@@ -143,6 +162,11 @@ func (p *Pool) reserveBacklog(hasPriority bool) error {
 
 // updateCongestion requires the mutex.
 func (p *Pool) updateCongestion() {
+	if weakQuorumHeight, _ := p.config.GetVotedHeights(); p.payloads.finalizedHeight-min(weakQuorumHeight, p.payloads.finalizedHeight) < 2 {
+		p.congestion.saturatedSince = time.Time{}
+	} else if p.congestion.saturatedSince.IsZero() {
+		p.congestion.saturatedSince = p.getTime()
+	}
 	wasLimited := p.congestion.isLimited.Load()
 	p.congestion.updateLimit(p.getTime(), p.table.origins[p.config.Self].usage.entryCount, p.measureBacklog)
 	if c := &p.congestion; c.isLimited.Load() != wasLimited {

@@ -6,10 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-const blockInterval = 250 * time.Millisecond
+const (
+	blockInterval = 250 * time.Millisecond
+	backlogLimit  = minNetworkBacklogLimit / executiontest.ValidatorCount
+)
 
 func (n *testNode) submitNonces(sender int, first, count uint64) {
 	for nonce := first; nonce < first+count; nonce++ {
@@ -29,7 +33,7 @@ func newSlowNode(t *testing.T) *testNode {
 }
 
 func TestCongestionRefusesAHotSenderButNoOtherAndThenEnds(t *testing.T) {
-	const hotCount = 4 * minBacklogLimit
+	const hotCount = 4 * backlogLimit
 	node := newSlowNode(t)
 	node.submitNonces(0, 0, hotCount)
 	node.commitBlocks(congestionDelay)
@@ -43,23 +47,51 @@ func TestCongestionRefusesAHotSenderButNoOtherAndThenEnds(t *testing.T) {
 	node.submitNonces(0, hotCount, hotCount)
 }
 
+func TestRefusalsEndWithTheDelayBeforeTheHoldTime(t *testing.T) {
+	node := newTestNode(t)
+	node.submitNonces(0, 0, 2*backlogLimit)
+	for range congestionDelay / blockInterval {
+		node.advanceTime(blockInterval)
+		node.commitPayload(node.NewPayload(node.GetHeadPayload(), nil).Seal())
+	}
+	node.requireRefusal(node.signTransfer(0, 2*backlogLimit), errCongested)
+	node.commitBlocks(targetDelay + blockInterval)
+	node.submitNonces(1, 0, 4*backlogLimit)
+	node.advanceTime(minRefusalDelay)
+	node.requireRefusal(node.signTransfer(1, 4*backlogLimit), errCongested)
+}
+
 func TestCongestionFromManySendersRefusesBeforeDecoding(t *testing.T) {
 	node := newSlowNode(t)
-	node.submitNonces(0, 0, 4*minBacklogLimit)
+	node.submitNonces(0, 0, 4*backlogLimit)
 	node.commitBlocks(congestionDelay)
 	admittedCount := priorityNonceCount
 	for node.pool.congestion.admitSubmission(true) == nil {
 		admittedCount++
 	}
-	require.Equal(t, minBacklogLimit, admittedCount)
+	require.Equal(t, backlogLimit, admittedCount)
 	node.requireRefusal([]byte("not a transaction"), errCongested)
-	node.submitNonces(0, 0, 4*minBacklogLimit) // Each is executed or pooled.
+	node.submitNonces(0, 0, 4*backlogLimit) // Each is executed or pooled.
+}
+
+func TestSaturatedExecutionMakesASmallBacklogCongestion(t *testing.T) {
+	for unexecutedCount, expected := range []error{nil, nil, errCongested} {
+		node := newTestNode(t)
+		node.pool.congestion.minLimit = minBacklogLimit
+		node.finalizeSeries(uint64(unexecutedCount))
+		for sender := 1; sender <= 4; sender++ {
+			node.submitNonces(sender, 0, priorityNonceCount)
+		}
+		node.advanceTime(saturationDelay)
+		_, err := node.pool.Submit(node.signTransfer(5, 0))
+		require.ErrorIs(t, err, expected, "%d unexecuted blocks", unexecutedCount)
+	}
 }
 
 func TestGapBetweenBlocksIsNotCongestion(t *testing.T) {
 	node := newTestNode(t)
 	for second := range uint64(5) {
-		node.submitNonces(0, second*minBacklogLimit, minBacklogLimit)
+		node.submitNonces(0, second*backlogLimit, backlogLimit)
 		node.advanceTime(time.Second)
 	}
 	node.commitBlocks(congestionDelay)
@@ -79,9 +111,9 @@ func TestHotSenderBehindCensoringLeadersIsNotCongestion(t *testing.T) {
 
 func TestTransactionsBehindANonceGapAreNotCongestion(t *testing.T) {
 	node := newTestNode(t)
-	node.submitNonces(0, 1, 2*minBacklogLimit)
+	node.submitNonces(0, 1, 2*backlogLimit)
 	node.commitBlocks(2 * congestionDelay)
-	node.submitNonces(1, 0, 2*minBacklogLimit)
+	node.submitNonces(1, 0, 2*backlogLimit)
 }
 
 func TestFullAdmissionQueueRefusesBeforeDecoding(t *testing.T) {

@@ -1,8 +1,10 @@
 package mempool
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,6 +24,10 @@ const (
 	retryTimeout     = time.Second
 	// retryBytesPerSecond bounds the traffic, before fanout, of transactions that wait for long.
 	retryBytesPerSecond = 2 << 20
+	// A gap at the entry node may be closed by other nodes' submissions. Retries cover gapWindow of a
+	// sender's nonces while they have advanced in the last gapTimeout, and otherwise priorityNonceCount.
+	gapWindow  = 1024
+	gapTimeout = 3 * time.Second
 )
 
 // forwardSubmissions sends new submissions until ctx ends.
@@ -60,30 +66,60 @@ func (p *Pool) retrySubmissions() error {
 	return nil
 }
 
+// takeOverdue spends the retry budget on the lowest nonces. Among many validators a leader holds
+// nothing from its previous turn, so it cannot order a nonce without receiving all lower ones.
 func (p *Pool) takeOverdue() (transactions [][]byte, senders []common.Address) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isExecutionOverloaded() {
-		return nil, nil // Leaders would not order them now.
+	if p.payloads.isExecutionFarBehind.Load() {
+		return nil, nil // The pool no longer knows which ones are ordered.
 	}
-	now, height := p.getTime(), p.payloads.proposedHeight
-	for p.table.sent.Len() > 0 {
+	now := p.getTime()
+	overdue := p.takeUnordered(now)
+	slices.SortStableFunc(overdue, func(a, b *entry) int { return cmp.Compare(a.Nonce()-a.account.nonce, b.Nonce()-b.account.nonce) })
+	retryEnds := make(map[*account]uint64)
+	for _, entry := range overdue {
+		if _, isKnown := retryEnds[entry.account]; !isKnown {
+			retryEnds[entry.account] = entry.account.computeRetryEnd(now)
+			if entry.account.hasLeadingGap() {
+				senders = append(senders, entry.Sender)
+			}
+		}
+		if entry.Nonce() < retryEnds[entry.account] && p.retryLimiter.AllowN(now, len(entry.Raw)) {
+			transactions = append(transactions, entry.Raw)
+		}
+	}
+	return transactions, senders
+}
+
+// takeUnordered restarts the retry timers that are due, and returns those entries that no payload holds.
+func (p *Pool) takeUnordered(now time.Time) (unordered []*entry) {
+	for height := p.payloads.proposedHeight; p.table.sent.Len() > 0; {
 		entry := getFirstEntry(&p.table.sent)
 		if height < entry.sentHeight+retryHeightCount && now.Sub(entry.sentAt) < retryTimeout {
 			break
 		}
 		if !p.payloads.containsTransaction(entry.fingerprint) {
-			if !p.retryLimiter.AllowN(now, len(entry.Raw)) {
-				break
-			}
-			transactions = append(transactions, entry.Raw)
-			if entry.account.hasLeadingGap() {
-				senders = append(senders, entry.Sender)
-			}
+			unordered = append(unordered, entry)
 		}
 		p.table.markSent(entry, now, height)
 	}
-	return transactions, senders
+	return unordered
+}
+
+// computeRetryEnd returns the lowest nonce that is not worth a leader's sender recovery.
+func (a *account) computeRetryEnd(now time.Time) uint64 {
+	if a.observedNonce != a.nonce {
+		a.observedNonce, a.observedAt = a.nonce, now
+	}
+	firstMissing := a.nonce
+	for a.entryByNonce[firstMissing] != nil {
+		firstMissing++
+	}
+	if now.Sub(a.observedAt) < gapTimeout {
+		return max(firstMissing, a.nonce+gapWindow)
+	}
+	return max(firstMissing, a.nonce+priorityNonceCount)
 }
 
 // sendToLeaders passes over leaders that are disconnected or congested.

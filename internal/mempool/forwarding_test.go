@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/internal/propertytest"
@@ -99,6 +100,41 @@ func TestRetryIsDueByHeightOrTimeUnlessOrdered(t *testing.T) {
 	requireOverdue()
 	node.now = node.now.Add(retryTimeout)
 	requireOverdue(censored)
+}
+
+// takeRetries returns the transactions of the next retry by timeout.
+func (n *testNode) takeRetries() [][]byte {
+	n.pool.takeUnsent()
+	n.now = n.now.Add(retryTimeout)
+	overdue, _ := n.pool.takeOverdue()
+	return overdue
+}
+
+func TestEveryRetrySpendsItsBudgetOnTheLowestNonces(t *testing.T) {
+	node := newTestNode(t)
+	for nonce := range uint64(8) {
+		node.submitTransaction(node.signTransfer(0, 7-nonce))
+	}
+	node.submitNonces(1, 0, 1)
+	expected := [][]byte{node.signTransfer(0, 0), node.signTransfer(1, 0), node.signTransfer(0, 1)}
+	budget := len(slices.Concat(expected...))
+	node.pool.retryLimiter = rate.NewLimiter(rate.Limit(2*budget), budget)
+	for range 3 {
+		require.Equal(t, expected, node.takeRetries())
+	}
+}
+
+func TestRetriesBehindAGapStopUntilTheSenderAdvances(t *testing.T) {
+	const gapCount = 2 * priorityNonceCount
+	node := newTestNode(t)
+	node.submitNonces(0, gapCount, 2)
+	node.submitNonces(0, 2*gapWindow, 1)
+	node.submitNonces(1, 0, gapCount)
+	require.Len(t, node.takeRetries(), 2+gapCount)
+	node.now = node.now.Add(gapTimeout)
+	require.Len(t, node.takeRetries(), gapCount)
+	node.commitPayload(node.finalizeChild(node.GetHeadPayload(), node.signTransfer(0, 0)))
+	require.Len(t, node.takeRetries(), 2+gapCount)
 }
 
 func TestBatchesRoundTripWithinTheMessageLimit(t *testing.T) {

@@ -26,6 +26,16 @@ type testNode struct {
 	cluster *p2ptest.Cluster
 	pool    *Pool
 	now     time.Time
+	// votedHeights replaces the executed height as the result of getVotedHeights.
+	votedHeights *[2]protocol.Height
+}
+
+func (n *testNode) getVotedHeights() (weakQuorumHeight, majorityHeight protocol.Height) {
+	if n.votedHeights != nil {
+		return n.votedHeights[0], n.votedHeights[1]
+	}
+	height := n.Chain.Head().Load().Height()
+	return height, height
 }
 
 func newTestNode(t *testing.T, edits ...func(*protocol.Genesis)) *testNode {
@@ -38,8 +48,9 @@ func newTestNode(t *testing.T, edits ...func(*protocol.Genesis)) *testNode {
 func (n *testNode) newPool(self int, mesh *p2p.Mesh, listNextLeaders func(int) []quorum.ValidatorIndex) *Pool {
 	return New(Config{
 		Network: n.Network, Self: quorum.ValidatorIndex(self), Mesh: mesh, Chain: n.Chain,
-		IsLate:       func() bool { return false },
-		Transactions: n.Config.Transactions, NextLeaders: listNextLeaders, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+		GetVotedHeights: n.getVotedHeights,
+		IsLate:          func() bool { return false },
+		Transactions:    n.Config.Transactions, NextLeaders: listNextLeaders, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 

@@ -95,13 +95,13 @@ func (p *Pool) listBlocksAfter(previous *chainHead, latest *execution.Block) ([]
 }
 
 // applyBlock removes the entries that block executed or ruled out. It reads no state, and returns
-// the number of local submissions that were executed.
-func (t *table) applyBlock(block *execution.Block) (submissionCount int) {
+// the local submissions that were executed.
+func (t *table) applyBlock(block *execution.Block) (submitted []*entry) {
 	for index, transaction := range block.Transactions() {
 		if executed := t.entryByHash[transaction.Hash()]; executed != nil {
 			if executed.submission != nil {
 				executed.submission.location = &execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
-				submissionCount++
+				submitted = append(submitted, executed)
 			}
 			t.removeEntry(executed, nil)
 		}
@@ -112,7 +112,7 @@ func (t *table) applyBlock(block *execution.Block) (submissionCount int) {
 			t.removeEntry(entry, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
 		}
 	}
-	return submissionCount
+	return submitted
 }
 
 // isTransientSkip reports whether reason depends on where a leader, perhaps a lying one, ordered

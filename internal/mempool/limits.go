@@ -111,8 +111,8 @@ func (p *Pool) expireEntries() {
 	}
 }
 
-// findUnorderedEntry returns the oldest entry of origin if it has reached minAge. It renews entries
-// that a payload holds, because execution is about to decide their outcome.
+// findUnorderedEntry returns the oldest entry of origin if it has reached minAge. It renews local
+// entries that a payload holds, because execution is about to decide their outcome.
 func (p *Pool) findUnorderedEntry(origin *origin, minAge time.Duration) *entry {
 	now := p.getTime()
 	for {
@@ -120,7 +120,7 @@ func (p *Pool) findUnorderedEntry(origin *origin, minAge time.Duration) *entry {
 		if oldest == nil || now.Sub(oldest.renewedAt) < minAge {
 			return nil
 		}
-		if !p.payloads.containsTransaction(oldest.fingerprint) {
+		if !origin.isLocal || !p.payloads.containsTransaction(oldest.fingerprint) {
 			return oldest
 		}
 		p.table.setOrigin(oldest, origin, now)

@@ -27,6 +27,11 @@ type trackedPayload struct {
 	isFinalized bool
 }
 
+type finalizedGas struct {
+	height protocol.Height
+	gas    uint64
+}
+
 // payloadTracker holds the payloads above the executed height.
 type payloadTracker struct {
 	seed maphash.Seed
@@ -37,11 +42,14 @@ type payloadTracker struct {
 	payloads []*trackedPayload
 	// occurrences counts each transaction in payloads.
 	occurrences map[fingerprint]int
+	// recentGas covers the latest finalized payloads, executed or not, by height modulo its length.
+	recentGas [maxTrackedPayloads]finalizedGas
 
 	executedHeight, finalizedHeight, proposedHeight protocol.Height
-	// isExecutionFarBehind means more than maxTrackedPayloads blocks. Both flags may be read without
-	// the pool's mutex.
-	isExecutionBehind, isExecutionFarBehind atomic.Bool
+	// isExecutionBehind means that this node's unexecuted payloads exceed maxBacklogGas.
+	isExecutionBehind bool
+	// isExecutionFarBehind means more than maxTrackedPayloads blocks. It may be read without the pool's mutex.
+	isExecutionFarBehind atomic.Bool
 }
 
 func newPayloadTracker(maxBacklogGas uint64) *payloadTracker {
@@ -64,7 +72,9 @@ func (t *payloadTracker) addProposal(payload *protocol.SealedPayload) {
 
 func (t *payloadTracker) addFinalized(payload *protocol.SealedPayload) {
 	t.finalizedHeight = max(t.finalizedHeight, payload.Height)
-	t.trackPayload(payload).isFinalized = true
+	tracked := t.trackPayload(payload)
+	tracked.isFinalized = true
+	t.recentGas[payload.Height%maxTrackedPayloads] = finalizedGas{payload.Height, tracked.gas}
 	t.prunePayloads()
 }
 
@@ -119,32 +129,30 @@ func (t *payloadTracker) prunePayloads() {
 		}
 		t.payloads = slices.Delete(t.payloads, index, index+1)
 	}
-	t.isExecutionBehind.Store(t.exceedsBacklogLimit())
+	t.isExecutionBehind = t.exceedsBacklogLimit(t.executedHeight)
 	t.isExecutionFarBehind.Store(t.finalizedHeight > t.executedHeight+maxTrackedPayloads)
 }
 
-// exceedsBacklogLimit ignores the newest finalized payload, which is unexecuted for a moment in
-// normal operation. An unknown payload, as after a restart, counts as too much gas.
-func (t *payloadTracker) exceedsBacklogLimit() bool {
-	unknownCount, backlogGas := t.finalizedHeight-t.executedHeight, uint64(0)
-	for _, tracked := range t.payloads {
-		if tracked.isFinalized {
-			unknownCount--
-		}
-		if tracked.Height < t.finalizedHeight {
-			backlogGas += tracked.gas
+// exceedsBacklogLimit sums the finalized payloads above executedHeight except the newest, which is
+// unexecuted for a moment in normal operation. An unknown payload, as after a restart, counts as too much gas.
+func (t *payloadTracker) exceedsBacklogLimit(executedHeight protocol.Height) bool {
+	var backlogGas uint64
+	for height := executedHeight + 1; height < t.finalizedHeight; height++ {
+		recent := t.recentGas[height%maxTrackedPayloads]
+		if backlogGas += recent.gas; recent.height != height || backlogGas > t.maxBacklogGas {
+			return true
 		}
 	}
-	return unknownCount > 0 || backlogGas > t.maxBacklogGas
+	return false
 }
 
-// listUnexecuted returns tip and its ancestors above the executed height, if all are known.
+// listUnexecuted returns tip and its ancestors above the executed height, up to the first unknown one.
 func (t *payloadTracker) listUnexecuted(tip *protocol.SealedPayload) (payloads []*trackedPayload, isComplete bool) {
 	hash := tip.Hash
 	for height := tip.Height; height > t.executedHeight; height-- {
 		tracked := t.findPayload(hash)
 		if tracked == nil {
-			return nil, false
+			return payloads, false
 		}
 		payloads, hash = append(payloads, tracked), tracked.ParentHash
 	}

@@ -5,7 +5,8 @@
 // Invariants:
 //   - The pool holds at most one transaction for each sender and nonce, and none below the
 //     sender's nonce at the pool's head.
-//   - A proposal continues each sender's nonces without a gap, counting its unexecuted ancestors.
+//   - A proposal continues each sender's nonces without a gap, counting its unexecuted ancestors,
+//     unless the leader executes too far behind to know them.
 //   - Every Submission completes once while Run is active, with nil only if it was executed.
 //   - No state read or signature recovery happens under the pool's mutex.
 package mempool
@@ -59,6 +60,8 @@ type Config struct {
 	NextLeaders func(count int) []quorum.ValidatorIndex
 	// IsLate is checkpoint.Tracker.IsLate. A late node refuses new submissions.
 	IsLate func() bool
+	// GetVotedHeights is checkpoint.Tracker.GetVotedHeights.
+	GetVotedHeights func() (weakQuorumHeight, majorityHeight protocol.Height)
 	// Now is a monotonic clock.
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -107,6 +110,7 @@ func New(config Config) *Pool {
 		hasUnsent:      make(chan struct{}, 1),
 		hasNewPayload:  make(chan struct{}, 1),
 		table:          newTable(max(config.Network.ValidatorSet.Size(), int(config.Self)+1), config.Self),
+		congestion:     congestionControl{minLimit: max(minNetworkBacklogLimit/config.Network.ValidatorSet.Size(), minBacklogLimit)},
 		payloads:       newPayloadTracker(config.Network.Limits.Gas),
 	}
 	pool.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{

@@ -39,9 +39,52 @@ func TestSelectionCountsOnlyItsOwnUnexecutedAncestors(t *testing.T) {
 	node.submitTransaction(second)
 	require.Equal(t, [][]byte{second}, node.pool.SelectTransactions(proposal))
 	require.Equal(t, [][]byte{first, second}, node.pool.SelectTransactions(finalized), "sibling of the proposal")
+}
 
-	unknown := node.NewPayload(proposal, nil).Seal()
-	require.Empty(t, node.pool.SelectTransactions(node.NewPayload(unknown, nil).Seal()))
+func TestTransactionOrderedBehindAGapIsOrderedAgainAtOnce(t *testing.T) {
+	node := newTestNode(t)
+	transfers := [][]byte{node.signTransfer(0, 0), node.signTransfer(0, 1), node.signTransfer(0, 2)}
+	node.forwardTransactions(1, transfers...)
+	misordered := node.finalizeChild(node.GetHeadPayload(), transfers[1])
+	require.Equal(t, transfers, node.pool.SelectTransactions(misordered))
+}
+
+// finalizeSeries finalizes count payloads that each reach a gas limit of params.MaxTxGas.
+func (n *testNode) finalizeSeries(count uint64) (payloads []*protocol.SealedPayload) {
+	tip := n.GetHeadPayload()
+	for nonce := range count {
+		tip = n.finalizeChild(tip, n.signTransfer(0, nonce, setMaxGas))
+		payloads = append(payloads, tip)
+	}
+	return payloads
+}
+
+func TestLeaderFarBehindAMajorityStillOrdersTransactions(t *testing.T) {
+	const blockCount = 2 * maxTrackedPayloads
+	node := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.Gas = params.MaxTxGas })
+	tip := node.finalizeSeries(blockCount)[blockCount-1]
+	const hotNonce = 2 * maxSenderNonces
+	ordered, cold := node.signTransfer(1, hotNonce), node.signTransfer(2, 0)
+	hot := [][]byte{node.signTransfer(1, hotNonce+1), node.signTransfer(1, hotNonce+2)}
+	node.forwardTransactions(1, ordered, hot[0], hot[1], node.signTransfer(1, hotNonce+4), cold)
+	tip = node.finalizeChild(tip, ordered)
+
+	node.votedHeights = &[2]protocol.Height{blockCount, 0}
+	require.Empty(t, node.pool.SelectTransactions(tip), "only f+1 validators claim to be current")
+	node.votedHeights = &[2]protocol.Height{blockCount, blockCount}
+	require.Equal(t, [][]byte{cold, hot[0], hot[1]}, node.pool.SelectTransactions(tip))
+}
+
+func TestFastLeaderWaitsForTheValidatorsThatReceiptsNeed(t *testing.T) {
+	node := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.Gas = params.MaxTxGas })
+	for _, payload := range node.finalizeSeries(3) {
+		node.ExecutePayload(payload)
+	}
+	node.submitTransaction(node.signTransfer(1, 0))
+	node.votedHeights = &[2]protocol.Height{0, 0}
+	require.Empty(t, node.pool.SelectTransactions(node.GetHeadPayload()))
+	node.votedHeights = &[2]protocol.Height{1, 0}
+	require.Len(t, node.pool.SelectTransactions(node.GetHeadPayload()), 1)
 }
 
 func TestSendersTakeTurnsWithinAndAcrossPayloads(t *testing.T) {
@@ -68,10 +111,9 @@ func TestSelectionRespectsGasAndByteLimits(t *testing.T) {
 	}
 }
 
-func TestUnexecutedGasStopsLeadersAndCongestedEntryNodesUntilItDrains(t *testing.T) {
+func TestUnexecutedGasStopsLeadersUntilItDrains(t *testing.T) {
 	node := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.Gas = params.MaxTxGas })
-	executed, pooled, refused := node.signTransfer(1, 0), node.signTransfer(2, 0), node.signTransfer(3, 0)
-	node.ExecuteBlock(nil, executed)
+	pooled := node.signTransfer(2, 0)
 	node.submitTransaction(pooled)
 	backlog := []*protocol.SealedPayload{node.GetHeadPayload()}
 	for nonce := range uint64(3) {
@@ -79,14 +121,8 @@ func TestUnexecutedGasStopsLeadersAndCongestedEntryNodesUntilItDrains(t *testing
 		backlog = append(backlog, node.finalizeChild(backlog[nonce], node.signTransfer(0, nonce, setMaxGas)))
 	}
 	require.Empty(t, node.pool.SelectTransactions(backlog[3]))
-	node.pool.congestion.isLimited.Store(true)
-	node.requireRefusal(refused, errExecutionBehind)
-	node.submitTransaction(pooled)
-	node.submitTransaction(executed)
-
 	node.ExecutePayload(backlog[1])
-	node.submitTransaction(refused)
-	require.Equal(t, [][]byte{pooled, refused}, node.pool.SelectTransactions(backlog[3]))
+	require.Equal(t, [][]byte{pooled}, node.pool.SelectTransactions(backlog[3]))
 }
 
 func TestLateNodeRefusesOnlyNewSubmissions(t *testing.T) {
@@ -104,11 +140,8 @@ func TestLateNodeRefusesOnlyNewSubmissions(t *testing.T) {
 
 func TestShortExecutionLagStopsNeitherAdmissionNorRetries(t *testing.T) {
 	node := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.Gas = params.MaxTxGas })
-	tip := node.GetHeadPayload()
-	for nonce := range uint64(3) {
-		tip = node.finalizeChild(tip, node.signTransfer(0, nonce, setMaxGas))
-	}
-	require.True(t, node.pool.payloads.isExecutionBehind.Load())
+	node.finalizeSeries(3)
+	require.True(t, node.pool.payloads.isExecutionBehind)
 	raw := node.signTransfer(1, 0)
 	node.submitTransaction(raw)
 	require.Equal(t, [][]byte{raw}, node.pool.takeUnsent())

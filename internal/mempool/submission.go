@@ -121,19 +121,13 @@ func (p *Pool) checkLoad(raw []byte) error {
 	err := p.congestion.checkOpen()
 	if p.config.IsLate() {
 		err = errLate
-	} else if p.isExecutionOverloaded() {
+	} else if p.payloads.isExecutionFarBehind.Load() {
 		err = errExecutionBehind
 	}
 	if err != nil && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) != nil {
 		return nil
 	}
 	return err
-}
-
-// isExecutionOverloaded ignores a short execution lag without congestion, which a faulty leader's
-// payload or a briefly slow machine also causes. It needs no mutex.
-func (p *Pool) isExecutionOverloaded() bool {
-	return p.payloads.isExecutionFarBehind.Load() || (p.payloads.isExecutionBehind.Load() && p.congestion.isLimited.Load())
 }
 
 func (p *Pool) trackSubmission(entry *entry) *Submission {

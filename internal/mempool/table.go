@@ -3,6 +3,7 @@ package mempool
 import (
 	"container/list"
 	"fmt"
+	"math"
 	"math/big"
 	"time"
 
@@ -60,6 +61,20 @@ type account struct {
 	totalCost    big.Int
 	totalBytes   int
 	queueElement *list.Element
+	// observedNonce is the value of nonce that retries have seen since observedAt.
+	observedNonce uint64
+	observedAt    time.Time
+}
+
+// findNonceFrom returns the lowest pooled nonce that is at least first, or math.MaxUint64.
+func (a *account) findNonceFrom(first uint64) uint64 {
+	lowest := uint64(math.MaxUint64)
+	for nonce := range a.entryByNonce {
+		if nonce >= first {
+			lowest = min(lowest, nonce)
+		}
+	}
+	return lowest
 }
 
 func (a *account) hasLeadingGap() bool { return a.entryByNonce[a.nonce] == nil }
@@ -123,7 +138,7 @@ func (t *table) sumOtherEntries(sender common.Address, excluded *entry) (cost *b
 // addEntry requires that the sender and nonce of e are vacant.
 func (t *table) addEntry(e *entry, senderNonce uint64, origin *origin, now time.Time) {
 	if e.account = t.accounts[e.Sender]; e.account == nil {
-		e.account = &account{address: e.Sender, nonce: senderNonce, entryByNonce: make(map[uint64]*entry)}
+		e.account = &account{address: e.Sender, nonce: senderNonce, observedNonce: senderNonce, observedAt: now, entryByNonce: make(map[uint64]*entry)}
 		e.account.queueElement = t.accountQueue.PushBack(e.account)
 		t.accounts[e.Sender] = e.account
 	}

@@ -151,6 +151,7 @@ func (v *validator) wireServices() (err error) {
 	v.pool = mempool.New(mempool.Config{
 		Network: v.network, Self: v.self, Mesh: v.mesh, Chain: v.chain, Transactions: v.transactions, Logger: v.getLogger("mempool"),
 		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }, Now: time.Now, IsLate: v.checkpoints.IsLate,
+		GetVotedHeights: v.checkpoints.GetVotedHeights,
 	})
 	getPublisherStatus, err := v.wireAnchoring()
 	if err != nil {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/big"
 	"net/http"
 	"sync"
@@ -88,9 +89,10 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	mesh := p2ptest.NewCluster(t, node.Fixture).Meshes[1]
 	node.pool = mempool.New(mempool.Config{
 		Network: node.Network, Self: 1, Mesh: mesh, Chain: node.Chain, Transactions: node.Config.Transactions, Logger: logger,
-		IsLate:      node.IsLate,
-		NextLeaders: func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
-		Now:         sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
+		GetVotedHeights: func() (_, _ protocol.Height) { return math.MaxUint64, 0 },
+		IsLate:          node.IsLate,
+		NextLeaders:     func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
+		Now:             sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
 	})
 	config := Config{
 		Now:     func() time.Time { return time.UnixMilli(1234) },

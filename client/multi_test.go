@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+)
+
+func preferNode(index int) SendOptions { return SendOptions{Route: Route{PreferredIndex: &index}} }
+
+func TestRequestsAvoidASlowNodeAndReturnAfterItRecovers(t *testing.T) {
+	const nodeCount, seriesLength = 5, 400
+	runSimulation(t, nodeCount, 3*seriesLength, 3*seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		countSeriesRequests := func() int {
+			network.sendSeries(seriesLength, SendOptions{})
+			counts, _ := network.takeRequestCounts()
+			return counts[0]
+		}
+		network.nodes[0].behavior.Store(nodeBehavior{lag: minLagTolerance * 2 / 3})
+		countSeriesRequests()
+		require.Less(t, countSeriesRequests(), seriesLength/nodeCount/4)
+		network.nodes[0].behavior.Store(nodeBehavior{})
+		time.Sleep(4 * estimateHalfLife)
+		require.Greater(t, countSeriesRequests(), seriesLength/nodeCount/2)
+	})
+}
+
+func TestHotSenderUsesOneNodeAndLeavesAFaultyOne(t *testing.T) {
+	const seriesLength, hedgeDelay = 200, baseLatency + minHedgeDelay
+	for name, test := range map[string]struct {
+		behavior   nodeBehavior
+		maxLatency time.Duration
+	}{
+		"lagging":       {nodeBehavior{lag: time.Minute}, hedgeDelay + minLagTolerance},
+		"stalled":       {nodeBehavior{isStalled: true}, hedgeDelay + minLagTolerance + 2*baseLatency},
+		"forging":       {nodeBehavior{isForging: true}, baseLatency},
+		"syncing":       {nodeBehavior{err: &nodeError{Code: pinapi.CodeSyncing}}, baseLatency},
+		"false refusal": {nodeBehavior{err: errors.New("nonce too low")}, baseLatency},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 3, 1, 2*seriesLength, func(t *testing.T, network *simulatedNetwork) {
+				network.delay.Store(baseLatency - time.Millisecond)
+				time.AfterFunc(time.Second, func() { network.delay.Store(baseLatency / 2) })
+				network.sendSeries(seriesLength, SendOptions{DisableHedgeBudget: true})
+				counts, _ := network.takeRequestCounts()
+				require.Contains(t, counts, seriesLength)
+
+				network.nodes[0].behavior.Store(test.behavior)
+				require.LessOrEqual(t, slices.Max(network.sendSeries(seriesLength, preferNode(0))), test.maxLatency)
+			})
+		})
+	}
+}
+
+func TestHedgesStayWithinTheirBudgetWhenTheNetworkSlowsDown(t *testing.T) {
+	const nodeCount, seriesLength, delay = 3, 500, 10 * time.Second
+	runSimulation(t, nodeCount, 2*seriesLength, 2*seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		network.sendSeries(seriesLength, SendOptions{})
+		network.delay.Store(delay)
+		startTime := time.Now()
+		network.sendSeries(seriesLength, SendOptions{})
+		_, requestCount := network.takeRequestCounts()
+		hedgeCount, freeCount := requestCount-2*seriesLength, nodeCount*int(time.Since(startTime)/freeHedgeInterval+seriesLength*sendInterval/freeHedgeInterval)
+		require.Greater(t, hedgeCount, freeCount)
+		require.LessOrEqual(t, hedgeCount, freeCount+initialHedgeTokens+2*seriesLength*hedgeTokensPerReceipt)
+	})
+}
+
+func TestOverloadedSenderKeepsTheNodeBusyWithFewRetries(t *testing.T) {
+	const transactionCount, capacity, delay = 1000, 50, 2 * time.Second
+	runSimulation(t, 1, 1, transactionCount, func(t *testing.T, network *simulatedNetwork) {
+		network.delay.Store(delay)
+		network.nodes[0].behavior.Store(nodeBehavior{maxPendingCount: capacity})
+		startTime := time.Now()
+		network.sendSeries(transactionCount, SendOptions{})
+		_, requestCount := network.takeRequestCounts()
+		require.Less(t, requestCount, 2*transactionCount)
+		require.Less(t, time.Since(startTime), transactionCount/capacity*delay*3/2)
+	})
+}
+
+func TestCallerMayAbandonATransactionThatNoNodeAccepted(t *testing.T) {
+	runSimulation(t, 2, 1, 3, func(t *testing.T, network *simulatedNetwork) {
+		for _, node := range network.nodes {
+			node.behavior.Store(nodeBehavior{err: &nodeError{Code: pinapi.CodeOverloaded}})
+		}
+		options := SendOptions{ShouldAbandon: func(_ error, mayBeAccepted bool) bool { return !mayBeAccepted }}
+		_, err := network.client.SendTransactionVerified(t.Context(), network.transactions[0], options)
+		require.True(t, hasCode(err, pinapi.CodeOverloaded))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		heldBackErrors := make(chan error)
+		time.AfterFunc(time.Millisecond, func() {
+			_, err := network.client.SendTransactionVerified(ctx, network.transactions[1], options)
+			heldBackErrors <- err
+		})
+		_, err = network.client.SendTransactionVerified(ctx, network.transactions[0], SendOptions{})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.True(t, IsOverloaded(err))
+		require.ErrorIs(t, <-heldBackErrors, ErrSenderBacklog)
+	})
+}
+
+func TestSendEndsWithAConfirmedErrorABadRouteOrClose(t *testing.T) {
+	runSimulation(t, 3, 1, 1, func(t *testing.T, network *simulatedNetwork) {
+		sendTransaction := func(behavior nodeBehavior, options SendOptions) error {
+			for _, node := range network.nodes {
+				node.behavior.Store(behavior)
+			}
+			_, err := network.client.SendTransactionVerified(t.Context(), network.transactions[0], options)
+			return err
+		}
+		require.EqualError(t, sendTransaction(nodeBehavior{err: errors.New("nonce too low")}, SendOptions{}), "nonce too low")
+		counts, _ := network.takeRequestCounts()
+		require.ElementsMatch(t, []int{0, 1, 1}, counts)
+
+		require.EqualError(t, sendTransaction(nodeBehavior{}, preferNode(3)), "route has a node index outside 0 to 2")
+
+		time.AfterFunc(time.Hour, network.client.Close)
+		require.ErrorIs(t, sendTransaction(nodeBehavior{isStalled: true}, SendOptions{}), rpc.ErrClientQuit)
+		require.Empty(t, network.client.queueBySender)
+	})
+}
