@@ -26,9 +26,9 @@ type SendOptions struct {
 	DisableHedgeBudget bool
 	// IsDuplicated sends to a second node at once, outside the hedge budget.
 	IsDuplicated bool
-	// ShouldAbandon, if set, is called for every failure except that of a hedge. If it returns true, the
-	// send ends with err. Unless mayBeAccepted, every node has refused the transaction, so the caller can
-	// shed load by using its nonce for a later one.
+	// ShouldAbandon, if set, is called for every failure except that of a hedge, and with ErrSenderBacklog
+	// while the transaction is held back. If it returns true, the send ends with err. Unless mayBeAccepted,
+	// no node has accepted the transaction, so the caller can shed load by using its nonce for a later one.
 	ShouldAbandon func(err error, mayBeAccepted bool) bool
 	// ObserveAttempt, if set, gets the outcome of every request. Calls are concurrent, and may follow
 	// the end of the send. A request that has become unnecessary ends with context.Canceled.
@@ -64,9 +64,9 @@ type send struct {
 	client      *MultiClient
 	transaction *types.Transaction
 	queue       *senderQueue
-	// isOutsideWindow, under the mutex, asks queue to signal windowOpened.
+	// isOutsideWindow, under the mutex, asks queue to signal queueChanged.
 	isOutsideWindow bool
-	windowOpened    chan struct{}
+	queueChanged    chan struct{}
 
 	// primary is the attempt at the sender's node. hedge is a second attempt, or a former primary.
 	primary, hedge *attempt
@@ -93,7 +93,7 @@ func (m *MultiClient) SendTransactionVerified(ctx context.Context, transaction *
 	}
 	// An invalid signature yields the zero address here, and its error from the nodes.
 	sender, _ := types.Sender(m.verifier.Signer(), transaction)
-	s := &send{SendOptions: options, client: m, transaction: transaction, windowOpened: make(chan struct{}, 1)}
+	s := &send{SendOptions: options, client: m, transaction: transaction, queueChanged: make(chan struct{}, 1)}
 	m.mutex.Lock()
 	if s.queue = m.queueBySender[sender]; s.queue == nil {
 		s.queue = &senderQueue{window: maxSenderWindow}
@@ -120,7 +120,7 @@ func (s *send) waitForReceipt(ctx context.Context) (*types.Receipt, error) {
 			return nil, errors.Join(err, s.lastErr)
 		}
 		availabilityChanged, isHeldBack := s.updatePrimary()
-		if isHeldBack && s.primaryCount == 0 && s.lastErr == nil && s.recordFailure(ErrSenderBacklog) {
+		if isHeldBack && !s.mayBeAccepted && s.hedge == nil && s.recordFailure(ErrSenderBacklog) {
 			return nil, ErrSenderBacklog
 		}
 		select {
@@ -141,7 +141,7 @@ func (s *send) waitForReceipt(ctx context.Context) (*types.Receipt, error) {
 		case <-s.hedgeDue:
 			s.handleLatePrimary()
 		case <-availabilityChanged:
-		case <-s.windowOpened:
+		case <-s.queueChanged:
 		case <-s.pauseEnded:
 		case <-s.client.lifetime.Done():
 		case <-ctx.Done():

@@ -38,21 +38,28 @@ func (q *senderQueue) getRank(s *send) int {
 
 func (q *senderQueue) addSend(s *send) { q.sends = slices.Insert(q.sends, q.getRank(s), s) }
 
-// removeSend doubles the window in each round trip that has only receipts.
+// removeSend doubles the window in each round trip that has only receipts. Without a receipt it also
+// wakes the highest nonce, which the caller may now be able to abandon.
 func (q *senderQueue) removeSend(s *send, hasReceipt bool) {
 	index := slices.Index(q.sends, s)
 	q.sends = slices.Delete(q.sends, index, index+1)
 	if hasReceipt {
 		q.window, q.retryDelay = min(q.window+1, maxSenderWindow), 0
+	} else if len(q.sends) > 0 {
+		q.sends[len(q.sends)-1].signalQueueChange()
 	}
 	for _, other := range q.sends[:min(len(q.sends), q.window)] {
 		if other.isOutsideWindow {
 			other.isOutsideWindow = false
-			select {
-			case other.windowOpened <- struct{}{}:
-			default:
-			}
+			other.signalQueueChange()
 		}
+	}
+}
+
+func (s *send) signalQueueChange() {
+	select {
+	case s.queueChanged <- struct{}{}:
+	default:
 	}
 }
 

@@ -31,11 +31,15 @@ const (
 	historyDuration = 10 * time.Second
 	minStallBacklog = 2048
 	stallDelay      = time.Second
-	// Once execution has been the bottleneck for saturationDelay, the limit measures this node's share of
-	// its capacity. A backlog of saturationPercent of the limit is then congestion after stallDelay, however
-	// small that share. Only priority nonces count, because a hot sender may have just arrived.
+	// The network is saturated once payloads have been full, or execution has lagged, for saturationDelay
+	// with no break of saturationBreak. The limit then measures this node's share of its capacity. So a
+	// backlog above saturationPercent of the limit is congestion after stallDelay, however small that share.
+	// Only priority nonces count, because a hot sender may have just arrived.
 	saturationDelay   = 2 * time.Second
+	saturationBreak   = time.Second
 	saturationPercent = 150
+	// saturatedCongestionDelay replaces congestionDelay and congestionBlockCount in a saturated network.
+	saturatedCongestionDelay = 4 * time.Second
 	// limitUpdateInterval is the longest time between updates while submissions arrive.
 	limitUpdateInterval = 100 * time.Millisecond
 	// congestionHoldTime keeps the limit in force after the last refusal. Without it, each end of
@@ -67,12 +71,11 @@ type executionSample struct {
 // executed, whichever resource bounds that rate. The pool's mutex guards it.
 type congestionControl struct {
 	// executions covers the last historyDuration.
-	executions              []executionSample
-	updatedAt, limitedUntil time.Time
-	// saturatedSince is zero while f+1 validators execute each block before the next but one is finalized.
-	saturatedSince  time.Time
-	minLimit, limit int
-	backlog         backlog
+	executions                  []executionSample
+	updatedAt, limitedUntil     time.Time
+	saturatedSince, saturatedAt time.Time
+	minLimit, limit             int
+	backlog                     backlog
 
 	// isClosed means that a new transaction is refused whoever sent it. These flags need no mutex.
 	isLimited, isClosed, hasRefused atomic.Bool
@@ -94,14 +97,26 @@ func (c *congestionControl) sumExecutionsAfter(start time.Time) (sum executionSa
 	return sum
 }
 
-func (c *congestionControl) isCongested(now time.Time) bool {
-	limit := c.limit
-	if c.backlog.maxDelay < congestionDelay || c.backlog.maxBlockCount < congestionBlockCount {
-		limit = max(c.sumExecutionsAfter(now.Add(-historyDuration)).count, minStallBacklog)
+func (c *congestionControl) recordSaturation(now time.Time) {
+	if now.Sub(c.saturatedAt) >= saturationBreak {
+		c.saturatedSince = now
 	}
-	isSaturated := !c.saturatedSince.IsZero() && now.Sub(c.saturatedSince) >= saturationDelay
-	return c.backlog.maxDelay >= stallDelay &&
-		(c.backlog.totalCount > limit || (isSaturated && c.backlog.priorityCount > c.limit*saturationPercent/100))
+	c.saturatedAt = now
+}
+
+func (c *congestionControl) isCongested(now time.Time) bool {
+	backlog := c.backlog
+	isSaturated := now.Sub(c.saturatedAt) < saturationBreak && c.saturatedAt.Sub(c.saturatedSince) >= saturationDelay
+	switch {
+	case backlog.maxDelay < stallDelay:
+		return false
+	case backlog.maxDelay >= congestionDelay && backlog.maxBlockCount >= congestionBlockCount,
+		backlog.maxDelay >= saturatedCongestionDelay && isSaturated:
+		return backlog.totalCount > c.limit
+	case isSaturated && backlog.priorityCount > c.limit*saturationPercent/100:
+		return true
+	}
+	return backlog.totalCount > max(c.sumExecutionsAfter(now.Add(-historyDuration)).count, minStallBacklog)
 }
 
 // updateLimit calls measureBacklog only if localCount, its upper bound, could matter.
@@ -162,10 +177,8 @@ func (p *Pool) reserveBacklog(hasPriority bool) error {
 
 // updateCongestion requires the mutex.
 func (p *Pool) updateCongestion() {
-	if weakQuorumHeight, _ := p.config.GetVotedHeights(); p.payloads.finalizedHeight-min(weakQuorumHeight, p.payloads.finalizedHeight) < 2 {
-		p.congestion.saturatedSince = time.Time{}
-	} else if p.congestion.saturatedSince.IsZero() {
-		p.congestion.saturatedSince = p.getTime()
+	if weakQuorumHeight, _ := p.config.GetVotedHeights(); p.payloads.isSaturated(weakQuorumHeight) {
+		p.congestion.recordSaturation(p.getTime())
 	}
 	wasLimited := p.congestion.isLimited.Load()
 	p.congestion.updateLimit(p.getTime(), p.table.origins[p.config.Self].usage.entryCount, p.measureBacklog)

@@ -82,7 +82,9 @@ func TestSaturatedExecutionMakesASmallBacklogCongestion(t *testing.T) {
 		for sender := 1; sender <= 4; sender++ {
 			node.submitNonces(sender, 0, priorityNonceCount)
 		}
-		node.advanceTime(saturationDelay)
+		for range saturationDelay/blockInterval + 1 {
+			node.advanceTime(blockInterval)
+		}
 		_, err := node.pool.Submit(node.signTransfer(5, 0))
 		require.ErrorIs(t, err, expected, "%d unexecuted blocks", unexecutedCount)
 	}

@@ -146,6 +146,12 @@ func (t *payloadTracker) exceedsBacklogLimit(executedHeight protocol.Height) boo
 	return false
 }
 
+// isSaturated reports whether the newest finalized payload has nine tenths of the gas limit, or its parent
+// is above executedHeight.
+func (t *payloadTracker) isSaturated(executedHeight protocol.Height) bool {
+	return t.recentGas[t.finalizedHeight%maxTrackedPayloads].gas >= t.maxBacklogGas/10*9 || max(t.finalizedHeight, 1)-1 > executedHeight
+}
+
 // listUnexecuted returns tip and its ancestors above the executed height, up to the first unknown one.
 func (t *payloadTracker) listUnexecuted(tip *protocol.SealedPayload) (payloads []*trackedPayload, isComplete bool) {
 	hash := tip.Hash

@@ -56,13 +56,16 @@ func (g *generator) submitTransaction(ctx context.Context, r *request, transacti
 			})
 		},
 		ShouldAbandon: func(err error, mayBeAccepted bool) bool {
-			if errors.Is(err, client.ErrSenderBacklog) {
+			if errors.Is(err, client.ErrSenderBacklog) && !sample.IsRejected {
 				g.countError(r, err)
 			}
 			wasAccepted = wasAccepted || mayBeAccepted
 			sample.recordFailure(err, wasAccepted)
 			isAbandonable := sample.IsRefused && !wasAccepted && !clients.RetryRefused
 			sample.IsAbandoned = r.operation == Invalid || isAbandonable && g.nonces.releaseNonce(r.sender, transaction.Nonce())
+			if !sample.IsAbandoned && !errors.Is(err, client.ErrSenderBacklog) {
+				sample.AttemptCount++
+			}
 			return sample.IsAbandoned
 		},
 	}
@@ -77,17 +80,12 @@ func (g *generator) submitTransaction(ctx context.Context, r *request, transacti
 			sample.Outcome = Succeeded
 		}
 	}
-	if sample.IsAbandoned {
-		sample.AttemptCount--
-	}
 	return nil
 }
 
-// recordFailure classifies the failure of an attempt, and counts the next one.
 func (s *Sample) recordFailure(err error, mayBeAccepted bool) {
 	s.IsRejected = s.IsRejected || client.IsOverloaded(err) || !client.IsRetryable(err)
 	s.IsRefused = s.IsRefused || s.IsRejected || client.IsSyncing(err) && !mayBeAccepted && s.AttemptCount > 1
-	s.AttemptCount++
 }
 
 // countError ignores the errors of invalid submissions, and requests that the client has canceled.
