@@ -27,6 +27,7 @@ const (
 // delivery is a received body that is not yet checked against its header.
 type delivery struct {
 	source sourceID
+	hash   chainhash.Hash
 	raw    []byte
 }
 
@@ -121,6 +122,10 @@ func (o *Observer) fetchFromValidators(ctx context.Context, hash chainhash.Hash)
 
 // acceptDelivery leaves the request for a malformed body to its timeout. It returns only local failures.
 func (o *Observer) acceptDelivery(_ context.Context, received delivery) error {
+	defer o.finishArrival(received.hash)
+	if !o.acceptsBody(received.hash) {
+		return nil
+	}
 	block, err := rawblock.Parse(received.raw)
 	if err != nil {
 		o.logDroppedBody(received.source, err)
@@ -129,11 +134,12 @@ func (o *Observer) acceptDelivery(_ context.Context, received delivery) error {
 	return o.acceptBody(received.source, block)
 }
 
-// acceptBody stores a needed body that matches its header. It returns only local failures.
+func (o *Observer) finishArrival(hash chainhash.Hash) {
+	o.updateScheduler(func(s *scheduler) { s.finishArrival(hash) })
+}
+
+// acceptBody stores a body that matches its header. It returns only local failures.
 func (o *Observer) acceptBody(source sourceID, block *rawblock.Block) error {
-	if !o.acceptsBody(block.Hash) {
-		return nil
-	}
 	if err := block.CheckCommitment(); err != nil {
 		o.logDroppedBody(source, err)
 		o.failRequest(request{source, block.Hash})

@@ -2,6 +2,7 @@ package observer
 
 import (
 	"context"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -48,9 +49,14 @@ func (h peerHandler) HandleHeaders(peer peers.ID, headers []wire.BlockHeader) er
 }
 
 func (h peerHandler) HandleBlock(ctx context.Context, peer peers.ID, raw []byte) {
+	hash := chainhash.DoubleHashH(raw[:min(len(raw), wire.MaxBlockHeaderPayload)])
+	h.mutex.Lock()
+	h.scheduler.recordArrival(peer, hash, time.Now())
+	h.mutex.Unlock()
 	select {
-	case h.deliveries <- delivery{peer, raw}:
+	case h.deliveries <- delivery{peer, hash, raw}:
 	case <-ctx.Done():
+		h.finishArrival(hash)
 	}
 }
 

@@ -43,6 +43,7 @@ type indexTask struct {
 func (s *scheduler) planStep(now time.Time) effects {
 	s.updateTip()
 	s.removeFinishedBranches(now)
+	s.mergeAttestedBranches()
 	s.expireRequests(now)
 	result := effects{tip: s.tip}
 	round := s.newRequestRound(now)

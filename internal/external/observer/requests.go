@@ -1,7 +1,6 @@
 package observer
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -39,13 +38,11 @@ type request struct {
 type pipeline struct {
 	source  sourceID
 	pending []chainhash.Hash
-	// serials has the value of scheduler.requestCount for each of pending.
-	serials []uint64
 	// exclusive means that the source is expected to deliver, so that no other is asked for the
 	// pending bodies until it stalls. Otherwise the pipeline probes with one request at a time.
 	exclusive bool
 	// progressTime is the time of the first request after being idle, or of the last delivery. A peer answers
-	// in order, so its delivery of another branch's earlier request counts too.
+	// in order, so the arrival of any body that was requested earlier counts too.
 	progressTime time.Time
 	// backoff is zero unless the last outcome was a failure.
 	backoff   time.Duration
@@ -92,13 +89,9 @@ func (s *scheduler) recordBody(source sourceID, header wire.BlockHeader, now tim
 	if s.headers.Get(hash) == nil {
 		s.detachedHeaders[hash] = header
 	}
-	deliveredSerial := s.findSerial(request{source, hash})
 	for p := range s.iteratePipelines {
 		i := slices.Index(p.pending, hash)
 		if i < 0 {
-			if p.source == source && len(p.serials) > 0 && p.serials[0] > deliveredSerial {
-				p.progressTime = now
-			}
 			continue
 		}
 		if p.source == source {
@@ -107,23 +100,15 @@ func (s *scheduler) recordBody(source sourceID, header wire.BlockHeader, now tim
 			// Without this, a silent source whose requests others complete would never fail.
 			p.backoff = max(p.backoff, minRequestBackoff)
 		}
-		p.pending, p.serials = slices.Delete(p.pending, i, i+1), slices.Delete(p.serials, i, i+1)
+		p.pending = slices.Delete(p.pending, i, i+1)
 	}
-}
-
-// findSerial returns the lowest serial with which a pipeline waits for sent, or math.MaxUint64.
-func (s *scheduler) findSerial(sent request) uint64 {
-	serial := uint64(math.MaxUint64)
-	for p := range s.iteratePipelines {
-		if i := slices.Index(p.pending, sent.hash); i >= 0 && p.source == sent.source {
-			serial = min(serial, p.serials[i])
-		}
-	}
-	return serial
 }
 
 // recordFailure backs off every pipeline that waits for failed, and frees all of its requests.
 func (s *scheduler) recordFailure(failed request, now time.Time) {
+	if failed.source != validatorSource {
+		s.peers[failed.source].queue.removeRequest(failed.hash)
+	}
 	for p := range s.iteratePipelines {
 		if p.source == failed.source && slices.Contains(p.pending, failed.hash) {
 			backoff := min(max(2*p.backoff, minRequestBackoff), maxRequestBackoff)
@@ -133,6 +118,11 @@ func (s *scheduler) recordFailure(failed request, now time.Time) {
 }
 
 func (s *scheduler) expireRequests(now time.Time) {
+	for peer := range s.peers {
+		if queue := &s.peers[peer].queue; now.Sub(queue.progressTime) >= requestTimeout {
+			queue.requests = nil
+		}
+	}
 	for p := range s.iteratePipelines {
 		if p.hasExceeded(requestTimeout, now) {
 			s.recordFailure(request{p.source, p.pending[0]}, now)
@@ -144,7 +134,7 @@ func (s *scheduler) expireRequests(now time.Time) {
 type requestRound struct {
 	scheduler *scheduler
 	now       time.Time
-	// claimed holds the bodies that a healthy pipeline waits for.
+	// claimed holds the bodies that have arrived, or that a healthy source is expected to deliver.
 	claimed map[chainhash.Hash]bool
 	// sent holds the unanswered requests. Branches that overlap share one request to a source.
 	sent     map[request]bool
@@ -157,6 +147,18 @@ func (s *scheduler) newRequestRound(now time.Time) *requestRound {
 		for _, hash := range p.pending {
 			round.markPending(p, hash)
 		}
+	}
+	for peer := range s.peers {
+		queue := &s.peers[peer].queue
+		for _, queued := range queue.requests {
+			round.sent[request{sourceID(peer), queued.hash}] = true
+			if queued.exclusive && now.Sub(queue.progressTime) < stallTimeout {
+				round.claimed[queued.hash] = true
+			}
+		}
+	}
+	for hash := range s.arrivalCounts {
+		round.claimed[hash] = true
 	}
 	return round
 }
@@ -191,14 +193,23 @@ func (r *requestRound) assignBodies(b *branch, missing []chainhash.Hash) {
 	}
 }
 
-func (r *requestRound) fillPipeline(p *pipeline, missing []chainhash.Hash) {
-	limit := 1
-	// Voting needs the headers, whose replies would queue behind the bodies.
-	if p.isHealthy(r.now) && (p.source == validatorSource || !r.scheduler.peers[p.source].hasMoreHeaders) {
-		limit = maxRequestsPerPipeline
+func (r *requestRound) isFull(p *pipeline) bool {
+	switch {
+	case len(p.pending) == 0:
+		return false
+	case len(p.pending) >= maxRequestsPerPipeline || !p.isHealthy(r.now):
+		return true
+	case p.source == validatorSource:
+		return false
 	}
+	// Voting needs the headers, whose replies would queue behind the bodies.
+	peer := &r.scheduler.peers[p.source]
+	return peer.hasMoreHeaders || len(peer.queue.requests) >= maxRequestsPerPeer
+}
+
+func (r *requestRound) fillPipeline(p *pipeline, missing []chainhash.Hash) {
 	for _, hash := range missing {
-		if len(p.pending) >= limit {
+		if r.isFull(p) {
 			return
 		}
 		if r.claimed[hash] || slices.Contains(p.pending, hash) {
@@ -207,10 +218,12 @@ func (r *requestRound) fillPipeline(p *pipeline, missing []chainhash.Hash) {
 		if len(p.pending) == 0 {
 			p.progressTime = r.now
 		}
-		r.scheduler.requestCount++
-		p.pending, p.serials = append(p.pending, hash), append(p.serials, r.scheduler.requestCount)
+		p.pending = append(p.pending, hash)
 		if next := (request{p.source, hash}); !r.sent[next] {
 			r.requests = append(r.requests, next)
+			if p.source != validatorSource {
+				r.scheduler.peers[p.source].queue.addRequest(queuedRequest{hash, p.exclusive}, r.now)
+			}
 		}
 		r.markPending(p, hash)
 	}

@@ -72,8 +72,9 @@ type scheduler struct {
 	peers []peerState
 	// branches is sorted by kind, then from the least recently requested.
 	branches      []*branch
-	requestCount  uint64
 	invalidBlocks []*headertree.Node
+	// arrivalCounts has the bodies from peers that are being checked and stored.
+	arrivalCounts map[chainhash.Hash]int
 	// detachedHeaders come from bodies that were fetched by hash, and do not yet link to headers.
 	detachedHeaders map[chainhash.Hash]wire.BlockHeader
 	tip             *headertree.Node
@@ -89,6 +90,7 @@ type peerState struct {
 	lastHeader *headertree.Node
 	// hasMoreHeaders is set if the peer's last headers message was full.
 	hasMoreHeaders bool
+	queue          peerQueue
 }
 
 func newScheduler(headers *headertree.Tree, bodies bodySet, index connectedSet, peerCount int, genesisPin external.BlockRef) *scheduler {
@@ -97,6 +99,7 @@ func newScheduler(headers *headertree.Tree, bodies bodySet, index connectedSet, 
 		bodies:          bodies,
 		index:           index,
 		peers:           make([]peerState, peerCount),
+		arrivalCounts:   make(map[chainhash.Hash]int),
 		detachedHeaders: make(map[chainhash.Hash]wire.BlockHeader),
 		tip:             headers.Genesis(),
 		genesisPin:      genesisPin,
@@ -170,24 +173,41 @@ func (s *scheduler) addCertifiedBranch(hash chainhash.Hash) *branch {
 	return target
 }
 
-// addExpiringBranch adds or renews a branch of kind attested or damaged. An attested branch grows
-// with the attestations, so that a node that is catching up has one and not maxExpiringBranches.
+// addExpiringBranch adds or renews a branch of kind attested or damaged.
 func (s *scheduler) addExpiringBranch(kind branchKind, hash chainhash.Hash, now time.Time) {
 	expiry := now.Add(prefetchLifetime)
 	if i := slices.IndexFunc(s.branches, func(b *branch) bool { return b.kind == kind && b.tipHash == hash }); i >= 0 {
 		s.branches[i].expiry = expiry
 		return
 	}
-	if tip := s.headers.Get(hash); tip != nil && kind == attested {
-		for _, b := range s.branches {
-			if previous := s.headers.Get(b.tipHash); b.kind == attested && previous != nil && tip.Contains(previous) {
-				b.tipHash, b.expiry = hash, expiry
-				return
-			}
-		}
-	}
 	s.evictBranch(func(b *branch) bool { return b.kind == kind }, maxExpiringBranches)
 	s.insertBranch(&branch{kind: kind, tipHash: hash, expiry: expiry, pipelines: s.newPipelines()})
+	s.mergeAttestedBranches()
+}
+
+// mergeAttestedBranches joins those that are on one chain, so that a node that is catching up has one
+// and not maxExpiringBranches. An attestation can precede its header, and that of an ancestor.
+func (s *scheduler) mergeAttestedBranches() {
+	var merged []*branch
+	s.branches = slices.DeleteFunc(s.branches, func(b *branch) bool {
+		tip := s.headers.Get(b.tipHash)
+		if b.kind != attested || tip == nil {
+			return false
+		}
+		for _, older := range merged {
+			if olderTip := s.headers.Get(older.tipHash); tip.Contains(olderTip) {
+				older.tipHash = b.tipHash
+			} else if !olderTip.Contains(tip) {
+				continue
+			}
+			if b.expiry.After(older.expiry) {
+				older.expiry = b.expiry
+			}
+			return true
+		}
+		merged = append(merged, b)
+		return false
+	})
 }
 
 func (s *scheduler) newPipelines() []*pipeline {

@@ -75,6 +75,10 @@ func (s *simulation) advanceClock(delay time.Duration) []request {
 }
 
 func (s *simulation) deliverBody(served request) {
+	if served.source != validatorSource {
+		s.recordArrival(served.source, served.hash, s.now)
+		defer s.finishArrival(served.hash)
+	}
 	s.stored[served.hash] = true
 	s.recordBody(served.source, s.chain.GetBlock(served.hash).Header, s.now)
 }

@@ -1,0 +1,67 @@
+package observer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+)
+
+// maxRequestsPerPeer is the length of a peerQueue above which each pipeline sends only one request.
+// Three peers then have 0.5 s of full blocks queued on a link of 1 Gbit/s.
+const maxRequestsPerPeer = 2 * maxRequestsPerPipeline
+
+// peerQueue mirrors the requests that an external peer has yet to answer, which it does in order. A
+// request stays here after its branch has ended or another source has delivered the body, because it
+// still takes its share of the link.
+type peerQueue struct {
+	requests []queuedRequest
+	// progressTime is the time of the first request after being idle, or of the last answer.
+	progressTime time.Time
+}
+
+type queuedRequest struct {
+	hash chainhash.Hash
+	// exclusive is that of the pipeline that sent the request.
+	exclusive bool
+}
+
+func (q *peerQueue) findRequest(hash chainhash.Hash) int {
+	return slices.IndexFunc(q.requests, func(queued queuedRequest) bool { return queued.hash == hash })
+}
+
+func (q *peerQueue) addRequest(added queuedRequest, now time.Time) {
+	if len(q.requests) == 0 {
+		q.progressTime = now
+	}
+	q.requests = append(q.requests, added)
+}
+
+func (q *peerQueue) removeRequest(hash chainhash.Hash) {
+	q.requests = slices.DeleteFunc(q.requests, func(queued queuedRequest) bool { return queued.hash == hash })
+}
+
+// recordArrival notes that peer has sent a body for hash, needed or not. No source is asked for that
+// body until the matching finishArrival.
+func (s *scheduler) recordArrival(peer sourceID, hash chainhash.Hash, now time.Time) {
+	s.arrivalCounts[hash]++
+	queue := &s.peers[peer].queue
+	index := queue.findRequest(hash)
+	if index < 0 {
+		return
+	}
+	for p := range s.iteratePipelines {
+		if p.source == peer && len(p.pending) > 0 && queue.findRequest(p.pending[0]) >= index {
+			p.progressTime = now
+		}
+	}
+	// The peer has ignored the earlier requests.
+	queue.requests, queue.progressTime = slices.Delete(queue.requests, 0, index+1), now
+}
+
+// finishArrival follows the storing or dropping of the body.
+func (s *scheduler) finishArrival(hash chainhash.Hash) {
+	if s.arrivalCounts[hash]--; s.arrivalCounts[hash] == 0 {
+		delete(s.arrivalCounts, hash)
+	}
+}
