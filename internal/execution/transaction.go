@@ -2,7 +2,9 @@ package execution
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/txpool"
@@ -71,6 +73,17 @@ func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
 	decoded.Hash() // caches the hash here, off the serial part of execution
 	c.decoded.addValue(key, transaction)
 	return transaction, nil
+}
+
+// Preload decodes encodings into the cache until ctx ends. It starts with the last one, so that it
+// repeats little of the work of an execution that has started with the first.
+func (c *TransactionCache) Preload(ctx context.Context, encodings [][]byte) {
+	for _, raw := range slices.Backward(encodings) {
+		if ctx.Err() != nil {
+			return
+		}
+		_, _ = c.Decode(raw) // Execution skips an invalid entry.
+	}
 }
 
 // ReadGasLimit returns the gas limit of an encoded transaction without allocating. It succeeds,

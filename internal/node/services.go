@@ -7,9 +7,13 @@ import (
 	"log/slog"
 	"net/http"
 	_ "net/http/pprof" // Registers with http.DefaultServeMux, which only the profiler uses.
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 const (
@@ -82,7 +86,7 @@ func (v *validator) executePayloads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		block, err := v.chain.Execute(ctx, payload)
+		block, err := v.executePayload(ctx, payload)
 		if err != nil {
 			return err
 		}
@@ -90,6 +94,21 @@ func (v *validator) executePayloads(ctx context.Context) error {
 		v.observer.SetExecutedPin(v.chain.DurablePin())
 	}
 	return nil
+}
+
+// executePayload also recovers the senders of the next payload, if that is finalized. One block alone
+// leaves cores idle while it applies its transactions in order.
+func (v *validator) executePayload(ctx context.Context, payload *protocol.SealedPayload) (*execution.Block, error) {
+	var preloader sync.WaitGroup
+	defer preloader.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	preloader.Go(func() {
+		if next, err := v.payloads.GetPayload(payload.Height + 1); err == nil { // Its own turn reports a failure.
+			v.transactions.Preload(ctx, next.Transactions)
+		}
+	})
+	return v.chain.Execute(ctx, payload)
 }
 
 func (v *validator) logProgress(ctx context.Context) error {

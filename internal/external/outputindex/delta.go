@@ -96,3 +96,16 @@ func mergeDeltas(deltas []*delta, ids recordstore.IDRange) []*recordstore.Record
 	}
 	return sortRecords(batches)
 }
+
+// mergeAllRecords is mergeDeltas for all ids. It sorts one range at a time, which fits the CPU cache.
+func mergeAllRecords(deltas []*delta) []*recordstore.Record {
+	count := 0
+	for _, source := range deltas {
+		count += len(source.records)
+	}
+	merged := make([]*recordstore.Record, 0, count)
+	for firstByte := range RangeCount {
+		merged = append(merged, mergeDeltas(deltas, recordstore.NewPrefixRange([]byte{byte(firstByte)}))...)
+	}
+	return merged
+}

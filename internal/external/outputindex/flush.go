@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
-	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 )
 
 // maxCompactionsPerStep bounds the disk space that an unpaced flush needs beside the base.
@@ -84,7 +83,7 @@ func (x *Index) flushDeltas(pacing context.Context, previous catalog, deltas []*
 		return err
 	}
 	x.pauseFlush(pacing)
-	if err := x.store.Commit(previous.selectBranch(parent), mergeDeltas(deltas, recordstore.NewPrefixRange(nil)), metadata); err != nil {
+	if err := x.store.Commit(previous.selectBranch(parent), mergeAllRecords(deltas), metadata); err != nil {
 		return err
 	}
 	x.publishBase(next)

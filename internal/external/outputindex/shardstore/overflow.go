@@ -19,15 +19,11 @@ func hashOverflowKey(idOrTxid []byte) shardKey {
 	return shardKey(maphash.Bytes(overflowSeed, idOrTxid))
 }
 
-// addOverflowEntries indexes the newest run.
-func (s *shard) addOverflowEntries() error {
+// addOverflowEntries indexes the records of overflowing, which are entries of the newest run.
+func (s *shard) addOverflowEntries(overflowing []runEntry) error {
 	var added []runEntry
 	runIndex := len(s.runs) - 1
-	for index := maxDirectEntries; index < len(s.runEntries); index++ {
-		entry := s.runEntries[index]
-		if getTag(entry) != getTag(s.runEntries[index-maxDirectEntries]) || entry.getRunIndex() != runIndex {
-			continue
-		}
+	for _, entry := range overflowing {
 		var previousTxid []byte
 		for run, recordIndex := s.locateRunRecords(entry); recordIndex < run.recordCount; recordIndex++ {
 			id := *run.getRecord(recordIndex).getID()
@@ -48,6 +44,17 @@ func (s *shard) addOverflowEntries() error {
 		s.overflowEntries = mergeRunEntries(s.overflowEntries, added)
 	}
 	return nil
+}
+
+func mergeRunEntries(existing, added []runEntry) []runEntry {
+	merged := make([]runEntry, 0, len(existing)+len(added))
+	for _, entry := range added {
+		for len(existing) > 0 && existing[0] < entry {
+			merged, existing = append(merged, existing[0]), existing[1:]
+		}
+		merged = append(merged, entry)
+	}
+	return append(merged, existing...)
 }
 
 // appendRunEntries appends the entries whose records may start with idOrTxid, oldest run first. key

@@ -14,8 +14,9 @@ import (
 const (
 	// recordsPerBucket costs 2 bytes of heap per record.
 	recordsPerBucket = 2
-	// runEntriesPerBucket is half a cache line.
-	runEntriesPerBucket = 4
+	// runEntriesPerBucket is half a cache line. The directory is resized when the mean exceeds the maximum.
+	runEntriesPerBucket    = 4
+	maxRunEntriesPerBucket = 5
 
 	// maxGroupCount limits the merged, undeleted part of the runs to about an eighth.
 	maxGroupCount = 8
@@ -119,28 +120,42 @@ func (s *shard) addRun(groupRuns []*table) error {
 		s.recordCount++
 	}
 	s.runs = groupRuns[len(groupRuns)-len(s.runs)-1:]
-	s.runEntries = mergeRunEntries(s.runEntries, added)
-	s.runBuckets = newBucketDirectory(len(s.runEntries), runEntriesPerBucket)
-	for _, entry := range s.runEntries {
+	return s.addOverflowEntries(s.insertRunEntries(added))
+}
+
+// insertRunEntries adds the entries of the newest run, and returns those that follow maxDirectEntries
+// with the same tag. It copies the existing entries in bulk, and reads only the neighbors of the added.
+func (s *shard) insertRunEntries(added []runEntry) (overflowing []runEntry) {
+	merged, copiedCount := make([]runEntry, 0, len(s.runEntries)+len(added)), 0
+	for _, entry := range added {
+		start, end := s.runBuckets.getBounds(truncateToTag(shardKey(entry)))
+		offset, _ := slices.BinarySearch(s.runEntries[start:end], entry)
+		merged = append(merged, s.runEntries[copiedCount:start+offset]...)
+		if len(merged) >= maxDirectEntries && getTag(merged[len(merged)-maxDirectEntries]) == getTag(entry) {
+			overflowing = append(overflowing, entry)
+		}
+		merged, copiedCount = append(merged, entry), start+offset
+	}
+	s.runEntries = append(merged, s.runEntries[copiedCount:]...)
+
+	previous := s.runBuckets
+	if len(s.runEntries) > maxRunEntriesPerBucket*(len(previous)-1) {
+		s.runBuckets, previous, added = newBucketDirectory(len(s.runEntries), runEntriesPerBucket), nil, s.runEntries
+	} else {
+		s.runBuckets = make(bucketDirectory, len(previous))
+	}
+	for _, entry := range added {
 		s.runBuckets.countKey(truncateToTag(shardKey(entry)))
 	}
 	s.runBuckets.sumCounts()
-	return s.addOverflowEntries()
+	for index, start := range previous {
+		s.runBuckets[index] += start
+	}
+	return overflowing
 }
 
 // truncateToTag returns the key under which runBuckets holds the entries for key.
 func truncateToTag(key shardKey) shardKey { return shardKey(newRunEntry(key, 0, 0)) }
-
-func mergeRunEntries(existing, added []runEntry) []runEntry {
-	merged := make([]runEntry, 0, len(existing)+len(added))
-	for _, entry := range added {
-		for len(existing) > 0 && existing[0] < entry {
-			merged, existing = append(merged, existing[0]), existing[1:]
-		}
-		merged = append(merged, entry)
-	}
-	return append(merged, existing...)
-}
 
 // seekRunEntries returns the entries whose tag is at least that of key.
 func (s *shard) seekRunEntries(key shardKey) []runEntry {
