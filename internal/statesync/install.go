@@ -3,7 +3,6 @@ package statesync
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,9 +39,10 @@ func (s *Syncer) installSnapshot(ctx context.Context, selected *selectedSnapshot
 	if err != nil {
 		return err
 	}
+	s.hasInstalledChunks = true
 	s.selector.recordInstallation()
 	s.config.Logger.Info("installed a snapshot", "height", selected.Height, "duration", time.Since(startTime).Round(time.Millisecond))
-	return os.RemoveAll(s.config.Directory)
+	return nil
 }
 
 // replaceData keeps the index if indexImporter is nil.

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"math"
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -30,6 +31,9 @@ type routeSelector struct {
 	route Route
 	// snapshotBytes is the size of the last manifest's snapshot, or 0.
 	snapshotBytes uint64
+	// residualLag is the least number of blocks by which this node has been behind since its last
+	// snapshot, or 0. Another snapshot would leave it about as far behind.
+	residualLag uint64
 
 	observed                     replayProgress
 	executionMeter, indexerMeter rateMeter
@@ -51,6 +55,7 @@ func (r *routeSelector) observeReplay(now time.Time, observed replayProgress) {
 		// The speed before a pause or a partition says nothing about the speed of catching up.
 		r.executionMeter, r.indexerMeter = nil, nil
 	}
+	r.residualLag = min(r.residualLag, observed.executed.countRemaining())
 	executing, indexing := r.executionMeter.estimateDuration(now, observed.executed), r.indexerMeter.estimateDuration(now, observed.indexed)
 	switch {
 	case observed.indexed.countRemaining() <= maxSteadyIndexLag || indexing == stalledDuration:
@@ -68,10 +73,11 @@ func (r *routeSelector) prefersSnapshot(delay time.Duration) bool {
 		return false
 	}
 	snapshotDuration := delay + installDuration + time.Duration(r.snapshotBytes)*(time.Second/snapshotBytesPerSecond)
-	return r.route == RouteSnapshot || r.observed.needsSkippedPayload || r.replayDuration > snapshotDuration
+	isFaster := r.replayDuration > snapshotDuration && r.observed.executed.countRemaining()-r.residualLag >= snapshotInterval
+	return r.route == RouteSnapshot || r.observed.needsSkippedPayload || isFaster
 }
 
 // recordInstallation makes the blocks that follow a snapshot a new decision, whatever route was configured.
 func (r *routeSelector) recordInstallation() {
-	*r = routeSelector{route: RouteAuto, snapshotBytes: r.snapshotBytes}
+	*r = routeSelector{route: RouteAuto, snapshotBytes: r.snapshotBytes, residualLag: math.MaxUint64}
 }

@@ -50,6 +50,17 @@ func TestPauseDoesNotCountAsSlowReplay(t *testing.T) {
 	require.Equal(t, pinapi.SyncStatus{Stage: pinapi.StageExecuting, Done: 2000, Total: 4000}, selector.status)
 }
 
+func TestAnotherSnapshotFollowsOnlyIfTheLagGrows(t *testing.T) {
+	var selector routeSelector
+	selector.recordInstallation()
+	selector.observeReplay(time.Unix(0, 0), replayProgress{executed: progress{1000, 1500}})
+	selector.observeReplay(time.Unix(5, 0), replayProgress{executed: progress{1030, 1525}})
+	require.Greater(t, selector.replayDuration, time.Minute)
+	require.False(t, selector.prefersSnapshot(manifestDuration))
+	selector.observeReplay(time.Unix(35, 0), replayProgress{executed: progress{1040, 1675}})
+	require.True(t, selector.prefersSnapshot(manifestDuration))
+}
+
 func TestInvalidSettingsNameTheirKey(t *testing.T) {
 	require.NoError(t, DefaultSettings().Validate())
 	for key, settings := range map[string]Settings{

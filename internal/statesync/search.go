@@ -50,11 +50,12 @@ type search struct {
 func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) {
 	var current search
 	for hasChunks := true; concurrency.Sleep(ctx, pollInterval); {
-		if hasChunks && s.config.Checkpoints.CheckCurrent() == nil {
+		// Deleting the chunks of an installed snapshot takes seconds, for which execution does not wait.
+		if hasChunks && (s.hasInstalledChunks || s.config.Checkpoints.CheckCurrent() == nil) {
 			if err := os.RemoveAll(s.config.Directory); err != nil {
 				return nil, err
 			}
-			hasChunks = false
+			hasChunks, s.hasInstalledChunks = false, false
 		}
 		s.selector.observeReplay(time.Now(), s.measureReplay())
 		if !s.selector.prefersSnapshot(manifestDuration) {

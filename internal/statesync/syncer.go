@@ -72,6 +72,8 @@ type Syncer struct {
 	server          *server
 	reporter        reporter
 	installedHeight atomic.Uint64
+	// hasInstalledChunks is set from an installation until config.Directory is deleted.
+	hasInstalledChunks bool
 
 	offerService, chunkService *p2p.Service
 	historyFetcher             *peerfetch.Fetcher
