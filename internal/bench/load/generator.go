@@ -13,6 +13,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,7 +63,10 @@ type generator struct {
 	Config
 	supply *supply
 	nonces nonceTable
-	nodes  *client.MultiClient
+	// readNodes has its own connections, so that reads delay no submission. It is nil if the plan has no reads.
+	nodes, readNodes *client.MultiClient
+	// certifiedHeight is that of the last polled validator.
+	certifiedHeight atomic.Uint64
 
 	mutex  sync.Mutex
 	result Result
@@ -71,11 +75,19 @@ type generator struct {
 // Run sends the requests of one generator. It returns once all are complete, config.Drain has
 // passed, or ctx ends.
 func Run(ctx context.Context, config Config) (Result, error) {
-	nodes, err := client.NewMultiClient(config.URLs, config.Verifier, (minConnectionCount-1)/len(config.URLs)+1)
+	connectionCount := (minConnectionCount-1)/len(config.URLs) + 1
+	nodes, err := client.NewMultiClient(config.URLs, config.Verifier, connectionCount)
 	if err != nil {
 		return Result{}, err
 	}
 	g := &generator{Config: config, nodes: nodes, result: Result{ErrorCounts: make(map[string]int)}}
+	if g.Plan.hasReads() {
+		if g.readNodes, err = client.NewMultiClient(config.URLs, config.Verifier, connectionCount); err != nil {
+			nodes.Close()
+			return Result{}, err
+		}
+		defer g.readNodes.Close()
+	}
 	g.supply = newSupply(g.Plan.dataset, g.Feed, g.isOwnAccount)
 	g.nonces.next = map[int]uint64{g.Plan.dataset.OperatorIndex(): g.Plan.dataset.OperatorNonce}
 	end := g.Plan.stages[len(g.Plan.stages)-1].To + g.Drain
@@ -156,6 +168,7 @@ func (g *generator) followPin(ctx context.Context) {
 			status, err := connection.GetStatus(pollContext)
 			if err == nil && !status.Syncing {
 				g.supply.updatePin(external.Height(status.Pin.Height))
+				g.certifiedHeight.Store(status.CertifiedHeight)
 			}
 			return err
 		})

@@ -36,7 +36,7 @@ type Plan struct {
 // stage adds the distributions and sizes that follow from a scenario.Stage.
 type stage struct {
 	scenario.Stage
-	operations distribution
+	operations, readKinds distribution
 	// An account's rank in a skewed distribution is its index, so the hot accounts are borrowers.
 	accounts, borrowers distribution
 	entryGroup          []int
@@ -73,6 +73,7 @@ func NewPlan(s *scenario.Scenario, data *dataset.Dataset) (*Plan, error) {
 		next := &stage{
 			Stage:            source,
 			operations:       newDistribution(source.Mix.ListWeights()),
+			readKinds:        newDistribution(source.Reads.Mix.ListWeights()),
 			accounts:         zipfs.getZipf(data.Config.AccountCount, source.Clients.AccountSkew),
 			borrowers:        zipfs.getZipf(data.HealthyCount, source.Clients.AccountSkew),
 			entryGroup:       entryGroup,
@@ -164,6 +165,10 @@ func (p *Plan) drawSender(stage *stage, operation Operation, random *rand.Rand) 
 	default:
 		return stage.accounts.selectIndex(random.Float64())
 	}
+}
+
+func (p *Plan) hasReads() bool {
+	return slices.ContainsFunc(p.stages, func(s *stage) bool { return s.Clients.ReadRate > 0 })
 }
 
 // listReads yields the read-only requests in the order of their arrival.

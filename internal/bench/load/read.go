@@ -2,36 +2,50 @@ package load
 
 import (
 	"context"
+	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/contracts/queryprobe"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/external"
 )
 
+const readTimeout = 15 * time.Second
+
+// The kinds of read, in the order of scenario.ReadMix.
 const (
-	readKeyCount = 16
-	readTimeout  = 15 * time.Second
+	positionRead = iota
+	lookupRead
+	batchedCallRead
+	singleCallsRead
+	logsRead
 )
 
-// sendRead makes one attempt at a read. Half of the reads are a position through eth_call, and the
-// others are keys through the pin_ methods.
+// sendRead makes one attempt at a read.
 func (g *generator) sendRead(ctx context.Context, r *request, sample *Sample) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
-	err := g.nodes.CallNode(ctx, g.getRoute(r.arrival), func(nodeIndex int, connection *client.Client) error {
-		if r.random.IntN(2) == 0 {
+	err := g.readNodes.CallNode(ctx, g.getRoute(r.arrival), func(nodeIndex int, connection *client.Client) error {
+		switch kind := r.stage.readKinds.selectIndex(r.random.Float64()); kind {
+		case positionRead:
 			return readPosition(ctx, r, connection)
+		case lookupRead:
+			read := &record.Read{Validator: uint(nodeIndex), ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset))}
+			err := readKeys(ctx, r, connection, read)
+			read.AnsweredAt, read.Error = record.Now(), formatError(err)
+			g.Recorder.Write(read)
+			return err
+		case logsRead:
+			return readLogs(ctx, r, connection, g.certifiedHeight.Load())
+		default:
+			return callProbe(ctx, r, connection, kind == singleCallsRead)
 		}
-		read := &record.Read{Validator: uint(nodeIndex), ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset))}
-		err := readKeys(ctx, r, connection, read)
-		read.AnsweredAt, read.Error = record.Now(), formatError(err)
-		g.Recorder.Write(read)
-		return err
 	})
 	if g.countError(r, err); err == nil {
 		sample.AnsweredAt, sample.Outcome = g.Clock.GetOffset(), Succeeded
@@ -44,9 +58,31 @@ func readPosition(ctx context.Context, r *request, connection *client.Client) er
 	return err
 }
 
+// callProbe queries outputs through eth_call, with one precompile call for each if areSingle is set.
+func callProbe(ctx context.Context, r *request, connection *client.Client, areSingle bool) error {
+	var singleCount uint32
+	if areSingle {
+		singleCount = uint32(r.stage.Reads.KeyCount)
+	}
+	input := probeBinding.PackRunQueries(common.Address{}, nil, queryprobe.PackOutpoints(r.drawKeys(r.stage.Reads.KeyCount)), singleCount, nil, 0)
+	_, err := connection.CallContract(ctx, ethereum.CallMsg{To: &r.plan.dataset.Probe, Data: input}, nil)
+	return err
+}
+
+// readLogs requests one borrower's Dolmen Lend events in the blocks that precede certifiedHeight, and all later ones.
+func readLogs(ctx context.Context, r *request, connection *client.Client, certifiedHeight uint64) error {
+	data := r.plan.dataset
+	account := data.Addresses[r.stage.auditedPositions.selectIndex(r.random.Float64())]
+	_, err := connection.FilterLogs(ctx, ethereum.FilterQuery{
+		FromBlock: new(big.Int).SetUint64(certifiedHeight - min(certifiedHeight, r.stage.Reads.LogBlockCount)),
+		Addresses: []common.Address{data.Deployment.Lend}, Topics: [][]common.Hash{nil, {common.BytesToHash(account[:])}},
+	})
+	return err
+}
+
 // readKeys stores the keys and their answers in read.
 func readKeys(ctx context.Context, r *request, connection *client.Client, read *record.Read) error {
-	keys := r.drawKeys(readKeyCount)
+	keys := r.drawKeys(r.stage.Reads.KeyCount)
 	if r.random.Float64() < r.stage.Queries.ConfirmationShare {
 		for _, key := range keys {
 			read.Txids = append(read.Txids, external.ToDisplayOrder(key.Hash))

@@ -56,6 +56,19 @@ func TestFailedTransactionsAreInfiniteInTheirOwnWindow(t *testing.T) {
 	require.EqualValues(t, math.MaxFloat64, decoded.Windows[1].P99Ms)
 }
 
+func TestReadsHaveTheirOwnFigures(t *testing.T) {
+	in := newInput(t)
+	for index := range 20 {
+		in.Samples[index].Operation, in.Samples[index].AnsweredAt = load.Read, in.Samples[index].SentAt
+	}
+	for index := range 5 {
+		in.Samples[index].Outcome = load.Unanswered
+	}
+	window := Build(in).Windows[0]
+	require.Equal(t, []Figure{2, 1.5, 20, infinity}, []Figure{window.OfferedReadsPerSecond, window.ReadsPerSecond, window.ReadP50Ms, window.ReadP99Ms})
+	require.Equal(t, []Figure{8, 50}, []Figure{window.TransactionsPerSecond, window.P99Ms})
+}
+
 func TestBlockGapIncludesStallsAtTheWindowBounds(t *testing.T) {
 	in := newInput(t, "window.0.every=5s")
 	in.Check.Blocks = []check.BlockMetrics{

@@ -25,6 +25,11 @@ func (r *Report) WriteSummary(output io.Writer) error {
 			w.Name, w.P50Ms, w.P99Ms, w.MaxMs, w.TransactionsPerSecond, w.FailedCount, w.QueriesPerSecond, w.MeanQueriesPerBlock,
 			w.MaxBlockGapMs, w.PinDelayP99Ms, w.SuperfinalP99Blocks, w.SendLagP99Ms, w.MaxValidatorCores, w.MaxValidatorMemoryMiB)
 	}
+	for _, w := range r.Windows {
+		if w.OfferedReadsPerSecond > 0 {
+			fmt.Fprintf(table, "%s: %s of %s reads/s, p50 %.2f, p99 %.1f\n", w.Name, w.ReadsPerSecond, w.OfferedReadsPerSecond, w.ReadP50Ms, w.ReadP99Ms)
+		}
+	}
 	for _, fault := range r.Faults {
 		for _, rejoin := range fault.Rejoins {
 			fmt.Fprintf(table, "%s: validator %d missed %d external and %d local blocks; vote %d, lead %d, index %d, answer %d\n", fault.Name,

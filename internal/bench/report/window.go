@@ -30,7 +30,11 @@ type Figures struct {
 	TransactionsPerSecond Figure `json:"tx_per_s"`
 	Outcomes
 	SendLagP99Ms Figure `json:"send_lag_p99_ms"`
-	ReadP99Ms    Figure `json:"read_p99_ms"`
+
+	OfferedReadsPerSecond Figure `json:"offered_reads_per_s"`
+	ReadsPerSecond        Figure `json:"reads_per_s"`
+	ReadP50Ms             Figure `json:"read_p50_ms"`
+	ReadP99Ms             Figure `json:"read_p99_ms"`
 
 	BlockCount          int    `json:"block_count"`
 	QueriesPerSecond    Figure `json:"queries_per_s"`
@@ -83,11 +87,15 @@ func computeLatency(sample *load.Sample) Figure {
 
 func (in *Input) addRequestFigures(span interval, figures *Figures) {
 	var latencies, readLatencies, sendLags []Figure
-	var receiptCount uint64
+	var receiptCount, answeredReadCount uint64
 	for index := range in.Samples {
 		sample := &in.Samples[index]
-		if sample.Operation.IsTransaction() && sample.IsAnswered() && span.contains(sample.AnsweredAt) {
+		switch {
+		case !sample.IsAnswered() || !span.contains(sample.AnsweredAt):
+		case sample.Operation.IsTransaction():
 			receiptCount++
+		case sample.Operation == load.Read:
+			answeredReadCount++
 		}
 		switch {
 		case !span.contains(sample.ScheduledAt) || sample.Operation == load.Invalid:
@@ -101,7 +109,9 @@ func (in *Input) addRequestFigures(span interval, figures *Figures) {
 	}
 	figures.P50Ms, figures.P99Ms, figures.MaxMs = computePercentile(latencies, 50), computePercentile(latencies, 99), computePercentile(latencies, 100)
 	figures.OfferedPerSecond, figures.TransactionsPerSecond = span.computeRate(uint64(len(latencies))), span.computeRate(receiptCount)
-	figures.SendLagP99Ms, figures.ReadP99Ms = computePercentile(sendLags, 99), computePercentile(readLatencies, 99)
+	figures.SendLagP99Ms = computePercentile(sendLags, 99)
+	figures.OfferedReadsPerSecond, figures.ReadsPerSecond = span.computeRate(uint64(len(readLatencies))), span.computeRate(answeredReadCount)
+	figures.ReadP50Ms, figures.ReadP99Ms = computePercentile(readLatencies, 50), computePercentile(readLatencies, 99)
 }
 
 // addBlockFigures counts the whole of each block gap that overlaps span.

@@ -19,6 +19,7 @@ type Load struct {
 	Clients    Clients    `toml:"clients"`
 	Operations Operations `toml:"operations"`
 	Queries    Queries    `toml:"queries"`
+	Reads      Reads      `toml:"reads"`
 }
 
 // Mix holds the relative weights of the operations.
@@ -114,6 +115,32 @@ func (m KeyMix) ListWeights() []float64 {
 	return []float64{m.Unspent, m.Spent, m.Absent, m.RecentlyCreated, m.RecentlySpent}
 }
 
+// Reads describes the requests of Clients.ReadRate. Queries describes their keys and accounts.
+type Reads struct {
+	Mix ReadMix `toml:"mix"`
+	// KeyCount is the number of keys in a lookup, or in a call that queries outputs.
+	KeyCount int `toml:"keys"`
+	// LogBlockCount is the length of the range of eth_getLogs, which ends at the latest block.
+	LogBlockCount uint64 `toml:"log_blocks"`
+}
+
+// ReadMix holds the relative weights of the kinds of read.
+type ReadMix struct {
+	// Position is an eth_call of a position, and Lookup a call of pin_getOutputs or pin_getConfirmations.
+	Position float64 `toml:"position"`
+	Lookup   float64 `toml:"lookup"`
+	// BatchedCall and SingleCalls are an eth_call of a contract that queries outputs in one batch, or singly.
+	BatchedCall float64 `toml:"batched_call"`
+	SingleCalls float64 `toml:"single_calls"`
+	// Logs is an eth_getLogs of one borrower's events.
+	Logs float64 `toml:"logs"`
+}
+
+// ListWeights returns the fields of m in order.
+func (m ReadMix) ListWeights() []float64 {
+	return []float64{m.Position, m.Lookup, m.BatchedCall, m.SingleCalls, m.Logs}
+}
+
 // Phase changes the load from At on.
 type Phase struct {
 	At Duration `toml:"at"`
@@ -173,5 +200,6 @@ func newDefaultLoad() Load {
 			PerTransaction: 21, CalldataShare: 0.1, SingleShare: 0.055, ConfirmationShare: 0.3, MinAge: -3, MaxAge: 12,
 			Keys: KeyMix{Unspent: 50, Spent: 20, Absent: 20, RecentlyCreated: 5, RecentlySpent: 5},
 		},
+		Reads: Reads{Mix: ReadMix{Position: 1, Lookup: 1}, KeyCount: 16, LogBlockCount: 1000},
 	}
 }

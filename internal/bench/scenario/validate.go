@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -24,6 +25,9 @@ const (
 	maxWeight        = 1_000_000
 	maxSkew          = 10
 	maxKeyAge        = 1024
+	// minLogBlockCount exceeds the number of blocks by which a validator that answers can be behind.
+	minLogBlockCount = 32
+	maxLogBlockCount = 500_000
 )
 
 // windowNamePattern makes a window's name usable in a file name.
@@ -120,6 +124,9 @@ func (s *Scenario) validateLoad(load *Load) error {
 		checkWeights("load.queries.keys", queries.Keys.ListWeights()),
 		CheckRange("load.queries.min_age", queries.MinAge, -maxKeyAge, maxKeyAge),
 		CheckRange("load.queries.max_age", queries.MaxAge, queries.MinAge, maxKeyAge),
+		checkWeights("load.reads.mix", load.Reads.Mix.ListWeights()),
+		CheckRange("load.reads.keys", load.Reads.KeyCount, 1, pinapi.MaxQueries),
+		CheckRange("load.reads.log_blocks", load.Reads.LogBlockCount, minLogBlockCount, maxLogBlockCount),
 	)
 }
 
