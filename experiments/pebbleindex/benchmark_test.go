@@ -22,6 +22,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/external/rawblock"
+	"github.com/pinchain/pinchain/internal/process"
 )
 
 var (
@@ -42,6 +43,7 @@ const (
 //
 //	GOMAXPROCS=4 go test -C experiments ./pebbleindex -run '^$' -bench Index -benchtime 1x -timeout 1h -index.outputs 40000000
 func BenchmarkIndex(b *testing.B) {
+	process.AdviseHugeHeap() // as a node does
 	c := &comparison{B: b, workload: newWorkload(1024, 1)}
 	for name := range strings.SplitSeq(*storeNames, ",") {
 		c.subjects = append(c.subjects, newSubject(b, name, c.config))

@@ -27,6 +27,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 	"github.com/pinchain/pinchain/internal/external/rawblock"
 	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -126,6 +127,7 @@ func (s *payloadSource) buildPayloads(b *testing.B, plan *Plan, blockCount, tran
 // BenchmarkExecuteMission times execution alone on the mission's state and transactions. One
 // iteration is one block.
 func BenchmarkExecuteMission(b *testing.B) {
+	process.AdviseHugeHeap() // as a node does
 	logger := slog.New(slog.DiscardHandler)
 	mission, err := scenario.ReadFile("../../../scenarios/mission.toml", scenario.Overrides{})
 	require.NoError(b, err)
