@@ -197,6 +197,9 @@ func (c *Chain) Head() *watch.Value[*Block] { return &c.head }
 // DurablePin returns the pin of the lowest block to which a power loss could rewind the head.
 func (c *Chain) DurablePin() chainhash.Hash { return *c.stores.durablePin.Load() }
 
+// WaitForPreload returns once the state cache is loaded. Until then, execution is slower.
+func (c *Chain) WaitForPreload() { c.getStates().WaitForPreload() }
+
 // Close stops speculation, and makes every executed block and recent state durable.
 func (c *Chain) Close() error {
 	c.speculator.stopAll()

@@ -22,6 +22,7 @@ func MeasureExecution(b *testing.B, chain *execution.Chain, payloads []*protocol
 		durations                        []time.Duration
 		gasUsed, queryCount, failedCount uint64
 	)
+	chain.WaitForPreload()
 	b.ResetTimer()
 	initialCPUTime := readCPUTime(b)
 	pprof.Do(b.Context(), pprof.Labels("phase", "execute"), func(ctx context.Context) {

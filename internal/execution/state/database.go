@@ -132,6 +132,9 @@ func (d *Database) startPreload(version *diskVersion) {
 	})
 }
 
+// WaitForPreload returns once the preload of the cache has ended.
+func (d *Database) WaitForPreload() { d.preloader.Wait() }
+
 // GetHead returns the last finalized state.
 func (d *Database) GetHead() *Snapshot {
 	d.mutex.Lock()
@@ -257,7 +260,7 @@ func (d *Database) Sync() (protocol.Height, error) {
 // Close makes every finalized state durable, and invalidates all snapshots and exports.
 func (d *Database) Close() error {
 	d.isClosing.Store(true)
-	d.preloader.Wait()
+	d.WaitForPreload()
 	close(d.writeQueue)
 	d.writer.Wait()
 	_, err := d.Sync()
