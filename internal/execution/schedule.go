@@ -38,7 +38,8 @@ type optimisticRun struct {
 }
 
 // scheduler works ahead of the single goroutine that applies the tasks of one block. Its workers
-// decode all entries, and then run the long transactions optimistically. The schedule only decides
+// decode the entries in order, and run each long transaction optimistically once it is decoded, so that
+// the applying goroutine rarely has to. The schedule only decides
 // which tasks have an optimistic outcome, and that is used only if running the task in its turn would
 // give the same.
 type scheduler struct {
@@ -47,6 +48,8 @@ type scheduler struct {
 	taskCount    int
 	// batches[i] returns decodeBatchLength tasks, which its first caller decodes.
 	batches []func() []task
+	// optimisticTasks has the decoded tasks with an optimistic run that no worker has taken. It is never full.
+	optimisticTasks chan *task
 
 	claimedBatchCount, claimedTaskCount atomic.Int64
 	workers                             sync.WaitGroup
@@ -58,14 +61,18 @@ const decodeBatchLength = 8
 
 // startScheduler starts a worker for each overlay. The caller must call stopWorkers.
 func (e environment) startScheduler(ctx context.Context, transactions *TransactionCache, encodings [][]byte, overlays []*state.Overlay) *scheduler {
-	s := &scheduler{environment: e, transactions: transactions, taskCount: len(encodings)}
+	s := &scheduler{environment: e, transactions: transactions, taskCount: len(encodings), optimisticTasks: make(chan *task, len(encodings))}
 	ctx, s.cancel = context.WithCancel(ctx)
 	for batch := range slices.Chunk(encodings, decodeBatchLength) {
 		s.batches = append(s.batches, sync.OnceValue(func() []task { return s.decodeTasks(ctx, batch) }))
 	}
 	for _, overlay := range overlays {
 		s.workers.Go(func() {
-			claimIndexes(ctx, &s.claimedBatchCount, len(s.batches), func(index int) { s.batches[index]() })
+			claimIndexes(ctx, &s.claimedBatchCount, len(s.batches), func(index int) {
+				s.batches[index]()
+				s.runDecodedTasks(ctx, overlay)
+			})
+			// Other goroutines may still be decoding.
 			claimIndexes(ctx, &s.claimedTaskCount, s.taskCount, func(index int) { s.runOptimistically(s.getTask(index), overlay) })
 		})
 	}
@@ -98,9 +105,21 @@ func (s *scheduler) decodeTasks(ctx context.Context, encodings [][]byte) []task 
 		if t.rejection == nil && t.message.GasLimit >= minOptimisticGas {
 			t.optimistic = &optimisticRun{done: make(chan struct{})}
 			t.optimistic.ctx, t.optimistic.cancel = context.WithCancel(ctx)
+			s.optimisticTasks <- t
 		}
 	}
 	return tasks
+}
+
+func (s *scheduler) runDecodedTasks(ctx context.Context, overlay *state.Overlay) {
+	for ctx.Err() == nil {
+		select {
+		case t := <-s.optimisticTasks:
+			s.runOptimistically(t, overlay)
+		default:
+			return
+		}
+	}
 }
 
 func (s *scheduler) runOptimistically(t *task, overlay *state.Overlay) {
