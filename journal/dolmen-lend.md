@@ -21,6 +21,8 @@ writes nothing unless a state changed. An audit emits one summary event, not one
 | 200 runs, and the summing loop in assembly (`sumSpendable`) | 3,384 | 161 |
 | And the storage copy in assembly (`getStoredOutputs`) | 3,255 | 129 |
 
+[Execution speed](execution-speed.md) has the later steps to 2,853, which include the 2,000 runs after all.
+
 The floor for this layout is 2,710: a cold SLOAD (2,100), the lookup (400) and a tenth of the header slot.
 
 A wrong guess: that the optimizer would drop the bounds checks from the plain loops. The first version failed the gas

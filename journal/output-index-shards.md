@@ -90,7 +90,7 @@ The radix sort of a block's records, hashing scripts beside the input lookups, a
 - Catching up writes 2.7 MB per block, a write amplification of 1.8, at 219 MB/s: the disk is the limit. The next gain would be a run
   record for a spend that does not repeat the script hash and value, which saves about a quarter of the runs.
 - In a batch, 26% of the time is page walks, 16% the filters and run pointers, and 22% searching and verifying records (variant D).
-  Huge pages for the directories are the next step toward 15 ms.
+  Huge pages for the heap came later, and did not reach 15 ms: see [execution-speed.md](execution-speed.md#huge-pages).
 - The gain costs disk (7.4 GB against 5.6, and 9.0 GB in a long catch-up) and 1.3 to 1.8 s at start, when the run index is rebuilt.
   It replaces a 4 GiB block cache by 260 to 420 MB more heap.
 

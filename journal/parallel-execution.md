@@ -70,3 +70,4 @@ modexp inputs, but those were wall times at a load average of 140; modexp in a b
 The limit caps the sum of gas *limits*. The load's short transactions declare about 283,000 each, so 15,000 a second at 4 blocks a second need 1.06 billion, and the mission at
 3 blocks a second needs about 0.65 billion. The default went from 1.5 to 1.2 billion. A block of `ecrecover` calls then still takes 26 s. A limit that bounds it to 1 s would be
 46 million, a quarter of what one mission block uses; only repricing Ethereum's precompiles could close that gap.
+A [later measurement](execution-speed.md#the-costliest-block) found costlier calls, and that repricing would not close it.
