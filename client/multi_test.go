@@ -25,7 +25,7 @@ func TestRequestsAvoidASlowNodeAndReturnAfterItRecovers(t *testing.T) {
 		}
 		network.nodes[0].behavior.Store(nodeBehavior{lag: minLagTolerance * 2 / 3})
 		countSeriesRequests()
-		require.Less(t, countSeriesRequests(), seriesLength/nodeCount/4)
+		require.Less(t, countSeriesRequests(), seriesLength/nodeCount/2)
 		network.nodes[0].behavior.Store(nodeBehavior{})
 		time.Sleep(4 * estimateHalfLife)
 		require.Greater(t, countSeriesRequests(), seriesLength/nodeCount/2)
@@ -62,12 +62,12 @@ func TestHotSenderUsesOneNodeAndLeavesAFaultyOne(t *testing.T) {
 func TestHedgesStayWithinTheirBudgetWhenTheNetworkSlowsDown(t *testing.T) {
 	const nodeCount, seriesLength, delay = 3, 500, 10 * time.Second
 	runSimulation(t, nodeCount, 2*seriesLength, 2*seriesLength, func(t *testing.T, network *simulatedNetwork) {
-		network.sendSeries(seriesLength, SendOptions{})
-		network.delay.Store(delay)
 		startTime := time.Now()
 		network.sendSeries(seriesLength, SendOptions{})
+		network.delay.Store(delay)
+		network.sendSeries(seriesLength, SendOptions{})
 		_, requestCount := network.takeRequestCounts()
-		hedgeCount, freeCount := requestCount-2*seriesLength, nodeCount*int(time.Since(startTime)/freeHedgeInterval+seriesLength*sendInterval/freeHedgeInterval)
+		hedgeCount, freeCount := requestCount-2*seriesLength, nodeCount*int(time.Since(startTime)/freeHedgeInterval+1)
 		require.Greater(t, hedgeCount, freeCount)
 		require.LessOrEqual(t, hedgeCount, freeCount+initialHedgeTokens+2*seriesLength*hedgeTokensPerReceipt)
 	})

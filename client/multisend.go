@@ -73,6 +73,9 @@ type send struct {
 	primaryCount   int
 	firstSentAt    time.Time
 	hedgeDelay     time.Duration
+	// resumeAt ends the one pause for which this send waits. Otherwise the refusal of a higher nonce that
+	// resumed first would start another.
+	resumeAt time.Time
 	// hedgeDue and pauseEnded are nil or fire once.
 	hedgeDue, pauseEnded <-chan time.Time
 	// rejectedBy is the node that returned an error that is not retryable.
@@ -166,10 +169,12 @@ func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack 
 	if s.isOutsideWindow = q.getRank(s) >= q.window; s.isOutsideWindow {
 		return nil, true
 	}
-	if pause := time.Until(q.resumeAt); pause > 0 {
+	s.resumeAt = cmp.Or(s.resumeAt, q.resumeAt)
+	if pause := time.Until(s.resumeAt); pause > 0 {
 		s.pauseEnded = time.After(pause)
 		return nil, q.window < maxSenderWindow
 	}
+	s.resumeAt = time.Time{}
 	s.primary = s.startAttempt(s.selectPrimaryNode())
 	s.hedgeDelay = cmp.Or(m.latencies.hedgeDelay, initialHedgeDelay)
 	s.hedgeDue = time.After(s.hedgeDelay)
