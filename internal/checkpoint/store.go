@@ -14,7 +14,10 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-const storeFormatVersion = 1
+const (
+	storeFormatVersion = 1
+	keyPrefix          = 'c'
+)
 
 // ErrStoreCorrupt accompanies errkind.ErrCorrupt from a Store. The node may discard the store,
 // because it fetches missing certificates from its peers.
@@ -44,7 +47,7 @@ func OpenStore(directory string, network *protocol.Network, options *pebble.Opti
 func (s Store) Close() error { return s.db.Close() }
 
 func encodeKey(height protocol.Height) []byte {
-	return binary.BigEndian.AppendUint64([]byte{'c'}, uint64(height))
+	return binary.BigEndian.AppendUint64([]byte{keyPrefix}, uint64(height))
 }
 
 // Put stores certified without syncing it.

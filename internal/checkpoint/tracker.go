@@ -20,6 +20,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/gaps"
+	"github.com/pinchain/pinchain/internal/kvstore"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/peerfetch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -51,6 +52,8 @@ type Config struct {
 	Signer    *quorum.Signer
 	Mesh      *p2p.Mesh
 	Directory string
+	// RetainedBlocks is how many certified blocks keep their certificate. 0 keeps all.
+	RetainedBlocks uint64
 	// Finalized is the last ordered payload.
 	Finalized *watch.Value[*protocol.SealedPayload]
 	// WatchExecuted returns the executed height, and a channel that is closed when it changes.
@@ -80,9 +83,10 @@ type Tracker struct {
 	// before a restart, and its peers may vote for lower ones again after theirs.
 	startHeight protocol.Height
 
-	// certifier and lateness belong to the goroutine of Run. A follower has no lateness.
+	// certifier, lateness and retention belong to the goroutine of Run. A follower has no lateness.
 	certifier *Certifier
 	lateness  *latenessDetector
+	retention kvstore.Retention
 
 	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
 	latestOwnVote              atomic.Pointer[[]byte]
@@ -102,6 +106,7 @@ func Open(config Config) (*Tracker, error) {
 	}
 	t := &Tracker{config: config, store: store, receivedVotes: make(chan receivedVote, voteQueueLength), stopped: make(chan struct{})}
 	t.startHeight = config.Finalized.Load().Height
+	t.retention = kvstore.Retention{Prefix: keyPrefix, HeightCount: config.RetainedBlocks}
 	t.signedHeights = make([]atomic.Uint64, config.Network.ValidatorSet.Size())
 	t.certifier = NewCertifier(config.Network.ValidatorSet, t.getBlockHash)
 	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
@@ -259,7 +264,7 @@ func (t *Tracker) publishCertificates() error {
 			return err
 		}
 		// A reader that sees the new height must find its certificate.
-		if err := t.store.Put(certified); err != nil {
+		if err := errors.Join(t.store.Put(certified), t.retention.DeleteExpired(t.store.db, uint64(certified.Height))); err != nil {
 			return err
 		}
 		t.certified.Store(certified)

@@ -70,7 +70,7 @@ func startValidatorsAt(t *testing.T, finalizedHeight protocol.Height) (*protocol
 		v := &validator{runResult: make(chan error, 1)}
 		var err error
 		v.Tracker, err = Open(Config{
-			Network: fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index],
+			Network: fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: 128,
 			Finalized: &finalized, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
 			Now: func() time.Time { return blockTime.Add(v.elapsed.Load()) },
 		})
@@ -216,4 +216,18 @@ func TestFalseHeightStopsCountingOnceItsSignerVotesHonestly(t *testing.T) {
 	addVote(1, 7)
 	addVote(2, 1<<60)
 	require.Equal(t, protocol.Height(7), certifier.getNetworkHeight())
+}
+
+func TestCertificatesBelowTheRetainedBlocksAreDeleted(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	cluster.Start()
+	for _, height := range []protocol.Height{1, 400} {
+		for _, v := range validators {
+			v.executed.Store(height)
+		}
+		waitForHeight(t, validators[0].Certified(), height)
+	}
+	lowest, err := validators[0].store.FindAtOrAbove(1)
+	require.NoError(t, err)
+	require.Greater(t, lowest.Height, protocol.Height(1))
 }

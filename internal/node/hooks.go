@@ -50,7 +50,7 @@ type Parts struct {
 func NewEngine(parts Parts) (consensus.Engine, error) {
 	config := simplex.Config{
 		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh, BlockInterval: parts.Config.Consensus.BlockInterval.Duration,
-		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"),
+		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
 		Application: parts.Application, Logger: parts.Logger.With("component", "consensus"),
 	}
 	if parts.Config.isFollower() {

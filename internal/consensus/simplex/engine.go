@@ -15,7 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
-// Config describes one validator's engine. All fields are required.
+// Config describes one validator's engine. All fields but RetainedBlocks are required.
 type Config struct {
 	Network *protocol.Network
 	Signer  *quorum.Signer
@@ -25,8 +25,10 @@ type Config struct {
 	Directory string
 	// BlockInterval is the target time between proposals. All validators use the same value.
 	BlockInterval time.Duration
-	Application   consensus.Application
-	Logger        *slog.Logger
+	// RetainedBlocks is how many delivered blocks keep their header and finalization. 0 keeps all.
+	RetainedBlocks uint64
+	Application    consensus.Application
+	Logger         *slog.Logger
 }
 
 // Engine runs a Machine on a real clock, network and disk. Run may be called once.
@@ -49,6 +51,7 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	store.archiveRetention.HeightCount = config.RetainedBlocks
 	order := ComputeLeaderOrder(config.Network)
 	e := &Engine{config: config, store: store, transport: newTransport(config), leaderOrder: order}
 	e.nextLeaders.Store(slices.Concat(order[1:], order[:1]))

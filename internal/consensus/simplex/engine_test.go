@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	testTimeout   = 2 * time.Minute
-	testDirectory = "consensus"
+	testTimeout        = 2 * time.Minute
+	testDirectory      = "consensus"
+	testRetainedBlocks = 512
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)
@@ -106,6 +107,7 @@ func (c *testCluster) openEngine(index int) *Engine {
 	engine, err := Open(Config{
 		Network: c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
 		Directory: testDirectory, BlockInterval: 10 * time.Millisecond, Application: c.validators[index].chain, Logger: discardLogger,
+		RetainedBlocks: testRetainedBlocks,
 	})
 	require.NoError(c.t, err)
 	return engine

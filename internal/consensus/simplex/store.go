@@ -32,11 +32,12 @@ const (
 	memTableBytes = 64 << 20
 )
 
-// store holds the write-ahead log, the archive and the evidence. Only writeLog is not safe for
-// concurrent use with itself.
+// store holds the write-ahead log, the archive and the evidence. Only writeLog and writeArchive
+// are not safe for concurrent use with themselves.
 type store struct {
-	db          *pebble.DB
-	prunedBelow View
+	db               *pebble.DB
+	prunedBelow      View
+	archiveRetention kvstore.Retention
 }
 
 func openStore(filesystem vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) (*store, error) {
@@ -45,7 +46,7 @@ func openStore(filesystem vfs.FS, directory string, network *protocol.Network, l
 	if err != nil {
 		return nil, errkind.MarkIrreplaceable(err)
 	}
-	return &store{db: db}, nil
+	return &store{db: db, archiveRetention: kvstore.Retention{Prefix: archivePrefix}}, nil
 }
 
 func encodeKey[T ~uint64](prefix byte, number T) []byte {
@@ -91,6 +92,10 @@ func (s *store) writeArchive(segment *Segment) error {
 		if err := batch.Set(encodeKey(archivePrefix, entry.Header.Height()), protocol.MustEncodeRLP(&entry), nil); err != nil {
 			return err
 		}
+	}
+	// The last header may belong to a payload that the application does not hold yet.
+	if err := s.archiveRetention.DeleteExpired(batch, uint64(segment.FirstHeight())); err != nil {
+		return err
 	}
 	return batch.Commit(pebble.Sync)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/crashtest"
+	"github.com/pinchain/pinchain/internal/errkind"
 )
 
 // Step k logs the block of view k with a vote, prunes the log below view k and archives the block.
@@ -60,4 +61,19 @@ func TestStoreDiskFaults(t *testing.T) {
 			return nil
 		},
 	})
+}
+
+func TestArchiveServesOnlyTheRetainedBlocks(t *testing.T) {
+	const blockCount = 1000
+	chain, cluster := newHarness(t, 4).buildSegment(blockCount), newTestCluster(t, 1)
+	cluster.validators[0].chain.delivered.Store(chain.Payloads)
+	engine := cluster.openEngine(0)
+	defer engine.Close()
+	require.NoError(t, engine.store.writeArchive(chain))
+	require.NoError(t, engine.store.writeArchive(&Segment{Headers: chain.Headers[blockCount-1:], Finalization: chain.Finalization}))
+
+	_, err := engine.getArchive().ReadSegment(&SegmentRequest{FirstHeight: blockCount - testRetainedBlocks - 1, BlockCount: 1})
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
+	_, err = engine.getArchive().ReadSegment(&SegmentRequest{FirstHeight: blockCount - testRetainedBlocks, BlockCount: 1})
+	require.NoError(t, err)
 }
