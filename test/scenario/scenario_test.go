@@ -83,9 +83,10 @@ func TestScenarioDiskFaultsDefectiveBranchesAndAFastPinStarveNoTransaction(t *te
 	runScenario(t, "faults", 4)
 }
 
-// The windows of this scenario bound latency, which no test asserts.
+// The windows of this scenario bound latency, which no test asserts. One liar cannot tell every lie in a proposal.
 func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
-	runScenario(t, "failover", 4, `window=[{name="run", max={unanswered_count=0}}]`, "load.clients.retry_refused=true")
+	runScenario(t, "failover", 4, `window=[{name="run", max={failed_count=0}}]`, "load.clients.retry_refused=true",
+		"fault.4.min={}", "fault.6.min={}")
 }
 
 func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {

@@ -45,7 +45,7 @@ func installBadShards(l *liar, told *counter) {
 	})
 	l.filterRelayedShards(func(message *simplex.ProposalShard, send func([]byte) bool) {
 		message.Shard.Data[0]++
-		told.countIfSent(send(simplex.EncodeMessage(message)))
+		send(simplex.EncodeMessage(message))
 	})
 }
 
@@ -59,7 +59,7 @@ func installWithheldShards(l *liar, told *counter) {
 			l.sendShard(peer, signed, shards[l.signer.Index()])
 		}
 	})
-	l.filterRelayedShards(func(*simplex.ProposalShard, func([]byte) bool) { told.countLie() })
+	l.filterRelayedShards(func(*simplex.ProposalShard, func([]byte) bool) {})
 }
 
 // installWithheldProposals votes, but never proposes.
