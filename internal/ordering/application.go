@@ -82,7 +82,7 @@ func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding 
 	if err != nil {
 		return err
 	}
-	if err := checkHeader(parent, sealed.PayloadHeader, a.getTimestamp()); err != nil {
+	if err := CheckHeader(parent, sealed.PayloadHeader, a.getTimestamp()); err != nil {
 		return err
 	}
 	if err := checkLimits(a.Network.Limits, &sealed.Payload); err != nil {

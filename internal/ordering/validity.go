@@ -9,8 +9,8 @@ import (
 // maxClockSkewMilliseconds is how far a payload's timestamp may be ahead of a voter's clock.
 const maxClockSkewMilliseconds = 5000
 
-// checkHeader checks every header field except the pin.
-func checkHeader(parent *protocol.SealedPayload, header protocol.PayloadHeader, now protocol.Timestamp) error {
+// CheckHeader checks every header field except the pin.
+func CheckHeader(parent *protocol.SealedPayload, header protocol.PayloadHeader, now protocol.Timestamp) error {
 	expected := parent.NewChild(header.Timestamp).PayloadHeader
 	expected.Pin = header.Pin
 	if header != expected {

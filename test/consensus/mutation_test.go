@@ -59,7 +59,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			`without a nullification`,
 		},
 		"voting at once after a start": {
-			mutation{"consensus/simplex/machine.go", "recovery{isActive: true, firstSafeView: unknownView}", "recovery{}"},
+			mutation{"consensus/simplex/machine.go", "newRecovery()", "recovery{}"},
 			`signed conflicting votes`,
 		},
 	} {

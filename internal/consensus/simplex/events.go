@@ -94,7 +94,7 @@ type ReportEvidence struct{ Evidence Evidence }
 // ReportLeaders publishes the distinct validators that are expected to propose next, soonest first.
 type ReportLeaders struct{ Leaders []quorum.ValidatorIndex }
 
-// ReportRecovery announces that this validator votes from View on.
+// ReportRecovery announces that this validator casts every kind of vote from View on.
 type ReportRecovery struct {
 	View View
 	// IsStalled is set if the network could not advance without this validator, which therefore

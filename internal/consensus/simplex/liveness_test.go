@@ -255,6 +255,38 @@ func TestBansEndOncePerTimeoutDuringAStall(t *testing.T) {
 	}
 }
 
+func TestStallPollStartsOnlyIfBlocksLackVotes(t *testing.T) {
+	for name, test := range map[string]struct {
+		voterCount    int
+		isNotarized   bool
+		expectedCount int
+	}{
+		"failed leaders":            {voterCount: 1},
+		"too few notarize votes":    {voterCount: 2, expectedCount: 2},
+		"too few votes to finalize": {isNotarized: true, expectedCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 4)
+			h.restartMachine()
+			h.answerPoll(RecoveryReply{})
+			_, ref := newBlock(1, genesisRef, "a")
+			h.receiveVotes(Ballot{Notarize, ref}, h.peers[:test.voterCount]...)
+			if test.isNotarized {
+				h.receiveCertificate(Ballot{Notarize, ref})
+			}
+			timeoutCount := 0 // The number of timeouts before the poll, or 0 without one.
+			for view := View(1); view <= 5 && timeoutCount == 0; view++ {
+				h.advanceClock(initialTimeout)
+				h.nullifyViews(view, view)
+				if h.machine.recovery.poll != nil {
+					timeoutCount = int(view)
+				}
+			}
+			require.Equal(t, test.expectedCount, timeoutCount)
+		})
+	}
+}
+
 func TestRelayedShardCarriesOnlyAVerifiedSignature(t *testing.T) {
 	h := newHarness(t, 7)
 	commitment, shards := h.decoder.codec.EncodePayload([]byte("a"))

@@ -87,7 +87,7 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 		peers:    make([]peerState, set.Size()),
 		leaders:  newLeaderTracker(config.Network, config.Signer.Index()),
 		timing:   newTiming(set.Size(), config.BlockInterval),
-		recovery: recovery{isActive: true, firstSafeView: unknownView},
+		recovery: newRecovery(),
 		delivery: deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
 		syncer:   NewSyncer(set, set.Size(), random),
 	}
@@ -197,7 +197,7 @@ func (m *Machine) advanceView() {
 	if view == m.view {
 		return
 	}
-	if m.view > m.recovery.resumedView && !m.recovery.isActive {
+	if m.view > m.recovery.resumedView {
 		m.assessLeader()
 	}
 	m.view, m.enteredAt, m.timeoutAt = view, m.now, m.now+m.timing.getViewTimeout()

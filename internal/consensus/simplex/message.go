@@ -46,7 +46,7 @@ type RecoveryRequest struct {
 // RecoveryReply holds the sender's latest certificates and the votes that it has from the requester.
 type RecoveryReply struct {
 	Nonce uint64
-	// IsRecovering is set if the sender does not vote yet either.
+	// IsRecovering is set if the sender does not vote to finalize yet either.
 	IsRecovering bool
 	Certificates []*Certificate
 	Votes        []*Vote

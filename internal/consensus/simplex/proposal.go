@@ -22,7 +22,7 @@ const (
 // nullification for every view since m.notarized.
 func (m *Machine) requestPayload() {
 	r, parent := m.getRound(m.view), m.notarized.BlockRef
-	if m.leaders.getLeader(m.view) != m.self || r.hasRequestedPayload || r.ownVotes[Notarize] != nil || !m.canVoteIn(m.view) {
+	if m.leaders.getLeader(m.view) != m.self || r.hasRequestedPayload || r.ownVotes[Notarize] != nil || !m.canVote(Notarize, m.view) {
 		return
 	}
 	parentPayload, hasParent := m.findParentPayload(parent)

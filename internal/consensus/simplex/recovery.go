@@ -9,19 +9,24 @@ import (
 
 const (
 	unknownView = View(math.MaxUint64)
-	// stallTimeoutCount is how many view timeouts without a new certificate suggest a stall.
+	// stallTimeoutCount is how many view timeouts without progress suggest a stall.
 	stallTimeoutCount = 2
 )
 
-// recovery keeps a validator from voting after a start, because its disk may be old or empty.
+// recovery restricts a validator's votes after a start, because its disk may be old or empty.
 // A first poll of a quorum bounds the views in which a lost vote can exist. The validator waits
 // until the network has passed them, unless a further poll shows that it does not advance.
 type recovery struct {
 	isActive bool
-	// firstSafeView is the lowest view in which to vote. It is unknownView until the first poll ends.
+	// firstSafeView is the lowest view for a vote of any kind. It is unknownView until the first poll ends.
 	firstSafeView View
-	// resumedView is the view in which recovery ended.
+	// Once a view from barrierView on is finalized, every lost vote above it is a nullify vote, with
+	// which only a finalize vote conflicts. It is unknownView until the first poll ends.
+	barrierView View
+	// resumedView is the first view in which this validator could vote, or unknownView.
 	resumedView View
+	// supportedView is the highest view with f+1 notarize votes for one block.
+	supportedView View
 	// poll is nil between polls. pollAt is when to start the next, or to repeat the requests.
 	poll   *poll
 	pollAt time.Duration
@@ -34,8 +39,22 @@ type poll struct {
 	recoveringCount int
 }
 
+func newRecovery() recovery {
+	return recovery{isActive: true, firstSafeView: unknownView, barrierView: unknownView, resumedView: unknownView}
+}
+
+// canVote reports whether this validator knows every vote of its own that conflicts with a vote of kind in view.
+func (m *Machine) canVote(kind VoteKind, view View) bool {
+	r := &m.recovery
+	return view > m.finalized.View &&
+		((!r.isActive && view >= r.firstSafeView) || (kind != Finalize && m.finalized.View >= r.barrierView))
+}
+
 func (m *Machine) advanceRecovery() {
 	r := &m.recovery
+	if m.canVote(Notarize, m.view) {
+		r.resumedView = min(r.resumedView, m.view)
+	}
 	switch {
 	case !r.isActive:
 	case m.view >= r.firstSafeView:
@@ -66,8 +85,23 @@ func (m *Machine) finishPoll() {
 	// honest signer of that certificate has replied. It signed either in its current view, which
 	// is at most highestCertifiedView+1, or at most one horizon above its finalized view.
 	r.firstSafeView = m.highestCertifiedView + m.leaders.skipHorizon + 2
+	// By the same argument no view above highestCertifiedView+1 was notarized. So this validator
+	// entered a view above barrierView only through nullifications, which a finalization rules out.
+	r.barrierView = m.highestCertifiedView + 2
 	m.postponeStallPoll()
 	m.scheduleRules()
+}
+
+// recordProgress postpones the stall poll for a finalization. A nullification counts only while no
+// block with an honest vote awaits finalization: validators that never vote for a block can still
+// complete the quorum that nullifies its view. A notarization leaves one timeout for the finalization.
+func (m *Machine) recordProgress(certificate *Certificate) {
+	switch r := &m.recovery; {
+	case certificate.Kind == Notarize:
+		r.pollAt = min(r.pollAt, m.now+m.timing.getViewTimeout())
+	case certificate.Kind == Finalize || max(m.notarized.View, r.supportedView) <= m.finalized.View:
+		m.postponeStallPoll()
+	}
 }
 
 // postponeStallPoll cancels any poll but the first, because the network has advanced.
@@ -78,7 +112,8 @@ func (m *Machine) postponeStallPoll() {
 }
 
 func (m *Machine) finishRecovery(isStalled bool) {
-	m.recovery.isActive, m.recovery.poll, m.recovery.resumedView = false, nil, m.view
+	r := &m.recovery
+	r.isActive, r.poll, r.resumedView = false, nil, min(r.resumedView, m.view)
 	m.emit(ReportRecovery{View: m.view, IsStalled: isStalled})
 }
 

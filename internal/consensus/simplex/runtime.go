@@ -114,7 +114,7 @@ func (r *runtime) performEffect(effect Effect) {
 	case ReportLeaders:
 		r.nextLeaders.Store(effect.Leaders)
 	case ReportRecovery:
-		r.config.Logger.Info("voting started", "view", effect.View, "network_stalled", effect.IsStalled)
+		r.config.Logger.Info("consensus recovery finished", "view", effect.View, "network_stalled", effect.IsStalled)
 	}
 }
 

@@ -168,6 +168,30 @@ func TestRecoverySkipsEveryViewThatCouldHoldALostVote(t *testing.T) {
 	require.NotEmpty(t, h.listSentBallots(lastUnsafeView+1))
 }
 
+func TestRecoveryWithholdsOnlyFinalizeVotesAfterANewFinalization(t *testing.T) {
+	h := newHarness(t, 7)
+	h.restartMachine()
+	h.answerPoll(RecoveryReply{})
+	var parent BlockRef
+	for view := View(1); view <= h.machine.leaders.skipHorizon+2; view++ {
+		if h.machine.leaders.getLeader(view) == h.self {
+			parent = listSent[*Proposal](h)[0].Header.ComputeRef()
+		} else {
+			parent = h.receiveProposal(view, parent, "a")
+		}
+		h.receiveCertificate(Ballot{Notarize, parent})
+		h.receiveCertificate(Ballot{Finalize, parent})
+		var expected []Ballot
+		if view > 2 {
+			expected = append(expected, Ballot{Notarize, parent})
+		}
+		if view > h.machine.leaders.skipHorizon+1 {
+			expected = append(expected, Ballot{Finalize, parent})
+		}
+		require.Equal(t, expected, h.listSentBallots(view), "view %d", view)
+	}
+}
+
 func TestRecoveryInAStalledNetworkKeepsAdoptedVotes(t *testing.T) {
 	h := newHarness(t, 4)
 	_, lost := newBlock(1, genesisRef, "lost")

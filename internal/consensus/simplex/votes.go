@@ -49,9 +49,12 @@ func (m *Machine) addVote(signer quorum.ValidatorIndex, vote *Vote) {
 	} else if votes, isCertified := tally.Certify(m.set.Quorum()); isCertified {
 		m.addCertificate(&Certificate{Ballot: vote.Ballot, Votes: votes})
 	}
+	if vote.Kind != Notarize || tally.VoteCount() < m.set.WeakQuorum() {
+		return
+	}
+	m.recovery.supportedView = max(m.recovery.supportedView, vote.View)
 	// One of f+1 signers is honest, and so has seen a second proposal of the leader.
-	if vote.Kind == Notarize && tally.VoteCount() >= m.set.WeakQuorum() && !r.isLeaderFaulty &&
-		len(r.candidates) > 0 && r.candidates[0].ref != vote.BlockRef {
+	if !r.isLeaderFaulty && len(r.candidates) > 0 && r.candidates[0].ref != vote.BlockRef {
 		r.isLeaderFaulty = true
 		m.scheduleRules()
 	}
@@ -94,7 +97,7 @@ func (m *Machine) receiveCertificates(from quorum.ValidatorIndex, certificates [
 func (m *Machine) addCertificate(certificate *Certificate) {
 	r := m.applyCertificate(certificate)
 	m.log.appendCertificate(certificate)
-	m.postponeStallPoll()
+	m.recordProgress(certificate)
 	if certificate.Kind == Notarize {
 		m.voteInRound(r)
 	}
@@ -139,15 +142,10 @@ func (m *Machine) voteInRound(r *round) {
 	}
 }
 
-// canVoteIn reports whether this validator knows every vote that it has cast in view.
-func (m *Machine) canVoteIn(view View) bool {
-	return !m.recovery.isActive && view >= m.recovery.firstSafeView && view > m.finalized.View
-}
-
 // castVote is the only function that signs. It returns nil if ballot is signed already or must not
 // be. The vote is sent once it is durable.
 func (m *Machine) castVote(ballot Ballot) *Vote {
-	if !m.canVoteIn(ballot.View) {
+	if !m.canVote(ballot.Kind, ballot.View) {
 		return nil
 	}
 	for _, own := range m.getRound(ballot.View).ownVotes {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/ordering"
 	"github.com/pinchain/pinchain/internal/pin"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -51,9 +52,13 @@ func (p *process) startApplication() {
 	}
 }
 
+func (p *process) getTimestamp() protocol.Timestamp {
+	return protocol.Timestamp(genesisTimestamp + (p.now + p.host.clockOffset).Milliseconds())
+}
+
 func (p *process) buildPayload(parentEncoding []byte) []byte {
 	parent := p.payloads.findPayload(parentEncoding)
-	payload := parent.NewChild(max(genesisTimestamp+protocol.Timestamp(p.now.Milliseconds()), parent.Timestamp+1))
+	payload := parent.NewChild(max(p.getTimestamp(), parent.Timestamp+1))
 	payload.Pin, payload.PinProof = p.attester.SelectPin(parent.PayloadHeader, p.external.getTip(p.host.branch))
 	byteCount := min(uint64(payload.Timestamp-parent.Timestamp)*uint64(p.config.TransactionBytesPerSecond)/1000, p.network.Limits.TransactionBytes)
 	payload.Transactions = [][]byte{binary.BigEndian.AppendUint64(make([]byte, byteCount/payloadScale), p.random.Uint64())}
@@ -66,8 +71,11 @@ func (p *process) buildPayload(parentEncoding []byte) []byte {
 
 func (p *process) verifyPayload(parentEncoding, encoding []byte) error {
 	parent, payload := p.payloads.findPayload(parentEncoding), p.payloads.findPayload(encoding)
-	if payload == nil || payload.ParentHash != parent.Hash {
+	if payload == nil {
 		return errkind.ErrInvalid
+	}
+	if err := ordering.CheckHeader(parent, payload.PayloadHeader, p.getTimestamp()); err != nil {
+		return err
 	}
 	if !p.host.isHealed && p.random.IntN(100) < p.links.lossPercent {
 		return errkind.ErrUnavailable

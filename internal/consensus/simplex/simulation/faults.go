@@ -105,6 +105,7 @@ func (s *Simulation) injectFault(diskLosers []*host) {
 		func() { s.links.extraJitter = s.drawDuration(limit / 4) },
 		applyToGroup(func(h *host) { s.restartHost(h, s.drawDuration(limit)) }),
 		applyToGroup(func(h *host) { h.pausedUntil = max(h.pausedUntil, s.now+s.drawDuration(limit/2)) }),
+		applyToGroup(func(h *host) { h.clockOffset = drawElement(s.random, -time.Minute, time.Minute) }),
 		applyToGroup(func(h *host) { h.extraSyncTime, h.backup = limit/10, h.disk.clone() }),
 		applyToGroup(func(h *host) {
 			if slices.Contains(diskLosers, h) {
@@ -118,7 +119,7 @@ func (s *Simulation) injectFault(diskLosers []*host) {
 func (s *Simulation) removeFaults() {
 	s.links = linkFaults{}
 	for _, h := range s.hosts {
-		h.extraSyncTime = 0
+		h.extraSyncTime, h.clockOffset = 0, 0
 	}
 }
 
@@ -171,7 +172,7 @@ func (s *Simulation) requireProgress(hosts []*host) error {
 	}
 	for _, h := range hosts {
 		s.writeTrace("validator %d is healed", h.index)
-		h.isHealed, h.extraSyncTime = true, 0
+		h.isHealed, h.extraSyncTime, h.clockOffset = true, 0, 0
 		s.startHost(h)
 	}
 	start := s.network.GenesisPayload()

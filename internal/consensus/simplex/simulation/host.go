@@ -27,6 +27,8 @@ type host struct {
 	isVoteLossExposed bool
 
 	extraSyncTime, pausedUntil, uplinkIdleAt time.Duration
+	// clockOffset affects the timestamps of payloads, and no timer.
+	clockOffset time.Duration
 }
 
 // mayEquivocate reports whether conflicting votes of h are within the protocol's assumptions.
@@ -40,7 +42,7 @@ type process struct {
 	application
 	nextLeaders []quorum.ValidatorIndex
 	undelivered []*simplex.Segment
-	// recovery is nil until the validator votes.
+	// recovery is nil until the validator casts every kind of vote.
 	recovery *simplex.ReportRecovery
 	// tickAt is the time of the earliest queued tick, if it is in the future.
 	tickAt, deliveryIdleAt time.Duration

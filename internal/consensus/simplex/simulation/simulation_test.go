@@ -3,11 +3,14 @@ package simulation
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
@@ -88,6 +91,29 @@ func TestLostDiskCausesNoConflictingVoteWhileOthersRun(t *testing.T) {
 		require.NotNil(t, h.process.recovery)
 		require.False(t, h.mayEquivocate(), "the checker must have applied to all votes")
 	}
+}
+
+// The validators whose clocks are behind vote to nullify, and not to notarize. They lead last.
+func TestNullificationsDoNotHideThatARestartedValidatorIsNeeded(t *testing.T) {
+	s := startUniform(t, 1, 31)
+	leaders := s.ListLeaders()
+	for _, index := range leaders[s.network.ValidatorSet.Quorum():] {
+		s.hosts[index].clockOffset = -time.Hour
+	}
+	s.restartHost(s.hosts[leaders[15]], 0)
+	require.Less(t, measureWindow(t, s, 3*time.Second).MaxBlockGap, 2*time.Second)
+}
+
+func TestRestartedValidatorLeadsLongBeforeItsRecoveryEnds(t *testing.T) {
+	s := startUniform(t, 1, 31)
+	restarted := s.hosts[s.ListLeaders()[12]]
+	s.replaceDisk(restarted, newDisk(), 0)
+	require.NoError(t, s.RunFor(15*testBlockInterval))
+	require.Nil(t, restarted.process.recovery)
+	order := simplex.ComputeLeaderOrder(s.network)
+	require.True(t, slices.ContainsFunc(slices.Collect(maps.Values(restarted.disk.archive)), func(entry simplex.ArchiveEntry) bool {
+		return entry.Header.View > 15 && order[int(entry.Header.View)%len(order)] == restarted.index
+	}))
 }
 
 func TestValidatorVotesBeforeItHasCaughtUp(t *testing.T) {
