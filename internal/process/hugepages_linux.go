@@ -2,6 +2,8 @@ package process
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,7 +23,11 @@ func AdviseHugeHeap() {
 	if unix.Sysinfo(&system) != nil {
 		return
 	}
-	heap := make([]byte, min(maxHugeHeapBytes, system.Totalram*uint64(system.Unit)/hugeHeapMemoryDivisor))
+	// Unlike make, a Builder does not zero the range, which would touch all of it if any page was used before.
+	var builder strings.Builder
+	builder.Grow(int(min(maxHugeHeapBytes, system.Totalram*uint64(system.Unit)/hugeHeapMemoryDivisor)))
+	builder.WriteByte(0)
+	heap := unsafe.Slice(unsafe.StringData(builder.String()), builder.Cap())
 	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // A kernel without huge pages refuses, which costs only time.
 	debug.FreeOSMemory()
 }
