@@ -57,6 +57,8 @@ func (a *authenticator) newTLSConfig(protocolNames []string, isExpected func(quo
 		InsecureSkipVerify:          true, // VerifyConnection pins the key; there is no certificate authority.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
+		// Links carry only public data, so a post-quantum key exchange would add cost and protect nothing.
+		CurvePreferences: []tls.CurveID{tls.X25519},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			index, _, err := a.identifyPeer(state)
 			if err == nil && !isExpected(index) {
