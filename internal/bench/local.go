@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/bench/record"
@@ -105,6 +106,10 @@ func (h *host) addLocalValidators(cores corePartition) (err error) {
 			return err
 		}
 		validator.Cores = cores.all[index*h.CoresPerValidator:][:h.CoresPerValidator]
+		// Each idle processor spins, and each has collector and pool workers.
+		if h.scenario.ValidatorCount > runtime.NumCPU() {
+			validator.Spec.Environment = append(validator.Spec.Environment, "GOMAXPROCS=2")
+		}
 	}
 	return nil
 }
