@@ -33,8 +33,10 @@ const (
 	maxMessageBytes = 512
 	// voteQueueLength bounds the received votes that wait for Run. A full queue blocks the link.
 	voteQueueLength = 4096
-	// maxCertificateAge is the time without a new certificate after which a node is cut off.
-	maxCertificateAge = 5 * time.Second
+	// A node is cut off after maxCertificateAge without a new certificate, or after
+	// maxCertificateAgeIntervals block intervals if that is longer. Three failed leaders in a row take less.
+	maxCertificateAge          = 5 * time.Second
+	maxCertificateAgeIntervals = 8
 	// maxBlockAge catches a node that receives old votes late. It compares clocks of different
 	// machines, so it is far above the tolerated skew.
 	maxBlockAge = time.Minute
@@ -54,6 +56,7 @@ type Config struct {
 	Directory string
 	// RetainedBlocks is how many certified blocks keep their certificate. 0 keeps all.
 	RetainedBlocks uint64
+	BlockInterval  time.Duration
 	// Finalized is the last ordered payload.
 	Finalized *watch.Value[*protocol.SealedPayload]
 	// WatchExecuted returns the executed height, and a channel that is closed when it changes.
@@ -271,7 +274,7 @@ func (t *Tracker) publishCertificates() error {
 		isRecent := certified.Height > t.startHeight && certified.Height >= t.getLowestCurrentHeight()
 		isCaughtUp := t.isCurrent() || t.isWithinLag(caughtUpLagBlocks)
 		if isRecent && isCaughtUp && t.config.Now().Sub(time.Unix(int64(header.Time), 0)) < maxBlockAge {
-			t.currentUntil.Store(new(t.config.Now().Add(maxCertificateAge)))
+			t.currentUntil.Store(new(t.config.Now().Add(max(maxCertificateAge, maxCertificateAgeIntervals*t.config.BlockInterval))))
 		}
 	}
 	if certified := t.certifier.quorumCertified; certified.Height > t.quorumCertified.Load().Height {

@@ -119,6 +119,20 @@ func TestNodeWithoutFreshCertificatesIsNotCurrent(t *testing.T) {
 	require.ErrorIs(t, validators[0].CheckCurrent(), errkind.ErrUnavailable, "new certificate for an old block")
 }
 
+func TestLongBlockIntervalKeepsANodeCurrentBetweenBlocks(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	validators[0].config.BlockInterval = maxCertificateAge
+	cluster.Start()
+	for _, v := range validators {
+		v.executed.Store(1)
+	}
+	waitForHeight(t, validators[0].QuorumCertified(), 1)
+	validators[0].elapsed.Store(2 * maxCertificateAge)
+	require.NoError(t, validators[0].CheckCurrent())
+	validators[0].elapsed.Store(maxCertificateAgeIntervals * maxCertificateAge)
+	require.ErrorIs(t, validators[0].CheckCurrent(), errkind.ErrUnavailable)
+}
+
 func TestRestartedNodeIsNotCurrentUntilANewBlockIsCertified(t *testing.T) {
 	const finalizedHeight = 5
 	_, cluster, validators := startValidatorsAt(t, finalizedHeight)

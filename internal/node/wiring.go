@@ -128,6 +128,7 @@ func (v *validator) openStores() (err error) {
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Directory: v.config.GetCheckpointDirectory(),
 		Finalized: v.payloads.Last(), WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
+		BlockInterval: v.config.Consensus.BlockInterval.Duration,
 	})
 	if err != nil {
 		return err
