@@ -40,6 +40,9 @@ const (
 	saturationPercent = 150
 	// saturatedCongestionDelay replaces congestionDelay and congestionBlockCount in a saturated network.
 	saturatedCongestionDelay = 4 * time.Second
+	// A gap of outageDuration between blocks explains any wait. So until congestionDelay after its end,
+	// only minStallBacklog applies.
+	outageDuration = 4 * time.Second
 	// limitUpdateInterval is the longest time between updates while submissions arrive.
 	limitUpdateInterval = 100 * time.Millisecond
 	// congestionHoldTime keeps the limit in force after the last refusal. Without it, each end of
@@ -74,6 +77,7 @@ type congestionControl struct {
 	executions                  []executionSample
 	updatedAt, limitedUntil     time.Time
 	saturatedSince, saturatedAt time.Time
+	finalizedAt, outageEndedAt  time.Time
 	minLimit, limit             int
 	backlog                     backlog
 
@@ -104,12 +108,24 @@ func (c *congestionControl) recordSaturation(now time.Time) {
 	c.saturatedAt = now
 }
 
+func (c *congestionControl) recordFinalization(now time.Time) {
+	if c.isInOutage(now) {
+		c.outageEndedAt = now
+	}
+	c.finalizedAt = now
+}
+
+func (c *congestionControl) isInOutage(now time.Time) bool {
+	return now.Sub(c.finalizedAt) >= outageDuration
+}
+
 func (c *congestionControl) isCongested(now time.Time) bool {
 	backlog := c.backlog
 	isSaturated := now.Sub(c.saturatedAt) < saturationBreak && c.saturatedAt.Sub(c.saturatedSince) >= saturationDelay
 	switch {
 	case backlog.maxDelay < stallDelay:
 		return false
+	case c.isInOutage(now) || now.Sub(c.outageEndedAt) < congestionDelay:
 	case backlog.maxDelay >= congestionDelay && backlog.maxBlockCount >= congestionBlockCount,
 		backlog.maxDelay >= saturatedCongestionDelay && isSaturated:
 		return backlog.totalCount > c.limit

@@ -100,6 +100,18 @@ func TestGapBetweenBlocksIsNotCongestion(t *testing.T) {
 	require.False(t, node.pool.congestion.isLimited.Load())
 }
 
+func TestEmptyBlocksAfterAnOutageAreNotCongestionAtOnce(t *testing.T) {
+	node := newTestNode(t)
+	node.submitNonces(0, 0, 2*backlogLimit)
+	node.advanceTime(congestionDelay)
+	for elapsed := time.Duration(0); elapsed < congestionDelay; elapsed += blockInterval {
+		require.False(t, node.pool.congestion.isLimited.Load())
+		node.commitPayload(node.NewPayload(node.GetHeadPayload(), nil).Seal())
+		node.advanceTime(blockInterval)
+	}
+	require.True(t, node.pool.congestion.isLimited.Load())
+}
+
 func TestHotSenderBehindCensoringLeadersIsNotCongestion(t *testing.T) {
 	const countPerBlock = 64
 	node := newTestNode(t)

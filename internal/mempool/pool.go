@@ -110,7 +110,7 @@ func New(config Config) *Pool {
 		hasUnsent:      make(chan struct{}, 1),
 		hasNewPayload:  make(chan struct{}, 1),
 		table:          newTable(max(config.Network.ValidatorSet.Size(), int(config.Self)+1), config.Self),
-		congestion:     congestionControl{minLimit: max(minNetworkBacklogLimit/config.Network.ValidatorSet.Size(), minBacklogLimit)},
+		congestion:     congestionControl{minLimit: max(minNetworkBacklogLimit/config.Network.ValidatorSet.Size(), minBacklogLimit), finalizedAt: config.Now()},
 		payloads:       newPayloadTracker(config.Network.Limits.Gas),
 	}
 	pool.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
@@ -170,6 +170,7 @@ func (p *Pool) FinalizePayload(payload *protocol.SealedPayload) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.payloads.addFinalized(payload)
+	p.congestion.recordFinalization(p.getTime())
 	signalEvent(p.hasNewPayload)
 }
 
