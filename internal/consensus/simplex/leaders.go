@@ -89,7 +89,12 @@ func (t *leaderTracker) recordVote(signer quorum.ValidatorIndex, now time.Durati
 	record.lastVoteAt, record.isSilent = now, false
 }
 
-func (t *leaderTracker) recordFailure(view View) { t.excludeLeader(t.getLeader(view), view) }
+// recordFailure counts one failure for each outage, however many of the leader's views it spans.
+func (t *leaderTracker) recordFailure(view View) {
+	if leader := t.getLeader(view); !t.records[leader].isSilent || t.records[leader].excludedUntil <= view {
+		t.excludeLeader(leader, view)
+	}
+}
 
 func (t *leaderTracker) excludeLeader(leader quorum.ValidatorIndex, view View) {
 	record := &t.records[leader]

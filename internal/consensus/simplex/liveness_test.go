@@ -120,6 +120,20 @@ func TestRestartedLeaderIsReadmittedButNotRepeatedly(t *testing.T) {
 	require.True(t, restartLeader(readmissionInterval+time.Second))
 }
 
+func TestOneOutageCostsALeaderOneReadmission(t *testing.T) {
+	h := newHarness(t, 4)
+	tracker, leader := h.machine.leaders, h.peers[2]
+	tracker.records[leader].isSilent = true
+	tracker.recordFailure(3)
+	tracker.recordFailure(7)
+	update := &Update{IsAbstaining: true, Votes: []*Vote{h.signVote(leader, NewNullifyBallot(1))}}
+	h.receiveMessage(leader, update)
+	require.Len(t, tracker.listExcluded(8), 1)
+	update.IsAbstaining = false
+	h.receiveMessage(leader, update)
+	require.Empty(t, tracker.listExcluded(8))
+}
+
 func TestAtMostFLeadersAreExcluded(t *testing.T) {
 	tracker := newHarness(t, 150).machine.leaders
 	for view := range View(150) {

@@ -33,8 +33,10 @@ const (
 type Update struct {
 	View            View
 	DeliveredHeight protocol.Height
-	Certificates    []*Certificate
-	Votes           []*Vote
+	// IsAbstaining is set while the sender's recovery keeps it from leading. Its votes are then old ones.
+	IsAbstaining bool
+	Certificates []*Certificate
+	Votes        []*Vote
 }
 
 // RecoveryRequest asks for a RecoveryReply after a start.

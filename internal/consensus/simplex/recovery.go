@@ -7,11 +7,7 @@ import (
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-const (
-	unknownView = View(math.MaxUint64)
-	// stallTimeoutCount is how many view timeouts without progress suggest a stall.
-	stallTimeoutCount = 2
-)
+const unknownView = View(math.MaxUint64)
 
 // recovery restricts a validator's votes after a start, because its disk may be old or empty.
 // A first poll of a quorum bounds the views in which a lost vote can exist. The validator waits
@@ -104,10 +100,11 @@ func (m *Machine) recordProgress(certificate *Certificate) {
 	}
 }
 
-// postponeStallPoll cancels any poll but the first, because the network has advanced.
+// postponeStallPoll cancels any poll but the first, because the network has advanced. The delay
+// lets the view of a failed leader time out and be nullified.
 func (m *Machine) postponeStallPoll() {
 	if r := &m.recovery; r.isActive && r.firstSafeView != unknownView {
-		r.poll, r.pollAt = nil, m.now+stallTimeoutCount*m.timing.getViewTimeout()
+		r.poll, r.pollAt = nil, m.now+m.timing.getViewTimeout()*3/2
 	}
 }
 

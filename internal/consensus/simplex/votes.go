@@ -15,7 +15,7 @@ func (m *Machine) handleUpdate(from quorum.ValidatorIndex, update *Update) {
 		if m.isBanned(from) {
 			return
 		}
-		if vote.View >= subtractOrZero(m.finalized.View, m.leaders.skipHorizon) {
+		if !update.IsAbstaining && vote.View >= subtractOrZero(m.finalized.View, m.leaders.skipHorizon) {
 			m.leaders.recordVote(from, m.now)
 		}
 		if m.isInWindow(vote.View) {
@@ -159,7 +159,10 @@ func (m *Machine) castVote(ballot Ballot) *Vote {
 }
 
 func (m *Machine) buildUpdate(certificates []*Certificate, votes []*Vote) *Update {
-	return &Update{View: m.view, DeliveredHeight: m.delivery.deliveredHeight, Certificates: certificates, Votes: votes}
+	return &Update{
+		View: m.view, DeliveredHeight: m.delivery.deliveredHeight, IsAbstaining: !m.canVote(Notarize, m.view),
+		Certificates: certificates, Votes: votes,
+	}
 }
 
 // buildResendUpdate returns what a peer that missed earlier messages needs from this validator.
