@@ -23,8 +23,9 @@ const (
 	baseExclusionViews = 2048
 	maxFailureCount    = 3
 	// readmissionInterval is about baseExclusionViews, so a liar that imitates restarts at most
-	// doubles the rate of its failures.
+	// doubles the rate of its failures. readmissionBurst covers a few restarts in a row.
 	readmissionInterval = 7 * time.Minute
+	readmissionBurst    = 3
 	// maxReportedLeaders bounds ReportLeaders.
 	maxReportedLeaders = 16
 )
@@ -50,8 +51,9 @@ type leaderRecord struct {
 	isSilent      bool
 	failureCount  int
 	excludedUntil View
-	// nextReadmissionAt is the earliest time at which a return from silence ends an exclusion.
-	nextReadmissionAt time.Duration
+	// readmissionsPaidAt is when one readmissionInterval will have passed for each return from silence
+	// that ended an exclusion.
+	readmissionsPaidAt time.Duration
 }
 
 // leaderTracker decides which leaders' views are nullified without waiting for a proposal.
@@ -83,8 +85,9 @@ func (t *leaderTracker) getLeader(view View) quorum.ValidatorIndex {
 // before its turn fails in that view, and has since restarted.
 func (t *leaderTracker) recordVote(signer quorum.ValidatorIndex, now time.Duration) {
 	record := &t.records[signer]
-	if record.isSilent && record.failureCount == 1 && now >= record.nextReadmissionAt {
-		record.failureCount, record.excludedUntil, record.nextReadmissionAt = 0, 0, now+readmissionInterval
+	if record.isSilent && record.failureCount == 1 && record.readmissionsPaidAt <= now+(readmissionBurst-1)*readmissionInterval {
+		record.failureCount, record.excludedUntil = 0, 0
+		record.readmissionsPaidAt = max(record.readmissionsPaidAt, now) + readmissionInterval
 	}
 	record.lastVoteAt, record.isSilent = now, false
 }

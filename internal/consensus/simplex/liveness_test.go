@@ -115,7 +115,9 @@ func TestRestartedLeaderIsReadmittedButNotRepeatedly(t *testing.T) {
 		defer tracker.recordSuccess(3)
 		return len(tracker.listExcluded(4)) == 0
 	}
-	require.True(t, restartLeader(time.Second))
+	for range readmissionBurst {
+		require.True(t, restartLeader(time.Second))
+	}
 	require.False(t, restartLeader(readmissionInterval))
 	require.True(t, restartLeader(readmissionInterval+time.Second))
 }
