@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,7 +32,7 @@ func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	defer r.injector.Close()
-	if err := r.waitForRoles(ctx, stateReady, r.StartTime); err != nil {
+	if err := r.waitUntilRolesAreReady(ctx); err != nil {
 		return nil, fmt.Errorf("roles were not ready at --start (404 means another scenario, dataset, hosts file or start time):\n%w", err)
 	}
 	r.Logger.Info("every role is ready", "time_to_start", time.Until(r.StartTime))
@@ -40,7 +41,7 @@ func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
 		if err := r.playRoles(ctx); err != nil {
 			return err
 		}
-		return r.waitForRoles(ctx, stateFinished, time.Now().Add(r.scenario.Drain.Duration+finishTimeout))
+		return r.waitUntilRolesFinish(ctx)
 	}); err != nil {
 		return nil, err
 	}
@@ -57,26 +58,61 @@ func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
 	return r.buildReport(ctx, recordPaths...)
 }
 
-// downloadAllResults returns the paths of the records. A lost validator host fails the run, but
-// the run can still be checked: only generators record acknowledgements.
-func (r *roleHost) downloadAllResults(ctx context.Context) ([]string, error) {
-	isLost := make([]bool, len(r.Hosts.Validators))
-	err := r.forEachOtherRole(func(role hosts.Role) error {
-		err := r.downloadResults(ctx, role)
-		if err == nil || role.Kind != hosts.Validator {
+// waitUntilRolesFinish stops waiting for a validator's host once it is unreachable.
+func (r *roleHost) waitUntilRolesFinish(ctx context.Context) error {
+	deadline := time.Now().Add(r.scenario.Drain.Duration + finishTimeout)
+	return r.forEachRemainingRole(func(role hosts.Role) error {
+		if role.Kind != hosts.Validator {
+			return r.waitForRole(ctx, role.Address, stateFinished, deadline)
+		}
+		waitContext, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		if err := r.waitForState(waitContext, role.Address, stateFinished); err != nil {
 			return err
 		}
-		isLost[role.Index] = true
-		r.addFailure(fmt.Errorf("%s: %w", role.Name, err))
-		return nil
+		return r.checkRole(ctx, role.Address, stateFinished)
 	})
+}
+
+// downloadAllResults returns the paths of the records.
+func (r *roleHost) downloadAllResults(ctx context.Context) ([]string, error) {
+	err := r.forEachRemainingRole(func(role hosts.Role) error { return r.downloadResults(ctx, role) })
 	var recordPaths []string
 	for _, role := range r.Hosts.ListRoles() {
-		if role.Kind != hosts.Validator || !isLost[role.Index] {
+		if !r.isLost(role) {
 			recordPaths = append(recordPaths, r.getRecordPath(role))
 		}
 	}
 	return recordPaths, err
+}
+
+// forEachRemainingRole is forEachOtherRole without the lost validators. A validator for which action
+// fails is lost. That fails the run, but the run can still be checked: only generators record
+// acknowledgements.
+func (r *roleHost) forEachRemainingRole(action func(hosts.Role) error) error {
+	hasFailed := make([]bool, len(r.Hosts.Validators))
+	err := r.forEachOtherRole(func(role hosts.Role) error {
+		if r.isLost(role) {
+			return nil
+		}
+		err := action(role)
+		if err == nil || role.Kind != hosts.Validator {
+			return err
+		}
+		hasFailed[role.Index] = true
+		r.addFailure(fmt.Errorf("%s: %w", role.Name, err))
+		return nil
+	})
+	for index := range hasFailed {
+		if hasFailed[index] {
+			r.lostValidators = append(r.lostValidators, uint(index))
+		}
+	}
+	return err
+}
+
+func (r *roleHost) isLost(role hosts.Role) bool {
+	return role.Kind == hosts.Validator && slices.Contains(r.lostValidators, uint(role.Index))
 }
 
 func (r *roleHost) getRecordPath(role hosts.Role) string {
@@ -102,8 +138,8 @@ func (r *roleHost) forEachOtherRole(action func(hosts.Role) error) error {
 	return errors.Join(failures...)
 }
 
-func (r *roleHost) waitForRoles(ctx context.Context, expected roleState, deadline time.Time) error {
-	return r.forEachOtherRole(func(role hosts.Role) error { return r.waitForRole(ctx, role.Address, expected, deadline) })
+func (r *roleHost) waitUntilRolesAreReady(ctx context.Context) error {
+	return r.forEachOtherRole(func(role hosts.Role) error { return r.waitForRole(ctx, role.Address, stateReady, r.StartTime) })
 }
 
 func (r *roleHost) waitForRole(ctx context.Context, address hosts.Address, expected roleState, deadline time.Time) error {

@@ -37,7 +37,7 @@ func (h *host) observeRun(ctx context.Context, runLoad func(context.Context) err
 	}
 	h.Logger.Info("collecting the finalized blocks")
 	h.record.Write(describeLoanBook(h.dataset))
-	h.finalHeight, err = observer.CollectBlocks(ctx, nil)
+	h.finalHeight, err = observer.CollectBlocks(ctx, h.lostValidators)
 	return err
 }
 

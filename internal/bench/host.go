@@ -51,6 +51,8 @@ type host struct {
 	feed         load.Feed
 	// finalHeight is the last block of the record, once observeRun has returned.
 	finalHeight uint64
+	// lostValidators are those whose host stopped answering the coordinator.
+	lostValidators []uint
 
 	// validators lists the local validators. simulator is nil except on the coordinator.
 	validators []*supervisor.Validator

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,54 +34,87 @@ func reserveRoleAddresses(t *testing.T, count int) (roleAddresses []string) {
 	return roleAddresses
 }
 
-func TestBenchmarkMergesSeparateRolesAndResumesAKilledHost(t *testing.T) {
+// roleRun is a run of smoke.toml with a process for each of 2 generators, 4 validators and the coordinator.
+type roleRun struct {
+	t                     *testing.T
+	directory, reportPath string
+	start                 time.Time
+	hostArguments         []string
+	commands              map[string]*exec.Cmd
+}
+
+func startRoleRun(t *testing.T, arguments ...string) *roleRun {
+	t.Helper()
 	directory := t.TempDir()
-	hostsPath, reportPath := filepath.Join(directory, "hosts.toml"), filepath.Join(directory, "report.json")
+	run := &roleRun{t: t, directory: directory, reportPath: filepath.Join(directory, "report.json"), commands: make(map[string]*exec.Cmd)}
+	hostsPath := filepath.Join(directory, "hosts.toml")
 	require.NoError(t, configfile.WriteTOML(hostsPath, map[string]any{
 		"coordinator": reserveRoleAddresses(t, 1)[0], "generators": reserveRoleAddresses(t, 2), "validators": reserveRoleAddresses(t, 4),
 	}, 0o600))
 	file, err := hosts.ReadFile(hostsPath)
 	require.NoError(t, err)
-	listArguments := func(verb, role string) []string {
-		return []string{verb, smokeScenario, "--dir", filepath.Join(directory, role)}
-	}
 	for _, role := range file.ListRoles() {
-		runProgram(t, "pinbench", listArguments("prepare", role.Name)...)
+		runProgram(t, "pinbench", run.listArguments("prepare", role.Name)...)
+	}
+	run.start = time.Now().Add(roleStartDelay).Truncate(time.Second)
+	run.hostArguments = append([]string{
+		"--hosts", hostsPath, "--start", strconv.FormatInt(run.start.Unix(), 10), "--report", run.reportPath, "--set", "warm_up=0s",
+	}, arguments...)
+	for _, role := range file.ListRoles() {
+		run.startRole(role.Name)
+	}
+	return run
+}
+
+func (r *roleRun) listArguments(verb, role string) []string {
+	return []string{verb, smokeScenario, "--dir", filepath.Join(r.directory, role)}
+}
+
+func (r *roleRun) startRole(role string) *exec.Cmd {
+	command := newCommand("pinbench", slices.Concat(r.listArguments("host", role), r.hostArguments, []string{"--role", role})...)
+	command.Stdout, command.Stderr = r.t.Output(), r.t.Output()
+	require.NoError(r.t, command.Start())
+	r.t.Cleanup(func() {
+		_ = command.Process.Signal(os.Interrupt) // Both fail if the test has already waited for the role.
+		_ = command.Wait()
+	})
+	r.commands[role] = command
+	return command
+}
+
+func (r *roleRun) killRole(role string, offset time.Duration) {
+	time.Sleep(time.Until(r.start.Add(offset)))
+	require.NoError(r.t, r.commands[role].Process.Kill())
+	require.Error(r.t, r.commands[role].Wait())
+}
+
+func TestBenchmarkMergesSeparateRolesAndResumesAKilledHost(t *testing.T) {
+	run := startRoleRun(t, "--durable-dir", t.TempDir(), "--discard-dataset",
+		"--set", "groups={paused={from=2,count=1}, killed={from=3,count=1}}",
+		"--set", `fault=[{kind="manual",group="killed",at="2s",duration="8s"}, {kind="pause",group="paused",at="15s",duration="3s"}]`)
+	run.killRole("validator-3", 3*time.Second)
+	time.Sleep(time.Until(run.start.Add(9 * time.Second)))
+	run.startRole("validator-3")
+	for role, command := range run.commands {
+		require.NoError(t, command.Wait(), role)
 	}
 
-	start := time.Now().Add(roleStartDelay).Truncate(time.Second)
-	hostArguments := []string{
-		"--hosts", hostsPath, "--start", strconv.FormatInt(start.Unix(), 10), "--report", reportPath, "--durable-dir", directory, "--discard-dataset",
-		"--set", "warm_up=0s", "--set", "groups={paused={from=2,count=1}, killed={from=3,count=1}}",
-		"--set", `fault=[{kind="manual",group="killed",at="2s",duration="8s"}, {kind="pause",group="paused",at="15s",duration="3s"}]`,
-	}
-	startRole := func(role string) *exec.Cmd {
-		command := newCommand("pinbench", slices.Concat(listArguments("host", role), hostArguments, []string{"--role", role})...)
-		command.Stdout, command.Stderr = t.Output(), t.Output()
-		require.NoError(t, command.Start())
-		t.Cleanup(func() {
-			_ = command.Process.Signal(os.Interrupt) // Both fail if the test has already waited for the role.
-			_ = command.Wait()
-		})
-		return command
-	}
-	commands := make(map[string]*exec.Cmd)
-	for _, role := range file.ListRoles() {
-		commands[role.Name] = startRole(role.Name)
-	}
-	time.Sleep(time.Until(start.Add(3 * time.Second)))
-	require.NoError(t, commands["validator-3"].Process.Kill())
-	require.Error(t, commands["validator-3"].Wait())
-	time.Sleep(time.Until(start.Add(9 * time.Second)))
-	commands["validator-3"] = startRole("validator-3")
-	for _, role := range file.ListRoles() {
-		require.NoError(t, commands[role.Name].Wait(), role.Name)
-	}
-
-	result := readReport(t, reportPath)
+	result := readReport(t, run.reportPath)
 	requireSmokeReport(t, result)
-	require.Len(t, result.Processes, len(commands)+len(file.Validators))
-	require.NoDirExists(t, filepath.Join(directory, "validator-3", "history"))
-	require.NoDirExists(t, filepath.Join(directory, "validator-3", "templates", "default"))
-	require.Error(t, startRole("generator-0").Wait(), "the start time has passed")
+	require.Len(t, result.Processes, len(run.commands)+result.ValidatorCount)
+	require.NoDirExists(t, filepath.Join(run.directory, "validator-3", "history"))
+	require.NoDirExists(t, filepath.Join(run.directory, "validator-3", "templates", "default"))
+	require.Error(t, run.startRole("generator-0").Wait(), "the start time has passed")
+}
+
+func TestBenchmarkFailsButChecksARunThatLostAValidatorHost(t *testing.T) {
+	run := startRoleRun(t, "--set", "duration=5s", "--set", "phase=[]", "--set", "drain=10s", "--set", `window=[{name="all"}]`)
+	run.killRole("validator-3", 2*time.Second)
+	require.Error(t, run.commands["coordinator"].Wait())
+
+	result := readReport(t, run.reportPath)
+	require.False(t, result.Passed)
+	require.Contains(t, strings.Join(result.Failures, "\n"), "validator-3: ")
+	require.True(t, result.Promises["no_loss"].Passed)
+	require.Positive(t, result.Promises["no_loss"].CheckedCount)
 }

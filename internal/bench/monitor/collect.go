@@ -29,7 +29,7 @@ const (
 )
 
 // CollectBlocks writes every finalized block and the reorg list, and returns the last height. It
-// first waits for all validators but the excluded ones, which still lie or are down, to certify a
+// first waits for all validators but the excluded ones, whose hosts are lost, to certify a
 // new block. Run must have returned.
 func (m *Monitor) CollectBlocks(ctx context.Context, excluded []uint) (uint64, error) {
 	sources, lastHeight := m.waitForConvergence(ctx, excluded)
