@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
@@ -24,13 +25,16 @@ import (
 // outputCacheBlocks is the number of blocks whose parsed background outputs a node keeps.
 const outputCacheBlocks = 32
 
+// outputLoader returns the background outputs of one block, which it reads once. It is safe for concurrent use.
+type outputLoader func() (*traffic.Outputs, error)
+
 // chain is a node's active branch and its ledger. It is not safe for concurrent use.
 type chain struct {
 	*archive
 	tip         *headertree.Node
 	ledger      *ledger.Ledger
 	random      *rand.Rand
-	outputCache lru.BasicLRU[*headertree.Node, *traffic.Outputs]
+	outputCache lru.BasicLRU[*headertree.Node, outputLoader]
 	// excludedAnchorCount is NodeStatus.ExcludedAnchorCount.
 	excludedAnchorCount int
 }
@@ -50,7 +54,7 @@ func openChain(historyDirectory, directory, backgroundDirectory string, seed uin
 		tip:         history.tree.Genesis(),
 		ledger:      ledger.New(history.params),
 		random:      rand.New(rand.NewPCG(seed, uint64(live.CountBlocks()))),
-		outputCache: lru.NewBasicLRU[*headertree.Node, *traffic.Outputs](outputCacheBlocks),
+		outputCache: lru.NewBasicLRU[*headertree.Node, outputLoader](outputCacheBlocks),
 	}
 	if err := opened.switchTip(best); err != nil {
 		return nil, errors.Join(err, opened.Close())
@@ -184,7 +188,8 @@ func (c *chain) mineBlock(slot mining.Slot, settings Settings, dropOrphaned ledg
 	if err != nil {
 		return err
 	}
-	c.outputCache.Add(node, new(background.Created))
+	created := background.Created
+	c.outputCache.Add(node, func() (*traffic.Outputs, error) { return &created, nil })
 	return c.switchTip(node)
 }
 
@@ -193,6 +198,13 @@ func (c *chain) generateTraffic(settings Settings, maxWeight int64) (traffic.Bat
 	parent, err := c.readPrefix(c.tip)
 	if err != nil {
 		return traffic.Batch{}, err
+	}
+	// A full block reaches the next ancestor of each queue. The one after it is read meanwhile.
+	for _, cursor := range parent.Cursors {
+		if height := cursor.Height + 2; height <= c.tip.Height() && !c.outputCache.Contains(c.tip.Ancestor(height)) {
+			load := c.getOutputLoader(height)
+			go func() { _, _ = load() }() // The block that needs the outputs reports a failure.
+		}
 	}
 	return traffic.Generate(traffic.Request{
 		Profile:          settings.Traffic,
@@ -220,15 +232,21 @@ func (c *chain) loadBackgroundOutputs(height external.Height) (*traffic.Outputs,
 	if height == 0 {
 		return &traffic.Outputs{}, nil
 	}
+	return c.getOutputLoader(height)()
+}
+
+func (c *chain) getOutputLoader(height external.Height) outputLoader {
 	node := c.tip.Ancestor(height)
-	if outputs, cached := c.outputCache.Get(node); cached {
-		return outputs, nil
+	load, isCached := c.outputCache.Get(node)
+	if !isCached {
+		load = sync.OnceValues(func() (*traffic.Outputs, error) {
+			record, err := c.readBlock(node.Hash())
+			if err != nil {
+				return nil, err
+			}
+			return traffic.Encoding(record.Raw[record.PrefixLength:]).ListOutputs(), nil
+		})
+		c.outputCache.Add(node, load)
 	}
-	record, err := c.readBlock(node.Hash())
-	if err != nil {
-		return nil, err
-	}
-	outputs := traffic.Encoding(record.Raw[record.PrefixLength:]).ListOutputs()
-	c.outputCache.Add(node, outputs)
-	return outputs, nil
+	return load
 }

@@ -15,6 +15,8 @@ const (
 	maxGapBlocks = 1_000_000
 	// Between two batches of a gap, the simulator's nodes mine as usual.
 	gapBatchInterval = 200 * time.Millisecond
+	// Overdue batches are joined, because each waits for all simulator nodes at its start and end.
+	maxJoinedGapBatches = 4
 	// maxUnpinnedGapBlocks slows a gap that the validators cannot follow.
 	maxUnpinnedGapBlocks = 512
 )
@@ -32,9 +34,12 @@ func (a *gap) prepare(_ *scenario.Scenario, fault *Fault) error {
 func (a *gap) applyToChain(ctx context.Context, run *faultRun) error {
 	batchCount := min(a.BlockCount, int(run.Duration.Duration/gapBatchInterval))
 	var pinHeight external.Height
-	for batch := range batchCount {
-		run.clock.WaitUntil(ctx, run.At.Duration+run.Duration.Duration/time.Duration(batchCount)*time.Duration(batch))
-		blockCount := a.BlockCount*(batch+1)/batchCount - a.BlockCount*batch/batchCount
+	interval := run.Duration.Duration / time.Duration(batchCount)
+	for batch, endBatch := 0, 0; batch < batchCount; batch = endBatch {
+		run.clock.WaitUntil(ctx, run.At.Duration+interval*time.Duration(batch))
+		dueCount := int((run.clock.GetOffset()-run.At.Duration)/interval) + 1
+		endBatch = min(max(dueCount, batch+1), batch+maxJoinedGapBatches, batchCount)
+		blockCount := a.BlockCount*endBatch/batchCount - a.BlockCount*batch/batchCount
 		tip, err := run.Simulator.Mine(ctx, blockCount)
 		if err != nil {
 			return err

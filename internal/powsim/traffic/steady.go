@@ -22,8 +22,7 @@ type Request struct {
 	TransactionCount int
 	MaxWeight        int64
 	Random           *rand.Rand
-	// LoadOutputs returns the outputs of the ancestor at a height. It is called for every input,
-	// so it should cache.
+	// LoadOutputs returns the outputs of the ancestor at a height.
 	LoadOutputs func(external.Height) (*Outputs, error)
 }
 

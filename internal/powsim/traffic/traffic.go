@@ -111,7 +111,9 @@ type batchBuilder struct {
 	height      external.Height
 	random      *rand.Rand
 	loadOutputs func(external.Height) (*Outputs, error)
-	weight      int64
+	// cursorOutputs has, for each queue, the outputs of the ancestor at its cursor, or nil.
+	cursorOutputs [QueueCount]*Outputs
+	weight        int64
 	// addressReuse is Profile.AddressReuse.
 	addressReuse float64
 }
@@ -119,13 +121,16 @@ type batchBuilder struct {
 // takeCoin dequeues the oldest output of queue, which may be in the batch itself. It returns nil
 // if the queue is empty.
 func (b *batchBuilder) takeCoin(queue int) (*Coin, error) {
-	for cursor := &b.Cursors[queue]; ; *cursor = (Cursor{Height: cursor.Height + 1}) {
+	for cursor := &b.Cursors[queue]; ; *cursor, b.cursorOutputs[queue] = (Cursor{Height: cursor.Height + 1}), nil {
 		outputs := &b.Created
 		if cursor.Height < b.height {
-			var err error
-			if outputs, err = b.loadOutputs(cursor.Height); err != nil {
-				return nil, err
+			if b.cursorOutputs[queue] == nil {
+				var err error
+				if b.cursorOutputs[queue], err = b.loadOutputs(cursor.Height); err != nil {
+					return nil, err
+				}
 			}
+			outputs = b.cursorOutputs[queue]
 		}
 		if int(cursor.Offset) < len(outputs[queue]) {
 			cursor.Offset++
