@@ -88,6 +88,17 @@ func (d *delta) findFirst(id *external.OutputID) *recordstore.Record {
 	return &records[sort.Search(len(records)-1, func(index int) bool { return recordstore.CompareIDs(&records[index].ID, id) >= 0 })]
 }
 
+// findLast returns the last record of id, or nil.
+func (d *delta) findLast(id *external.OutputID) *recordstore.Record {
+	bucket := d.getBucket(id)
+	records := d.records[d.bucketStarts[bucket]:d.bucketStarts[bucket+1]]
+	end := sort.Search(len(records), func(index int) bool { return recordstore.CompareIDs(&records[index].ID, id) > 0 })
+	if end == 0 || records[end-1].ID != *id {
+		return nil
+	}
+	return &records[end-1]
+}
+
 // mergeDeltas returns the sorted records in ids of deltas, which are newest first. The newest record wins.
 func mergeDeltas(deltas []*delta, ids recordstore.IDRange) []*recordstore.Record {
 	var batches [][]recordstore.Record

@@ -75,8 +75,8 @@ func (r *reader) filterDeltas(id *external.OutputID) iter.Seq[*delta] {
 // findInDeltas returns the latest record of id in the deltas, or nil.
 func (r *reader) findInDeltas(id *external.OutputID) *recordstore.Record {
 	for candidate := range r.filterDeltas(id) {
-		if records := candidate.findRange(&recordstore.IDRange{First: *id, Last: *id}); len(records) > 0 {
-			return &records[len(records)-1]
+		if record := candidate.findLast(id); record != nil {
+			return record
 		}
 	}
 	return nil
