@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/txpool"
@@ -21,6 +22,8 @@ const (
 	transactionCacheBytes = 64 << 20
 	// transactionOverheadBytes estimates the memory of a decoded transaction apart from its data.
 	transactionOverheadBytes = 900
+	// preloadWorkerCount goroutines recover the senders of a block faster than one applies its transactions.
+	preloadWorkerCount = 2
 )
 
 // Transaction is a decoded transaction with a valid signature. It is shared and never mutated.
@@ -75,15 +78,19 @@ func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
 	return transaction, nil
 }
 
-// Preload decodes encodings into the cache until ctx ends. It starts with the last one, so that it
+// Preload decodes encodings into the cache until ctx ends. It starts with the last ones, so that it
 // repeats little of the work of an execution that has started with the first.
 func (c *TransactionCache) Preload(ctx context.Context, encodings [][]byte) {
-	for _, raw := range slices.Backward(encodings) {
-		if ctx.Err() != nil {
-			return
-		}
-		_, _ = c.Decode(raw) // Execution skips an invalid entry.
+	var claimedCount atomic.Int64
+	var workers sync.WaitGroup
+	for range preloadWorkerCount {
+		workers.Go(func() {
+			claimIndexes(ctx, &claimedCount, len(encodings), func(index int) {
+				_, _ = c.Decode(encodings[len(encodings)-1-index]) // Execution skips an invalid entry.
+			})
+		})
 	}
+	workers.Wait()
 }
 
 // ReadGasLimit returns the gas limit of an encoded transaction without allocating. It succeeds,

@@ -96,16 +96,21 @@ func (v *validator) executePayloads(ctx context.Context) error {
 	return nil
 }
 
-// executePayload also recovers the senders of the next payload, if that is finalized. One block alone
-// leaves cores idle while it applies its transactions in order.
+// executePayload pipelines a replay, because one block alone leaves cores idle: the next block runs
+// while this one is stored, and the senders of the one after it are recovered meanwhile. A payload
+// that cannot be read is reported in its own turn.
 func (v *validator) executePayload(ctx context.Context, payload *protocol.SealedPayload) (*execution.Block, error) {
+	if next, err := v.payloads.GetPayload(payload.Height + 1); err == nil {
+		v.chain.Speculate(payload)
+		v.chain.Speculate(next)
+	}
 	var preloader sync.WaitGroup
 	defer preloader.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	preloader.Go(func() {
-		if next, err := v.payloads.GetPayload(payload.Height + 1); err == nil { // Its own turn reports a failure.
-			v.transactions.Preload(ctx, next.Transactions)
+		if later, err := v.payloads.GetPayload(payload.Height + 2); err == nil {
+			v.transactions.Preload(ctx, later.Transactions)
 		}
 	})
 	return v.chain.Execute(ctx, payload)
