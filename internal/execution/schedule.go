@@ -98,7 +98,7 @@ func (s *scheduler) decodeTasks(ctx context.Context, encodings [][]byte) []task 
 	tasks := make([]task, len(encodings))
 	for index := range tasks {
 		t := &tasks[index]
-		if t.transaction, t.rejection = s.transactions.Decode(encodings[index]); t.rejection != nil {
+		if t.transaction, t.rejection = s.transactions.decodeOrdered(encodings[index]); t.rejection != nil {
 			continue
 		}
 		t.message, t.rejection = core.TransactionToMessage(t.transaction.Transaction, s.transactions.signer, s.header.BaseFee)

@@ -39,6 +39,7 @@ type Transaction struct {
 type TransactionCache struct {
 	signer  types.Signer
 	decoded *sizedCache[common.Hash, *Transaction]
+	senders retainedSenders
 }
 
 // NewTransactionCache returns an empty cache for the transactions of network.
@@ -55,6 +56,19 @@ func NewTransactionCache(network *protocol.Network) *TransactionCache {
 // transactions and those of the system sender. Every error wraps errkind.ErrInvalid.
 func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
 	key := sha256.Sum256(raw) // several times faster than the transaction hash
+	transaction, err := c.decodeWithKey(key, raw)
+	if err == nil {
+		c.senders.addSender(key, transaction.Sender)
+	}
+	return transaction, err
+}
+
+// decodeOrdered is Decode for an entry of a payload, whose sender need not be retained.
+func (c *TransactionCache) decodeOrdered(raw []byte) (*Transaction, error) {
+	return c.decodeWithKey(sha256.Sum256(raw), raw)
+}
+
+func (c *TransactionCache) decodeWithKey(key [sha256.Size]byte, raw []byte) (*Transaction, error) {
 	if transaction, found := c.decoded.getValue(key); found {
 		return transaction, nil
 	}
@@ -65,7 +79,7 @@ func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
 	if decoded.Type() == types.BlobTxType {
 		return nil, errkind.Invalidf("%w: blob transaction", types.ErrTxTypeNotSupported)
 	}
-	sender, err := types.Sender(c.signer, decoded)
+	sender, err := types.Sender(c.senders.takeSigner(key, c.signer), decoded)
 	if err != nil {
 		return nil, errkind.Invalidf("%w: %w", txpool.ErrInvalidSender, err)
 	}
@@ -86,7 +100,7 @@ func (c *TransactionCache) Preload(ctx context.Context, encodings [][]byte) {
 	for range preloadWorkerCount {
 		workers.Go(func() {
 			claimIndexes(ctx, &claimedCount, len(encodings), func(index int) {
-				_, _ = c.Decode(encodings[len(encodings)-1-index]) // Execution skips an invalid entry.
+				_, _ = c.decodeOrdered(encodings[len(encodings)-1-index]) // Execution skips an invalid entry.
 			})
 		})
 	}

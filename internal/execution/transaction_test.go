@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,33 @@ func FuzzDecodeAgreesWithReadGasLimit(f *testing.F) {
 		require.NoError(t, err)
 		require.Same(t, transaction, cached)
 	})
+}
+
+func TestRetainedSenderOutlivesTheDecodedTransaction(t *testing.T) {
+	cache := NewTransactionCache(protocoltest.NewFixture(t, 1).Network)
+	cache.decoded.maxBytes = 0 // It holds one transaction.
+	var encodings [][]byte
+	var senders []common.Address
+	cache.SetRetainingSenders(true)
+	for index := range byte(3) {
+		key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{index}))
+		raw, err := types.MustSignNewTx(key, cache.signer, &types.DynamicFeeTx{}).MarshalBinary()
+		require.NoError(t, err)
+		_, err = cache.Decode(raw)
+		require.NoError(t, err)
+		encodings, senders = append(encodings, raw), append(senders, crypto.PubkeyToAddress(key.PublicKey))
+	}
+	for index, raw := range encodings {
+		require.Len(t, cache.senders.byKey, len(encodings)-index)
+		transaction, err := cache.decodeOrdered(raw)
+		require.NoError(t, err)
+		require.Equal(t, senders[index], transaction.Sender)
+		require.Zero(t, testing.AllocsPerRun(1, func() { _, _ = types.Sender(cache.signer, transaction.Transaction) }), "the sender was recovered")
+	}
+	cache.SetRetainingSenders(false)
+	_, err := cache.Decode(encodings[0])
+	require.NoError(t, err)
+	require.Empty(t, cache.senders.byKey)
 }
 
 func TestSizedCacheEvictsLeastRecentlyUsedValues(t *testing.T) {

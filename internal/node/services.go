@@ -7,13 +7,9 @@ import (
 	"log/slog"
 	"net/http"
 	_ "net/http/pprof" // Registers with http.DefaultServeMux, which only the profiler uses.
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/pinchain/pinchain/internal/execution"
-	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 const (
@@ -77,43 +73,6 @@ func (v *validator) runConsensus(ctx context.Context) error {
 		return fmt.Errorf("restore the headers of the finalized pin: %w", err)
 	}
 	return v.engine.Run(ctx)
-}
-
-// executePayloads feeds the finalized payloads to execution, in order.
-func (v *validator) executePayloads(ctx context.Context) error {
-	for ctx.Err() == nil {
-		payload, err := v.payloads.WaitPayload(ctx, v.chain.Head().Load().Height()+1)
-		if err != nil {
-			return err
-		}
-		block, err := v.executePayload(ctx, payload)
-		if err != nil {
-			return err
-		}
-		v.metrics.ObserveExecuted(block)
-		v.observer.SetExecutedPin(v.chain.DurablePin())
-	}
-	return nil
-}
-
-// executePayload pipelines a replay, because one block alone leaves cores idle: the next block runs
-// while this one is stored, and the senders of the one after it are recovered meanwhile. A payload
-// that cannot be read is reported in its own turn.
-func (v *validator) executePayload(ctx context.Context, payload *protocol.SealedPayload) (*execution.Block, error) {
-	if next, err := v.payloads.GetPayload(payload.Height + 1); err == nil {
-		v.chain.Speculate(payload)
-		v.chain.Speculate(next)
-	}
-	var preloader sync.WaitGroup
-	defer preloader.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	preloader.Go(func() {
-		if later, err := v.payloads.GetPayload(payload.Height + 2); err == nil {
-			v.transactions.Preload(ctx, later.Transactions)
-		}
-	})
-	return v.chain.Execute(ctx, payload)
 }
 
 func (v *validator) logProgress(ctx context.Context) error {

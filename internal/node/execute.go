@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// minLongReplayBlocks is a lag at which the transaction cache no longer holds what the mempool decoded.
+const minLongReplayBlocks = 128
+
+// executePayloads feeds the finalized payloads to execution, in order.
+func (v *validator) executePayloads(ctx context.Context) error {
+	isLongReplay := false
+	defer v.setLongReplay(false)
+	for ctx.Err() == nil {
+		payload, err := v.payloads.WaitPayload(ctx, v.chain.Head().Load().Height()+1)
+		if err != nil {
+			return err
+		}
+		if isLong := v.payloads.Last().Load().Height >= payload.Height+minLongReplayBlocks; isLong != isLongReplay {
+			isLongReplay = isLong
+			v.setLongReplay(isLong)
+		}
+		block, err := v.executePayload(ctx, payload)
+		if err != nil {
+			return err
+		}
+		v.metrics.ObserveExecuted(block)
+		v.observer.SetExecutedPin(v.chain.DurablePin())
+	}
+	return nil
+}
+
+// executePayload pipelines a replay, because one block alone leaves cores idle: the next block runs
+// while this one is stored, and the senders of the one after it are recovered meanwhile. A payload
+// that cannot be read is reported in its own turn.
+func (v *validator) executePayload(ctx context.Context, payload *protocol.SealedPayload) (*execution.Block, error) {
+	if next, err := v.payloads.GetPayload(payload.Height + 1); err == nil {
+		v.chain.Speculate(payload)
+		v.chain.Speculate(next)
+	}
+	var preloader sync.WaitGroup
+	defer preloader.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	preloader.Go(func() {
+		if later, err := v.payloads.GetPayload(payload.Height + 2); err == nil {
+			v.transactions.Preload(ctx, later.Transactions)
+		}
+	})
+	return v.chain.Execute(ctx, payload)
+}
+
+// setLongReplay spends about 1 GB of memory to save CPU time, which bounds a replay. See journal/replay-route.md.
+func (v *validator) setLongReplay(isLong bool) {
+	v.transactions.SetRetainingSenders(isLong)
+	process.SetGCRelaxed(isLong)
+}
