@@ -33,8 +33,10 @@ const (
 	stallDelay      = time.Second
 	// The network is saturated once payloads have been full, or execution has lagged, for saturationDelay
 	// with no break of saturationBreak. The limit then measures this node's share of its capacity. So a
-	// backlog above saturationPercent of the limit is congestion after stallDelay, however small that share.
-	// Only priority nonces count, because a hot sender may have just arrived.
+	// backlog above saturationPercent of the limit is congestion after saturationWait, however small that share.
+	// Only priority nonces count, because a hot sender may have just arrived. Liars can fill payloads and
+	// clients can move, so saturationWait exceeds the wait that a run of censoring leaders causes.
+	saturationWait    = 3 * time.Second
 	saturationDelay   = 2 * time.Second
 	saturationBreak   = time.Second
 	saturationPercent = 150
@@ -129,7 +131,7 @@ func (c *congestionControl) isCongested(now time.Time) bool {
 	case backlog.maxDelay >= congestionDelay && backlog.maxBlockCount >= congestionBlockCount,
 		backlog.maxDelay >= saturatedCongestionDelay && isSaturated:
 		return backlog.totalCount > c.limit
-	case isSaturated && backlog.priorityCount > c.limit*saturationPercent/100:
+	case isSaturated && backlog.maxDelay >= saturationWait && backlog.priorityCount > c.limit*saturationPercent/100:
 		return true
 	}
 	return backlog.totalCount > max(c.sumExecutionsAfter(now.Add(-historyDuration)).count, minStallBacklog)

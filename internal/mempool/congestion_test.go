@@ -82,7 +82,8 @@ func TestSaturatedExecutionMakesASmallBacklogCongestion(t *testing.T) {
 		for sender := 1; sender <= 4; sender++ {
 			node.submitNonces(sender, 0, priorityNonceCount)
 		}
-		for range saturationDelay/blockInterval + 1 {
+		for range saturationWait / blockInterval {
+			require.False(t, node.pool.congestion.isLimited.Load())
 			node.advanceTime(blockInterval)
 		}
 		_, err := node.pool.Submit(node.signTransfer(5, 0))
