@@ -44,4 +44,4 @@ Only the last was built. The others were rejected by counterexample, not by meas
 | After a 1,000-block reorg | 82 KB | 2.9-3.1 ms |
 
 The pairing dominates. Attestations are not verified on arrival: the link authenticates the sender, and only the leader checks one aggregate. A failed
-aggregate is bisected, and the forger's later votes are checked singly, so each liar causes one bisection.
+aggregate is bisected, and the forger's later votes are checked singly until a [probation](simplex.md#a-suspicion-that-never-ended) ends.

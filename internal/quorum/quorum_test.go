@@ -100,7 +100,7 @@ func TestTallyCertifiesExactlyTheValidVotes(t *testing.T) {
 	})
 }
 
-func TestForgedVotesCauseOneBisectionPerValidator(t *testing.T) {
+func TestVotesAfterAForgedOneAreVerifiedOnArrival(t *testing.T) {
 	fixture := protocoltest.NewFixture(t, 4)
 	aggregator := quorum.NewAggregator(fixture.Network.ValidatorSet)
 	forged := fixture.Signers[0].Sign(otherStatement)
@@ -157,4 +157,25 @@ func TestFloodOfForgedVotesCostsAPoolNoVerification(t *testing.T) {
 		pool.AddVote(protocol.Checkpoint{Height: height}, 1, quorum.Signature{2})
 	}
 	require.Zero(t, scheme.verifyCount)
+}
+
+func TestProbationEndsAndGrowsWithEachBisection(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 1)
+	aggregator := quorum.NewAggregator(fixture.Network.ValidatorSet)
+	valid, forged := fixture.Signers[0].Sign(statement), fixture.Signers[0].Sign(otherStatement)
+	// A forged vote is recorded only if it is not verified on arrival.
+	isForgeryRecorded := func(validCount int) bool {
+		for range validCount {
+			require.True(t, aggregator.NewTally(statement).AddVote(0, valid))
+		}
+		tally := aggregator.NewTally(statement)
+		defer tally.Certify(1)
+		return tally.AddVote(0, forged)
+	}
+	require.True(t, isForgeryRecorded(0))
+	for _, probationVotes := range []int{8, 32} {
+		require.False(t, isForgeryRecorded(probationVotes-1))
+		require.False(t, isForgeryRecorded(1), "a forged vote restarts the probation")
+		require.True(t, isForgeryRecorded(probationVotes))
+	}
 }

@@ -5,19 +5,37 @@ import (
 	"slices"
 )
 
+const (
+	// After its k-th bisection a validator needs probationVotes * 4^(k-1) valid votes in a row, with k up to maxOffenseCount.
+	probationVotes  = 8
+	maxOffenseCount = 10
+)
+
+// suspicion is an Aggregator's record of one validator.
+type suspicion struct {
+	offenseCount int
+	// remainingVotes is how many more votes are verified on arrival.
+	remainingVotes int
+}
+
+func (s *suspicion) restartProbation() {
+	s.remainingVotes = probationVotes << (2 * (s.offenseCount - 1))
+}
+
 // Aggregator creates tallies that share a record of which validators have sent a bad signature.
 //
 // Votes are verified only in aggregate. A failed aggregate is bisected to find the bad signers,
-// whose later votes are verified on arrival, so each validator can cause one bisection at most.
+// whose later votes are verified on arrival until a probation ends. So a repaired validator soon
+// costs nothing, and the bisections that a liar causes grow with the logarithm of its votes.
 // An Aggregator and its tallies are not safe for concurrent use.
 type Aggregator struct {
-	set       *Set
-	isSuspect []bool
+	set        *Set
+	suspicions []suspicion
 }
 
 // NewAggregator returns an aggregator that suspects no validator.
 func NewAggregator(set *Set) *Aggregator {
-	return &Aggregator{set: set, isSuspect: make([]bool, set.Size())}
+	return &Aggregator{set: set, suspicions: make([]suspicion, set.Size())}
 }
 
 // Tally collects the votes for one statement.
@@ -45,8 +63,12 @@ func (t *Tally) AddVote(signer ValidatorIndex, signature Signature) bool {
 	if !set.scheme.IsWellFormed(&signature) {
 		return false
 	}
-	if t.aggregator.isSuspect[signer] && !set.verifySignature(t.message, signer, &signature) {
-		return false
+	if s := &t.aggregator.suspicions[signer]; s.remainingVotes > 0 {
+		if !set.verifySignature(t.message, signer, &signature) {
+			s.restartProbation()
+			return false
+		}
+		s.remainingVotes--
 	}
 	t.votes[signer] = &signature
 	return true
@@ -92,7 +114,9 @@ func (t *Tally) aggregateOrEvict(signers []ValidatorIndex) *CompressedSignature 
 	}
 	if len(signers) == 1 {
 		delete(t.votes, signers[0])
-		t.aggregator.isSuspect[signers[0]] = true
+		s := &t.aggregator.suspicions[signers[0]]
+		s.offenseCount = min(s.offenseCount+1, maxOffenseCount)
+		s.restartProbation()
 		return nil
 	}
 	t.aggregateOrEvict(signers[:len(signers)/2])
