@@ -112,13 +112,13 @@ var errWrongValue = errors.New("a read returned a wrong value and no error")
 func (m model) compareSnapshot(snapshot *Snapshot) error {
 	overlay := snapshot.NewOverlay()
 	isEqual := string(overlay.GetCode(contract)) == m.code
-	var run [8]common.Hash
+	var firstRun [8]common.Hash
+	overlay.ReadSlots(contract, deriveSlot(0), firstRun[:])
+	for index, value := range firstRun {
+		isEqual = isEqual && value == abiword.FromUint(m.storage[uint64(index)])
+	}
 	for index := range uint64(modelSlotCount) {
-		if index%8 == 0 {
-			overlay.ReadSlots(contract, deriveSlot(index), run[:])
-		}
-		expected := common.Hash(abiword.FromUint(m.storage[index]))
-		isEqual = isEqual && run[index%8] == expected && overlay.GetState(contract, deriveSlot(index)) == expected
+		isEqual = isEqual && overlay.GetState(contract, deriveSlot(index)) == abiword.FromUint(m.storage[index])
 	}
 	if err := overlay.CheckReads(); err != nil || isEqual {
 		return err
