@@ -21,10 +21,10 @@ type MultiClient struct {
 	goroutines  sync.WaitGroup
 
 	// mutex also guards the senderQueues and each endpoint's statistics.
-	mutex         sync.Mutex
-	queueBySender map[common.Address]*senderQueue
-	latencies     latencyWindow
-	hedgeTokens   float64
+	mutex                   sync.Mutex
+	queueBySender           map[common.Address]*senderQueue
+	latencies               latencyWindow
+	hedgeTokens, moveTokens float64
 }
 
 // Route restricts the nodes of a request. An index refers to the urls of NewMultiClient.
@@ -50,7 +50,7 @@ func NewMultiClient(urls []string, verifier *Verifier, connectionsPerNode int) (
 }
 
 func newMultiClient(dials []dialFunc, verifier *Verifier, connectionsPerNode int) *MultiClient {
-	m := &MultiClient{verifier: verifier, queueBySender: make(map[common.Address]*senderQueue), hedgeTokens: initialHedgeTokens}
+	m := &MultiClient{verifier: verifier, queueBySender: make(map[common.Address]*senderQueue), hedgeTokens: initialHedgeTokens, moveTokens: maxMoveTokens}
 	m.lifetime, m.endLifetime = context.WithCancelCause(context.Background())
 	for index, dial := range dials {
 		node := newEndpoint(index, dial, connectionsPerNode)

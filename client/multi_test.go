@@ -73,6 +73,19 @@ func TestHedgesStayWithinTheirBudgetWhenTheNetworkSlowsDown(t *testing.T) {
 	})
 }
 
+func TestSuspensionMovesOnlyAsManyOpenRequestsAsItsBudget(t *testing.T) {
+	const seriesLength, moveCount = 30, 10
+	runSimulation(t, 2, 1, seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		time.AfterFunc(seriesLength*sendInterval, func() { network.client.endpoints[0].suspend(maxSuspension) })
+		network.client.moveTokens = moveCount - seriesLength*moveTokensPerReceipt
+		network.sendSeries(seriesLength, preferNode(0))
+		counts, _ := network.takeRequestCounts()
+		require.Equal(t, seriesLength, counts[0])
+		require.Positive(t, counts[1])
+		require.LessOrEqual(t, counts[1], moveCount)
+	})
+}
+
 func TestOverloadedSenderKeepsTheNodeBusyWithFewRetries(t *testing.T) {
 	const transactionCount, capacity, delay = 1000, 50, 2 * time.Second
 	runSimulation(t, 1, 1, transactionCount, func(t *testing.T, network *simulatedNetwork) {

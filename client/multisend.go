@@ -160,9 +160,10 @@ func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack 
 	defer m.mutex.Unlock()
 	if s.primary != nil {
 		isAvailable, changed := s.primary.node.isAvailable.Watch()
-		if isAvailable || !s.selectPrimaryNode().isAvailable.Load() {
+		if isAvailable || m.moveTokens < 1 || !s.selectPrimaryNode().isAvailable.Load() {
 			return changed, false
 		}
+		m.moveTokens--
 		s.hedge.cancelRequest()
 		s.primary, s.hedge, s.mayBeAccepted = nil, s.primary, true
 	}
@@ -314,6 +315,7 @@ func (s *send) acceptReceipt(finished *attempt, primaryNode *endpoint) *types.Re
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hedgeTokens = min(m.hedgeTokens+hedgeTokensPerReceipt, maxHedgeTokens)
+	m.moveTokens = min(m.moveTokens+moveTokensPerReceipt, maxMoveTokens)
 	if latency := now.Sub(s.firstSentAt); s.primaryCount == 1 && primaryNode != nil {
 		m.latencies.addSample(now, latency)
 		m.recordNodeLatency(primaryNode, latency)

@@ -36,6 +36,10 @@ const (
 	maxHedgeTokens        = 500
 	// freeHedgeInterval allows a hedge for each node without a token, which detects a stalled node.
 	freeHedgeInterval = time.Second
+	// Moving an open request from a suspended node has a budget too, because an overload makes nodes lag
+	// in turn. maxMoveTokens covers a third of the nodes stalling for 2 s at 12,000 transactions a second.
+	moveTokensPerReceipt = 0.25
+	maxMoveTokens        = 8192
 )
 
 func (m *MultiClient) checkRoute(route Route) error {
