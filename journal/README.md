@@ -9,7 +9,7 @@ An entry describes the code and the measurements of its time. [The manual](../RE
 | Full scale | [The mission on 150 machines](full-scale.md) |
 | Protocol | [The pin rule](pin-rule.md), [pin lag and anchoring](lag-and-anchoring.md) |
 | Consensus | [Choice of the engine](consensus-engine.md), [Simplex](simplex.md) |
-| Transaction path | [Mempool and mesh](mempool.md), [overload](overload.md), [refusals during failover](failover-refusals.md), [from certificate to receipt](receipt-path.md) |
+| Transaction path | [Mempool and mesh](mempool.md), [overload](overload.md), [refusals during failover](failover-refusals.md), [routing in the client](client-routing.md), [from certificate to receipt](receipt-path.md) |
 | Output index | [On Pebble](output-index.md) (replaced), [on sorted shards](output-index-shards.md) |
 | Execution | [On go-ethereum's state](execution.md) (replaced), [flat state](flat-state.md), [state commitment](state-commitment.md), [parallel execution](parallel-execution.md), [execution speed](execution-speed.md) |
 | Recovery | [Disk faults](disk-faults.md), [snapshots](snapshots.md), [replay](replay-route.md) |

@@ -36,4 +36,46 @@ entry nodes. It is off in normal operation, because a refusal is worse than a wa
 
 A retry also read its sender's account, which was up to 8% of the CPU in the second row. It now does so only for a sender with a nonce gap.
 
-Not measured: overload with very hot keys, whose clients must resend every refused nonce and so prolong it, and overload at 150 validators.
+## Many entry validators and hot senders
+
+On 150 machines 49 liars caused an overload that outlasted them by 135 s ([the run](full-scale.md)). `overload.toml` could not show it: its senders are mild, each of
+its 4 nodes sees a quarter of the traffic, and every leader still holds the whole backlog from its previous turn. `congestion.toml` has 24 validators on one core each,
+region delays, Zipf senders and the mission's queries. It reproduced the errors of the large run and a slow recovery, but not a permanent overload.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The benchmark's client resent every transaction of a node that had delivered nothing for 1.5 s. Each copy stayed in a pool, and a sender's nonces scattered. | 40,443 such resends for 52,000 transactions | [One queue for each sender, and budgets](client-routing.md) |
+| Transactions behind a refused nonce were still sent, and could then not be shed. | 5,835 of 18,605 refused ones were shed in the first new client | The client holds them back, and offers them to the caller from the highest nonce down. |
+| The thresholds of 128 and 2,048 are per node. With 150 nodes they add up to 6 s and 100 s of traffic. | Nodes began to refuse 6 to 10 s into the overload, at up to 12 times their limit. | The lower bound is shared. A saturated network refuses after 3 or 4 s. |
+| A node that was congested and behind refused every sender. | Two thirds of all refusals | Removed; the backlog limit decides. |
+| Retries went round the backlog within their byte budget, so a new leader got a sender's later nonces without the first. Transactions behind a gap were retried for 2 minutes. | Unit tests | Lowest nonces first; few behind a gap that does not move. |
+| A leader that executed late proposed nothing, whatever the network's lag. That is a third of all blocks after 49 validators return. | Unit test | It orders transactions unless a majority is behind too. |
+| Fast leaders could outrun the f+1 validators that a receipt needs. | Unit test | They wait for those. |
+| A leader that could not decode its ancestors in 25 ms left out every active sender. One junk payload takes longer. | Reading | It assumes that the unknown part closes the gap. |
+| A transaction that was ordered behind a gap counted as ordered. A hot sender's later ones then followed it behind the gap, block after block. | Unit test | The leader replays the nonces of its ancestors in order. |
+
+One run each on a 32-core EPYC VM with no other work, old being `fe9320a` and new `24963e3`. The overload is 3,500 tx/s for 15 s, around 900 tx/s. The host was
+busiest during the first run (43 s of waiting for a CPU, against 1 to 17 s), which exaggerates its figures.
+
+| Client, node | Receipts a second in overload | p50 in overload | Last refusal after its end | p99, 7 lying, second 10 s | p99, 7 returning |
+|---|---|---|---|---|---|
+| Old, old | 1,632 | 10.1 s | 7.5-10 s | 3,276 ms | 744 ms |
+| New, old | 2,064 | 5.2 s | under 2.5 s | 1,779 ms | 796 ms |
+| Old, new | 2,336 | 2.0 s | under 2.5 s | 1,806 ms | 581 ms |
+| New, new | 2,231 | 2.0 s | under 2.5 s | 1,906 ms | 516 ms |
+
+Either side alone ends the slow recovery. The node's changes were not measured separately. With 4 of 13 validators short of CPU, three of them
+built 51 payloads without the full history; of their 7,656 transactions execution skipped at most 5.
+
+### Wrong guesses
+
+- **That execution lag in blocks shows saturation.** Blocks grow and slow down together, so the lag stayed under 2 while the backlog grew. Full payloads count too.
+- **That saturation justifies a refusal after 1 s.** Junk fills payloads, and routing sends bursts to nodes without history. It now takes 3 s; the table used 1 s.
+
+### What remains
+
+- Why the liars started the overload is not measured. Execution was at about 90%, a junk payload costs at least 1,024 sender recoveries, and the block after a
+  censored one is twice as large.
+- A mission transaction declares about 555,000 gas and uses 280,000, so a block holds about 2,160. If each of 49 leaders costs a timeout of 0.7 s, the others
+  need about 1,980 in every block. The gas limit would then bound the throughput until those leaders are excluded.
+- Leaders no longer slow the network down for a minority. A validator that returns without spare CPU catches up only when the load falls.
