@@ -45,4 +45,13 @@ above gave 247, and the lag reached 4 blocks. At 69 µs for each sender recovery
 The first run on Simplex gave no evidence for any lie in a proposal. Replacing the honest process made one of its views time out, and the others then skipped it for
 2,048 views, as they would any restarted validator. A return from silence now clears a first failure, once in 7 minutes.
 
-After that change, on 4 validators, each invalid, equivocating, late or withheld proposal and each set of bad shards was told exactly once before the leader was skipped.
+That limit was too tight for a validator that is late at a common start and is then restarted: on 2 cores, 2 of 15 liars never led. It now allows three in a row. An outage counts
+as one failure, and old votes that a restarted validator resends before it can lead no longer end its silence. Which of the three mattered was not isolated.
+
+On 4 validators, each invalid, equivocating, late or withheld proposal and each set of bad shards was told exactly once before the leader was skipped.
+
+## 49 liars told no invalid proposal
+
+In `failover.toml` on 150 machines the liars led 23 blocks, all junk or censored. The first guess was that the restart had excluded them. But a liar leads at most once in 30 s,
+and its first three payloads are the valid ones. A separate fault now has only lies that spoil a proposal, and requires evidence of each. The counts of `bad_shards` and
+`withheld_shards` included relayed shards, and so proved no proposal; they now count proposals only.

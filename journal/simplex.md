@@ -30,7 +30,7 @@ Reputation from finalized history was not built. It cannot beat a steady state t
 out, so its onset is that of the first row. It would also make the leader of a view depend on history, which a returning validator lacks. A nullify vote is safe at any time, so
 suspicion can stay local.
 
-The price is paid at a restart. A lost nullify vote may lie up to f+6 views above the last finalization, so a returning validator abstains for about 57 views (11 s) at 150 validators,
+The price is paid at a restart. A lost nullify vote may lie up to f+6 views above the last finalization, so a returning validator withholds its finalize votes (at first all votes) for about 57 views (11 s) at 150 validators,
 unless the network stalls without it. Even at a common start, the 37 distant validators found the others running and abstained until view 57. My first onset measurements
 stopped 49 validators during that time, and so reported gaps of 1.8 to 2.0 s for what were really more than f absent validators.
 
@@ -92,9 +92,43 @@ The traced run reached only 2.5 s, so the 9.8 s run itself is not explained by a
 The trigger is a missing finalization and not a view timeout, because faulty validators that vote only to notarize cause no timeout. A short fixed ban was not tried:
 liars would then waste pairing checks in a healthy network too.
 
-One related gap remains. Validators whose clocks are behind vote to nullify but not to notarize. If f of them coincide with a restarted validator, the nullifications
-postpone its stall poll, and the rest of its f+8 views pass by timeouts. That gave 4.2 s in one run with 16 validators, and grows with f. Ignoring nullifications there
-would let two failed leaders in a row end a recovery early, so the rule stays.
+## Restarts that starved the quorum
+
+With 150 processes, `chaos.toml` had block gaps of 33 to 91 s; see [the runs](faults.md#runs-with-150-validator-processes). A restarted validator abstained for 57 views, but the
+scenario counts it as faulty for only 5 s. So a quorum was missing most of the time, and the network advanced from one stall poll to the next. Three things made those polls late:
+
+- An abstaining validator raised its backoff but never lowered it, which doubled its wait.
+- Any certificate postponed the poll. Validators whose clocks are behind vote to nullify but not to notarize, so they could keep a restarted one waiting for all of its f+8 views.
+  With 31 simulated validators that gap was 17.9 s, and is now under 2 s.
+- Abstaining leaders were silent beyond the limit of f exclusions, and each cost a timeout.
+
+Only a nullify vote can lie a whole horizon ahead, and only a finalize vote conflicts with it. No view above H+1 was notarized before the poll, if H is the highest certified view in
+its replies. So once a view from H+2 on is finalized, the validator cannot have entered a later one, and may notarize, nullify and lead. It withholds only its finalize votes.
+
+A temporary simulated copy of the scenario, with 150 validators, 1 s blocks and 24 seeds, compared the designs. It has no CPU contention.
+
+| Design | Longest gap: median, maximum | Seeds above 10 s |
+|---|---|---|
+| Abstain for f+8 views; any certificate postpones the poll | 10.0 s, 24.0 s | 12 |
+| Notarize and lead early; a nullification postpones the poll only if no block has f+1 votes | 6.7 s, 9.8 s | 0 of the 20 that completed |
+| **Also poll one timeout after a notarization** | 4.7 s, 14.1 s | 1 |
+
+The 14.1 s were six leaders in a row that were paused, restarting or lying. Four seeds of the second row ended on a check that does not allow for repaired liars.
+Traces of real processes then showed gaps of two timeouts without any certificate, so that wait is now 1.5 timeouts. The price of each step is that a late leader followed by a failed
+one can end a recovery early, after which a lost disk counts against f. Ignoring all nullifications would let any two failed leaders do so.
+
+The random simulation does not catch finalize votes in the withheld views within its 200 default seeds; a scripted test does.
+
+## A suspicion that never ended
+
+After one forged vote, every later vote of that validator was verified singly, for the life of the process. After 49 liars had been repaired, that is about 33 more pairings for each
+certificate, in consensus and in checkpoints. The suspicion now ends after 8 valid votes, and lasts four times as long after each relapse. This was found by reading the code after
+a profile of 150 processes showed 18% of the machine in BLS; its gain was not measured by itself.
+
+## Disk use
+
+A store that logged 9,000 payloads of 350 kB stayed at 256 MiB of recycled log files and 7 to 16 MiB of tables. It holds no copy of finalized payloads. Only the headers and
+finalizations grew, by about 300 bytes a block, and `retained_blocks` now prunes them and the checkpoint certificates.
 
 ## CPU and catch-up
 

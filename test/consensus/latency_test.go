@@ -40,7 +40,7 @@ func startRegions(t *testing.T) *simulation.Simulation {
 		Jitter: 5 * time.Millisecond, TransactionBytesPerSecond: 2_500_000,
 		SyncTime: 3 * time.Millisecond, PayloadTime: 10 * time.Millisecond, ExecutionTimePerByte: 200 * time.Nanosecond,
 	})
-	// Distant validators find the network running at their start, and so skip one horizon of views.
+	// Distant validators find the network running at their start, and so finalize only after one horizon of views.
 	require.NoError(t, s.RunFor(12*time.Second))
 	return s
 }
