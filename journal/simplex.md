@@ -114,7 +114,8 @@ A temporary simulated copy of the scenario, with 150 validators, 1 s blocks and 
 | **Also poll one timeout after a notarization** | 4.7 s, 14.1 s | 1 |
 
 The 14.1 s were six leaders in a row that were paused, restarting or lying. Four seeds of the second row ended on a check that does not allow for repaired liars.
-Traces of real processes then showed gaps of two timeouts without any certificate, so that wait is now 1.5 timeouts. The price of each step is that a late leader followed by a failed
+Traces of real processes then showed gaps of two timeouts without any certificate, so that wait is now 1.5 timeouts.
+Each further wave of restarts waited that long again, so a validator now also votes at once if f+1 peers report such a stall. The price of each step is that a late leader followed by a failed
 one can end a recovery early, after which a lost disk counts against f. Ignoring all nullifications would let any two failed leaders do so.
 
 The random simulation does not catch finalize votes in the withheld views within its 200 default seeds; a scripted test does.

@@ -43,7 +43,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	commitment, shards := h.decoder.codec.EncodePayload(block.Payload)
 	certificates, votes := []*Certificate{h.signCertificate(Ballot{Notarize, ref})}, []*Vote{h.signVote(h.peers[0], NewNullifyBallot(1))}
 	for _, message := range []Message{
-		&Update{1, 1, true, certificates, votes}, &RecoveryRequest{1}, &RecoveryReply{1, true, certificates, votes}, &CertificateRequest{1},
+		&Update{1, 1, true, certificates, votes}, &RecoveryRequest{1}, &RecoveryReply{1, true, true, certificates, votes}, &CertificateRequest{1},
 		&BlockRequest{ref}, block, &SegmentRequest{1, 1}, h.buildSegment(2), &Proposal{h.signHeader(block.Header), block.Payload},
 		&ProposalShard{h.signHeader(Header{View: 1, Payload: commitment}), shards[0]},
 	} {

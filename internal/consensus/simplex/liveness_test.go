@@ -303,6 +303,19 @@ func TestStallPollStartsOnlyIfBlocksLackVotes(t *testing.T) {
 	}
 }
 
+func TestStallThatPeersReportEndsRecoveryAtOnce(t *testing.T) {
+	h := newHarness(t, 4)
+	for _, expected := range []bool{false, true} {
+		h.effects = nil
+		h.advanceClock(initialTimeout)
+		h.receiveMessage(h.peers[0], &RecoveryRequest{})
+		require.Equal(t, expected, listSent[*RecoveryReply](h)[0].IsStalled)
+	}
+	h.restartMachine()
+	h.answerPoll(RecoveryReply{IsStalled: true})
+	require.Equal(t, []ReportRecovery{{View: 1, IsStalled: true}}, listEffects[ReportRecovery](h))
+}
+
 func TestRelayedShardCarriesOnlyAVerifiedSignature(t *testing.T) {
 	h := newHarness(t, 7)
 	commitment, shards := h.decoder.codec.EncodePayload([]byte("a"))

@@ -92,6 +92,7 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 		syncer:   NewSyncer(set, set.Size(), random),
 	}
 	m.replayLog(config.Records)
+	m.postponeStallPoll()
 	return m
 }
 

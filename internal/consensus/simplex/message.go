@@ -50,6 +50,8 @@ type RecoveryReply struct {
 	Nonce uint64
 	// IsRecovering is set if the sender does not vote to finalize yet either.
 	IsRecovering bool
+	// IsStalled is set if the sender has seen no progress for as long as would start its own stall poll.
+	IsStalled    bool
 	Certificates []*Certificate
 	Votes        []*Vote
 }

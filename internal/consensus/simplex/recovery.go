@@ -23,6 +23,8 @@ type recovery struct {
 	resumedView View
 	// supportedView is the highest view with f+1 notarize votes for one block.
 	supportedView View
+	// stallAt is when the network counts as stalled, unless it makes progress. Peers ask for it, so it outlasts the recovery.
+	stallAt time.Duration
 	// poll is nil between polls. pollAt is when to start the next, or to repeat the requests.
 	poll   *poll
 	pollAt time.Duration
@@ -30,9 +32,9 @@ type recovery struct {
 
 // poll counts this validator among those that replied and are recovering.
 type poll struct {
-	nonce           uint64
-	hasReplied      map[quorum.ValidatorIndex]bool
-	recoveringCount int
+	nonce                         uint64
+	hasReplied                    map[quorum.ValidatorIndex]bool
+	recoveringCount, stalledCount int
 }
 
 func newRecovery() recovery {
@@ -71,8 +73,9 @@ func (m *Machine) advanceRecovery() {
 
 func (m *Machine) finishPoll() {
 	r := &m.recovery
-	// Up to f replies may claim recovery falsely. The others must leave too few voters for a quorum.
-	if r.firstSafeView != unknownView || r.poll.recoveringCount-m.set.MaxFaulty() > m.set.Size()-m.set.Quorum() {
+	// Up to f replies may be false. The others must report a stall, or leave too few voters for a quorum.
+	if r.firstSafeView != unknownView || r.poll.stalledCount > m.set.MaxFaulty() ||
+		r.poll.recoveringCount-m.set.MaxFaulty() > m.set.Size()-m.set.Quorum() {
 		r.firstSafeView = 0
 		m.finishRecovery(true)
 		return
@@ -94,7 +97,8 @@ func (m *Machine) finishPoll() {
 func (m *Machine) recordProgress(certificate *Certificate) {
 	switch r := &m.recovery; {
 	case certificate.Kind == Notarize:
-		r.pollAt = min(r.pollAt, m.now+m.timing.getViewTimeout())
+		r.stallAt = min(r.stallAt, m.now+m.timing.getViewTimeout())
+		r.pollAt = min(r.pollAt, r.stallAt)
 	case certificate.Kind == Finalize || max(m.notarized.View, r.supportedView) <= m.finalized.View:
 		m.postponeStallPoll()
 	}
@@ -103,8 +107,10 @@ func (m *Machine) recordProgress(certificate *Certificate) {
 // postponeStallPoll cancels any poll but the first, because the network has advanced. The delay
 // lets the view of a failed leader time out and be nullified.
 func (m *Machine) postponeStallPoll() {
-	if r := &m.recovery; r.isActive && r.firstSafeView != unknownView {
-		r.poll, r.pollAt = nil, m.now+m.timing.getViewTimeout()*3/2
+	r := &m.recovery
+	r.stallAt = m.now + m.timing.getViewTimeout()*3/2
+	if r.isActive && r.firstSafeView != unknownView {
+		r.poll, r.pollAt = nil, r.stallAt
 	}
 }
 
@@ -123,7 +129,8 @@ func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {
 func (m *Machine) serveRecovery(from quorum.ValidatorIndex, request *RecoveryRequest) {
 	if m.reserveReply(from, 0) {
 		m.emit(Send{from, &RecoveryReply{
-			Nonce: request.Nonce, IsRecovering: m.recovery.isActive, Certificates: m.listLatestCertificates(), Votes: m.listRecentVotes(from),
+			Nonce: request.Nonce, IsRecovering: m.recovery.isActive, IsStalled: m.now >= m.recovery.stallAt,
+			Certificates: m.listLatestCertificates(), Votes: m.listRecentVotes(from),
 		}})
 	}
 }
@@ -147,6 +154,9 @@ func (m *Machine) handleRecoveryReply(from quorum.ValidatorIndex, reply *Recover
 	p.hasReplied[from] = true
 	if reply.IsRecovering {
 		p.recoveringCount++
+	}
+	if reply.IsStalled {
+		p.stalledCount++
 	}
 	m.scheduleRules()
 }

@@ -221,7 +221,7 @@ func TestFalseRecoveryClaimsDoNotEndRecovery(t *testing.T) {
 	h.restartMachine()
 	nonce := h.machine.recovery.poll.nonce
 	for index, peer := range h.peers {
-		h.receiveMessage(peer, &RecoveryReply{Nonce: nonce, IsRecovering: index == 0})
+		h.receiveMessage(peer, &RecoveryReply{Nonce: nonce, IsRecovering: index == 0, IsStalled: index == 0})
 	}
 	require.Nil(t, h.machine.recovery.poll)
 	require.Empty(t, listEffects[ReportRecovery](h))
