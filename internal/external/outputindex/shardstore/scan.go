@@ -71,6 +71,9 @@ func (s *shard) scanRange(buffers *readBuffers, ids recordstore.IDRange, visit f
 	if txid := ids.First[:external.OutputIDPrefixBytes]; bytes.HasPrefix(ids.Last[:], txid) {
 		buffers.runEntries = s.appendRunEntries(buffers.runEntries[:0], firstKey, txid, math.MaxUint8)
 		scan.runEntries = buffers.runEntries
+	} else if s.base.lacksReadahead.Load() { // A merge or an export reads sequentially.
+		s.base.setReadahead(true)
+		defer s.base.setReadahead(false)
 	}
 	scan.base.index, _ = s.baseBuckets.getBounds(firstKey)
 	_, scan.base.end = s.baseBuckets.getBounds(max(firstKey, lastKey))

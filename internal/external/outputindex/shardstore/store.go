@@ -84,6 +84,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	adviseReadahead(store.current.listTables(), readAvailableMemory())
 	return store, nil
 }
 
@@ -215,6 +216,7 @@ func (s *Store) publishShards(shards []shard, nextShard int, metadata []byte) er
 		next.Release()
 		return fmt.Errorf("write manifest: %w", err)
 	}
+	adviseReadahead(next.listTables(), readAvailableMemory())
 	// Releasing the tables after their deletion leaves the work of freeing them to unmapFile.
 	defer s.current.Release()
 	s.current, s.nextShard, s.metadata = next, nextShard, metadata

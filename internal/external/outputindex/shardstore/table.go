@@ -31,6 +31,8 @@ type table struct {
 	description tableDescription
 	recordCount int
 	isMapped    bool
+	// lacksReadahead is the last advice for the mapping.
+	lacksReadahead atomic.Bool
 	// referenceCount counts the snapshots that contain the table, and the write that created it.
 	referenceCount atomic.Int64
 }
