@@ -12,6 +12,7 @@ An entry describes the code and the measurements of its time. [The manual](../RE
 | Transaction path | [Mempool and mesh](mempool.md), [overload](overload.md), [refusals during failover](failover-refusals.md), [routing in the client](client-routing.md), [from certificate to receipt](receipt-path.md) |
 | Output index | [On Pebble](output-index.md) (replaced), [on sorted shards](output-index-shards.md) |
 | Execution | [On go-ethereum's state](execution.md) (replaced), [flat state](flat-state.md), [state commitment](state-commitment.md), [parallel execution](parallel-execution.md), [execution speed](execution-speed.md) |
+| Reads | [The cost of reads, and floods](read-path.md) |
 | Recovery | [Disk faults](disk-faults.md), [snapshots](snapshots.md), [replay](replay-route.md) |
 | Dolmen Lend | [The contract](dolmen-lend.md), [custodian and verifier](custodian-and-verifier.md) |
 | Operations | [Setup and monitoring](operations.md) |

@@ -15,6 +15,17 @@ The mission starts from a million credited deposits. Options without numbers wer
 Shards share only the token supply and the pool's balance, which merge as sums. The genesis time and all keys derive from the seed, so
 each host of a run builds the same genesis and nothing large is copied between machines.
 
+## Time to prepare a host
+
+Every host builds its own dataset and template. On 4 contended cores that took 165 s and used only 2.2 of them: accounts 13 s, history 24, key sample 24,
+loan book 40, genesis import 17 and indexing 47. It now takes 110 to 115 s.
+
+| Change | Effect |
+|---|---|
+| Consecutive account keys, so that a public key is one point addition | The stage fell from 13 to 7 s. |
+| The sample uses the in-place block parser, and runs beside the loan book | Not measured by itself. |
+| One node indexes the history on a genesis without accounts, beside the loan book, and a second imports the real genesis | Not measured by itself. The loan book is now the critical path. |
+
 ## Retries
 
 The first client ended an attempt after 1.5 s, doubled that timeout, and resent every transaction until it had a receipt, since a

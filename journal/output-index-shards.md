@@ -100,3 +100,16 @@ Nine bugs were planted, in the verification of a search, the syncs, the summarie
 directory sync after the manifest's rename passed until the store was also run under `crashtest`, which knows what was confirmed. The
 ninth removed an fsync that closing the file repeats, so it was no bug. A test of rejected imports found a real one: the importer took
 its shard count from the index that it replaced.
+
+## An index larger than memory
+
+The disk's readahead was 8 MiB, and a page fault on a mapped table reads that much. The test had 292 million outputs (33 GB), with a file in shared memory that
+left 26 GB for everything else, and saturated one read worker with `eth_call` batches of 100 uniform keys. One run each, over 10 s:
+
+| Variant | Queries a second | Cores |
+|---|---|---|
+| The kernel's default | 600 | 1.12 |
+| `MADV_RANDOM` while the tables exceed the available memory, except during a merge or an export (kept) | 14,200 | 0.56 |
+
+`MADV_RANDOM` at every size was rejected on paper: after a power loss, an index that fits would load in 4 KiB reads, and without huge pages. A batch still waits
+for its page faults one at a time. Issuing them together is the next gain. With the index in the page cache, [a call costs the same](../docs/performance.md#reads) at 292 million as at 2 million.
