@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 )
 
 const (
@@ -28,7 +29,8 @@ type SendOptions struct {
 	IsDuplicated bool
 	// ShouldAbandon, if set, is called for every failure except that of a hedge, and with ErrSenderBacklog
 	// while the transaction is held back. If it returns true, the send ends with err. Unless mayBeAccepted,
-	// no node has accepted the transaction, so the caller can shed load by using its nonce for a later one.
+	// no honest node has accepted the transaction, so the caller can shed load by using its nonce for a later
+	// one. A lying node may still submit it: only a receipt for that nonce proves which of the two executed.
 	ShouldAbandon func(err error, mayBeAccepted bool) bool
 	// ObserveAttempt, if set, gets the outcome of every request. Calls are concurrent, and may follow
 	// the end of the send. A request that has become unnecessary ends with context.Canceled.
@@ -289,8 +291,12 @@ func (s *send) recordFailure(err error) (isAbandoned bool) {
 	return s.ShouldAbandon != nil && s.ShouldAbandon(err, s.mayBeAccepted || s.hedge != nil)
 }
 
-// isRefusal reports whether err states that the node has not accepted the transaction.
-func isRefusal(err error) bool { return IsOverloaded(err) || IsSyncing(err) }
+// isRefusal reports whether err states that the node has not accepted the transaction. After an
+// eviction, or without a proof, the same codes have the transaction's hash as their data.
+func isRefusal(err error) bool {
+	reply, hasData := errors.AsType[rpc.DataError](err)
+	return (IsOverloaded(err) || IsSyncing(err)) && (!hasData || reply.ErrorData() == nil)
+}
 
 // acceptHedgeReceipt leaves the primary attempt running, to learn whether its node lags.
 func (s *send) acceptHedgeReceipt(finished *attempt) *types.Receipt {

@@ -26,7 +26,7 @@ func (api ethAPI) SendRawTransaction(ctx context.Context, raw hexutil.Bytes) (js
 func (api ethAPI) SendRawTransactionSync(ctx context.Context, raw hexutil.Bytes, timeoutMs *json.RawMessage) (json.RawMessage, error) {
 	receipt, err := api.server.serveSynchronousSend(ctx, raw, parseReceiptTimeout(timeoutMs), api.server.waitForReceipt)
 	if reply, failed := errors.AsType[*rpcError](err); failed && reply.code == pinapi.CodeSyncing {
-		return nil, &rpcError{code: pinapi.CodeNotReady, message: reply.message}
+		return nil, &rpcError{code: pinapi.CodeNotReady, message: reply.message, data: reply.data}
 	}
 	return receipt, err
 }
@@ -47,9 +47,11 @@ func parseReceiptTimeout(parameter *json.RawMessage) time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
 }
 
-// serveSend submits raw to the mempool and replies with the result of getResult.
+// serveSend submits raw to the mempool and replies with the result of getResult. CodeSyncing and
+// CodeOverloaded carry the transaction's hash once the mempool has accepted it, because it may then execute.
 func (s *Server) serveSend(ctx context.Context, raw []byte, getResult func(context.Context, *mempool.Submission) (any, error)) (json.RawMessage, error) {
-	return s.serveRequest(ctx, s.sends, func(ctx context.Context) (any, error) {
+	var accepted *mempool.Submission
+	result, err := s.serveRequest(ctx, s.sends, func(ctx context.Context) (any, error) {
 		if err := s.config.Checkpoints.CheckCurrent(); err != nil {
 			return nil, err
 		}
@@ -57,8 +59,13 @@ func (s *Server) serveSend(ctx context.Context, raw []byte, getResult func(conte
 		if err != nil {
 			return nil, refusal{err}
 		}
+		accepted = submission
 		return getResult(ctx, submission)
 	})
+	if reply, failed := errors.AsType[*rpcError](err); failed && accepted != nil && (reply.code == pinapi.CodeSyncing || reply.code == pinapi.CodeOverloaded) {
+		return nil, &rpcError{code: reply.code, message: reply.message, data: accepted.Hash()}
+	}
+	return result, err
 }
 
 // resultWaiter returns the reply for an executed transaction, once its block is certified.

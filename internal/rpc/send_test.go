@@ -82,6 +82,37 @@ func TestMissingCertificateIsRetryableAndNotCached(t *testing.T) {
 	mustSucceed(node.client.GetVerifiedReceipt(ctx, transaction.Hash()))(t)
 }
 
+func TestMultiClientDoesNotMistakeAFailureAfterAcceptanceForARefusal(t *testing.T) {
+	node := startNode(t)
+	node.certificateError.Store(errkind.Unavailablef("no certificate"))
+	for _, scheme := range []string{"http", "ws"} {
+		nodes := mustSucceed(client.NewMultiClient([]string{scheme + "://" + node.server.Address()}, node.client.Verifier(), 1))(t)
+		t.Cleanup(nodes.Close)
+		startSend := func(transaction *types.Transaction) func() (bool, error) {
+			return startCall(func() (wasAccepted bool, err error) {
+				_, err = nodes.SendTransactionVerified(t.Context(), transaction, client.SendOptions{ShouldAbandon: func(_ error, mayBeAccepted bool) bool {
+					wasAccepted = mayBeAccepted
+					return true
+				}})
+				return wasAccepted, err
+			})
+		}
+		transaction := node.signTransfer(0)
+		node.isLate.Store(true)
+		mayBeAccepted, err := startSend(transaction)()
+		require.True(t, client.IsSyncing(err), err)
+		require.False(t, mayBeAccepted, "the node refused the transaction")
+
+		node.isLate.Store(false)
+		waitForFailure := startSend(transaction)
+		node.waitUntilPooled(transaction)
+		require.Len(t, node.commitBlock().Receipts, 1)
+		mayBeAccepted, err = waitForFailure()
+		require.True(t, client.IsSyncing(err), err)
+		require.True(t, mayBeAccepted, "the transaction is in a finalized block")
+	}
+}
+
 // startSends pools count calls of register, and returns a function that waits for their verified receipts.
 func (n *testNode) startSends(c *client.Client, register *common.Address, count int) func() {
 	var transactions []*types.Transaction
