@@ -1,7 +1,7 @@
 # Catching up by replay
 
-All measurements are from a shared 32-core EPYC VM at a load average of 15 to 55, with the files in RAM, and from one run unless stated.
-None is at the full size, and none includes a real disk.
+Except [at full size](#at-full-size), measurements are from a shared 32-core EPYC VM at a load average of 15 or more, with the files in RAM, and from
+one run unless stated.
 
 ## Problem
 
@@ -58,6 +58,9 @@ blocks at 2,000 transactions a second on 4 threads, these took 2.4 and 2.6 s, an
 - **Branches stalled each other.** A catch-up has a certified, an attested and an announced branch, each with its own requests on one connection.
   On a slow link, one waited behind the other's bodies, counted that as a stall, and requested again: 29 MB were sent for a gap of about 20 MB.
   A delivery of an earlier request now counts as progress, and a later run with 7 validators sent 23 MB to each.
+- **A tip that kept moving multiplied the downloads.** Every attested block became a branch of its own, up to 64, and a replaced branch forgot its open requests. On
+  real machines the node parsed and dropped 370 duplicate bodies a second, and indexed under 10. Requests now belong to the peer's queue, and attested blocks
+  of one chain are one branch. With a gap that overlaps the restart, the reduced scenario answered after 115 to 117 s before, and 28.5 s after.
 - **An empty disk voted only after its snapshot**, after 9 to 12 s. Consensus waited for the observer's tip to move, and a snapshot suspends indexing.
 - **A gap cannot be mined at any speed.** The pin moves at most 32 blocks in a local block, so a network follows at most 160 a second. The gap
   fault now waits for the pin.
@@ -67,3 +70,6 @@ blocks at 2,000 transactions a second on 4 threads, these took 2.4 and 2.6 s, an
 20,000 full blocks took 48 GB, because each of three nodes kept a copy. They now share one copy, without the bytes that follow from the rest:
 2,000 blocks take 713 MiB. Transactions are written and stripped of witnesses as bytes, which made the build of 4 million outputs take 5.4 s
 of CPU instead of 10.8 s, with the same tip hash. It mined 2,000 full blocks in 50 s, 80 times faster than real time.
+
+Beside a load generator on 8 cores, it fell from 30 to 24 blocks a second in the last sixth of a gap. Reading ancestors ahead and keeping cursors took a block from 12.6 to 11.2 ms,
+and the gap fault now mines overdue batches as one.

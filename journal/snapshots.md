@@ -40,8 +40,13 @@ Only the chosen column was built. The others were rejected on paper.
   rejected: filling it would exclude other transactions without raising the base fee. `-history.transactions 71` runs the test at full size.
 - **A lying peer could make the decoder allocate about 100 times its reply**, with millions of empty receipts. Items are now counted against the payload first.
 - **Installing a snapshot closed the state that a queued manifest needed**, and the failed build stopped the node. That snapshot is now dropped.
+- **Nothing stopped a held snapshot from filling its server's disk.** It keeps the tables that merges replace, up to a whole index. A server now drops its
+  snapshots below 1 GiB of free space. Failing one peer's download is better than stopping a validator. Pausing merges instead was rejected on paper: runs grow as fast.
+- **A node asked for a second snapshot right after the first.** The blocks that were finalized during the download are more than 128, and its replay rate was
+  still that of cold caches. It now needs a lag that has grown by 128.
+- **Deleting 4,400 chunk files stalled execution for 6 s** on a real disk. It now runs beside execution.
 
-## Measured
+## Measured in one process
 
     GOMAXPROCS=6 go test ./internal/statesync -run '^$' -bench Snapshot -benchtime 1x -v -snapshot.records 24000000 -snapshot.words 6000000
 

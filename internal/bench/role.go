@@ -40,7 +40,7 @@ type RoleOptions struct {
 	// DurableDirectory, if set, holds a validator's data directory.
 	DurableDirectory string
 	// DiscardDataset makes a validator delete the history and the template once it has its own files.
-	// That frees 9 GB at 40 million outputs, but no other role or run can then use the dataset's
+	// That frees 10 GB at 40 million outputs, but no other role or run can then use the dataset's
 	// directory. Set it if the disk is small; see journal/full-scale.md.
 	DiscardDataset bool
 }

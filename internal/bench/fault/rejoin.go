@@ -38,8 +38,9 @@ type rejoin struct {
 	Route statesync.Route `toml:"route"`
 	// Interrupt kills and starts the validator once more, in the middle of its catch-up.
 	Interrupt bool `toml:"interrupt"`
-	// MaxVoteDelay and MaxAnswerDelay, unless 0, bound the figures of each Rejoin.
+	// MaxVoteDelay, MaxIndexDelay and MaxAnswerDelay, unless 0, bound the figures of each Rejoin.
 	MaxVoteDelay   scenario.Duration `toml:"max_vote_delay"`
+	MaxIndexDelay  scenario.Duration `toml:"max_index_delay"`
 	MaxAnswerDelay scenario.Duration `toml:"max_answer_delay"`
 }
 

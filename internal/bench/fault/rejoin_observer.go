@@ -87,6 +87,7 @@ func (o *rejoinObserver) observeCatchUp(ctx context.Context) (err error) {
 	return errors.Join(
 		o.queryNetwork(ctx, o.collectFinalEvidence),
 		checkDelay("max_vote_delay", o.figures.VoteMs, o.keys.MaxVoteDelay),
+		checkDelay("max_index_delay", o.figures.IndexMs, o.keys.MaxIndexDelay),
 		checkDelay("max_answer_delay", o.figures.AnswerMs, o.keys.MaxAnswerDelay))
 }
 
