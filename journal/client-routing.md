@@ -24,16 +24,17 @@ it [amplified overloads](overload.md).
 `congestion.toml` without its overload and faults, with busy loops on the cores of some validators. The switches `clients.latency_routing` and `clients.hedging` changed
 every 10 or 12 s within one run. With both off, the new client still hedges one request a second for each node, and suspends a node that loses.
 
-| p99 of each window, ms | 5 of 24 validators mildly slowed; no other work | 4 of 13 starved; load average 60 to 180 |
-|---|---|---|
-| Old client and node | 506, 557, 571, 513 | 720, 801, 1,049, 943 |
-| Both switches off | 517, 494 | 618, 528 |
-| Latency routing | 479, 465 | 629, 523 |
-| Hedging | 485, 479 | 599, 554 |
-| Both | 458, 591 | 594, 504 |
+| p99 of each window, ms | 5 of 24 mildly slowed | 5 of 24 starved in bursts | 4 of 13 starved; load average 60 to 180 |
+|---|---|---|---|
+| Old client and node | 506, 557, 571, 513 | 630, 759, 670 | 720, 801, 1,049, 943 |
+| Both switches off | 517, 494 | 537, 532 | 618, 528 |
+| Latency routing | 479, 465 | 455, 444 | 629, 523 |
+| Hedging | 485, 479 | 473, 469 | 599, 554 |
+| Both | 458, 591 | 446, 540 | 594, 504 |
 
-Each switch gains about 30 ms on the quiet machine, which is within the variation between windows. In the second column most of the gain is there with both off,
-and includes the change that lets a lagging leader order transactions. An earlier run of that setup, with the load generator itself starved, was too noisy to rank.
+The first two columns are from a 32-core EPYC VM with no other work; the second compares `fe9320a` with `a8c8259`. There routing alone gains 85 ms and hedging
+alone 65 ms. Together they show no further gain, and the last window of both quiet runs was slower for a reason that was not found. The step to "both off" includes
+the node's changes. An earlier run of the third setup, with the load generator itself starved, was too noisy to rank.
 
 ## Waiting for a block
 

@@ -64,7 +64,11 @@ busiest during the first run (43 s of waiting for a CPU, against 1 to 17 s), whi
 | Old, new | 2,336 | 2.0 s | under 2.5 s | 1,806 ms | 581 ms |
 | New, new | 2,231 | 2.0 s | under 2.5 s | 1,906 ms | 516 ms |
 
-Either side alone ends the slow recovery. The node's changes were not measured separately. With 4 of 13 validators short of CPU, three of them
+Two more alternating pairs ran only the overload, with `a8c8259` as new. Receipts a second were 1,699 and 2,194 before, and 2,182 and 2,252 after. The p99 was
+under 1 s from 7.5 and 5 s after the end before, and from 2.5 s after. So the old code collapses in some runs only, and the gain of either side alone rests on one run.
+On a machine with a load average of 40 to 110, `a8c8259` gave 1,537 receipts a second and recovered in 5 s.
+
+The node's changes were not measured separately. With 4 of 13 validators short of CPU, three of them
 built 51 payloads without the full history; of their 7,656 transactions execution skipped at most 5.
 
 ### Wrong guesses
