@@ -66,28 +66,43 @@ receipt-timeout code and the transaction's hash.
 
 ## Runs with 150 validator processes
 
-One run each at commit `e5bcbaf`, on a 32-core VM that ran nothing else. The faults, bounds and seeds are those of the files. The load and the block rate were
-reduced to fit one machine.
+The faults and bounds are those of the files. The load and the block rate were reduced to fit one 32-core AMD EPYC VM.
 
 ```sh
 ulimit -n 20000
 pinbench run scenarios/split.toml --set load.rate=25 --set node.consensus.block_interval=1s    # and chaos.toml
 ```
 
-**split passed**, and all 7 faults happened. No transaction failed.
+**split passed** at commits `e5bcbaf` and `a8c8259`, with all 7 faults and no failed transaction. At the second:
 
-| Window | p50 | p99 | Longest block gap | Pin delay p99 | Pin recovery |
-|---|---|---|---|---|---|
-| 105/45 | 0.86 s | 1.41 s | 1.15 s | 1.34 s | 1.14 s |
-| 105/45 with 49 down | 0.91 s | 4.82 s | 4.83 s | 1.83 s | 0.94 s |
-| 105/45 with 49 lying | 1.14 s | 3.06 s | 1.59 s | 5.15 s | 0.01 s |
-| 75/75 and three ways | 1.10 s | 1.74 s | 1.33 s | 1.31 s | 1.17 s |
+| Window | p50 | p99 | Longest block gap | Pin delay p99 |
+|---|---|---|---|---|
+| 105/45 | 0.82 s | 1.33 s | 1.20 s | 1.19 s |
+| 105/45 with 49 down | 0.78 s | 4.49 s | 4.56 s | 1.49 s |
+| 105/45 with 49 lying | 0.91 s | 2.24 s | 1.36 s | 1.34 s |
+| 75/75 and three ways | 0.83 s | 1.42 s | 1.20 s | 0.92 s |
 
-**chaos failed.** All 67 faults happened, and two checks were violated. No safety check was.
+**chaos passes with its own seed, 1, and misses the gap limit with seeds 2 and 3.** Each cell is one run: the longest block gap under the random faults, against a limit of 10 s,
+and the failed transactions there. No run violated a safety check.
 
-- `blocks_continue`: no block followed block 24 for 80 s with at most f faulty validators, against a limit of 10 s. The whole gap was 91 s.
-- `pin_freshness`: 31 violations.
+| Version | Other work on the machine | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|---|
+| `e5bcbaf` | None | 91 s; 1,495 | | |
+| `a8c813e`, after the [ban fixes](simplex.md#a-ban-that-outlasted-the-fault) | None | 70 s; 1,600 | 34 s; 1,316 | 62 s; 1,869 |
+| [Staged recovery](simplex.md#restarts-that-starved-the-quorum) | None | 15.7 s; 227 | 6.1 s; 25 | 6.7 s; 42 |
+| The same with the multi-node client and huge pages | 15% | 17.0 s; 113 | | |
+| Cheaper restarts, and a longer certificate age | 14% | 11.8 s; 0 | | |
+| A shorter wait for the stall poll | About 14% | 17.3 s; 0 | | |
+| `cda6432`, with probation for forgers | 13% | 40.0 s; 0 | | |
+| **`a8c8259`**, in which peers report a stall | None; 5% with seed 3 | **7.7 s; 0** | 10.1 s; 0 | 10.9 s; 0 |
 
-1,495 transactions failed in the window of the random faults, and 84 in the last window. Blocks resumed only in the last window, in which every validator is restarted.
-The cause was not isolated, and the logs were not kept. The commit precedes the fix for [the ban that outlasted the fault](simplex.md#a-ban-that-outlasted-the-fault),
-which is a possible cause. This run says nothing about the code after that fix.
+The ban fixes were not the cause; restarted validators that abstained were. The other differences are within the noise of single runs, so these rows show no gain of any later change
+to the gap. They were made for these reasons:
+
+- **Restarts saturate the machine.** The scenario restarts about 7 processes a second, and the load average reaches 600. A stop and start then takes 4 to 10 s, while the schedule
+  allows 5 s, so more than f validators are really absent. That is the likely cause of the remaining gaps; the last two were not traced.
+- Reserving the huge-page heap sometimes zeroed all 4 GiB of it. The links' post-quantum key exchange is off, and each of the 150 processes now has 2 processors instead of 36.
+- After 5 s without a certificate every validator answered "syncing", which two failed leaders cause with 1 s blocks. The limit is now at least 8 block intervals.
+- After all were killed, one entry validator took the wait during the outage for congestion, and refused 8 transactions.
+
+A separate run had 49 of the 150 tell only lies that spoil a proposal, for 165 s. Each of the seven was told 4 to 11 times. No transaction failed, and the longest gap was 5.2 s.

@@ -145,9 +145,13 @@ Real time, single runs on a busy shared 32-core VM, with 0.5 MB payloads:
 The catch-up is bound by the peers' limit of 40 MiB/s each. Merkle proofs and fetched payloads are checked on the links' goroutines. A block's fsync overlaps its verification, and
 certificates share the fsync and the message of the next vote.
 
+## Random seeds
+
+At commit `a8c8259`, seeds 1 to 10,000 passed, 200 of them with 150 validators, in 46 core-minutes. Their faults include clock skew.
+
 ## Planted bugs
 
-Each is a source mutation that only the compiler sees. Of 197 seeds, these many report a safety violation:
+Each is a source mutation that only the compiler sees. Of 197 seeds, before clock skew changed their draws, these many reported a safety violation:
 
 | Bug | Seeds |
 |---|---|
