@@ -43,14 +43,24 @@ validators were current again after the load stopped. `overload.toml` recovers w
 One host was lost at an unknown time after the load had started, and the coordinator gave up without closing its record. So this run has client latencies, and no promise check.
 A lost validator host now fails the run but still yields a report; no test covers that yet.
 
-## Catch-up at full size: failed
+## Catch-up at full size
 
-`catchup-full.toml` ran once on 7 machines at commit `b72563a`, with about 23 GB of free disk each. The dataset and the template took about 10 GB of that.
+`catchup-full.toml` ran four times on 7 four-core VMs with 24 GB of free disk and an 8 GiB durable disk. [The manual](../docs/catch-up.md#at-full-size) has the figures and
+the disk budget. The required figures are met, but **the scenario still fails**: it also bounds answering by replay at 10 minutes.
 
-- Both returning validators voted 12 s after their start, of which 8 s passed before the stores were open.
-- The snapshot (4.6 GB) took 43 s to describe, and was half downloaded after another 30 s.
-- Then all five serving validators stopped on full disks, and the network lost its quorum. An index that takes 30 blocks a second rewrites its tables quickly, and the
-  likely cause is that an open snapshot keeps the replaced ones. Serving a snapshot must not be able to fill a disk.
-- The replaying validator indexed about 55 external blocks a second, and reached the last of 2,664 local blocks after 7 min 20 s. The stalled network added no load for most of that time.
+| Commit | Result | Consequence |
+|---|---|---|
+| `b72563a` | All five serving validators filled their disks during the snapshot download. Votes took 12 s, and the manifest 43 s. | See below |
+| `919b5b1`, with two local changes | Stopped early. Five validators at 3,000 transactions and 30 external blocks a second were saturated, and clients' retries kept them so. Replay indexed under 10 blocks a second. | Cheaper execution and retries; [no duplicate downloads](replay-route.md#what-failed) |
+| `431e79a` | All checks passed. The gap had only 19,909 blocks, and replay answered after 662 s. | A faster simulator, on a machine without the load generator; [a pipelined replay](replay-route.md#at-full-size) |
+| `3fe44a7` | All checks passed, with 20,068 blocks. Replay answered after 656 s, the only failure. | Open |
 
-So neither route has a figure for answering again.
+**We had blamed the wrong thing for the full disks**: an open snapshot, which keeps replaced index tables. Sampled every 20 s, such tables and running merges take 1 to 2 GB.
+The history (3.2 GB) and the template (7 GB) took the space. The validator's tables start as hard links to the template's, which costs nothing until the gap has
+rewritten them all. With 9 GB of index and 2 GB of blocks, that leaves almost nothing. `--discard-dataset` leaves 12.8 GB free, and a server now
+[drops its snapshots](snapshots.md#what-the-first-plan-missed) before its disk is full.
+
+The VMs differ: the same `prepare` took 119 to 140 s. In the last run we gave replay to the median machine, and the snapshot to the slowest.
+
+Of the 11 s until a vote, 6 to 9 s pass before the stores are open. We had expected the state cache, whose preload took 3.1 of 4.2 s with the files in RAM, and moved it to the
+background. On these disks, reading the index's runs takes most of the time instead. Starting consensus before the index is open would approach the goal of 5 s; it is not built.

@@ -21,10 +21,30 @@ Computed for 20,000 blocks of 0.71 MB on 40 million outputs, and 2 million local
 
 New transactions take one of the four cores meanwhile, so the two CPU rows add up to about 6 minutes. The index cannot finish first: every
 local block needs the view at its own pin, so nothing above execution can be pruned. The goal of 3 minutes is therefore out of reach
-with this backlog. The 120 million transactions of a real 11-hour absence would take over 3 hours.
+with this backlog.
 
-A [snapshot](snapshots.md) takes about a minute. At mission load, each second of absence costs a third of a second of replay, so the snapshot
-wins after about 3 minutes, or 90 external blocks. On an idle local chain it wins after 4,600 to 10,000.
+## At full size
+
+[On real machines](full-scale.md#catch-up-at-full-size), the index was rebuilt after 466 and 476 s, and the validator answered after 662 and 656 s. CPU is the limit, with 6% idle until the
+index is rebuilt. The roofline assumed four whole cores, but the kernel's disk writes, network traffic and steal take 0.6 to 0.9, and the profile has:
+
+| Work | CPU | In 10 minutes |
+|---|---|---|
+| Index | 27 ms a block | 540 s |
+| Execution | 0.32 ms a transaction, a third of it to recover the sender | 1,230 s for 3.8 million, of which 1.8 million arrive meanwhile |
+| Mempool, garbage collection, Pebble's compactions, consensus | | 320 s |
+
+That is 2,090 s, and the process gets about 1,770. Between the two runs, replay began to run the next block while it stores the last, to keep the senders that the mempool
+recovered, and to double GOGC. Together they raised execution after the gap from 15.3 to 19 blocks a second, and cut the collector from 5% to 1%. **We had estimated 600 s, and gained
+6 s**: while the index is behind, the cores were already busy, that machine indexed no faster, and no retained sender is used yet.
+
+Before those runs, bulk insertion of run entries and a flush that sorts by range took the index from 26.8 to 24.0 ms a block at 40 million outputs, in RAM. Rejected on paper:
+emptying the mempool of a validator that is far behind (7%, but its blocks would be empty), and taking senders from peers (a sixth, but replay would trust them).
+Merging half as often during a catch-up could save 3% for 3 GB of disk; it was not tried.
+
+**Crossover.** At mission load, replay executes 15 to 19 blocks a second while 4.9 arrive, so each second of absence costs 0.35 to 0.45 s. A [snapshot](snapshots.md#at-full-size) takes 2 minutes, and so wins
+after 4 to 6 minutes of absence, or 130 to 170 external blocks. The 120 million transactions of 11 hours would take 4 to 5 hours. On an idle local chain, by calculation, a snapshot takes
+80 s and wins after 6,000 to 10,000 external blocks. The node's own rule allows a snapshot 56 s, so it switches somewhat early.
 
 ## Changes
 

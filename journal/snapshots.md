@@ -62,6 +62,17 @@ them. The index is half of the full size, and has no runs or deltas. The snapsho
 
 All four together used 72 s of CPU time, 24 s of it for the three manifests. The import keeps up with more than 1 Gbit/s, so it was not tuned.
 
-Extrapolated to 4.6 GB at 1 Gbit/s: 6 + 14 + 40 = 60 s, and then the execution of the 300 to 430 blocks that follow the snapshot. At 13 ms a block,
-replay therefore loses from at most 4,600 external blocks on an idle local chain, and much earlier under load. The 20 s before the download are the
-headroom: a build on two cores would save 7 s, at the cost of the serving validators' execution.
+## At full size
+
+We extrapolated 60 s until the installation of 4.6 GB. [On real machines](full-scale.md#catch-up-at-full-size), under load and at commit `3fe44a7`, it took 85 s:
+
+| Step | Wall time | Limit |
+|---|---|---|
+| Opening the stores | 8 s | Reading the index's runs |
+| Manifest | 28 s | One core of the third fastest server, beside its execution: 21 to 25 s |
+| Download and installation | 48 s | 110 MB/s once all requests are open; the roofline is 37 s |
+| Executing the 550 blocks after the snapshot | 41 s | 14 blocks a second on cold caches, while 4.9 arrive |
+| Backfill of 3,355 blocks, while answering | 365 s | |
+
+Each second before the installation adds half a second of execution. So the manifest is the headroom: a build on two cores would save about 18 s, at the cost of the
+serving validators' execution. [The replay entry](replay-route.md#at-full-size) has the point at which a snapshot wins.
