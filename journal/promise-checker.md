@@ -46,3 +46,47 @@ Its profile, with the benchmark's own setup divided out:
 | of which deposit rechecks | 21 s | None. A cache of collateral values would make the model less naive. |
 
 With the three changes it took 111 s, but at a load average near 100. So their gain is not measured, alone or together, and the aim of one minute is not shown.
+
+## Second independent check
+
+A model that had written none of the code repeated the check at `c0c54df`, after the multi-node client, `sumStoredSpendable`, the staged recovery, the pruning of headers and the
+pipelined replay. Each row is one run with a new seed, on a 32-core AMD EPYC VM that ran up to three of them at once. All passed. `catchup.toml` ran without its latency bounds, as in CI.
+
+| Scenario | Validators | Seed | Offered tx/s | Faults | Transactions | Receipts | Query answers | Credits |
+|---|---|---|---|---|---|---|---|---|
+| `lost-disks.toml` | 16 | 8101 | 500 | 36 | 68,272 | 84,613 | 1,466,638 | 5,819 |
+| `lost-disks.toml`, over HTTP | 4 | 8102 | 300 | 14 | 40,915 | 51,463 | 906,684 | 3,520 |
+| `split.toml`, 30% duplicated | 10 | 8103 | 300 | 7 | 34,325 | 43,790 | 715,033 | 3,248 |
+| `chaos.toml` | 16 | 8104 | 500 | 40 | 70,523 | 75,713 | 1,537,492 | 6,230 |
+| `catchup.toml` | 7 | 8105 | 500 | 15 | 63,026 | 66,456 | 1,347,360 | 6,267 |
+| `overload.toml` | 4 | 8106 | up to 6,000 | 0 | 46,106 | 52,917 | 959,875 | 4,549 |
+
+| Promise | Evidence |
+|---|---|
+| The nine promises | The runs include 13 branch switches of the pin, 609 anchors, 352 blocks in a split and 5 pin recoveries. Five runs were replayed from genesis. |
+| A hedged or repeated send executes once | A transaction has several receipts if several nodes answered. Each matched the final chain. |
+| A shed transaction does not execute | The overload shed 80,621. The chain held exactly as many transactions as had receipts. |
+| `sumStoredSpendable` equals single queries | The loan model queries each deposit by itself. It predicted every log through reorgs of 16 and 24 blocks that removed credits, and 100 spent deposits. |
+| A restarted validator signs no conflicting votes | After 269 recoveries, all 315 log lines of equivocation named a liar. One came 5 s after the lie had ended, from a validator that had been paused. |
+| Pruning gives an error, never "not found" | A temporary test sent 4,156 transfers, half of them twice, to 4 validators that retained 512 blocks, through an empty disk, a kill of all and forged receipts. Every balance counted each once. Of 2,376 lookups, 542 returned the original receipt, and the rest a retryable error for a pruned height. |
+
+No run had 150 validators, a power loss or the mission's dataset.
+
+### Findings
+
+Both came from reading. No run showed either.
+
+- **A finalized transaction could be reported as refused.** `MultiClient` took every "syncing" or "overloaded" reply to mean that the node had not accepted the transaction. But both
+  also follow an eviction, or a missing certificate for an executed one. A caller that shed it and repeated the operation would have paid twice. Those replies now carry the hash.
+  Code 4 for them was not built: the client would then neither leave that node nor shrink its window. A liar can still deny an acceptance, which the docs now say.
+- **A lost disk counts against f also while the network advances.** Two quorums share f+1 validators, which can be f liars and the returning one. With 4 validators, two replies without
+  certificates and then a finalization of view 100 made a scripted machine vote in view 101. The promises hold, because that is f+1 faults, but the docs claimed no condition.
+
+With at most f liars and lost disks together, the staged recovery is safe. An honest signer of every earlier notarization has replied, so none is above H+1. A finalized view from H+2 on has no
+nullification, so the validator never passed it, and its lost votes above it only nullify. A report of a stall by f+1 peers includes an honest one, but liars can cause such a stall. The lost
+disk then counts against f.
+
+### Tests that became weaker
+
+- Below 32 cores, the catch-up scenario mines a gap of 600 blocks instead of 2,000. The absence is then shorter than the spent window of 1,024, so only a large machine covers that case.
+- `TestHonestValidatorsTolerateEachLie` starts up to three networks until the liar has told its lies. No verdict is retried, but the test no longer notices that a restarted validator stays excluded as a leader.
