@@ -67,7 +67,7 @@ pipelined replay. Each row is one run with a new seed, on a 32-core AMD EPYC VM 
 | A hedged or repeated send executes once | A transaction has several receipts if several nodes answered. Each matched the final chain. |
 | A shed transaction does not execute | The overload shed 80,621. The chain held exactly as many transactions as had receipts. |
 | `sumStoredSpendable` equals single queries | The loan model queries each deposit by itself. It predicted every log through reorgs of 16 and 24 blocks that removed credits, and 100 spent deposits. |
-| A restarted validator signs no conflicting votes | After 269 recoveries, all 315 log lines of equivocation named a liar. One came 5 s after the lie had ended, from a validator that had been paused. |
+| A restarted validator signs no conflicting votes | In 268 starts, all 315 log lines of equivocation named a liar. One came 5 s after the lie had ended, from a validator that had been paused. |
 | Pruning gives an error, never "not found" | A temporary test sent 4,156 transfers, half of them twice, to 4 validators that retained 512 blocks, through an empty disk, a kill of all and forged receipts. Every balance counted each once. Of 2,376 lookups, 542 returned the original receipt, and the rest a retryable error for a pruned height. |
 
 No run had 150 validators, a power loss or the mission's dataset.
