@@ -163,3 +163,12 @@ Each is a source mutation that only the compiler sees. Of 197 seeds, before cloc
 
 The checker tests each vote and certificate against the global history, so it does not have to wait for a run in which the chain really forks. The skipped view
 needs a particular liar and an unfinalized parent: 50 seeds caught it at first, and missed it once a new lie had changed their draws.
+
+## A restart that was too quick to be noticed
+
+A first failure was forgiven only when the leader returned from silence. A validator that restarts within one timeout is never marked silent, or returns before
+its failed view has ended. It then stayed excluded for 7 minutes: in 7 of 18 networks of the liar test, whose liar never got to lie in a proposal. The poll that every
+validator sends at its start now counts as the sign of a restart, under the same budget. Afterwards all 11 such networks gave the liar its turn.
+
+We first replaced such networks in the test, taking the exclusion for a rare effect of load. Counting the replacements showed that it was common. The replacement remains,
+because a busy machine can also make a leader slow.

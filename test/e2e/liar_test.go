@@ -31,6 +31,8 @@ const (
 	// firstLieTimeout is many rotations of the leaders.
 	firstLieTimeout        = 45 * time.Second
 	maxNetworkReplacements = 2
+	// sideEffectPattern matches what honest validators log only about certain lies.
+	sideEffectPattern = "signed conflicting votes|rejected a proposal"
 )
 
 var honestIndexes = []int{0, 1, 3}
@@ -116,8 +118,8 @@ func (n *lyingNetwork) waitForEvidence() {
 	n.transferUntil("evidence of "+strings.Join(n.lies, ", "), n.hasEvidence)
 }
 
-// startNetworkWithEvidence returns a network in which every lie has been told. A liar whose restart
-// overlaps its turn is excluded as a leader for 7 minutes, and cannot lie in a proposal. Such a
+// startNetworkWithEvidence returns a network in which every lie has been told. On a busy machine a
+// liar can be excluded as a slow leader for 7 minutes before it has lied in a proposal. Such a
 // network must pass the checks too, and is then replaced.
 func startNetworkWithEvidence(t *testing.T, lies string) *lyingNetwork {
 	for range maxNetworkReplacements {
@@ -128,6 +130,7 @@ func startNetworkWithEvidence(t *testing.T, lies string) *lyingNetwork {
 		}
 		t.Logf("no evidence of %s after %s; replacing the network", lies, firstLieTimeout)
 		n.checkHonestValidators()
+		require.NotRegexp(t, sideEffectPattern, n.readHonestLogs())
 		require.NoError(t, n.stop(syscall.SIGTERM))
 	}
 	n := startLyingNetwork(t, lies)
@@ -186,7 +189,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			network.transferUntil("the log line "+expectedLog, func() bool { return strings.Contains(network.readHonestLogs(), expectedLog) })
 			network.checkHonestValidators()
 			if expectedLog == "" {
-				require.NotRegexp(t, "signed conflicting votes|rejected a proposal", network.readHonestLogs(), "the lie has a side effect")
+				require.NotRegexp(t, sideEffectPattern, network.readHonestLogs(), "the lie has a side effect")
 			}
 		})
 	}

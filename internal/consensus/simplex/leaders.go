@@ -26,6 +26,8 @@ const (
 	// doubles the rate of its failures. readmissionBurst covers a few restarts in a row.
 	readmissionInterval = 7 * time.Minute
 	readmissionBurst    = 3
+	// restartTimeoutCount view timeouts cover the views in which a restarted validator may not lead yet.
+	restartTimeoutCount = 4
 	// maxReportedLeaders bounds ReportLeaders.
 	maxReportedLeaders = 16
 )
@@ -51,9 +53,10 @@ type leaderRecord struct {
 	isSilent      bool
 	failureCount  int
 	excludedUntil View
-	// readmissionsPaidAt is when one readmissionInterval will have passed for each return from silence
-	// that ended an exclusion.
+	// readmissionsPaidAt is when one readmissionInterval will have passed for each readmission.
 	readmissionsPaidAt time.Duration
+	// Until restartEndsAt, a failure is attributed to the validator's last restart.
+	restartEndsAt time.Duration
 }
 
 // leaderTracker decides which leaders' views are nullified without waiting for a proposal.
@@ -81,21 +84,40 @@ func (t *leaderTracker) getLeader(view View) quorum.ValidatorIndex {
 	return t.order[view%View(len(t.order))]
 }
 
-// recordVote also clears the first failure of a validator that was silent: one that stops just
-// before its turn fails in that view, and has since restarted.
+// readmit clears a first failure, within the budget: a validator that stops just before its turn
+// fails in that view, and has since restarted.
+func (r *leaderRecord) readmit(now time.Duration) {
+	if r.failureCount == 1 && r.readmissionsPaidAt <= now+(readmissionBurst-1)*readmissionInterval {
+		r.failureCount, r.excludedUntil = 0, 0
+		r.readmissionsPaidAt = max(r.readmissionsPaidAt, now) + readmissionInterval
+	}
+}
+
 func (t *leaderTracker) recordVote(signer quorum.ValidatorIndex, now time.Duration) {
 	record := &t.records[signer]
-	if record.isSilent && record.failureCount == 1 && record.readmissionsPaidAt <= now+(readmissionBurst-1)*readmissionInterval {
-		record.failureCount, record.excludedUntil = 0, 0
-		record.readmissionsPaidAt = max(record.readmissionsPaidAt, now) + readmissionInterval
+	if record.isSilent {
+		record.readmit(now)
 	}
 	record.lastVoteAt, record.isSilent = now, false
 }
 
+// recordRestart covers a restart that is too quick to be seen as silence, or that ends before the
+// failed view does.
+func (t *leaderTracker) recordRestart(validator quorum.ValidatorIndex, now, timeout time.Duration) {
+	record := &t.records[validator]
+	record.readmit(now)
+	record.restartEndsAt = now + restartTimeoutCount*timeout
+}
+
 // recordFailure counts one failure for each outage, however many of the leader's views it spans.
-func (t *leaderTracker) recordFailure(view View) {
-	if leader := t.getLeader(view); !t.records[leader].isSilent || t.records[leader].excludedUntil <= view {
+func (t *leaderTracker) recordFailure(view View, now time.Duration) {
+	leader := t.getLeader(view)
+	record := &t.records[leader]
+	if !record.isSilent || record.excludedUntil <= view {
 		t.excludeLeader(leader, view)
+	}
+	if now < record.restartEndsAt {
+		record.readmit(now)
 	}
 }
 

@@ -76,7 +76,7 @@ func TestProposingNeedsNoFinalizedOrDeliveredParent(t *testing.T) {
 
 func TestFastSkipsAreBoundedDuringAStall(t *testing.T) {
 	h := newHarness(t, 4)
-	h.machine.leaders.recordFailure(2)
+	h.machine.leaders.recordFailure(2, 0)
 	for view := View(1); view < 40; view++ {
 		h.nullifyViews(view, view)
 		isSkipped := view%4 == 2 && view <= h.machine.leaders.skipHorizon
@@ -94,7 +94,7 @@ func checkSilenceAfterVotes(tracker *leaderTracker, voterCount int) {
 
 func TestSuspicionExpires(t *testing.T) {
 	tracker := newHarness(t, 4).machine.leaders
-	tracker.recordFailure(1)
+	tracker.recordFailure(1, 0)
 	require.Len(t, tracker.listExcluded(baseExclusionViews), 1)
 	require.Empty(t, tracker.listExcluded(baseExclusionViews+1))
 
@@ -109,7 +109,7 @@ func TestSuspicionExpires(t *testing.T) {
 func TestRestartedLeaderIsReadmittedButNotRepeatedly(t *testing.T) {
 	tracker := newHarness(t, 4).machine.leaders
 	restartLeader := func(now time.Duration) (isReadmitted bool) {
-		tracker.recordFailure(3)
+		tracker.recordFailure(3, 0)
 		tracker.records[tracker.getLeader(3)].isSilent = true
 		tracker.recordVote(tracker.getLeader(3), now)
 		defer tracker.recordSuccess(3)
@@ -122,12 +122,33 @@ func TestRestartedLeaderIsReadmittedButNotRepeatedly(t *testing.T) {
 	require.True(t, restartLeader(readmissionInterval+time.Second))
 }
 
+func TestLeaderThatRestartsWithinItsViewIsReadmittedButNotRepeatedly(t *testing.T) {
+	tracker := newHarness(t, 4).machine.leaders
+	leader := tracker.getLeader(3)
+	tracker.recordFailure(3, 0)
+	tracker.recordRestart(leader, time.Second, time.Second)
+	require.Empty(t, tracker.listExcluded(4), "the restart follows the failure")
+	for range readmissionBurst - 1 {
+		tracker.recordFailure(3, 2*time.Second)
+		require.Empty(t, tracker.listExcluded(4), "the failure follows the restart")
+	}
+	tracker.recordFailure(3, 2*time.Second)
+	tracker.recordRestart(leader, 3*time.Second, time.Second)
+	require.Contains(t, tracker.listExcluded(4), leader)
+
+	other := tracker.getLeader(4)
+	tracker.recordSuccess(3)
+	tracker.recordRestart(other, 0, time.Second)
+	tracker.recordFailure(4, restartTimeoutCount*time.Second)
+	require.Contains(t, tracker.listExcluded(5), other, "the restart is too old to explain the failure")
+}
+
 func TestOneOutageCostsALeaderOneReadmission(t *testing.T) {
 	h := newHarness(t, 4)
 	tracker, leader := h.machine.leaders, h.peers[2]
 	tracker.records[leader].isSilent = true
-	tracker.recordFailure(3)
-	tracker.recordFailure(7)
+	tracker.recordFailure(3, 0)
+	tracker.recordFailure(7, 0)
 	update := &Update{IsAbstaining: true, Votes: []*Vote{h.signVote(leader, NewNullifyBallot(1))}}
 	h.receiveMessage(leader, update)
 	require.Len(t, tracker.listExcluded(8), 1)
@@ -139,7 +160,7 @@ func TestOneOutageCostsALeaderOneReadmission(t *testing.T) {
 func TestAtMostFLeadersAreExcluded(t *testing.T) {
 	tracker := newHarness(t, 150).machine.leaders
 	for view := range View(150) {
-		tracker.recordFailure(view)
+		tracker.recordFailure(view, 0)
 	}
 	require.Len(t, tracker.listExcluded(150), 49)
 	checkSilenceAfterVotes(tracker, 100)
@@ -148,7 +169,7 @@ func TestAtMostFLeadersAreExcluded(t *testing.T) {
 
 func TestReportedLeadersOmitSkippedViewsAndSeenProposals(t *testing.T) {
 	h := newHarness(t, 7)
-	h.machine.leaders.recordFailure(2)
+	h.machine.leaders.recordFailure(2, 0)
 	h.nullifyViews(4, 4)
 	h.receiveProposal(1, genesisRef, "a")
 	reports := listEffects[ReportLeaders](h)

@@ -212,7 +212,7 @@ func (m *Machine) assessLeader() {
 	duration := m.now - m.enteredAt - r.getTransferTime()
 	isSlow := duration > m.timing.getSlowThreshold()
 	if isSlow || r.isLeaderFaulty {
-		m.leaders.recordFailure(m.view)
+		m.leaders.recordFailure(m.view, m.now)
 	} else if m.notarized.View == m.view {
 		m.leaders.recordSuccess(m.view)
 	}

@@ -127,6 +127,7 @@ func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {
 }
 
 func (m *Machine) serveRecovery(from quorum.ValidatorIndex, request *RecoveryRequest) {
+	m.leaders.recordRestart(from, m.now, m.timing.getBaseTimeout())
 	if m.reserveReply(from, 0) {
 		m.emit(Send{from, &RecoveryReply{
 			Nonce: request.Nonce, IsRecovering: m.recovery.isActive, IsStalled: m.now >= m.recovery.stallAt,
