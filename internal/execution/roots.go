@@ -5,7 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/pinchain/pinchain/internal/execution/listtrie"
+	"github.com/pinchain/pinchain/internal/protocol/listtrie"
 )
 
 // hashChunkLength is the number of transactions for which the hasher is woken: about 0.5 ms of work.

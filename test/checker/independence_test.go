@@ -13,7 +13,7 @@ const modulePrefix = "github.com/pinchain/pinchain/"
 
 // allowedPackage matches the checker, the contract bindings, and the public client with its imports.
 var allowedPackage = regexp.MustCompile(`^(internal/bench/(record|monitor|check)\b.*|contracts|client|client/pinapi|` +
-	`internal/(configfile|errkind|external|protocol|protocol/protocoltest|quorum|rpc/receiptproof))$`)
+	`internal/(concurrency|watch|configfile|errkind|external|protocol|protocol/(listtrie|protocoltest)|quorum|rpc/receiptproof))$`)
 
 func TestCheckerImportsNoNodeLogic(t *testing.T) {
 	command := exec.CommandContext(t.Context(), "go", "list", "-deps", "-test", "./record/...", "./monitor/...", "./check/...")

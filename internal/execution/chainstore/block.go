@@ -4,8 +4,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/pinchain/pinchain/internal/execution/listtrie"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/listtrie"
 )
 
 // Block is the result of executing one payload. It is shared between goroutines and never mutated.

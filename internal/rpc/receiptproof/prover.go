@@ -8,7 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/execution/listtrie"
+	"github.com/pinchain/pinchain/internal/protocol/listtrie"
 )
 
 // Prover holds the hashed tries of one block, so that a proof costs no hashing.

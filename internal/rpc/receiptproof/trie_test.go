@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/pinchain/pinchain/internal/execution/listtrie"
 	"github.com/pinchain/pinchain/internal/propertytest"
+	"github.com/pinchain/pinchain/internal/protocol/listtrie"
 )
 
 type byteList [][]byte
