@@ -33,7 +33,7 @@ By subtraction, entry, forwarding and waiting for a block take about 240 ms at t
 about 230 ms on the median host, which is about one block interval, and it is the only stage with a long tail. The same block takes 61 ms on the development VM.
 Blocks in the first run came every 260 ms, not 200, so they carried 67,000 queries, a third more than the mission needs. We did not resize the load.
 
-## Mission load with faults: not solved
+## Mission load with faults, first run
 
 With so little slack in execution, 49 liars pushed the network into overload, and **it did not recover in the 135 s that remained after the lies ended**. Receipts stayed
 between 800 and 1,500 a second. The generators made over 3 million failed attempts: 1.4 million refused for congestion, 0.9 million stall timeouts, and 0.8 million
@@ -41,7 +41,34 @@ from senders more than 4,096 nonces ahead. Our guess is that hot senders' backlo
 validators were current again after the load stopped. `overload.toml` recovers within seconds at 4 validators, so it does not cover this.
 
 One host was lost at an unknown time after the load had started, and the coordinator gave up without closing its record. So this run has client latencies, and no promise check.
-A lost validator host now fails the run but still yields a report; no test covers that yet.
+Our first fix for that had no test and did not work: it cost the report of a 45-minute run. A test now covers it.
+
+## Mission load, third run
+
+Commit `e0ba7d5` has [cheaper execution](execution-speed.md), [a client that routes and hedges](client-routing.md), and [new overload rules](overload.md). The load was 12% lighter too.
+These were not separated at this scale. The healthy p99 fell from 1,370 to 628 ms.
+
+| Mean of one validator over 30 s, ms | Fastest tenth | Median | Slowest tenth | Slowest |
+|---|---|---|---|---|
+| Proposed to verified | 73 | 88 | 136 | 158 |
+| To finalized | 100 | 104 | 110 | 124 |
+| To executed | 4 | 13 | 35 | 654 |
+| To certified | 12 | 17 | 25 | 30 |
+
+The median validator used 1.5 cores. Execution is no longer the bottleneck: the rest is network delay and the wait for a block, which came every 215 ms.
+We had sized the audits for over 220 ms, so blocks carried 48,700 queries and not 50,000.
+
+49 liars no longer cause a lasting overload, but entry nodes refused at least 1,677 transactions in the 30 s of the steady window, so that window still fails. Each liar spoils its first
+proposal and costs up to a timeout. Either the congestion rule takes those timeouts for saturation, or the declared gas fills the honest blocks; the run does not tell which.
+
+**The run has no promise check.** `pinbench prepare` failed on 2 of 150 hosts with "address already in use" on a reserved loopback port, probably because those hosts' ephemeral ports overlap
+the reserved range. That is not fixed. Preparing again used the machine time that was meant for the power loss, the partition and the collection.
+
+## 45 minutes
+
+Two runs each lost one VM, for an unknown reason; the other validators held 2.7 GiB or less outside the page cache. The first, with 7 validators, gave no report. [The manual](../docs/performance.md#45-minutes)
+has the second. Its one minute above 1 s coincides with a stall of the generator, which shared its VM with the coordinator; we did not confirm that as the cause. The slow rise in memory was
+not traced, and may be the state cache filling with new credits. A run without a lost host is still needed.
 
 ## Catch-up at full size
 
