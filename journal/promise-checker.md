@@ -86,7 +86,10 @@ With at most f liars and lost disks together, the staged recovery is safe. An ho
 nullification, so the validator never passed it, and its lost votes above it only nullify. A report of a stall by f+1 peers includes an honest one, but liars can cause such a stall. The lost
 disk then counts against f.
 
-### Tests that became weaker
+### Tests that were weakened, and restored
 
-- Below 32 cores, the catch-up scenario mines a gap of 600 blocks instead of 2,000. The absence is then shorter than the spent window of 1,024, so only a large machine covers that case.
-- `TestHonestValidatorsTolerateEachLie` starts up to three networks until the liar has told its lies. No verdict is retried, but the test no longer notices that a restarted validator stays excluded as a leader.
+- Below 32 cores, the catch-up scenario mined a gap of 600, then 1,100 blocks instead of 2,000, because the gap had delayed the next reorg on 2 cores. The full gap is back, and passed
+  one run on 2 cores. That overlap was not fixed as such, so it may recur on a slower machine.
+- `TestHonestValidatorsTolerateEachLie` started up to three networks until the liar had told its lies. That hid [a real fault](simplex.md#a-restart-that-was-too-quick-to-be-noticed).
+
+The list of packages that the checker may import gained `concurrency`, `watch` and `protocol/listtrie`, which the public client imports. None holds a protocol rule that the checker judges.

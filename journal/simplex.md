@@ -170,5 +170,5 @@ A first failure was forgiven only when the leader returned from silence. A valid
 its failed view has ended. It then stayed excluded for 7 minutes: in 7 of 18 networks of the liar test, whose liar never got to lie in a proposal. The poll that every
 validator sends at its start now counts as the sign of a restart, under the same budget. Afterwards all 11 such networks gave the liar its turn.
 
-We first replaced such networks in the test, taking the exclusion for a rare effect of load. Counting the replacements showed that it was common. The replacement remains,
-because a busy machine can also make a leader slow.
+We first replaced such networks in the test, taking the exclusion for a rare effect of load. Counting the replacements showed that it was common.
+With the fix, the original test passed 7 runs of 7 on 28 cores, so the replacement is gone.

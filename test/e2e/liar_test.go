@@ -7,9 +7,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -25,15 +23,8 @@ import (
 	"github.com/pinchain/pinchain/internal/process"
 )
 
-const (
-	// liarIndex both dials and accepts links.
-	liarIndex = 2
-	// firstLieTimeout is many rotations of the leaders.
-	firstLieTimeout        = 45 * time.Second
-	maxNetworkReplacements = 2
-	// sideEffectPattern matches what honest validators log only about certain lies.
-	sideEffectPattern = "signed conflicting votes|rejected a proposal"
-)
+// liarIndex both dials and accepts links.
+const liarIndex = 2
 
 var honestIndexes = []int{0, 1, 3}
 
@@ -109,33 +100,13 @@ func (n *lyingNetwork) transferUntil(description string, condition func() bool) 
 	return nil
 }
 
-func (n *lyingNetwork) hasEvidence() bool {
-	counts, err := liar.ReadEvidence(n.getConfigPath(liarIndex))
-	return err == nil && !slices.ContainsFunc(n.lies, func(lie string) bool { return counts[lie] == 0 })
-}
-
 func (n *lyingNetwork) waitForEvidence() {
-	n.transferUntil("evidence of "+strings.Join(n.lies, ", "), n.hasEvidence)
-}
-
-// startNetworkWithEvidence returns a network in which every lie has been told. On a busy machine a
-// liar can be excluded as a slow leader for 7 minutes before it has lied in a proposal. Such a
-// network must pass the checks too, and is then replaced.
-func startNetworkWithEvidence(t *testing.T, lies string) *lyingNetwork {
-	for range maxNetworkReplacements {
-		n, deadline := startLyingNetwork(t, lies), time.Now().Add(firstLieTimeout)
-		n.transferUntil("a receipt", func() bool { return n.hasEvidence() || time.Now().After(deadline) })
-		if n.hasEvidence() {
-			return n
-		}
-		t.Logf("no evidence of %s after %s; replacing the network", lies, firstLieTimeout)
-		n.checkHonestValidators()
-		require.NotRegexp(t, sideEffectPattern, n.readHonestLogs())
-		require.NoError(t, n.stop(syscall.SIGTERM))
+	for _, lie := range n.lies {
+		n.transferUntil("evidence of "+lie, func() bool {
+			counts, err := liar.ReadEvidence(n.getConfigPath(liarIndex))
+			return err == nil && counts[lie] > 0
+		})
 	}
-	n := startLyingNetwork(t, lies)
-	n.waitForEvidence()
-	return n
 }
 
 // checkHonestValidators requires that a new transfer becomes superfinal in the same block on every
@@ -185,11 +156,12 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 	} {
 		t.Run(lies, func(t *testing.T) {
 			runInParallel(t)
-			network := startNetworkWithEvidence(t, lies)
+			network := startLyingNetwork(t, lies)
+			network.waitForEvidence()
 			network.transferUntil("the log line "+expectedLog, func() bool { return strings.Contains(network.readHonestLogs(), expectedLog) })
 			network.checkHonestValidators()
 			if expectedLog == "" {
-				require.NotRegexp(t, sideEffectPattern, network.readHonestLogs(), "the lie has a side effect")
+				require.NotRegexp(t, "signed conflicting votes|rejected a proposal", network.readHonestLogs(), "the lie has a side effect")
 			}
 		})
 	}

@@ -92,11 +92,6 @@ func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
 func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {
 	// The latency, and the size of the gap at the restart, depend on the speed of the machine.
 	assignments := []string{"fault.0.min.missed_block_count=500"}
-	if selectRate() < fullRate {
-		// The whole gap would still be mined when the next reorg is due, and delay it past the catch-up.
-		// This one still exceeds the spent window. The feed slows in proportion, so the replay lasts as long.
-		assignments = append(assignments, "fault.2.blocks=1100", "fault.3.bytes_per_s=154000")
-	}
 	for index := 2; index <= 5; index++ {
 		assignments = append(assignments, fmt.Sprintf("window.%d.max={}", index))
 	}
