@@ -42,7 +42,7 @@ func (h *host) measureProcesses(ctx context.Context) {
 func (h *host) saveProfiles(ctx context.Context, validator *supervisor.Validator) {
 	address := validator.Config.ProfileAddress
 	for _, window := range h.scenario.Windows {
-		if address == "" || !h.clock.WaitUntil(ctx, window.From.Duration) {
+		if !h.Profile || address == "" || !h.clock.WaitUntil(ctx, window.From.Duration) {
 			return
 		}
 		if err := h.saveProfile(ctx, address, window); err != nil {

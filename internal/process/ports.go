@@ -8,11 +8,11 @@ import (
 	"sync"
 )
 
-// The range lies below the ephemeral ports of Linux (from 32768) and macOS (from 49152), so an
-// outgoing connection never takes a reserved port while its listener restarts.
+// The range lies below the ephemeral ports of Linux (from 32768), macOS (from 49152) and some
+// cloud images (from 16384), so an outgoing connection never takes a reserved port before its listener does.
 const (
 	firstReservablePort = 10000
-	reservablePortCount = 18000
+	reservablePortCount = 16384 - firstReservablePort
 )
 
 var (
