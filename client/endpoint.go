@@ -42,6 +42,8 @@ type endpoint struct {
 	excessLatency decayingMean
 	// nextFreeHedgeAt is when a request that is late at this node may be hedged without a token.
 	nextFreeHedgeAt time.Time
+	// refusedAt is the time of the last overload refusal.
+	refusedAt time.Time
 }
 
 func newEndpoint(index int, dial dialFunc, connectionCount int) *endpoint {

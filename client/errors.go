@@ -19,8 +19,8 @@ var (
 	// ErrInvalidProof means that the node is faulty or lies. The outcome of the transaction is
 	// unknown: ask another node.
 	ErrInvalidProof = errors.New("receipt proof failed verification")
-	// ErrSenderBacklog means that a MultiClient holds a transaction back, because a node has refused a
-	// lower nonce of its sender for overload, or because 4,096 are unfinished.
+	// ErrSenderBacklog means that a MultiClient holds a transaction back, because the network has
+	// refused its sender for overload, or because 4,096 are unfinished.
 	ErrSenderBacklog = errors.New("the sender's earlier transactions wait for an overloaded network")
 
 	// errNoReply marks a call that ended without a well-formed reply.

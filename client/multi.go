@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -25,6 +26,10 @@ type MultiClient struct {
 	queueBySender           map[common.Address]*senderQueue
 	latencies               latencyWindow
 	hedgeTokens, moveTokens float64
+	// latestAnsweredSentAt is the latest firstSentAt of the sends that have a receipt.
+	latestAnsweredSentAt time.Time
+	// nextProbeHedgeAt is when a request that no later one has overtaken may be hedged.
+	nextProbeHedgeAt time.Time
 }
 
 // Route restricts the nodes of a request. An index refers to the urls of NewMultiClient.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,17 +60,88 @@ func TestHotSenderUsesOneNodeAndLeavesAFaultyOne(t *testing.T) {
 	}
 }
 
-func TestHedgesStayWithinTheirBudgetWhenTheNetworkSlowsDown(t *testing.T) {
-	const nodeCount, seriesLength, delay = 3, 500, 10 * time.Second
+func TestHedgesStayWithinTheirBudgetWhenManyTransactionsAreOvertaken(t *testing.T) {
+	const nodeCount, seriesLength, delay, burstLength = 3, 500, 10 * time.Second, 50
 	runSimulation(t, nodeCount, 2*seriesLength, 2*seriesLength, func(t *testing.T, network *simulatedNetwork) {
 		startTime := time.Now()
 		network.sendSeries(seriesLength, SendOptions{})
 		network.delay.Store(delay)
+		time.AfterFunc((seriesLength-burstLength)*sendInterval, func() { network.delay.Store(baseLatency) })
 		network.sendSeries(seriesLength, SendOptions{})
 		_, requestCount := network.takeRequestCounts()
 		hedgeCount, freeCount := requestCount-2*seriesLength, nodeCount*int(time.Since(startTime)/freeHedgeInterval+1)
 		require.Greater(t, hedgeCount, freeCount)
 		require.LessOrEqual(t, hedgeCount, freeCount+initialHedgeTokens+2*seriesLength*hedgeTokensPerReceipt)
+	})
+}
+
+func TestSlowdownOfTheWholeNetworkCausesOneHedgeASecond(t *testing.T) {
+	const nodeCount, seriesLength, delay = 30, 500, 4 * time.Second
+	runSimulation(t, nodeCount, 2*seriesLength, 2*seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		network.sendSeries(seriesLength, SendOptions{})
+		network.takeRequestCounts()
+		network.delay.Store(delay)
+		startTime := time.Now()
+		network.sendSeries(seriesLength, SendOptions{})
+		_, requestCount := network.takeRequestCounts()
+		require.LessOrEqual(t, requestCount-seriesLength, int(time.Since(startTime)/freeHedgeInterval+1))
+	})
+}
+
+// countHeldBack returns options that abandon nothing, and count each ErrSenderBacklog in heldBackCount.
+func countHeldBack(options SendOptions, heldBackCount *atomic.Int64) SendOptions {
+	options.ShouldAbandon = func(err error, _ bool) bool {
+		if errors.Is(err, ErrSenderBacklog) {
+			heldBackCount.Add(1)
+		}
+		return false
+	}
+	return options
+}
+
+func TestHotSenderLeavesOneRefusingNodeWithoutAPause(t *testing.T) {
+	const seriesLength, capacity, delay = 1000, 50, 3 * time.Second
+	runSimulation(t, 3, 1, seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		network.delay.Store(delay)
+		network.nodes[0].behavior.Store(nodeBehavior{maxPendingCount: capacity})
+		var heldBackCount atomic.Int64
+		latencies := network.sendSeries(seriesLength, countHeldBack(preferNode(0), &heldBackCount))
+		require.Zero(t, heldBackCount.Load())
+		require.Equal(t, delay, slices.Max(latencies))
+		_, requestCount := network.takeRequestCounts()
+		require.Less(t, requestCount, seriesLength+capacity)
+	})
+}
+
+func TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOldOrTheBudgetIsSpent(t *testing.T) {
+	for name, test := range map[string]struct {
+		capacity   int64
+		moveTokens float64
+	}{
+		"old backlog":  {int64(maxMovableBacklogAge/sendInterval) + 1, maxMoveTokens},
+		"spent budget": {10, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			seriesLength := int(test.capacity) + 10
+			runSimulation(t, 2, 1, seriesLength, func(t *testing.T, network *simulatedNetwork) {
+				network.delay.Store(2 * maxMovableBacklogAge)
+				network.nodes[0].behavior.Store(nodeBehavior{maxPendingCount: test.capacity})
+				network.client.moveTokens = test.moveTokens
+				var heldBackCount atomic.Int64
+				network.sendSeries(seriesLength, countHeldBack(preferNode(0), &heldBackCount))
+				require.Positive(t, heldBackCount.Load())
+			})
+		})
+	}
+}
+
+func TestSendersAvoidARefusingNode(t *testing.T) {
+	const nodeCount, seriesLength = 5, 500
+	runSimulation(t, nodeCount, seriesLength, seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		network.nodes[0].behavior.Store(nodeBehavior{err: &nodeError{Code: pinapi.CodeOverloaded}})
+		require.Equal(t, baseLatency, slices.Max(network.sendSeries(seriesLength, SendOptions{})))
+		counts, _ := network.takeRequestCounts()
+		require.Less(t, counts[0], seriesLength/nodeCount/4)
 	})
 }
 

@@ -16,6 +16,9 @@ const (
 	// A node is suspended if it has not delivered a receipt within a quarter of the hedge delay, and
 	// minLagTolerance, after another node did.
 	minLagTolerance = 150 * time.Millisecond
+	// A refused sender whose lowest nonce has waited for maxMovableBacklogAge does not try another node.
+	// A run of faulty leaders causes a shorter wait.
+	maxMovableBacklogAge = 6 * time.Second
 )
 
 var errLagging = errors.New("the node did not deliver a receipt that another node had delivered")
@@ -28,7 +31,8 @@ type SendOptions struct {
 	// IsDuplicated sends to a second node at once, outside the hedge budget.
 	IsDuplicated bool
 	// ShouldAbandon, if set, is called for every failure except that of a hedge, and with ErrSenderBacklog
-	// while the transaction is held back. If it returns true, the send ends with err. Unless mayBeAccepted,
+	// while the transaction is held back. Only that error shows an overload of the network: after a node's
+	// refusal, another may accept. If it returns true, the send ends with err. Unless mayBeAccepted,
 	// no honest node has accepted the transaction, so the caller can shed load by using its nonce for a later
 	// one. A lying node may still submit it: only a receipt for that nonce proves which of the two executed.
 	ShouldAbandon func(err error, mayBeAccepted bool) bool
@@ -65,6 +69,7 @@ type send struct {
 	SendOptions
 	client      *MultiClient
 	transaction *types.Transaction
+	createdAt   time.Time
 	queue       *senderQueue
 	// isOutsideWindow, under the mutex, asks queue to signal queueChanged.
 	isOutsideWindow bool
@@ -81,7 +86,9 @@ type send struct {
 	// hedgeDue and pauseEnded are nil or fire once.
 	hedgeDue, pauseEnded <-chan time.Time
 	// rejectedBy is the node that returned an error that is not retryable.
-	rejectedBy    *endpoint
+	rejectedBy *endpoint
+	// wasRefused is set by an overload refusal of a primary attempt.
+	wasRefused    bool
 	mayBeAccepted bool
 	lastErr       error
 }
@@ -90,15 +97,15 @@ type send struct {
 // error that is not retryable once two nodes have returned one, or the error of ctx joined with the
 // last failure. Call it concurrently for consecutive nonces.
 //
-// The unfinished transactions of one sender go to one node. After an overload refusal the sender
-// pauses, and then sends only its lowest nonces until their receipts arrive.
+// The unfinished transactions of one sender go to one node. After an overload refusal the sender moves
+// to another. If that refuses too, it pauses, and then sends only its lowest nonces until their receipts arrive.
 func (m *MultiClient) SendTransactionVerified(ctx context.Context, transaction *types.Transaction, options SendOptions) (receipt *types.Receipt, err error) {
 	if err := m.checkRoute(options.Route); err != nil {
 		return nil, err
 	}
 	// An invalid signature yields the zero address here, and its error from the nodes.
 	sender, _ := types.Sender(m.verifier.Signer(), transaction)
-	s := &send{SendOptions: options, client: m, transaction: transaction, queueChanged: make(chan struct{}, 1)}
+	s := &send{SendOptions: options, client: m, transaction: transaction, createdAt: time.Now(), queueChanged: make(chan struct{}, 1)}
 	m.mutex.Lock()
 	if s.queue = m.queueBySender[sender]; s.queue == nil {
 		s.queue = &senderQueue{window: maxSenderWindow}
@@ -252,7 +259,7 @@ func (s *send) handleLatePrimary() {
 	m.recordNodeLatency(s.primary.node, s.hedgeDelay)
 	node := m.selectEndpoint(Route{NodeIndexes: s.NodeIndexes}, s.primary.node)
 	isUseful := node != s.primary.node && (node.isAvailable.Load() || !s.primary.node.isAvailable.Load())
-	if isUseful && m.takeHedgeToken(s.primary.node, s.queue.getRank(s) == 0, !s.DisableHedgeBudget) {
+	if isUseful && m.takeHedgeToken(s) {
 		s.mayBeAccepted = s.mayBeAccepted || s.hedge != nil
 		s.startHedge(node)
 		s.hedgeDelay = min(2*s.hedgeDelay, attemptTimeout/4)
@@ -274,8 +281,7 @@ func (s *send) handlePrimaryError(failed *attempt) (isFinal bool) {
 	defer m.mutex.Unlock()
 	switch alternative := m.selectEndpoint(s.Route, failed.node); {
 	case IsOverloaded(failed.err):
-		m.recordNodeLatency(failed.node, 2*m.latencies.median)
-		s.queue.recordRefusal(s)
+		s.handleOverloadRefusal(failed.node, alternative)
 	case !IsRetryable(failed.err):
 		isFinal = s.rejectedBy != nil || alternative == failed.node
 		s.rejectedBy = failed.node
@@ -283,6 +289,23 @@ func (s *send) handlePrimaryError(failed *attempt) (isFinal bool) {
 		s.queue.pauseSends()
 	}
 	return isFinal
+}
+
+// handleOverloadRefusal moves the sender to alternative unless the overload extends beyond node. One node may
+// lie, or may only have a low limit for a sender that has just arrived. It requires the mutex.
+func (s *send) handleOverloadRefusal(node, alternative *endpoint) {
+	m, q := s.client, s.queue
+	node.refusedAt = time.Now()
+	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow || time.Since(q.sends[0].createdAt) >= maxMovableBacklogAge
+	s.wasRefused = true
+	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() || m.moveTokens < 1 {
+		q.recordRefusal(s)
+		return
+	}
+	m.moveTokens--
+	if q.node == node {
+		q.node = alternative
+	}
 }
 
 // recordFailure reports whether the caller abandons the send.
@@ -322,6 +345,9 @@ func (s *send) acceptReceipt(finished *attempt, primaryNode *endpoint) *types.Re
 	defer m.mutex.Unlock()
 	m.hedgeTokens = min(m.hedgeTokens+hedgeTokensPerReceipt, maxHedgeTokens)
 	m.moveTokens = min(m.moveTokens+moveTokensPerReceipt, maxMoveTokens)
+	if s.firstSentAt.After(m.latestAnsweredSentAt) {
+		m.latestAnsweredSentAt = s.firstSentAt
+	}
 	if latency := now.Sub(s.firstSentAt); s.primaryCount == 1 && primaryNode != nil {
 		m.latencies.addSample(now, latency)
 		m.recordNodeLatency(primaryNode, latency)

@@ -20,6 +20,9 @@ const (
 	sampleWeight     = 0.125
 	maxExcessLatency = time.Second
 	estimateHalfLife = 10 * time.Second
+	// For refusalPenaltyDuration after an overload refusal, a node ranks behind those without one.
+	refusalPenaltyDuration = time.Second
+	refusalPenalty         = 3 * maxExcessLatency
 
 	// The hedge delay is the hedgePercentile of the last maxLatencySamples receipts, and at most twice
 	// their median. A quantileInterval updates it if there are minLatencySamples.
@@ -35,9 +38,10 @@ const (
 	initialHedgeTokens    = 10
 	maxHedgeTokens        = 500
 	// freeHedgeInterval allows a hedge for each node without a token, which detects a stalled node.
+	// It also separates the hedges of all requests that no later one has overtaken.
 	freeHedgeInterval = time.Second
-	// Moving an open request from a suspended node has a budget too, because an overload makes nodes lag
-	// in turn. maxMoveTokens covers a third of the nodes stalling for 2 s at 12,000 transactions a second.
+	// Moving a request from a suspended or refusing node has a budget too, because an overload makes nodes
+	// lag in turn. maxMoveTokens covers a third of the nodes stalling for 2 s at 12,000 transactions a second.
 	moveTokensPerReceipt = 0.25
 	maxMoveTokens        = 8192
 )
@@ -94,11 +98,19 @@ func (m *MultiClient) listEndpoints(route Route) (nodes []*endpoint) {
 func selectFastEndpoint(nodes []*endpoint, now time.Time) (selected *endpoint) {
 	for range candidateCount {
 		candidate := nodes[rand.IntN(len(nodes))]
-		if selected == nil || candidate.excessLatency.getValue(now)+latencyTolerance < selected.excessLatency.getValue(now) {
+		if selected == nil || candidate.estimateExcessLatency(now)+latencyTolerance < selected.estimateExcessLatency(now) {
 			selected = candidate
 		}
 	}
 	return selected
+}
+
+// estimateExcessLatency requires the mutex.
+func (e *endpoint) estimateExcessLatency(now time.Time) time.Duration {
+	if now.Sub(e.refusedAt) < refusalPenaltyDuration {
+		return e.excessLatency.getValue(now) + refusalPenalty
+	}
+	return e.excessLatency.getValue(now)
 }
 
 // recordNodeLatency compares latency with the median, so that estimates from different times are
@@ -109,13 +121,20 @@ func (m *MultiClient) recordNodeLatency(node *endpoint, latency time.Duration) {
 	}
 }
 
-// takeHedgeToken reports whether a request that is late at node may be hedged. Only a sender's lowest
+// takeHedgeToken reports whether the late primary attempt of s may be hedged. Until a later send has a
+// receipt, the whole network may be slow, and a hedge only probes for a stalled node. Only a sender's lowest
 // nonce can succeed elsewhere by itself, so only that is free. It requires the mutex.
-func (m *MultiClient) takeHedgeToken(node *endpoint, isLowestNonce, usesBudget bool) bool {
+func (m *MultiClient) takeHedgeToken(s *send) bool {
+	node, isLowestNonce := s.primary.node, s.queue.getRank(s) == 0
 	switch now := time.Now(); {
+	case !m.latestAnsweredSentAt.After(s.firstSentAt):
+		if !isLowestNonce || now.Before(m.nextProbeHedgeAt) {
+			return false
+		}
+		m.nextProbeHedgeAt = now.Add(freeHedgeInterval)
 	case isLowestNonce && !now.Before(node.nextFreeHedgeAt):
 		node.nextFreeHedgeAt = now.Add(freeHedgeInterval)
-	case usesBudget && m.hedgeTokens >= 1:
+	case !s.DisableHedgeBudget && m.hedgeTokens >= 1:
 		m.hedgeTokens--
 	default:
 		return false

@@ -56,14 +56,16 @@ func (g *generator) submitTransaction(ctx context.Context, r *request, transacti
 			})
 		},
 		ShouldAbandon: func(err error, mayBeAccepted bool) bool {
-			if errors.Is(err, client.ErrSenderBacklog) && !sample.IsRejected {
+			isHeldBack := errors.Is(err, client.ErrSenderBacklog)
+			if isHeldBack && !sample.IsRejected {
 				g.countError(r, err)
 			}
 			wasAccepted = wasAccepted || mayBeAccepted
 			sample.recordFailure(err, wasAccepted)
-			isAbandonable := sample.IsRefused && !wasAccepted && !clients.RetryRefused
+			// A node's overload refusal fails the sample, but only the client decides whether to try another node.
+			isAbandonable := sample.IsRefused && (isHeldBack || !client.IsOverloaded(err)) && !wasAccepted && !clients.RetryRefused
 			sample.IsAbandoned = r.operation == Invalid || isAbandonable && g.nonces.releaseNonce(r.sender, transaction.Nonce())
-			if !sample.IsAbandoned && !errors.Is(err, client.ErrSenderBacklog) {
+			if !sample.IsAbandoned && !isHeldBack {
 				sample.AttemptCount++
 			}
 			return sample.IsAbandoned
