@@ -117,6 +117,12 @@ func TestAbandonedTransactionsLeaveNoNonceGap(t *testing.T) {
 	runRefusedLoad(t, false)
 }
 
+func TestTransactionThatTheClientHoldsBackCountsAsRefused(t *testing.T) {
+	var sample Sample
+	sample.recordFailure(client.ErrSenderBacklog, false)
+	require.True(t, sample.IsRefused)
+}
+
 func TestOnlyTheLastNonceCanBeReleased(t *testing.T) {
 	nonces := nonceTable{next: make(map[int]uint64)}
 	first, second := nonces.takeNonce(7), nonces.takeNonce(7)
