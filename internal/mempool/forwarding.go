@@ -50,6 +50,7 @@ func (p *Pool) takeUnsent() (transactions [][]byte) {
 	for p.table.unsent.Len() > 0 {
 		entry := getFirstEntry(&p.table.unsent)
 		p.table.markSent(entry, now, p.payloads.proposedHeight)
+		entry.submission.forwardedAt = now
 		transactions = append(transactions, entry.Raw)
 	}
 	return transactions

@@ -3,6 +3,7 @@ package mempool
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -25,6 +26,8 @@ type Submission struct {
 	done     chan struct{}
 	err      error
 	location *execution.TransactionLocation
+
+	admittedAt, forwardedAt time.Time
 }
 
 func newSubmission(hash common.Hash) *Submission {
@@ -44,6 +47,10 @@ func (s *Submission) Err() error { return s.err }
 
 // Location may be called once Done is closed. It is nil unless the pool saw the transaction executed.
 func (s *Submission) Location() *execution.TransactionLocation { return s.location }
+
+// Times may be called once Done is closed. It returns when the pool admitted the transaction and
+// first sent it to leaders. A step that did not happen has the zero time.
+func (s *Submission) Times() (admittedAt, forwardedAt time.Time) { return s.admittedAt, s.forwardedAt }
 
 func (s *Submission) complete(err error) {
 	s.err = err
@@ -133,6 +140,7 @@ func (p *Pool) checkLoad(raw []byte) error {
 func (p *Pool) trackSubmission(entry *entry) *Submission {
 	if entry.submission == nil {
 		entry.submission, entry.submittedAt, entry.submittedHeight = newSubmission(entry.hash), p.getTime(), p.payloads.finalizedHeight
+		entry.submission.admittedAt = entry.submittedAt
 		entry.forwardElement = p.table.unsent.PushBack(entry)
 		signalEvent(p.hasUnsent)
 	}

@@ -3,6 +3,7 @@ package metrics
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -110,8 +111,8 @@ func TestStagesAreTimedFromTheLastProposalOfAHeight(t *testing.T) {
 
 func TestOnlyReceiptsEnterTheLatencyHistogram(t *testing.T) {
 	recorder := NewRecorder(time.Now)
-	recorder.ObserveSubmission(450*time.Millisecond, nil)
-	recorder.ObserveSubmission(time.Millisecond, errors.New("nonce too low"))
+	recorder.ObserveReceipt(Receipt{Latency: 450 * time.Millisecond})
+	recorder.ObserveFailedSubmission()
 	requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"),
 		`receipt_latency_seconds_bucket{le="0.4"} 0`, `receipt_latency_seconds_bucket{le="0.5"} 1`, "failed_submissions_total 1")
 	latencies := recorder.ReadLatencies()
@@ -130,4 +131,28 @@ func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 		require.NoError(t, err)
 		require.Subset(t, namePattern.FindAllString(text, -1), namePattern.FindAllString(string(content), -1), path)
 	}
+}
+
+func TestReceiptStagesAddUpToTheLatency(t *testing.T) {
+	now := time.UnixMilli(1_000_000)
+	recorder := NewRecorder(func() time.Time { return now })
+	proposal := protocol.PayloadHeader{Height: 5, Timestamp: 1_000_000}
+	now = now.Add(4 * time.Second)
+	recorder.ObserveVerified(proposal)
+	for reached := stageFinalized; reached < stageCount; reached++ {
+		now = now.Add(time.Duration(4+reached) * time.Second)
+		recorder.advanceBlocks(5, reached)
+	}
+	now = now.Add(8 * time.Second)
+	recorder.ObserveReceipt(Receipt{Height: 5, Latency: 36 * time.Second, SinceAdmission: 35 * time.Second, SinceForwarding: 33 * time.Second})
+	// A second request for the same transaction arrives 2 s before the checkpoint certificate.
+	recorder.ObserveReceipt(Receipt{Height: 5, Latency: 10 * time.Second, SinceAdmission: 35 * time.Second, SinceForwarding: 33 * time.Second})
+	recorder.ObserveReceipt(Receipt{Height: 5 + maxTimedBlocks, Latency: 10 * time.Second})
+
+	var expected []string
+	for index, name := range []string{"entry", "forwarding", "waiting", "dispersal", "votes", "execution", "checkpoint", "reply"} {
+		expected = append(expected, fmt.Sprintf(`receipt_stage_seconds_total{bucket="+Inf",stage=%q} %d`, name, index+1),
+			fmt.Sprintf(`receipt_stage_seconds_total{bucket="10",stage=%q} %d`, name, map[string]int{"checkpoint": 2, "reply": 8}[name]))
+	}
+	requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"), expected...)
 }

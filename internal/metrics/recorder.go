@@ -45,9 +45,11 @@ var durationBuckets = []float64{
 
 // timedBlock is unused while height is 0.
 type timedBlock struct {
-	height    protocol.Height
-	stage     stage
-	stageTime time.Time
+	height       protocol.Height
+	stage        stage
+	proposalTime time.Time
+	// stageTimes is set up to stage.
+	stageTimes [stageCount]time.Time
 }
 
 // Recorder accumulates the durations and totals of one node. It is safe for concurrent use.
@@ -59,6 +61,8 @@ type Recorder struct {
 	receiptLatency                                prometheus.Histogram
 	stageDurations                                [stageCount]prometheus.Histogram
 	failedSubmissions, transactions, queries, gas prometheus.Counter
+	// receiptStages is indexed by the bucket of the whole latency.
+	receiptStages []receiptStageCounters
 
 	mutex sync.Mutex
 	// blocks is indexed by height modulo its length.
@@ -82,21 +86,13 @@ func NewRecorder(readClock func() time.Time) *Recorder {
 		transactions:      newCounter("executed_transactions_total", "Transactions in the blocks that this process executed."),
 		queries:           newCounter("executed_queries_total", "External queries in the blocks that this process executed."),
 		gas:               newCounter("executed_gas_total", "Gas used by the blocks that this process executed."),
+		receiptStages:     newReceiptStages(factory),
 	}
 	for index, name := range stageNames {
 		r.stageDurations[index] = newHistogram("block_stage_seconds",
 			"Time that a block takes to reach a stage from the previous one. The first starts at the proposal's timestamp.", prometheus.Labels{"stage": name})
 	}
 	return r
-}
-
-// ObserveSubmission records the outcome of a synchronous submission.
-func (r *Recorder) ObserveSubmission(duration time.Duration, err error) {
-	if err != nil {
-		r.failedSubmissions.Inc()
-		return
-	}
-	r.receiptLatency.Observe(duration.Seconds())
 }
 
 // ObserveVerified starts timing a proposal. It replaces an unfinalized proposal of the same height.
@@ -107,9 +103,10 @@ func (r *Recorder) ObserveVerified(proposal protocol.PayloadHeader) {
 	if block.height == proposal.Height && block.stage > stageVerified {
 		return
 	}
-	*block = timedBlock{height: proposal.Height, stage: stageVerified, stageTime: now}
+	*block = timedBlock{height: proposal.Height, stage: stageVerified, proposalTime: time.UnixMilli(int64(proposal.Timestamp))}
+	block.stageTimes[stageVerified] = now
 	// The timestamp is from the leader's clock, which may be ahead.
-	r.stageDurations[stageVerified].Observe(max(now.Sub(time.UnixMilli(int64(proposal.Timestamp))), 0).Seconds())
+	r.stageDurations[stageVerified].Observe(max(now.Sub(block.proposalTime), 0).Seconds())
 }
 
 // ObserveExecuted records a finalized block that execution has committed.
@@ -144,8 +141,8 @@ func (r *Recorder) advanceBlocks(height protocol.Height, target stage) {
 	for index := range r.blocks {
 		for block := &r.blocks[index]; block.height != 0 && block.height <= height && block.stage < target; {
 			block.stage++
-			r.stageDurations[block.stage].Observe(now.Sub(block.stageTime).Seconds())
-			block.stageTime = now
+			r.stageDurations[block.stage].Observe(now.Sub(block.stageTimes[block.stage-1]).Seconds())
+			block.stageTimes[block.stage] = now
 		}
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/dashboard"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/mempool"
 	"github.com/pinchain/pinchain/internal/metrics"
 	"github.com/pinchain/pinchain/internal/ordering"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -66,4 +68,17 @@ type clientCloser struct{ connection *client.Client }
 func (c clientCloser) Close() error {
 	c.connection.Close()
 	return nil
+}
+
+func (v *validator) observeSubmission(receivedAt time.Time, submission *mempool.Submission, err error) {
+	if err != nil {
+		v.metrics.ObserveFailedSubmission()
+		return
+	}
+	admittedAt, forwardedAt := submission.Times()
+	receipt := metrics.Receipt{Latency: time.Since(receivedAt), SinceAdmission: time.Since(admittedAt), SinceForwarding: time.Since(forwardedAt)}
+	if location := submission.Location(); location != nil {
+		receipt.Height = location.Height
+	}
+	v.metrics.ObserveReceipt(receipt)
 }

@@ -170,7 +170,7 @@ func (v *validator) wireServices() (err error) {
 	v.server, err = rpc.New(rpc.Config{
 		Network: v.network, Self: v.self, Version: Version, Now: v.config.readClock, GetPublisherStatus: getPublisherStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
-		Pages: &v.pages, ObserveSubmission: v.metrics.ObserveSubmission, ListValidators: v.listValidators,
+		Pages: &v.pages, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: v.checkpoints, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
 		ListEvidence: v.engine.ListEvidence, GetSyncStatus: v.syncer.GetStatus,
 	})

@@ -101,7 +101,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 		GetSyncStatus:      func() pinapi.SyncStatus { return pinapi.SyncStatus{Stage: pinapi.StageWaiting} },
 		GetPublisherStatus: func() pinapi.PublisherStatus { return pinapi.PublisherStatus{Balance: 77} },
 		Pages:              http.NotFoundHandler(),
-		ObserveSubmission:  func(time.Duration, error) {},
+		ObserveSubmission:  func(time.Time, *mempool.Submission, error) {},
 	}
 	for _, edit := range edits {
 		edit(&config)

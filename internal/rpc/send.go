@@ -73,8 +73,10 @@ type resultWaiter func(context.Context, execution.TransactionLocation) (any, err
 
 func (s *Server) serveSynchronousSend(ctx context.Context, raw []byte, timeout time.Duration, waitForResult resultWaiter) (_ json.RawMessage, err error) {
 	startTime := time.Now()
-	defer func() { s.config.ObserveSubmission(time.Since(startTime), err) }()
+	var accepted *mempool.Submission
+	defer func() { s.config.ObserveSubmission(startTime, accepted, err) }()
 	return s.serveSend(ctx, raw, func(ctx context.Context, submission *mempool.Submission) (any, error) {
+		accepted = submission
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		result, err := s.followSubmission(ctx, submission, waitForResult)

@@ -82,8 +82,8 @@ type Config struct {
 	GetPublisherStatus func() pinapi.PublisherStatus
 	// Pages serves the GET and HEAD requests that pass the Host check. It must change no state.
 	Pages http.Handler
-	// ObserveSubmission receives the duration and the error of each synchronous send.
-	ObserveSubmission func(duration time.Duration, err error)
+	// ObserveSubmission receives the outcome of each synchronous send. Unless err is set, submission is done.
+	ObserveSubmission func(receivedAt time.Time, submission *mempool.Submission, err error)
 
 	// Finalized is the last ordered payload. It only shows progress.
 	Finalized      *watch.Value[*protocol.SealedPayload]

@@ -157,6 +157,7 @@ func TestOperatorsSetUpMonitorAndRepairANetwork(t *testing.T) {
 	for _, name := range []string{"ready", "superfinal_height", "published_anchors_total", "receipt_latency_seconds_count", `block_stage_seconds_count{stage="certified"}`} {
 		require.Regexp(t, "\npinchain_"+name+" [1-9]", metrics)
 	}
+	require.Regexp(t, `\npinchain_receipt_stage_seconds_total\{bucket="[^"]+",stage="votes"\} [0.]*[1-9]`, metrics)
 	alice.waitForPage(alice.rpcAddress+"/metrics", http.StatusNotFound)
 	alice.waitForPage(alice.rpcAddress+"/debug/pprof/", http.StatusNotFound)
 	require.Contains(t, alice.waitForPage(alice.rpcAddress+"/api/overview", http.StatusOK), `"name":"dave"`)
