@@ -48,7 +48,7 @@ func runGenesis(command *cobra.Command, options setup.NetworkOptions) error {
 	}
 	table := newTable(command)
 	fmt.Fprintf(table, "Genesis hash\t%s\nChain ID\t%d\nGenesis pin\t%s\n", network.GenesisHash, network.ChainID, network.External.Pin())
-	fmt.Fprintf(table, "Validators\t%d, of which %d may be faulty\n", len(validators), network.ValidatorSet.WeakQuorum()-1)
+	fmt.Fprintf(table, "Validators\t%d, of which %d may be faulty\n", len(validators), network.ValidatorSet.MaxFaulty())
 	fmt.Fprint(table, "\nIndex\tName\tAddress\tAnchor wallet\n")
 	for index, validator := range validators {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", index, validator.Name, validator.Address, validator.AnchorAddress)

@@ -85,7 +85,7 @@ func (s *lendSession) newVerb(usage, summary string, action lendAction) *cobra.C
 	})
 }
 
-// newConnectedVerb takes the argument count from usage: "[X]" is optional and "X..." repeats.
+// newConnectedVerb is newVerb without the deployment.
 func (s *lendSession) newConnectedVerb(usage, summary string, action lendAction) *cobra.Command {
 	return &cobra.Command{
 		Use:   usage,

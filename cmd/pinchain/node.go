@@ -17,7 +17,7 @@ func newNodeCommand() *cobra.Command {
 	var configPath string
 	command := &cobra.Command{
 		Use:   "node",
-		Short: "Run a validator",
+		Short: "Run a validator or a follower",
 		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := node.LoadConfig(configPath)

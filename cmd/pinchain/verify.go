@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -15,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/superfinality"
 	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/verify"
 )
@@ -52,9 +52,9 @@ earliest deep one wins. The exit status is 0 only if the node's history agrees w
 		Short: "Check that a transaction is superfinal, and optionally export the proof",
 		Args:  checkArguments,
 		RunE: func(command *cobra.Command, args []string) error {
-			var hash common.Hash
-			if hash.UnmarshalText([]byte("0x"+strings.TrimPrefix(strings.ToLower(strings.TrimSpace(args[0])), "0x"))) != nil {
-				return fmt.Errorf("invalid transaction hash %q: expected 64 hex digits", args[0])
+			hash, err := lend.ParseHash(args[0])
+			if err != nil {
+				return err
 			}
 			return s.runCheck(command, func(ctx context.Context) error { return s.checkTransaction(ctx, hash) })
 		},

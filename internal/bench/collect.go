@@ -11,7 +11,6 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/hosts"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/report"
-	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	finishTimeout = 2 * time.Minute
 	// downloadTimeout bounds the transfer of one role's results.
 	downloadTimeout = 20 * time.Minute
-	// maxClockError bounds the difference between the clocks of a role and the coordinator.
-	maxClockError = 500 * time.Millisecond
 )
 
 func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
@@ -63,11 +60,11 @@ func (r *roleHost) waitUntilRolesFinish(ctx context.Context) error {
 	deadline := time.Now().Add(r.scenario.Drain.Duration + finishTimeout)
 	return r.forEachRemainingRole(func(role hosts.Role) error {
 		if role.Kind != hosts.Validator {
-			return r.waitForRole(ctx, role.Address, stateFinished, deadline)
+			return r.waitForState(ctx, role.Address, stateFinished, deadline)
 		}
 		waitContext, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		if err := r.waitForState(waitContext, role.Address, stateFinished); err != nil {
+		if err := r.waitForStateOrExit(waitContext, role.Address, stateFinished); err != nil {
 			return err
 		}
 		return r.checkRole(ctx, role.Address, stateFinished)
@@ -139,29 +136,7 @@ func (r *roleHost) forEachOtherRole(action func(hosts.Role) error) error {
 }
 
 func (r *roleHost) waitUntilRolesAreReady(ctx context.Context) error {
-	return r.forEachOtherRole(func(role hosts.Role) error { return r.waitForRole(ctx, role.Address, stateReady, r.StartTime) })
-}
-
-func (r *roleHost) waitForRole(ctx context.Context, address hosts.Address, expected roleState, deadline time.Time) error {
-	for {
-		err := r.checkRole(ctx, address, expected)
-		if err == nil || time.Now().After(deadline) || !concurrency.Sleep(ctx, pollInterval) {
-			return err
-		}
-	}
-}
-
-func (r *roleHost) checkRole(ctx context.Context, address hosts.Address, expected roleState) error {
-	requestTime := time.Now()
-	switch status, err := r.fetchStatus(ctx, address); {
-	case err != nil:
-		return err
-	case status.State < expected:
-		return fmt.Errorf("it is %s, expected %s", status.State, expected)
-	case expected == stateReady && max(requestTime.Sub(status.Time), time.Until(status.Time)) > maxClockError:
-		return fmt.Errorf("its clock is off by %s, expected at most %s", time.Until(status.Time), maxClockError)
-	}
-	return nil
+	return r.forEachOtherRole(func(role hosts.Role) error { return r.waitForState(ctx, role.Address, stateReady, r.StartTime) })
 }
 
 func (r *roleHost) downloadResults(ctx context.Context, role hosts.Role) error {
@@ -183,7 +158,7 @@ func (r *roleHost) collectReplay(ctx context.Context) error {
 	}
 	r.Logger.Info("waiting for the replay", "validator", index)
 	address := r.Hosts.Validators[index]
-	if err := r.waitForState(ctx, address, stateReplayed); err != nil {
+	if err := r.waitForStateOrExit(ctx, address, stateReplayed); err != nil {
 		return err
 	}
 	result, err := fetchValue[record.Replay](ctx, r.formatURL(address, replayResource), requestTimeout)

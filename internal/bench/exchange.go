@@ -33,27 +33,6 @@ const (
 // requestTimeout bounds a request for a status or the feed.
 const requestTimeout = 5 * time.Second
 
-// roleState only increases.
-type roleState uint8
-
-const (
-	stateStarting roleState = iota
-	stateReady
-	// stateFinished on the coordinator means that it needs no role but the replaying validator.
-	stateFinished
-	// stateReplayed means that the role holds the result of the replay.
-	stateReplayed
-)
-
-func (s roleState) String() string {
-	return [...]string{"starting", "ready", "finished", "replayed"}[s]
-}
-
-type roleStatus struct {
-	State roleState
-	Time  time.Time
-}
-
 // startServer serves the resources of r until the returned server is closed.
 func (r *roleHost) startServer() (*http.Server, error) {
 	mux := http.NewServeMux()

@@ -52,7 +52,9 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options Options) (*repo
 func (h *host) removeChainData() error {
 	err := errors.Join(os.RemoveAll(h.runDirectory.SimulatorDirectory()), os.Remove(h.joinPath(recordName)))
 	for _, validator := range h.validators {
-		err = errors.Join(err, os.RemoveAll(validator.Config.DataDirectory), os.RemoveAll(validator.Config.DerivedDirectory))
+		for _, directory := range validator.ListStoreDirectories() {
+			err = errors.Join(err, os.RemoveAll(directory))
+		}
 	}
 	return err
 }

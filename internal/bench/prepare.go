@@ -96,13 +96,11 @@ func (h *host) planRun() (err error) {
 	if h.plan, err = load.NewPlan(h.scenario, h.dataset); err != nil {
 		return err
 	}
-	if h.verifier, err = client.LoadVerifier(h.dataset.Directory().GenesisPath()); err != nil {
-		return err
-	}
 	network, err := protocol.LoadNetwork(h.dataset.Directory().GenesisPath())
 	if err != nil {
 		return err
 	}
+	h.verifier = client.NewVerifier(network)
 	if h.schedule, err = fault.BuildSchedule(h.scenario, node.ListLeaderOrder(network)); err != nil {
 		return err
 	}

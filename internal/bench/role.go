@@ -23,13 +23,8 @@ import (
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
-const (
-	// runIDName is the file that marks a validator's directories as complete, and as those of one run.
-	runIDName = "run-id"
-	// contactTimeout is the time for which a finished role waits for another that is unreachable.
-	contactTimeout = time.Minute
-	pollInterval   = 500 * time.Millisecond
-)
+// runIDName is the file that marks a validator's directories as complete, and as those of one run.
+const runIDName = "run-id"
 
 // RoleOptions places a process in a run across machines.
 type RoleOptions struct {
@@ -159,7 +154,7 @@ func (r *roleHost) runValidator(ctx context.Context) error {
 			return err
 		}
 		// Until then the simulator of an earlier run may hold the same ports, and serve another chain.
-		if err := r.waitForRole(ctx, r.Hosts.Coordinator, stateStarting, r.StartTime); err != nil {
+		if err := r.waitForState(ctx, r.Hosts.Coordinator, stateStarting, r.StartTime); err != nil {
 			return fmt.Errorf("the coordinator of this run had not started at --start: %w", err)
 		}
 	}
@@ -191,7 +186,7 @@ func (r *roleHost) publishReplay(ctx context.Context, validator *supervisor.Vali
 	}
 	r.replay = r.replayChain(ctx, validator, height)
 	r.state.Store(stateReplayed)
-	return r.waitForState(ctx, r.Hosts.Coordinator, stateReplayed)
+	return r.waitForStateOrExit(ctx, r.Hosts.Coordinator, stateReplayed)
 }
 
 func (r *roleHost) initializeValidator(validator *supervisor.Validator) error {
@@ -224,24 +219,5 @@ func (r *roleHost) playAndPublish(ctx context.Context, runBackground func(contex
 		return errors.Join(err, closeErr)
 	}
 	r.state.Store(stateFinished)
-	return errors.Join(err, r.waitForState(ctx, r.Hosts.Coordinator, stateFinished))
-}
-
-// waitForState returns once the role at address has reached expected or exited.
-func (r *roleHost) waitForState(ctx context.Context, address hosts.Address, expected roleState) error {
-	for lastContact := time.Now(); concurrency.Sleep(ctx, pollInterval); {
-		switch status, err := r.fetchStatus(ctx, address); {
-		case status.State >= expected || errors.Is(err, syscall.ECONNREFUSED):
-			return nil
-		case err == nil:
-			lastContact = time.Now()
-		case time.Since(lastContact) > contactTimeout:
-			return fmt.Errorf("no contact with %s for %s: %w", address, contactTimeout, err)
-		}
-	}
-	return ctx.Err()
-}
-
-func (r *roleHost) fetchStatus(ctx context.Context, address hosts.Address) (roleStatus, error) {
-	return fetchValue[roleStatus](ctx, r.formatURL(address, statusResource), requestTimeout)
+	return errors.Join(err, r.waitForStateOrExit(ctx, r.Hosts.Coordinator, stateFinished))
 }

@@ -1,4 +1,4 @@
-// Package concurrency provides a sleep, a queue consumer and a parallel loop that end with a context.
+// Package concurrency provides a sleep, a polling loop, a queue consumer and a parallel loop that end with a context.
 package concurrency
 
 import (
@@ -17,6 +17,17 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// PollUntil calls isDone, and again after each interval, until it returns true. It returns false if
+// ctx ends first.
+func PollUntil(ctx context.Context, interval time.Duration, isDone func() bool) bool {
+	for !isDone() {
+		if !Sleep(ctx, interval) {
+			return false
+		}
+	}
+	return true
 }
 
 // ConsumeQueue handles the items of queue in order. It returns the first error of handle, or nil

@@ -25,6 +25,19 @@ func TestSleepEndsWithTheContext(t *testing.T) {
 	})
 }
 
+func TestPollUntilEndsWithTheConditionOrTheContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		startTime, callCount := time.Now(), 0
+		require.True(t, concurrency.PollUntil(ctx, time.Second, func() bool { callCount++; return callCount == 3 }))
+		require.Equal(t, 2*time.Second, time.Since(startTime))
+		require.False(t, concurrency.PollUntil(ctx, time.Second, func() bool { return false }))
+		require.Equal(t, time.Minute, time.Since(startTime))
+		require.True(t, concurrency.PollUntil(ctx, time.Second, func() bool { return true }))
+	})
+}
+
 func TestRunParallelCallsEachIndexOnceWithinTheWorkerCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime, callCounts := time.Now(), make([]int, 5)

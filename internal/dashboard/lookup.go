@@ -44,13 +44,12 @@ func (s *server) lookUpQuery(ctx context.Context, query string) (*lookupResult, 
 	if len(query) > maxQueryBytes {
 		return nil, queryError{http.StatusBadRequest, fmt.Sprintf("the query has %d bytes, and the limit is %d", len(query), maxQueryBytes)}
 	}
-	var hash common.Hash
-	switch digits := strings.TrimPrefix(strings.ToLower(query), "0x"); {
+	switch hash, hashErr := lend.ParseHash(query); {
 	case strings.Contains(query, ":"):
 		return s.lookUpOutput(ctx, query)
-	case len(digits) == 2*common.AddressLength:
+	case len(strings.TrimPrefix(strings.ToLower(query), "0x")) == 2*common.AddressLength:
 		return s.lookUpLoan(ctx, query)
-	case hash.UnmarshalText([]byte("0x"+digits)) == nil:
+	case hashErr == nil:
 		return s.lookUpTransaction(ctx, hash)
 	}
 	return nil, queryError{http.StatusBadRequest, fmt.Sprintf(

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// timeout ends a stuck demo. It leaves room for a slow, busy machine.
+	// timeout bounds the whole demo, with a margin for a slow, busy machine.
 	timeout      = 10 * time.Minute
 	pollInterval = 100 * time.Millisecond
 )
@@ -95,15 +95,13 @@ func (d *demo) printResult(format string, args ...any) {
 	fmt.Fprintf(d.output, "   "+format+"\n", args...)
 }
 
-// pollUntil returns the first result of read that satisfies condition.
-func pollUntil[T any](ctx context.Context, read func() (T, error), condition func(T) bool) (T, error) {
-	for {
-		value, err := read()
-		if err == nil && condition(value) || err != nil && !client.IsRetryable(err) {
-			return value, err
-		}
-		if !concurrency.Sleep(ctx, pollInterval) {
-			return value, fmt.Errorf("last result %+v: %w", value, ctx.Err())
-		}
+// waitForResult returns the first result of read that satisfies condition, or its first error that is not retryable.
+func waitForResult[T any](ctx context.Context, read func() (T, error), condition func(T) bool) (value T, err error) {
+	if !concurrency.PollUntil(ctx, pollInterval, func() bool {
+		value, err = read()
+		return err == nil && condition(value) || err != nil && !client.IsRetryable(err)
+	}) {
+		return value, fmt.Errorf("last result %+v: %w", value, ctx.Err())
 	}
+	return value, err
 }

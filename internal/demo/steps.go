@@ -130,7 +130,7 @@ func (d *demo) waitForSuperfinality(ctx context.Context) error {
 	if err := d.simulator.Configure(ctx, powsim.DefaultSettings()); err != nil {
 		return err
 	}
-	if _, err := pollUntil(ctx, readFinality, func(f pinapi.Finality) bool { return f.Level == pinapi.LevelSuperfinal }); err != nil {
+	if _, err := waitForResult(ctx, readFinality, func(f pinapi.Finality) bool { return f.Level == pinapi.LevelSuperfinal }); err != nil {
 		return err
 	}
 	anchors, err := d.node.GetAnchors(ctx, 0, pinapi.MaxPageLength)
@@ -190,7 +190,7 @@ func (d *demo) confirmDeposit(ctx context.Context, blockCount int, expectedConfi
 
 func (d *demo) waitForPin(ctx context.Context, tip external.BlockRef) error {
 	readPin := func() (pinapi.Pin, error) { return d.node.GetPin(ctx, pinapi.AtLatest()) }
-	_, err := pollUntil(ctx, readPin, func(pin pinapi.Pin) bool { return external.Height(pin.Height) == tip.Height-pinLag })
+	_, err := waitForResult(ctx, readPin, func(pin pinapi.Pin) bool { return external.Height(pin.Height) == tip.Height-pinLag })
 	return err
 }
 

@@ -56,6 +56,14 @@ func ParseAddress(text string) (common.Address, error) {
 	return address, nil
 }
 
+// ParseHash parses 64 hex digits, in the order in which they are written.
+func ParseHash(text string) (hash common.Hash, err error) {
+	if hash.UnmarshalText([]byte("0x"+trimHex(text))) != nil {
+		return common.Hash{}, fmt.Errorf("invalid hash %q: expected 64 hex digits", text)
+	}
+	return hash, nil
+}
+
 // ParsePublicKey parses a hex secp256k1 public key.
 func ParsePublicKey(text string) (*btcec.PublicKey, error) {
 	encoding, err := hex.DecodeString(trimHex(text))

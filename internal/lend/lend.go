@@ -10,10 +10,6 @@ package lend
 
 import (
 	"fmt"
-	"strings"
-
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
 )
@@ -67,40 +63,4 @@ func formatEnum(value uint8, names ...string) string {
 		return fmt.Sprintf("unknown (%d)", value)
 	}
 	return names[value]
-}
-
-// Role is the identifier of one of the contract's roles.
-type Role common.Hash
-
-// The roles of the contract.
-var (
-	RoleAdmin     = Role{}
-	RolePriceFeed = Role(crypto.Keccak256Hash([]byte("PRICE_FEED_ROLE")))
-	RoleTreasurer = Role(crypto.Keccak256Hash([]byte("TREASURER_ROLE")))
-	RolePauser    = Role(crypto.Keccak256Hash([]byte("PAUSER_ROLE")))
-	RoleUpgrader  = Role(crypto.Keccak256Hash([]byte("UPGRADER_ROLE")))
-)
-
-// RoleNames lists the names that ParseRole accepts.
-const RoleNames = "admin, price-feed, treasurer, pauser or upgrader"
-
-var nameByRole = map[Role]string{
-	RoleAdmin: "admin", RolePriceFeed: "price-feed", RoleTreasurer: "treasurer", RolePauser: "pauser", RoleUpgrader: "upgrader",
-}
-
-// ParseRole is the inverse of Role.String.
-func ParseRole(text string) (Role, error) {
-	for role, name := range nameByRole {
-		if strings.EqualFold(name, strings.TrimSpace(text)) {
-			return role, nil
-		}
-	}
-	return Role{}, fmt.Errorf("unknown role %q: expected %s", text, RoleNames)
-}
-
-func (r Role) String() string {
-	if name, exists := nameByRole[r]; exists {
-		return name
-	}
-	return common.Hash(r).Hex()
 }

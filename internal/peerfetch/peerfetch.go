@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -96,16 +97,13 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 
 // PollReply repeats FetchReply until it succeeds. It fails only if ctx ends.
 func (f *Fetcher) PollReply(ctx context.Context, request []byte, verify func(reply []byte) error) error {
-	for {
-		if _, err := f.FetchReply(ctx, request, verify); err == nil {
-			return nil
-		}
-		select {
-		case <-time.After(pollRetryDelay):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if !concurrency.PollUntil(ctx, pollRetryDelay, func() bool {
+		_, err := f.FetchReply(ctx, request, verify)
+		return err == nil
+	}) {
+		return ctx.Err()
 	}
+	return nil
 }
 
 // rankPeers returns the validators to ask, fewest unanswered requests first, in random order among equals.

@@ -11,8 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/concurrency"
-	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/external/peers"
 	"github.com/pinchain/pinchain/internal/powsim/blockfile"
 	"github.com/pinchain/pinchain/internal/powsim/mining"
 )
@@ -139,7 +138,7 @@ func receiveReply[M wire.Message](ctx context.Context, l *link) (message M, payl
 
 // downloadChain fetches the unknown blocks of the other node's chain.
 func (l *link) downloadChain(ctx context.Context) error {
-	for locator := buildLocator(l.node.visibility.Load().tip); ; {
+	for locator := peers.BuildLocator(l.node.visibility.Load().tip); ; {
 		if err := l.writeMessage(&wire.MsgGetHeaders{ProtocolVersion: protocolVersion, BlockLocatorHashes: locator}); err != nil {
 			return err
 		}
@@ -157,15 +156,6 @@ func (l *link) downloadChain(ctx context.Context) error {
 		}
 		locator = []*chainhash.Hash{new(page.Headers[len(page.Headers)-1].BlockHash())}
 	}
-}
-
-// buildLocator lists the ancestors of tip at exponentially growing distances.
-func buildLocator(tip *headertree.Node) []*chainhash.Hash {
-	var locator []*chainhash.Hash
-	for distance := external.Height(0); distance <= tip.Height(); distance = 2*distance + 1 {
-		locator = append(locator, new(tip.Ancestor(tip.Height()-distance).Hash()))
-	}
-	return locator
 }
 
 // downloadBlock checks the header of a block that the node lacks. For the body, the cluster's nodes

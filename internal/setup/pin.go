@@ -8,10 +8,9 @@ import (
 	"math/big"
 	"strings"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/follower"
+	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -36,16 +35,15 @@ func (o PinOptions) ResolvePin(ctx context.Context, rules protocol.ExternalRules
 }
 
 func (o PinOptions) parsePin() (pin external.BlockRef, err error) {
-	trimHex := func(text string) string { return strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "0x") }
-	if digits := trimHex(o.Hash); len(digits) != chainhash.MaxHashStringSize || chainhash.Decode(&pin.Hash, digits) != nil {
-		return pin, fmt.Errorf("--pin-hash is %q, expected %d hex digits", o.Hash, chainhash.MaxHashStringSize)
+	hash, err := lend.ParseHash(o.Hash)
+	if err != nil {
+		return pin, fmt.Errorf("--pin-hash is %q, expected 64 hex digits", o.Hash)
 	}
-	work, isNumber := new(big.Int).SetString(trimHex(o.Work), 16)
+	work, isNumber := new(big.Int).SetString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(o.Work)), "0x"), 16)
 	if !isNumber || work.Sign() <= 0 || work.BitLen() > 256 {
 		return pin, fmt.Errorf("--pin-work is %q, expected a positive number of up to 64 hex digits", o.Work)
 	}
-	pin.Height, pin.Work = *o.Height, work
-	return pin, nil
+	return external.BlockRef{Hash: external.FromDisplayOrder(hash), Height: *o.Height, Work: work}, nil
 }
 
 func (o PinOptions) fetchPin(ctx context.Context, rules protocol.ExternalRules, logger *slog.Logger) (pin external.BlockRef, err error) {
@@ -67,7 +65,7 @@ func (o PinOptions) fetchPin(ctx context.Context, rules protocol.ExternalRules, 
 	}
 	// No validator can start from a pin that is orphaned before it has fetched the header, so the
 	// default is as deep as a credited deposit.
-	depth := external.Height(rules.PinLag + rules.ConfirmationDepth)
+	depth := external.Height(rules.SuperfinalDepth())
 	height := max(tip.Height(), depth) - depth
 	if o.Height != nil {
 		height = *o.Height

@@ -15,14 +15,10 @@ import (
 
 const backupSuffix = ".backup"
 
-func listStoreDirectories(validator *supervisor.Validator) []string {
-	return []string{validator.Config.DataDirectory, validator.Config.DerivedDirectory}
-}
-
 // restoreBackup replaces the stores of a stopped validator with their backups. A store without a
 // backup becomes empty.
 func (r *faultRun) restoreBackup(validator *supervisor.Validator) error {
-	for _, directory := range listStoreDirectories(validator) {
+	for _, directory := range validator.ListStoreDirectories() {
 		backup := directory + backupSuffix
 		byteCount, err := countMissingBytes(directory, backup)
 		if err := errors.Join(err, os.MkdirAll(backup, 0o700), os.RemoveAll(directory), os.Rename(backup, directory)); err != nil {
@@ -87,7 +83,7 @@ func (*oldDisk) applyToProcess(ctx context.Context, run *faultRun, validator *su
 func (r *faultRun) createBackup(ctx context.Context, validator *supervisor.Validator) (err error) {
 	r.suspendValidator(ctx, validator)
 	defer validator.Process().Signal(syscall.SIGCONT)
-	for _, directory := range listStoreDirectories(validator) {
+	for _, directory := range validator.ListStoreDirectories() {
 		err = errors.Join(err, os.CopyFS(directory+backupSuffix, os.DirFS(directory)))
 	}
 	return err

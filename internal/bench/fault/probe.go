@@ -23,17 +23,12 @@ const (
 	queryTimeout = 20 * time.Second
 )
 
-// pollUntil calls probe until it succeeds. If ctx ends first, it returns the last error of probe.
-func pollUntil(ctx context.Context, probe func() error) error {
-	for {
-		err := probe()
-		if err == nil {
-			return nil
-		}
-		if !concurrency.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("at the end of the run: %w", err)
-		}
+// retryUntilSuccess calls probe until it succeeds. If ctx ends first, it returns the last error of probe.
+func retryUntilSuccess(ctx context.Context, probe func() error) (err error) {
+	if !concurrency.PollUntil(ctx, pollInterval, func() bool { err = probe(); return err == nil }) {
+		return fmt.Errorf("at the end of the run: %w", err)
 	}
+	return nil
 }
 
 func (i *Injector) dialValidator(ctx context.Context, index int) (*client.Client, error) {
@@ -56,7 +51,7 @@ func (i *Injector) getStatus(ctx context.Context, index int) (pinapi.NodeStatus,
 func acceptAnyStatus(pinapi.NodeStatus) bool { return true }
 
 func (i *Injector) waitForStatus(ctx context.Context, index int, condition func(pinapi.NodeStatus) bool) (status pinapi.NodeStatus, err error) {
-	err = pollUntil(ctx, func() error {
+	err = retryUntilSuccess(ctx, func() error {
 		if status, err = i.getStatus(ctx, index); err == nil && !condition(status) {
 			return fmt.Errorf("syncing is %t; the ordered, executed and certified heights are %d, %d and %d",
 				status.Syncing, status.OrderedHeight, status.ExecutedHeight, status.CertifiedHeight)
@@ -86,7 +81,7 @@ func (r *faultRun) collectStatuses(ctx context.Context) map[int]pinapi.NodeStatu
 
 // queryNetwork runs query on unaffected, current validators until it succeeds on one.
 func (r *faultRun) queryNetwork(ctx context.Context, query func(context.Context, *client.Client, pinapi.NodeStatus) error) error {
-	return pollUntil(ctx, func() error {
+	return retryUntilSuccess(ctx, func() error {
 		candidates := slices.DeleteFunc(r.Schedule.listUnaffected(r.clock.GetOffset()), func(index int) bool { return slices.Contains(r.validators, index) })
 		if len(candidates) == 0 {
 			return errors.New("every validator has a fault")

@@ -210,7 +210,7 @@ func (o *rejoinObserver) interruptCatchUp(ctx context.Context, interrupted pinap
 
 // waitForResumedDownload reads the log from offset on. Progress cannot tell stored chunks from new ones.
 func (o *rejoinObserver) waitForResumedDownload(ctx context.Context, offset int) error {
-	return pollUntil(ctx, func() error {
+	return retryUntilSuccess(ctx, func() error {
 		log, err := os.ReadFile(o.validator.Spec.LogPath)
 		if err != nil || !bytes.Contains(log[offset:], []byte(" resumed=")) {
 			return cmp.Or(err, errors.New("no snapshot download has started since the interruption"))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 const (
@@ -63,7 +64,7 @@ func (m *Monitor) waitForConvergence(ctx context.Context, excluded []uint) (sour
 		hasConverged := !slices.ContainsFunc(statuses, func(status record.ValidatorStatus) bool {
 			return !status.IsServing() || status.CertifiedHeight < targetHeight
 		})
-		if hasConverged || time.Now().After(deadline) || !waitForTick(ctx, time.After(retryInterval)) {
+		if hasConverged || time.Now().After(deadline) || !concurrency.Sleep(ctx, retryInterval) {
 			return slices.DeleteFunc(statuses, func(status record.ValidatorStatus) bool { return !status.IsServing() }), lastHeight
 		}
 	}
@@ -127,7 +128,7 @@ func (m *Monitor) callWithFailover(ctx context.Context, sources []record.Validat
 			return nil
 		}
 		hasTriedAll := attempt%len(sources) == 0
-		if errors.Is(err, ethereum.NotFound) || time.Now().After(deadline) || hasTriedAll && !waitForTick(ctx, time.After(retryInterval)) {
+		if errors.Is(err, ethereum.NotFound) || time.Now().After(deadline) || hasTriedAll && !concurrency.Sleep(ctx, retryInterval) {
 			return fmt.Errorf("validator %d: %w", validator, err)
 		}
 	}

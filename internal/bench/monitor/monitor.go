@@ -16,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -60,16 +61,12 @@ func New(config Config) (*Monitor, error) {
 	if len(config.URLs) != count {
 		return nil, fmt.Errorf("there are %d URLs for the %d validators of %s", len(config.URLs), count, config.GenesisPath)
 	}
-	verifier, err := client.LoadVerifier(config.GenesisPath)
-	if err != nil {
-		return nil, err
-	}
 	rules := network.External
 	config.Writer.Write(&record.Network{
 		GenesisHash: network.GenesisHash, ChainID: network.ChainID, ValidatorCount: uint(count),
 		PinLag: rules.PinLag, ConfirmationDepth: rules.ConfirmationDepth, SpentWindow: rules.SpentWindow,
 	})
-	return &Monitor{config: config, verifier: verifier, clients: make([]*client.Client, count), statuses: make([]record.ValidatorStatus, count)}, nil
+	return &Monitor{config: config, verifier: client.NewVerifier(network), clients: make([]*client.Client, count), statuses: make([]record.ValidatorStatus, count)}, nil
 }
 
 // Close releases the connections.
@@ -104,23 +101,16 @@ func (m *Monitor) GetStatuses() []record.ValidatorStatus {
 }
 
 func runPeriodically(ctx context.Context, offset, interval time.Duration, poll func()) {
-	if !waitForTick(ctx, time.After(offset)) {
+	if !concurrency.Sleep(ctx, offset) {
 		return
 	}
-	ticks := time.Tick(interval)
-	poll()
-	for waitForTick(ctx, ticks) {
+	for ticks := time.Tick(interval); ; {
 		poll()
-	}
-}
-
-// waitForTick returns false if ctx ends first.
-func waitForTick(ctx context.Context, ticks <-chan time.Time) bool {
-	select {
-	case <-ticks:
-		return true
-	case <-ctx.Done():
-		return false
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

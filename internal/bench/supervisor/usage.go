@@ -38,7 +38,7 @@ func ReadUsage(pid int) (Usage, error) {
 
 // MeasureDiskBytes returns the size of the validator's data and derived files.
 func (v *Validator) MeasureDiskBytes() (byteCount int64) {
-	for _, directory := range []string{v.Config.DataDirectory, v.Config.DerivedDirectory} {
+	for _, directory := range v.ListStoreDirectories() {
 		// Errors are skipped: the node deletes files during the walk.
 		_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 			if err == nil && info.Mode().IsRegular() {

@@ -77,6 +77,11 @@ func (v *Validator) Start() error {
 	return err
 }
 
+// ListStoreDirectories returns the data directory and the derived directory.
+func (v *Validator) ListStoreDirectories() []string {
+	return []string{v.Config.DataDirectory, v.Config.DerivedDirectory}
+}
+
 // Process returns the process of the last Start, which may have exited, or nil before the first.
 func (v *Validator) Process() *process.Child { return v.child.Load() }
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// DefaultDirectory is the default of every --dir flag.
+	// DefaultDirectory is the default of each --dir flag that names a devnet.
 	DefaultDirectory = "devnet"
 	// OperatorAccount names the account that deploys and operates Dolmen Lend. The other accounts
 	// are named "0", "1" and so on.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 )
@@ -106,10 +107,7 @@ func (x *Index) flushDeltas(pacing context.Context, previous catalog, deltas []*
 // pauseFlush waits for a random time, so that validators, which all receive a block at once, do not
 // all write at once.
 func (x *Index) pauseFlush(pacing context.Context) {
-	select {
-	case <-pacing.Done():
-	case <-time.After(rand.N(x.limits.maxFlushPause + 1)):
-	}
+	concurrency.Sleep(pacing, rand.N(x.limits.maxFlushPause+1))
 }
 
 // publishBase publishes the current content of the store, with its catalog.

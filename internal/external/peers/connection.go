@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 const (
@@ -120,16 +122,7 @@ func (c *connection) writeMessage(message wire.Message) error {
 
 // sendMessages writes the queued messages until ctx ends or a write fails.
 func (c *connection) sendMessages(ctx context.Context) error {
-	for {
-		select {
-		case message := <-c.outgoing:
-			if err := c.writeMessage(message); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return nil
-		}
-	}
+	return concurrency.ConsumeQueue(ctx, c.outgoing, func(_ context.Context, message wire.Message) error { return c.writeMessage(message) })
 }
 
 // close interrupts reads and writes, which report the failure.
