@@ -35,7 +35,7 @@ func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
 	r.Logger.Info("every role is ready", "time_to_start", time.Until(r.StartTime))
 	r.state.Store(stateReady)
 	if err := r.observeRun(ctx, func(ctx context.Context) error {
-		if err := r.playRoles(ctx); err != nil {
+		if err := r.runLocalRoles(ctx); err != nil {
 			return err
 		}
 		return r.waitUntilRolesFinish(ctx)

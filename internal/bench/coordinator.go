@@ -32,7 +32,7 @@ func (h *host) observeRun(ctx context.Context, runLoad func(context.Context) err
 		return err
 	}
 	defer observer.Close()
-	if err := runBeside(ctx, runLoad, observer.Run); err != nil {
+	if err := runWithBackgroundTask(ctx, runLoad, observer.Run); err != nil {
 		return err
 	}
 	h.Logger.Info("collecting the finalized blocks")
@@ -83,6 +83,6 @@ func (h *host) buildReport(ctx context.Context, recordPaths ...string) (*report.
 	}
 	return report.Build(&report.Input{
 		Scenario: h.scenario, Start: h.clock.Start, UnspentOutputCount: h.dataset.UnspentOutputCount, Measurement: h.measurement, Check: result,
-		Faults: h.schedule.JudgeFaults(h.measurement.FaultObservations),
+		Faults: h.schedule.EvaluateFaults(h.measurement.FaultObservations),
 	}), nil
 }

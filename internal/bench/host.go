@@ -147,9 +147,9 @@ func (h *host) waitUntilReady(ctx context.Context, validator *supervisor.Validat
 	})
 }
 
-// playRoles does everything that the scenario schedules for this host. It returns after the
+// runLocalRoles does everything that the scenario schedules for this host. It returns after the
 // scenario's duration, once the local generator has drained.
-func (h *host) playRoles(ctx context.Context) error {
+func (h *host) runLocalRoles(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	loadContext, cancel := context.WithDeadline(ctx, h.clock.Start.Add(h.scenario.Duration.Duration))
 	defer cancel()
@@ -189,8 +189,8 @@ func (h *host) reportExits() {
 	}
 }
 
-// runBeside runs runBackground until runForeground returns, and waits for both.
-func runBeside(ctx context.Context, runForeground, runBackground func(context.Context) error) error {
+// runWithBackgroundTask runs runBackground until runForeground returns, and waits for both.
+func runWithBackgroundTask(ctx context.Context, runForeground, runBackground func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	backgroundContext, stopBackground := context.WithCancel(ctx)
 	group.Go(func() error { return runBackground(backgroundContext) })

@@ -87,7 +87,7 @@ func (h *host) runLocalNetwork(ctx context.Context, cores corePartition) error {
 	}
 	h.clock.Start = time.Now().Add(connectDelay + h.scenario.WarmUp.Duration)
 	h.Logger.Info("starting the load", "warm_up", h.scenario.WarmUp, "duration", h.scenario.Duration)
-	err := h.observeRun(ctx, h.playRoles)
+	err := h.observeRun(ctx, h.runLocalRoles)
 	h.reportExits()
 	if index, exists := h.scenario.GetReplayValidator(); exists && err == nil {
 		h.record.Write(h.replayChain(ctx, h.validators[index], h.finalHeight))

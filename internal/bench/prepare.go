@@ -77,7 +77,7 @@ func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, wit
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		config := dataset.Config{Dataset: s.Dataset, ValidatorCount: s.ValidatorCount}
-		if _, err := dataset.OpenInStages(ctx, h.Directory, config, h.Logger, func(data *dataset.Dataset) {
+		if _, err := dataset.Open(ctx, h.Directory, config, h.Logger, func(data *dataset.Dataset) {
 			if h.dataset = data; withTemplate {
 				group.Go(func() error { return h.openTemplate(ctx) })
 			}

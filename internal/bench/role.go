@@ -125,7 +125,7 @@ func (r *roleHost) runGenerator(ctx context.Context) error {
 	defer r.injector.Close()
 	r.generatorIndex, r.generatorCount = r.role.Index, len(r.Hosts.Generators)
 	r.state.Store(stateReady)
-	return r.playAndPublish(ctx, r.mirrorFeed)
+	return r.runAndPublish(ctx, r.mirrorFeed)
 }
 
 // mirrorFeed copies the coordinator's feed until ctx ends.
@@ -166,7 +166,7 @@ func (r *roleHost) runValidator(ctx context.Context) error {
 		return err
 	}
 	defer supervisor.Stop(validator)
-	err = r.playAndPublish(ctx, func(ctx context.Context) {
+	err = r.runAndPublish(ctx, func(ctx context.Context) {
 		if err := r.waitUntilReady(ctx, validator); err != nil {
 			r.Logger.Error("the validator is not ready", "error", err)
 			return
@@ -207,10 +207,10 @@ func (r *roleHost) initializeValidator(validator *supervisor.Validator) error {
 	return configfile.Write(r.joinPath(runIDName), []byte(r.runID), 0o644)
 }
 
-// playAndPublish plays the role beside runBackground, and then serves its results for as long as
+// runAndPublish runs the role beside runBackground, and then serves its results for as long as
 // the coordinator needs them.
-func (r *roleHost) playAndPublish(ctx context.Context, runBackground func(context.Context)) error {
-	err := runBeside(ctx, r.playRoles, func(ctx context.Context) error { runBackground(ctx); return nil })
+func (r *roleHost) runAndPublish(ctx context.Context, runBackground func(context.Context)) error {
+	err := runWithBackgroundTask(ctx, r.runLocalRoles, func(ctx context.Context) error { runBackground(ctx); return nil })
 	if err != nil {
 		r.addFailure(fmt.Errorf("%s: %w", r.name, err))
 	}

@@ -72,7 +72,7 @@ func (c *Certifier) AddVote(signer quorum.ValidatorIndex, vote Vote) error {
 		return nil
 	}
 	if checkpoint.Height <= c.executedHeight {
-		return c.certify(checkpoint)
+		return c.certifyCheckpoint(checkpoint)
 	}
 	if !slices.Contains(c.ahead, checkpoint) {
 		c.ahead = append(c.ahead, checkpoint)
@@ -89,7 +89,7 @@ func (c *Certifier) SetExecutedHeight(height protocol.Height) error {
 		if !isExecuted(checkpoint) {
 			continue
 		}
-		if err := c.certify(checkpoint); err != nil {
+		if err := c.certifyCheckpoint(checkpoint); err != nil {
 			return err
 		}
 	}
@@ -97,15 +97,15 @@ func (c *Certifier) SetExecutedHeight(height protocol.Height) error {
 	return nil
 }
 
-// certify advances both certified checkpoints to an executed height, as far as the votes allow.
-func (c *Certifier) certify(checkpoint protocol.Checkpoint) error {
-	if err := c.advance(&c.certified, checkpoint, c.set.WeakQuorum()); err != nil {
+// certifyCheckpoint advances both certified checkpoints to an executed height, as far as the votes allow.
+func (c *Certifier) certifyCheckpoint(checkpoint protocol.Checkpoint) error {
+	if err := c.advanceCertified(&c.certified, checkpoint, c.set.WeakQuorum()); err != nil {
 		return err
 	}
-	return c.advance(&c.quorumCertified, checkpoint, c.set.Quorum())
+	return c.advanceCertified(&c.quorumCertified, checkpoint, c.set.Quorum())
 }
 
-func (c *Certifier) advance(highest *protocol.CertifiedCheckpoint, checkpoint protocol.Checkpoint, threshold int) error {
+func (c *Certifier) advanceCertified(highest *protocol.CertifiedCheckpoint, checkpoint protocol.Checkpoint, threshold int) error {
 	if checkpoint.Height <= highest.Height {
 		return nil
 	}

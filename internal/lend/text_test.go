@@ -99,6 +99,19 @@ func TestParseAddressChecksMixedCaseOnly(t *testing.T) {
 	require.ErrorContains(t, err, "40 hex digits")
 }
 
+func TestParseHashKeepsTheByteOrder(t *testing.T) {
+	digits := "ab" + strings.Repeat("0", 62)
+	for _, text := range []string{digits, "0x" + digits, " 0X" + strings.ToUpper(digits) + "\r\n"} {
+		hash, err := ParseHash(text)
+		require.NoError(t, err)
+		require.Equal(t, "0x"+digits, hash.Hex())
+	}
+	for _, text := range []string{"", "0x", digits[2:], digits + "00", "g" + digits[1:]} {
+		_, err := ParseHash(text)
+		require.ErrorContains(t, err, "64 hex digits")
+	}
+}
+
 func TestLoadKeyRefusesAFileThatOthersCanRead(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "account.key")
 	require.NoError(t, os.WriteFile(path, []byte(strings.Repeat("ab", 32)), 0o600))

@@ -120,7 +120,7 @@ func (c *Channel) closeQueues() {
 // receiveMessage skips the messages of unknown channels, so that a release can add one.
 func (l *link) receiveMessage(header frameHeader) error {
 	channel := l.mesh.channels[header.channel]
-	if channel == nil || !l.accepts(channel.config.IsOpenToFollowers) {
+	if channel == nil || !l.permitsPeer(channel.config.IsOpenToFollowers) {
 		return header.skipBody(l.stream)
 	}
 	if channel.lane != l.lane {

@@ -57,8 +57,8 @@ func (c Config) validateFollowers() error {
 	return nil
 }
 
-// accepts reports whether the peer of l may use a channel or service.
-func (l *link) accepts(isOpenToFollowers bool) bool {
+// permitsPeer reports whether the peer of l may use a channel or service.
+func (l *link) permitsPeer(isOpenToFollowers bool) bool {
 	config := &l.mesh.config
 	return !config.isFollower(config.Self) && (isOpenToFollowers || !config.isFollower(l.peer.index))
 }

@@ -47,7 +47,7 @@ func readStream(t *testing.T, fixture *protocoltest.Fixture, lane lane, stream [
 		io.Reader
 		io.Writer
 	}{bytes.NewReader(stream), io.Discard})
-	link.requests.add(&openRequest{maxReplyBytes: testMaxBytes, response: make(chan frame, 1)})
+	link.requests.addRequest(&openRequest{maxReplyBytes: testMaxBytes, response: make(chan frame, 1)})
 	err = link.readFrames()
 	return messages, err
 }

@@ -90,8 +90,8 @@ func (s *Service) exchangeFrames(ctx context.Context, link *link, request []byte
 	}
 	defer link.peer.requestSlots.Release(1)
 	open := &openRequest{maxReplyBytes: s.config.MaxReplyBytes, response: make(chan frame, 1)}
-	requestID := link.requests.add(open)
-	defer link.requests.remove(requestID)
+	requestID := link.requests.addRequest(open)
+	defer link.requests.removeRequest(requestID)
 	if !link.sendQueue.push(newFrame(frameRequest, s.config.ID, requestID, request)) && link.ctx.Err() == nil {
 		return frame{}, errSendQueueFull
 	}
@@ -132,7 +132,7 @@ func (s *Service) serveRequest(link *link, request []byte) (frameKind, []byte) {
 
 func (l *link) receiveRequest(header frameHeader) error {
 	service := l.mesh.services[header.channel]
-	if service == nil || l.lane != laneBulk || !l.accepts(service.config.IsOpenToFollowers) {
+	if service == nil || l.lane != laneBulk || !l.permitsPeer(service.config.IsOpenToFollowers) {
 		l.sendResponse(header, frameFailure, []byte("unknown service"))
 		return header.skipBody(l.stream)
 	}
@@ -160,7 +160,7 @@ func (l *link) sendResponse(request frameHeader, kind frameKind, body []byte) {
 }
 
 func (l *link) receiveResponse(header frameHeader) error {
-	request := l.requests.remove(header.requestID)
+	request := l.requests.removeRequest(header.requestID)
 	if request == nil {
 		return header.skipBody(l.stream) // The request was canceled.
 	}
@@ -187,7 +187,7 @@ type requestTable struct {
 	byID   map[uint32]*openRequest
 }
 
-func (t *requestTable) add(request *openRequest) (requestID uint32) {
+func (t *requestTable) addRequest(request *openRequest) (requestID uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byID == nil {
@@ -198,8 +198,8 @@ func (t *requestTable) add(request *openRequest) (requestID uint32) {
 	return t.lastID
 }
 
-// remove returns nil if requestID is not open.
-func (t *requestTable) remove(requestID uint32) *openRequest {
+// removeRequest returns nil if requestID is not open.
+func (t *requestTable) removeRequest(requestID uint32) *openRequest {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	request := t.byID[requestID]

@@ -91,7 +91,7 @@ func (a *Attester) SelectPin(parent protocol.PayloadHeader, tip *headertree.Node
 		if lastHeight-fork.Height() > protocol.MaxProofHeaders {
 			continue
 		}
-		if proof := a.certify(parent, successor); proof != nil {
+		if proof := a.certifySuccessor(parent, successor); proof != nil {
 			for _, node := range headertree.ListPath(fork, tip.Ancestor(lastHeight)) {
 				proof.AppendHeader(node.Header())
 			}
@@ -101,8 +101,8 @@ func (a *Attester) SelectPin(parent protocol.PayloadHeader, tip *headertree.Node
 	return parent.Pin, nil
 }
 
-// certify returns a proof without headers if q validators attested successor in a live slot.
-func (a *Attester) certify(parent protocol.PayloadHeader, successor *headertree.Node) *protocol.PinProof {
+// certifySuccessor returns a proof without headers if q validators attested successor in a live slot.
+func (a *Attester) certifySuccessor(parent protocol.PayloadHeader, successor *headertree.Node) *protocol.PinProof {
 	parentSlot := parent.Timestamp.Slot()
 	for _, slot := range []protocol.Slot{parentSlot, max(parentSlot, 1) - 1} {
 		attestation := protocol.PinAttestation{HeaderHash: successor.Hash(), ReorgCount: parent.Pin.ReorgCount, Slot: slot}

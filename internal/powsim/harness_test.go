@@ -204,7 +204,7 @@ func (c *testCluster) connectObserver(name string, nodeIndex int) testObserver {
 }
 
 func receiveMessage[M wire.Message](observer testObserver) M {
-	message, err := awaitMessage[M](observer.peerConnection)
+	message, err := waitForMessage[M](observer.peerConnection)
 	require.NoError(observer.t, err)
 	return message
 }

@@ -57,8 +57,8 @@ func (c *peerConnection) writeEncoded(message wire.Message, encoding wire.Messag
 	return err
 }
 
-// awaitMessage discards messages until one of type M arrives, for at most peerTimeout.
-func awaitMessage[M wire.Message](c *peerConnection) (expected M, err error) {
+// waitForMessage discards messages until one of type M arrives, for at most peerTimeout.
+func waitForMessage[M wire.Message](c *peerConnection) (expected M, err error) {
 	if err := c.socket.SetReadDeadline(time.Now().Add(peerTimeout)); err != nil {
 		return expected, err
 	}
@@ -82,7 +82,7 @@ func (c *peerConnection) sendVersion(userAgent string, height int32) error {
 }
 
 func (c *peerConnection) receiveVersion() error {
-	version, err := awaitMessage[*wire.MsgVersion](c)
+	version, err := waitForMessage[*wire.MsgVersion](c)
 	if err == nil {
 		c.identity = parseUserAgent(version.UserAgent)
 	}
@@ -93,7 +93,7 @@ func (c *peerConnection) exchangeVerAck() error {
 	if err := c.writeMessage(wire.NewMsgVerAck()); err != nil {
 		return err
 	}
-	_, err := awaitMessage[*wire.MsgVerAck](c)
+	_, err := waitForMessage[*wire.MsgVerAck](c)
 	return err
 }
 

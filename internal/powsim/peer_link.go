@@ -59,7 +59,7 @@ func (l *link) run(ctx context.Context) error {
 		}
 		l.announcements <- struct{}{}
 		group.Go(func() error { return l.dispatchMessages(ctx) })
-		return l.synchronize(ctx)
+		return l.synchronizeNode(ctx)
 	})
 	return group.Wait()
 }
@@ -87,7 +87,7 @@ func (l *link) dispatchMessages(ctx context.Context) error {
 	}
 }
 
-func (l *link) synchronize(ctx context.Context) (err error) {
+func (l *link) synchronizeNode(ctx context.Context) (err error) {
 	var relayedSequence uint64
 	for err == nil {
 		_, updated := l.node.updates.Watch()

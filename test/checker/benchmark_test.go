@@ -74,7 +74,7 @@ func BenchmarkCheck(b *testing.B) {
 		peakBytes = measurePeakHeap(func() {
 			result, err := check.Run(b.Context(), []string{path}, simulator)
 			require.NoError(b, err)
-			require.True(b, result.Passed(), "%+v %+v", result.Promises, result.Checks)
+			requireNoViolation(b, result)
 			b.ReportMetric(float64(result.Checks[check.QueryAnswers].CheckedCount), "queries")
 		})
 	}

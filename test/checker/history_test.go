@@ -142,16 +142,24 @@ func (n *network) checkHistory(t testing.TB, h *history) (*check.Result, map[str
 
 	result, err := check.Run(t.Context(), paths, n)
 	require.NoError(t, err)
+	return result, mergeVerdicts(result)
+}
+
+func mergeVerdicts(result *check.Result) map[string]check.Verdict {
 	verdicts := maps.Clone(result.Promises)
 	maps.Copy(verdicts, result.Checks)
-	return result, verdicts
+	return verdicts
+}
+
+func requireNoViolation(t testing.TB, result *check.Result) {
+	for name, verdict := range mergeVerdicts(result) {
+		require.Empty(t, verdict.Violations, name)
+		require.True(t, verdict.Passed, name)
+	}
 }
 
 func (n *network) requirePass(t testing.TB, h *history) (*check.Result, map[string]check.Verdict) {
 	result, verdicts := n.checkHistory(t, h)
-	for name, verdict := range verdicts {
-		require.Empty(t, verdict.Violations, name)
-	}
-	require.True(t, result.Passed())
+	requireNoViolation(t, result)
 	return result, verdicts
 }

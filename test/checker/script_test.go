@@ -123,7 +123,7 @@ func TestMeasurements(t *testing.T) {
 	result, _ := s.requirePass(t, s.history)
 	require.Equal(t, check.BlockMetrics{
 		Height: s.queries, SeenAt: getPollTime(s.queries).ToTime(), Gap: blockInterval,
-		TransactionCount: 1, QueryCount: 4, GasUsed: s.history.Blocks[s.queries].Header.GasUsed,
+		QueryCount: 4, GasUsed: s.history.Blocks[s.queries].Header.GasUsed,
 	}, result.Blocks[s.queries-1])
 	require.Equal(t, []check.Sample[time.Duration]{{Time: getPollTime(s.split).ToTime(), Value: (stallBlockCount + 1) * blockInterval}}, result.PinRecoveries)
 	require.Len(t, result.PinDelays, int(s.Pin.Ref.Height))

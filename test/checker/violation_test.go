@@ -20,10 +20,9 @@ func (s *script) requireViolation(t *testing.T, name, checkName, message string,
 	t.Run(name, func(t *testing.T) {
 		h := s.history.clone(t)
 		corrupt(h)
-		result, verdicts := s.checkHistory(t, h)
+		_, verdicts := s.checkHistory(t, h)
 		require.Contains(t, strings.Join(verdicts[checkName].Violations, "\n"), message)
 		require.False(t, verdicts[checkName].Passed)
-		require.False(t, result.Passed())
 	})
 }
 

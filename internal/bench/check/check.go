@@ -37,7 +37,7 @@ type localBlock struct {
 
 // checker holds a record without its transactions, submissions and reads.
 type checker struct {
-	scoreboard
+	verdictTable
 	paths  []string
 	source chainmodel.Source
 
@@ -62,7 +62,7 @@ type checker struct {
 // An error means that the record could not be judged; a violation is not an error.
 func Run(ctx context.Context, paths []string, source chainmodel.Source) (*Result, error) {
 	c := &checker{
-		scoreboard: newScoreboard(), paths: paths, source: source,
+		verdictTable: newVerdictTable(), paths: paths, source: source,
 		fingerprintSeed: maphash.MakeSeed(), filter: chainmodel.NewFilter(), tree: chainmodel.NewTree(source),
 	}
 	for _, step := range []func(context.Context) error{

@@ -73,7 +73,7 @@ func (c *checker) addBlock(block *record.Block) error {
 	}
 	c.checkHeader(block)
 	local := &localBlock{
-		BlockMetrics: BlockMetrics{Height: height, TransactionCount: uint64(len(transactions)), QueryCount: block.QueryCount, GasUsed: block.Header.GasUsed},
+		BlockMetrics: BlockMetrics{Height: height, QueryCount: block.QueryCount, GasUsed: block.Header.GasUsed},
 		hash:         block.Hash, timestampMs: block.TimestampMs, reportedPin: block.Pin, fingerprints: make([]uint64, len(block.Transactions)),
 	}
 	for index, transaction := range block.Transactions {

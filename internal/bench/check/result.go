@@ -53,9 +53,8 @@ type BlockMetrics struct {
 	// SeenAt is the time at which an honest validator first reported the block or a descendant.
 	SeenAt time.Time
 	// Gap is the time since the SeenAt of the parent.
-	Gap time.Duration
-	// TransactionCount excludes the system transaction.
-	TransactionCount, QueryCount, GasUsed uint64
+	Gap                 time.Duration
+	QueryCount, GasUsed uint64
 }
 
 // Result is the judgment of a record, and the measurements derived from it.
@@ -73,37 +72,25 @@ type Result struct {
 	SuperfinalDistances []Sample[int]
 }
 
-// Passed reports whether no check found a violation.
-func (r *Result) Passed() bool {
-	for _, verdicts := range []map[string]Verdict{r.Promises, r.Checks} {
-		for _, verdict := range verdicts {
-			if !verdict.Passed {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// scoreboard accumulates the verdicts.
-type scoreboard map[string]*Verdict
+// verdictTable accumulates the verdicts.
+type verdictTable map[string]*Verdict
 
 var (
 	promiseNames = []string{Agreement, Replay, NoLoss, PinMonotonic, CreditOnce, ReorgVisible, Superfinal, BlocksContinue, PinRecovery}
 	checkNames   = []string{QueryAnswers, ContractOutcomes, PinFreshness, ReadFreshness, Convergence}
 )
 
-func newScoreboard() scoreboard {
-	board := make(scoreboard)
+func newVerdictTable() verdictTable {
+	table := make(verdictTable)
 	for _, name := range slices.Concat(promiseNames, checkNames) {
-		board[name] = &Verdict{Passed: true}
+		table[name] = &Verdict{Passed: true}
 	}
-	return board
+	return table
 }
 
-func (s scoreboard) addChecked(name string, count int) { s[name].CheckedCount += uint64(count) }
+func (s verdictTable) addChecked(name string, count int) { s[name].CheckedCount += uint64(count) }
 
-func (s scoreboard) addViolation(name, format string, arguments ...any) {
+func (s verdictTable) addViolation(name, format string, arguments ...any) {
 	verdict := s[name]
 	verdict.Passed = false
 	if verdict.ViolationCount++; verdict.ViolationCount <= maxListedViolations {
@@ -111,7 +98,7 @@ func (s scoreboard) addViolation(name, format string, arguments ...any) {
 	}
 }
 
-func (s scoreboard) selectVerdicts(names []string) map[string]Verdict {
+func (s verdictTable) selectVerdicts(names []string) map[string]Verdict {
 	verdicts := make(map[string]Verdict)
 	for _, name := range names {
 		verdicts[name] = *s[name]

@@ -37,7 +37,7 @@ var (
 	liquidatableDebt = debtRange{75, 120}
 )
 
-func (d *Dataset) build(ctx context.Context, logger *slog.Logger, onHistoryReady func(*Dataset)) error {
+func (d *Dataset) buildFiles(ctx context.Context, logger *slog.Logger, onHistoryReady func(*Dataset)) error {
 	logger.Info("deriving the accounts", "count", d.Config.AccountCount, "directory", d.directory)
 	deposits, err := d.planDeposits()
 	if err != nil {

@@ -98,14 +98,10 @@ type Dataset struct {
 	directory layout.Directory
 }
 
-// Open returns the dataset in directory, after building it if there is none.
-func Open(ctx context.Context, directory string, config Config, logger *slog.Logger) (*Dataset, error) {
-	return OpenInStages(ctx, directory, config, logger, func(*Dataset) {})
-}
-
-// OpenInStages is Open, and calls onHistoryReady once the history exists. Until OpenInStages returns,
-// only Config, HistoryTip, the history, the validators' keys and the empty genesis of that dataset may be read.
-func OpenInStages(ctx context.Context, directory string, config Config, logger *slog.Logger, onHistoryReady func(*Dataset)) (*Dataset, error) {
+// Open returns the dataset in directory, after building it if there is none. It calls onHistoryReady
+// once the history exists. Until Open returns, only Config, HistoryTip, the history, the validators'
+// keys and the empty genesis of that dataset may be read.
+func Open(ctx context.Context, directory string, config Config, logger *slog.Logger, onHistoryReady func(*Dataset)) (*Dataset, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
@@ -126,7 +122,7 @@ func OpenInStages(ctx context.Context, directory string, config Config, logger *
 		return nil, err
 	}
 	d.FormatVersion, d.Config = formatVersion, config
-	if err := d.build(ctx, logger, onHistoryReady); err != nil {
+	if err := d.buildFiles(ctx, logger, onHistoryReady); err != nil {
 		return nil, err
 	}
 	var manifest bytes.Buffer

@@ -19,7 +19,7 @@ const smallScenario = "dataset = { unspent_outputs = 1000, accounts = 1200, depo
 
 func openDataset(ctx context.Context, t *testing.T, directory string, assignments ...string) (*Dataset, error) {
 	s := scenariotest.ParseScenario(t, smallScenario, assignments...)
-	return Open(ctx, directory, Config{s.Dataset, s.ValidatorCount}, slog.New(slog.DiscardHandler))
+	return Open(ctx, directory, Config{s.Dataset, s.ValidatorCount}, slog.New(slog.DiscardHandler), func(*Dataset) {})
 }
 
 func buildNetwork(t *testing.T, directory string, assignments ...string) (*Dataset, *protocol.Network) {

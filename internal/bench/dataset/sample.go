@@ -38,7 +38,7 @@ func (l OutpointList) Get(index int) wire.OutPoint {
 	return wire.OutPoint{Hash: chainhash.Hash(entry), Index: binary.BigEndian.Uint32(entry[chainhash.HashSize:])}
 }
 
-func (l *OutpointList) add(outpoint wire.OutPoint) {
+func (l *OutpointList) addOutpoint(outpoint wire.OutPoint) {
 	*l = binary.BigEndian.AppendUint32(append(*l, outpoint.Hash[:]...), outpoint.Index)
 }
 
@@ -78,9 +78,9 @@ func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) er
 	created := slices.Concat(createdByBlock...)
 	for _, index := range rand.New(rand.NewPCG(d.Config.Seed, 1)).Perm(len(created)) {
 		if outpoint := created[index]; isSpent[outpoint] {
-			d.SpentSample.add(outpoint)
+			d.SpentSample.addOutpoint(outpoint)
 		} else {
-			d.UnspentSample.add(outpoint)
+			d.UnspentSample.addOutpoint(outpoint)
 		}
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 // one block itself, so that random mining cannot leave it without effect.
 type withhold struct{}
 
-func (*withhold) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (*withhold) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(withheldBlockCount, 1)
 	return nil
 }
@@ -44,7 +44,7 @@ func (*withhold) applyToChain(ctx context.Context, run *faultRun) (err error) {
 // duration. The branch stays the heavier one until the chain overtakes it.
 type defectiveBranch struct{ powsim.DefectRequest }
 
-func (a *defectiveBranch) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (a *defectiveBranch) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(requesterCount, 1)
 	fault.Max[followerCount] = 0
 	return a.Validate()
@@ -77,7 +77,7 @@ type externalSettings struct {
 	settings powsim.Settings
 }
 
-func (a *externalSettings) prepare(s *scenario.Scenario, fault *Fault) error {
+func (a *externalSettings) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	if len(a.Changes) == 0 {
 		return errors.New("set is empty")
 	}

@@ -26,7 +26,7 @@ type spendDeposits struct {
 	Count int `toml:"count"`
 }
 
-func (a *spendDeposits) prepare(s *scenario.Scenario, fault *Fault) error {
+func (a *spendDeposits) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(spentDepositCount, a.Count)
 	return cmp.Or(
 		scenario.CheckRange("duration", fault.Duration.Duration, 0, 0),

@@ -47,7 +47,7 @@ func countMissingBytes(directory, backup string) (byteCount int, err error) {
 // emptyDisk is kill with the loss of everything but the key and the configuration.
 type emptyDisk struct{}
 
-func (*emptyDisk) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (*emptyDisk) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireOfEachValidator(unreachableCount)
 	fault.requireEvidence(lostByteCount, 1)
 	return nil

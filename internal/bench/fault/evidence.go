@@ -106,8 +106,8 @@ type Result struct {
 	Failures []string `json:"failures,omitempty"`
 }
 
-// JudgeFaults returns a Result for every fault of s, from the observations of all hosts.
-func (s *Schedule) JudgeFaults(observations []Observation) []Result {
+// EvaluateFaults returns a Result for every fault of s, from the observations of all hosts.
+func (s *Schedule) EvaluateFaults(observations []Observation) []Result {
 	results := make([]Result, len(s.faults))
 	for index, fault := range s.faults {
 		result := Result{

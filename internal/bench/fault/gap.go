@@ -26,7 +26,7 @@ type gap struct {
 	BlockCount int `toml:"blocks"`
 }
 
-func (a *gap) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (a *gap) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(minedBlockCount, a.BlockCount)
 	return scenario.CheckRange("blocks", a.BlockCount, 1, maxGapBlocks)
 }

@@ -19,8 +19,8 @@ import (
 // action holds the keys that are particular to a kind. It is a processAction, a linkAction, a
 // chainAction or a *manual.
 type action interface {
-	// prepare validates the keys, and adds the evidence that fault requires.
-	prepare(s *scenario.Scenario, fault *Fault) error
+	// prepareFault validates the keys, and adds the evidence that fault requires.
+	prepareFault(s *scenario.Scenario, fault *Fault) error
 }
 
 // processAction injects, observes and repairs a fault of one validator, to which it has exclusive access.

@@ -15,7 +15,7 @@ type lie struct {
 	Lies []string `toml:"lies"`
 }
 
-func (a *lie) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (a *lie) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(liarCount, 1)
 	return liar.CheckLies(a.Lies)
 }

@@ -103,7 +103,7 @@ func (l *peerLinks) selectEdges(s *scenario.Scenario, fault *Fault) error {
 // cut holds all data without closing a connection.
 type cut struct{ peerLinks }
 
-func (a *cut) prepare(s *scenario.Scenario, fault *Fault) error {
+func (a *cut) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	a.newImpairment = newBlockedImpairment
 	return a.selectEdges(s, fault)
 }
@@ -115,7 +115,7 @@ type lossyLink struct {
 	Delay scenario.Duration `toml:"delay"`
 }
 
-func (a *lossyLink) prepare(s *scenario.Scenario, fault *Fault) error {
+func (a *lossyLink) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	if a.Loss == 0 && a.Delay.Duration == 0 {
 		return errors.New("loss or delay is required")
 	}
@@ -126,7 +126,7 @@ func (a *lossyLink) prepare(s *scenario.Scenario, fault *Fault) error {
 // silentFeed holds all data between the observers and the simulator.
 type silentFeed struct{ linkRule }
 
-func (a *silentFeed) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (a *silentFeed) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	a.newImpairment = newBlockedImpairment
 	a.addEdges([]int{simulatorEndpoint}, fault.validators)
 	a.addEdges(fault.validators, []int{simulatorEndpoint})
@@ -141,7 +141,7 @@ type slowFeed struct {
 	linkRule
 }
 
-func (a *slowFeed) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (a *slowFeed) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	a.newImpairment = func() *linkproxy.Impairment { return &linkproxy.Impairment{BytesPerSecond: a.BytesPerSecond} }
 	a.addEdges([]int{simulatorEndpoint}, fault.validators)
 	fault.requireEvidence(impairedByteCount, 1)

@@ -71,7 +71,7 @@ func (r *faultRun) startAtEnd(ctx context.Context, validator *supervisor.Validat
 // kill sends SIGKILL, and starts the validator again at the end.
 type kill struct{}
 
-func (*kill) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (*kill) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireOfEachValidator(unreachableCount)
 	return nil
 }
@@ -98,7 +98,7 @@ type rollingRestart struct {
 	offsets map[int]time.Duration
 }
 
-func (a *rollingRestart) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (a *rollingRestart) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	a.offsets = make(map[int]time.Duration)
 	for position, index := range fault.validators {
 		a.offsets[index] = fault.At.Duration + fault.Duration.Duration*time.Duration(position)/time.Duration(len(fault.validators))
@@ -122,7 +122,7 @@ type clockSkew struct {
 	Offset scenario.Duration `toml:"offset"`
 }
 
-func (a *clockSkew) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (a *clockSkew) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireOfEachValidator(skewedCount)
 	return scenario.CheckRange("the absolute value of offset", a.Offset.Abs(), minClockOffset, maxClockOffset)
 }
@@ -147,7 +147,7 @@ func (a *clockSkew) applyToProcess(ctx context.Context, run *faultRun, validator
 // slow disk. The coordinator observes it, because it may end the validator's host.
 type manual struct{}
 
-func (*manual) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (*manual) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireOfEachValidator(stalledCount)
 	return nil
 }

@@ -53,9 +53,9 @@ func (s *Schedule) addRandomFaults(tableIndex int, parent *Fault, kindKeys map[s
 		}
 		random.Shuffle(len(healthy), func(a, b int) { healthy[a], healthy[b] = healthy[b], healthy[a] })
 		// One fault takes at most half of f, so that faults overlap.
-		victims := healthy[:min(budget, 1+random.IntN((s.getFaultLimit()+1)/2))]
+		targets := healthy[:min(budget, 1+random.IntN((s.getFaultLimit()+1)/2))]
 		duration := drawDuration(keys.MinDuration.Duration, min(keys.MaxDuration.Duration, parent.getEnd()-at))
-		fault, err := s.buildChoice(keys.Choices[pendingChoices[0]], at, duration, victims)
+		fault, err := s.buildChoice(keys.Choices[pendingChoices[0]], at, duration, targets)
 		if err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ type rejoin struct {
 	MaxAnswerDelay scenario.Duration `toml:"max_answer_delay"`
 }
 
-func (a *rejoin) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (a *rejoin) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	a.Disk = cmp.Or(a.Disk, diskIntact)
 	if states := []diskState{diskIntact, diskEmpty, diskOld, diskCorruptIndex}; !slices.Contains(states, a.Disk) {
 		return fmt.Errorf("disk is %q, expected one of %q", a.Disk, states)

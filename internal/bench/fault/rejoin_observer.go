@@ -121,13 +121,13 @@ func (o *rejoinObserver) pollOnce(ctx context.Context) error {
 	}
 	o.started, o.figures.SnapshotHeight = cmp.Or(o.started, &own), max(o.figures.SnapshotHeight, own.Sync.SnapshotHeight)
 	isIndexBehind := own.Syncing && own.ObserverTip.Height < network.Pin.Height
-	if o.noteFirstTime(&o.figures.VoteMs, network.rejoining.VotedHeight > o.initial.OrderedHeight) {
+	if o.recordFirstTime(&o.figures.VoteMs, network.rejoining.VotedHeight > o.initial.OrderedHeight) {
 		o.countIf(earlyVoterCount, isIndexBehind)
 	}
-	if o.noteFirstTime(&o.figures.LeadMs, network.rejoining.ProposedHeight > o.initial.OrderedHeight) {
+	if o.recordFirstTime(&o.figures.LeadMs, network.rejoining.ProposedHeight > o.initial.OrderedHeight) {
 		o.countIf(earlyLeaderCount, isIndexBehind)
 	}
-	o.noteFirstTime(&o.figures.IndexMs, own.ObserverTip.Height >= o.initial.Pin.Height)
+	o.recordFirstTime(&o.figures.IndexMs, own.ObserverTip.Height >= o.initial.Pin.Height)
 	signedHeight := network.rejoining.CheckpointHeight
 	o.countIf(earlyCheckpointCount, signedHeight > o.checkpointHeight && signedHeight+maxCurrentLagBlocks < o.previous.CertifiedHeight)
 	o.checkpointHeight = max(o.checkpointHeight, signedHeight)
@@ -144,8 +144,8 @@ func (o *rejoinObserver) pollOnce(ctx context.Context) error {
 	return nil
 }
 
-// noteFirstTime sets *delayMs, and returns true, the first time that condition holds.
-func (o *rejoinObserver) noteFirstTime(delayMs *int64, condition bool) bool {
+// recordFirstTime sets *delayMs, and returns true, the first time that condition holds.
+func (o *rejoinObserver) recordFirstTime(delayMs *int64, condition bool) bool {
 	isFirst := condition && *delayMs == 0
 	if isFirst {
 		*delayMs = time.Since(o.startTime).Milliseconds()
@@ -180,7 +180,7 @@ func (o *rejoinObserver) sendQuery(ctx context.Context, network networkView) {
 	answer, err := node.GetOutputs(ctx, []pinapi.Outpoint{{}}, pinapi.AtLatest())
 	o.countIf(refusedQueryCount, client.IsSyncing(err))
 	o.countIf(staleAnswerCount, err == nil && answer.LocalHeight+maxCurrentLagBlocks < network.CertifiedHeight)
-	o.noteFirstTime(&o.figures.AnswerMs, err == nil)
+	o.recordFirstTime(&o.figures.AnswerMs, err == nil)
 }
 
 func (o *rejoinObserver) isInterruptDue(own pinapi.NodeStatus) bool {

@@ -32,26 +32,26 @@ const (
 	listPageLength   = 100
 )
 
-// fate is what happens to an orphaned transaction.
-type fate string
+// orphanPolicy is the treatment of an orphaned transaction.
+type orphanPolicy string
 
 const (
-	remined fate = "remine"
-	dropped fate = "drop"
+	remined orphanPolicy = "remine"
+	dropped orphanPolicy = "drop"
 	// replaced is dropped, followed by a copy with a higher fee and a new txid.
-	replaced fate = "replace"
+	replaced orphanPolicy = "replace"
 )
 
 // reorg replaces the last Depth blocks. If the fault has a duration, the old branch returns at its end.
 type reorg struct {
 	Depth int `toml:"depth"`
 	// Length is powsim.ReorgRequest.ReplacementLength.
-	Length   int  `toml:"length"`
-	Payments fate `toml:"payments"`
-	Anchors  fate `toml:"anchors"`
+	Length   int          `toml:"length"`
+	Payments orphanPolicy `toml:"payments"`
+	Anchors  orphanPolicy `toml:"anchors"`
 }
 
-func (a *reorg) prepare(_ *scenario.Scenario, fault *Fault) error {
+func (a *reorg) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(removedBlockCount, a.Depth)
 	fault.requireEvidence(pinnedBranchCount, 1)
 	if fault.Duration.Duration > 0 {
@@ -59,10 +59,10 @@ func (a *reorg) prepare(_ *scenario.Scenario, fault *Fault) error {
 	}
 	return cmp.Or(
 		scenario.CheckRange("depth", a.Depth, 1, maxReorgDepth), scenario.CheckRange("length", a.Length, 0, maxReorgDepth),
-		checkFate("payments", a.Payments, remined, dropped, replaced), checkFate("anchors", a.Anchors, remined, dropped))
+		checkOrphanPolicy("payments", a.Payments, remined, dropped, replaced), checkOrphanPolicy("anchors", a.Anchors, remined, dropped))
 }
 
-func checkFate(key string, value fate, allowed ...fate) error {
+func checkOrphanPolicy(key string, value orphanPolicy, allowed ...orphanPolicy) error {
 	if value == "" || slices.Contains(allowed, value) {
 		return nil
 	}
@@ -88,7 +88,7 @@ func (a *reorg) applyToChain(ctx context.Context, run *faultRun) error {
 }
 
 // observeReorg counts what the local chain records from before inject until the pin has followed.
-func (r *faultRun) observeReorg(ctx context.Context, inject func() (powsim.ReorgResult, error), paymentFate fate) (powsim.ReorgResult, error) {
+func (r *faultRun) observeReorg(ctx context.Context, inject func() (powsim.ReorgResult, error), paymentPolicy orphanPolicy) (powsim.ReorgResult, error) {
 	var before Evidence
 	if err := r.queryNetwork(ctx, func(ctx context.Context, node *client.Client, _ pinapi.NodeStatus) (err error) {
 		before, err = countEvents(ctx, node)
@@ -100,7 +100,7 @@ func (r *faultRun) observeReorg(ctx context.Context, inject func() (powsim.Reorg
 	if err != nil {
 		return result, err
 	}
-	return result, r.completeReorg(ctx, result, paymentFate, before)
+	return result, r.completeReorg(ctx, result, paymentPolicy, before)
 }
 
 // orphanedBranch is what a reorg removed.
@@ -109,13 +109,13 @@ type orphanedBranch struct {
 	payments    []*btcutil.Tx
 }
 
-// completeReorg replaces the orphaned payments if that is their fate, and collects the evidence.
-func (r *faultRun) completeReorg(ctx context.Context, result powsim.ReorgResult, paymentFate fate, before Evidence) error {
+// completeReorg replaces the orphaned payments if paymentPolicy is replaced, and collects the evidence.
+func (r *faultRun) completeReorg(ctx context.Context, result powsim.ReorgResult, paymentPolicy orphanPolicy, before Evidence) error {
 	orphaned, err := r.readOrphanedBranch(ctx, result)
 	if err != nil {
 		return err
 	}
-	if paymentFate == replaced {
+	if paymentPolicy == replaced {
 		if err := r.replacePayments(ctx, orphaned.payments); err != nil {
 			return err
 		}

@@ -135,7 +135,7 @@ func (s *Schedule) completeFault(fault *Fault, kindKeys map[string]any) error {
 	if kind.removesValidators() {
 		fault.requireOfEachValidator(recoveredCount)
 	}
-	return fault.action.prepare(s.scenario, fault)
+	return fault.action.prepareFault(s.scenario, fault)
 }
 
 func (s *Schedule) checkInterval(fault *Fault) error {

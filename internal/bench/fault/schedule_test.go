@@ -40,7 +40,7 @@ func TestShippedScenariosAreDeterministicAndStayWithinF(t *testing.T) {
 		require.NoError(t, err)
 		again, err := BuildSchedule(s, nil)
 		require.NoError(t, err)
-		require.Equal(t, schedule.JudgeFaults(nil), again.JudgeFaults(nil))
+		require.Equal(t, schedule.EvaluateFaults(nil), again.EvaluateFaults(nil))
 		for _, fault := range schedule.faults {
 			if fault.Name != "all-killed" {
 				require.LessOrEqual(t, s.ValidatorCount-len(schedule.listUnaffected(fault.At.Duration)), (s.ValidatorCount-1)/3)
@@ -85,12 +85,12 @@ func TestFaultHappensOnlyWithEvidenceFromEveryHost(t *testing.T) {
 	schedule, err := parseSchedule(t, `{name="a", kind="kill", duration="5s", group="two", in_leader_order=true}`)
 	require.NoError(t, err)
 	observation := Observation{Name: "a", Evidence: Evidence{unreachableCount: 1, recoveredCount: 1}}
-	partial := schedule.JudgeFaults([]Observation{observation})[0]
+	partial := schedule.EvaluateFaults([]Observation{observation})[0]
 	require.Equal(t, []int{5, 6}, partial.Validators)
 	require.False(t, partial.Happened)
 	require.Contains(t, partial.Failures, "unreachable_count is 1, expected at least 2")
-	require.True(t, schedule.JudgeFaults([]Observation{observation, observation})[0].Happened)
-	require.False(t, schedule.JudgeFaults([]Observation{observation, observation, {Name: "a", Errors: []string{"crashed"}}})[0].Happened)
+	require.True(t, schedule.EvaluateFaults([]Observation{observation, observation})[0].Happened)
+	require.False(t, schedule.EvaluateFaults([]Observation{observation, observation, {Name: "a", Errors: []string{"crashed"}}})[0].Happened)
 }
 
 func TestHostProxiesOnlyTheAffectedLinksThatItsValidatorDials(t *testing.T) {

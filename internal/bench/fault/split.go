@@ -26,7 +26,7 @@ type split struct {
 	groupIndexes map[int]int
 }
 
-func (a *split) prepare(s *scenario.Scenario, fault *Fault) error {
+func (a *split) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	a.observerNames, a.groupIndexes = make([][]string, len(a.Groups)), make(map[int]int)
 	for groupIndex, group := range a.Groups {
 		members, err := s.ListMembers(group)

@@ -132,7 +132,7 @@ func BenchmarkExecuteMission(b *testing.B) {
 	mission, err := scenario.ReadFile("../../../scenarios/mission.toml", scenario.Overrides{})
 	require.NoError(b, err)
 	mission.Dataset.UnspentOutputCount, mission.Duration.Duration = 4_000_000, time.Hour
-	data, err := dataset.Open(b.Context(), cmp.Or(*datasetDirectory, b.TempDir()), dataset.Config{Dataset: mission.Dataset, ValidatorCount: 1}, logger)
+	data, err := dataset.Open(b.Context(), cmp.Or(*datasetDirectory, b.TempDir()), dataset.Config{Dataset: mission.Dataset, ValidatorCount: 1}, logger, func(*dataset.Dataset) {})
 	require.NoError(b, err)
 	network, err := protocol.LoadNetwork(data.Directory().GenesisPath())
 	require.NoError(b, err)

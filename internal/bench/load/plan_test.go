@@ -21,7 +21,7 @@ warm_up = "0s"
 duration = "20s"
 dataset = { unspent_outputs = 1000, accounts = 200, deposits = 500, claimable_deposits = 4 }
 load.rate = 2000`, assignments...)
-	data, err := dataset.Open(t.Context(), t.TempDir(), dataset.Config{Dataset: s.Dataset, ValidatorCount: s.ValidatorCount}, slog.New(slog.DiscardHandler))
+	data, err := dataset.Open(t.Context(), t.TempDir(), dataset.Config{Dataset: s.Dataset, ValidatorCount: s.ValidatorCount}, slog.New(slog.DiscardHandler), func(*dataset.Dataset) {})
 	require.NoError(t, err)
 	return NewPlan(s, data)
 }

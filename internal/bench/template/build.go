@@ -29,7 +29,7 @@ const (
 	importCacheMiB = 64
 )
 
-func (t *Template) build(ctx context.Context, config Config) error {
+func (t *Template) buildFiles(ctx context.Context, config Config) error {
 	lock, err := process.LockDirectory(t.directory)
 	if err != nil {
 		return err

@@ -63,7 +63,7 @@ func Open(ctx context.Context, config Config) (*Template, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return t, err
 	}
-	if err := t.build(ctx, config); err != nil {
+	if err := t.buildFiles(ctx, config); err != nil {
 		return nil, fmt.Errorf("build the template %s: %w", t.directory, err)
 	}
 	t.FormatVersion, t.CompletedAt = formatVersion, time.Now()

@@ -21,38 +21,38 @@ const (
 // Directory is the root of a devnet.
 type Directory string
 
-func (d Directory) join(elements ...string) string {
+func (d Directory) joinPath(elements ...string) string {
 	return filepath.Join(string(d), filepath.Join(elements...))
 }
 
 // GenesisPath returns the path of the genesis file.
-func (d Directory) GenesisPath() string { return d.join("genesis.json") }
+func (d Directory) GenesisPath() string { return d.joinPath("genesis.json") }
 
 // LendPath returns the path of the Dolmen Lend deployment record.
-func (d Directory) LendPath() string { return d.join("lend.json") }
+func (d Directory) LendPath() string { return d.joinPath("lend.json") }
 
 // AccountKeyPath returns the path of the hex private key of the named account.
-func (d Directory) AccountKeyPath(name string) string { return d.join("accounts", name+".key") }
+func (d Directory) AccountKeyPath(name string) string { return d.joinPath("accounts", name+".key") }
 
 // CustodianKeyPath returns the path of the hex private key that controls Dolmen Lend's deposits.
-func (d Directory) CustodianKeyPath() string { return d.join("custodian.key") }
+func (d Directory) CustodianKeyPath() string { return d.joinPath("custodian.key") }
 
 // CustodianDirectory returns the directory of the custodian's state and log.
-func (d Directory) CustodianDirectory() string { return d.join("custodian") }
+func (d Directory) CustodianDirectory() string { return d.joinPath("custodian") }
 
 // RegisteredAccountsPath returns the path of the list of accounts whose deposits the custodian claims.
-func (d Directory) RegisteredAccountsPath() string { return d.join("registered-accounts.txt") }
+func (d Directory) RegisteredAccountsPath() string { return d.joinPath("registered-accounts.txt") }
 
 // HistoryDirectory returns the directory of the simulator's seeded history.
-func (d Directory) HistoryDirectory() string { return d.join("history") }
+func (d Directory) HistoryDirectory() string { return d.joinPath("history") }
 
 // SimulatorDirectory returns the directory of the simulator's nodes.
-func (d Directory) SimulatorDirectory() string { return d.join("simulator") }
+func (d Directory) SimulatorDirectory() string { return d.joinPath("simulator") }
 
 // ValidatorDirectory returns the directory of the validator at index.
-func (d Directory) ValidatorDirectory(index int) string { return d.join(ValidatorName(index)) }
+func (d Directory) ValidatorDirectory(index int) string { return d.joinPath(ValidatorName(index)) }
 
-func (d Directory) endpointsPath() string { return d.join("endpoints.json") }
+func (d Directory) endpointsPath() string { return d.joinPath("endpoints.json") }
 
 // ValidatorName returns the name by which the simulator knows the observer of a validator.
 func ValidatorName(index int) string { return fmt.Sprintf("validator-%d", index) }

@@ -67,7 +67,7 @@ func Open(filesystem vfs.FS, path string, genesisHash chainhash.Hash) (*Store, e
 		rootDirectory: &directory{filesystem: filesystem, path: path},
 		bodyDirectory: &directory{filesystem: filesystem, path: bodyPath},
 	}
-	if err := store.load(genesisHash); err != nil {
+	if err := store.loadFiles(genesisHash); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", path, err), lock.Close())
 	}
 	// A killed process leaves writes that are readable but not yet durable.
@@ -77,7 +77,7 @@ func Open(filesystem vfs.FS, path string, genesisHash chainhash.Hash) (*Store, e
 	return store, nil
 }
 
-func (s *Store) load(genesisHash chainhash.Hash) error {
+func (s *Store) loadFiles(genesisHash chainhash.Hash) error {
 	if _, err := s.rootDirectory.recoverFiles(); err != nil {
 		return err
 	}

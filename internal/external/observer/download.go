@@ -65,7 +65,7 @@ func (o *Observer) applyEffects(step effects) error {
 		}
 	}
 	for _, headers := range step.headerChains {
-		switch err := o.headers.add(headers); {
+		switch err := o.headers.addHeaders(headers); {
 		case errors.Is(err, errkind.ErrInvalid):
 			o.config.Logger.Debug("attested branch has an invalid header", "error", err)
 		case err != nil:

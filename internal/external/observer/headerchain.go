@@ -18,7 +18,7 @@ type headerChain struct {
 	tree   *headertree.Tree
 	store  blockStore
 	height atomic.Uint32
-	// mutex makes add atomic, so that the log has every parent before its children.
+	// mutex makes addHeaders atomic, so that the log has every parent before its children.
 	mutex sync.Mutex
 }
 
@@ -32,7 +32,7 @@ func loadHeaderChain(store blockStore, config Config) (*headerChain, error) {
 	chain := &headerChain{tree: headertree.New(config.Params), store: store}
 	unlinkedCount := 0
 	for header := range slices.Chunk(headers, 1) {
-		if chain.insert(header) != nil {
+		if chain.insertHeaders(header) != nil {
 			unlinkedCount++
 		}
 	}
@@ -42,9 +42,9 @@ func loadHeaderChain(store blockStore, config Config) (*headerChain, error) {
 	return chain, nil
 }
 
-// add verifies and stores a chain of headers. It returns errkind.ErrUnavailable if the first
+// addHeaders verifies and stores a chain of headers. It returns errkind.ErrUnavailable if the first
 // parent is unknown.
-func (c *headerChain) add(headers []wire.BlockHeader) error {
+func (c *headerChain) addHeaders(headers []wire.BlockHeader) error {
 	if len(headers) == 0 {
 		return nil
 	}
@@ -65,10 +65,10 @@ func (c *headerChain) add(headers []wire.BlockHeader) error {
 	if err := c.store.AppendHeaders(headers[firstNew:]); err != nil {
 		return err
 	}
-	return c.insert(headers[firstNew:])
+	return c.insertHeaders(headers[firstNew:])
 }
 
-func (c *headerChain) insert(headers []wire.BlockHeader) error {
+func (c *headerChain) insertHeaders(headers []wire.BlockHeader) error {
 	nodes, err := c.tree.AddHeaders(headers)
 	if err == nil {
 		c.height.Store(uint32(max(c.getHeight(), nodes[len(nodes)-1].Height())))

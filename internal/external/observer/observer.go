@@ -116,13 +116,13 @@ func Open(config Config) (*Observer, error) {
 	if o.store, err = openBlockStore(config); err != nil {
 		return nil, err
 	}
-	if err := o.load(); err != nil {
+	if err := o.loadStores(); err != nil {
 		return nil, errors.Join(err, o.store.Close())
 	}
 	return o, nil
 }
 
-func (o *Observer) load() error {
+func (o *Observer) loadStores() error {
 	executedPin, err := o.store.LoadExecutedPin()
 	if errors.Is(err, errkind.ErrCorrupt) {
 		o.config.Logger.Warn("saved executed pin is damaged; using the genesis pin until execution sets another", "error", err)

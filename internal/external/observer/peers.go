@@ -36,7 +36,7 @@ func (h peerHandler) GetLocatorStart(peer peers.ID) *headertree.Node {
 }
 
 func (h peerHandler) HandleHeaders(peer peers.ID, headers []wire.BlockHeader) error {
-	if err := h.headers.add(headers); err != nil {
+	if err := h.headers.addHeaders(headers); err != nil {
 		return err
 	}
 	h.updateScheduler(func(s *scheduler) {

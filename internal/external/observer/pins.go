@@ -16,7 +16,7 @@ import (
 // AddCertifiedHeaders durably adds the headers of a pin proof. They do not enter the fork choice.
 // It refuses headers as headertree.Tree.AddHeaders does.
 func (o *Observer) AddCertifiedHeaders(headers []wire.BlockHeader) error {
-	if err := o.headers.add(headers); err != nil {
+	if err := o.headers.addHeaders(headers); err != nil {
 		return err
 	}
 	o.signalEvent()
