@@ -8,7 +8,7 @@ An entry describes the code and the measurements of its time. [The manual](../RE
 | Reference for comparisons | [The baseline](baseline.md), [comparison with it](baseline-comparison.md) |
 | Full scale | [The mission on 150 machines](full-scale.md) |
 | Protocol | [The pin rule](pin-rule.md), [pin lag and anchoring](lag-and-anchoring.md) |
-| Consensus | [Choice of the engine](consensus-engine.md), [Simplex](simplex.md) |
+| Consensus | [Choice of the engine](consensus-engine.md), [Simplex](simplex.md), [failed views at full load](failed-views.md) |
 | Transaction path | [Mempool and mesh](mempool.md), [overload](overload.md), [refusals during failover](failover-refusals.md), [routing in the client](client-routing.md), [from certificate to receipt](receipt-path.md) |
 | Output index | [On Pebble](output-index.md) (replaced), [on sorted shards](output-index-shards.md) |
 | Execution | [On go-ethereum's state](execution.md) (replaced), [flat state](flat-state.md), [state commitment](state-commitment.md), [parallel execution](parallel-execution.md), [execution speed](execution-speed.md) |

@@ -3,13 +3,12 @@ package mempool
 import (
 	"fmt"
 	"math/big"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
-
-	"github.com/pinchain/pinchain/internal/execution"
 )
 
 const (
@@ -22,20 +21,19 @@ const (
 )
 
 // newCandidate applies the checks that need no account state. It may recover the sender.
-func (p *Pool) newCandidate(raw []byte, head *chainHead) (*entry, error) {
+func (p *Pool) newCandidate(raw []byte, age time.Duration, head *chainHead) (*entry, error) {
 	transaction, err := p.config.Transactions.Decode(raw)
 	if err != nil {
 		return nil, err
 	}
-	return p.checkTransaction(transaction, head)
-}
-
-func (p *Pool) checkTransaction(transaction *execution.Transaction, head *chainHead) (*entry, error) {
 	options := &txpool.ValidationOptions{Config: p.chainConfig, Accept: acceptedTypes, MaxSize: maxTransactionBytes, MinTip: common.Big0}
 	if err := txpool.ValidateTransaction(transaction.Transaction, head.header, p.signer, options); err != nil {
 		return nil, err
 	}
-	return &entry{Transaction: transaction, hash: transaction.Hash(), cost: transaction.Cost(), fingerprint: p.payloads.computeFingerprint(transaction.Raw)}, nil
+	return &entry{
+		Transaction: transaction, hash: transaction.Hash(), cost: transaction.Cost(),
+		fingerprint: p.payloads.computeFingerprint(transaction.Raw), waitingSince: p.getTime().Add(-age),
+	}, nil
 }
 
 // admitCandidate adds candidate on behalf of origin, or renews the entry that equals it.

@@ -45,6 +45,9 @@ const (
 	// A gap of outageDuration between blocks explains any wait. So until congestionDelay after its end,
 	// only minStallBacklog applies.
 	outageDuration = 4 * time.Second
+	// Failed views explain a wait, and the full payloads after them, up to their duration in the last
+	// historyDuration. An overload can make views fail too, so they explain at most maxFailedViewDelay.
+	maxFailedViewDelay = 3 * time.Second
 	// limitUpdateInterval is the longest time between updates while submissions arrive.
 	limitUpdateInterval = 100 * time.Millisecond
 	// congestionHoldTime keeps the limit in force after the last refusal. Without it, each end of
@@ -72,11 +75,17 @@ type executionSample struct {
 	maxDelay time.Duration
 }
 
+type failedView struct {
+	endedAt  time.Time
+	duration time.Duration
+}
+
 // congestionControl limits the admission of local submissions to the rate at which they are
 // executed, whichever resource bounds that rate. The pool's mutex guards it.
 type congestionControl struct {
-	// executions covers the last historyDuration.
+	// executions and failedViews cover the last historyDuration.
 	executions                  []executionSample
+	failedViews                 []failedView
 	updatedAt, limitedUntil     time.Time
 	saturatedSince, saturatedAt time.Time
 	finalizedAt, outageEndedAt  time.Time
@@ -103,6 +112,17 @@ func (c *congestionControl) sumExecutionsAfter(start time.Time) (sum executionSa
 	return sum
 }
 
+func (c *congestionControl) recordFailedView(now time.Time, duration time.Duration) {
+	c.failedViews = append(c.failedViews, failedView{now, duration})
+}
+
+func (c *congestionControl) sumFailedViewDelay() (sum time.Duration) {
+	for _, view := range c.failedViews {
+		sum += view.duration
+	}
+	return min(sum, maxFailedViewDelay)
+}
+
 func (c *congestionControl) recordSaturation(now time.Time) {
 	if now.Sub(c.saturatedAt) >= saturationBreak {
 		c.saturatedSince = now
@@ -122,16 +142,16 @@ func (c *congestionControl) isInOutage(now time.Time) bool {
 }
 
 func (c *congestionControl) isCongested(now time.Time) bool {
-	backlog := c.backlog
+	backlog, unexplainedDelay := c.backlog, c.backlog.maxDelay-c.sumFailedViewDelay()
 	isSaturated := now.Sub(c.saturatedAt) < saturationBreak && c.saturatedAt.Sub(c.saturatedSince) >= saturationDelay
 	switch {
 	case backlog.maxDelay < stallDelay:
 		return false
 	case c.isInOutage(now) || now.Sub(c.outageEndedAt) < congestionDelay:
-	case backlog.maxDelay >= congestionDelay && backlog.maxBlockCount >= congestionBlockCount,
-		backlog.maxDelay >= saturatedCongestionDelay && isSaturated:
+	case unexplainedDelay >= congestionDelay && backlog.maxBlockCount >= congestionBlockCount,
+		unexplainedDelay >= saturatedCongestionDelay && isSaturated:
 		return backlog.totalCount > c.limit
-	case isSaturated && backlog.maxDelay >= saturationWait && backlog.priorityCount > c.limit*saturationPercent/100:
+	case isSaturated && unexplainedDelay >= saturationWait && backlog.priorityCount > c.limit*saturationPercent/100:
 		return true
 	}
 	return backlog.totalCount > max(c.sumExecutionsAfter(now.Add(-historyDuration)).count, minStallBacklog)
@@ -140,6 +160,7 @@ func (c *congestionControl) isCongested(now time.Time) bool {
 // updateLimit calls measureBacklog only if localCount, its upper bound, could matter.
 func (c *congestionControl) updateLimit(now time.Time, localCount int, measureBacklog func() backlog) {
 	c.executions = slices.DeleteFunc(c.executions, func(sample executionSample) bool { return now.Sub(sample.time) >= historyDuration })
+	c.failedViews = slices.DeleteFunc(c.failedViews, func(view failedView) bool { return now.Sub(view.endedAt) >= historyDuration })
 	// The mean holds the limit while a large block executes, and the recent count lets it rise quickly.
 	meanCount := c.sumExecutionsAfter(now.Add(-historyDuration)).count / int(historyDuration/targetDelay)
 	recent := c.sumExecutionsAfter(now.Add(-targetDelay))
@@ -201,7 +222,8 @@ func (p *Pool) updateCongestion() {
 	wasLimited := p.congestion.isLimited.Load()
 	p.congestion.updateLimit(p.getTime(), p.table.origins[p.config.Self].usage.entryCount, p.measureBacklog)
 	if c := &p.congestion; c.isLimited.Load() != wasLimited {
-		p.config.Logger.Info("congestion changed", "is_congested", c.isLimited.Load(), "backlog", c.backlog.totalCount, "limit", c.limit)
+		p.config.Logger.Info("congestion changed", "is_congested", c.isLimited.Load(), "backlog", c.backlog.totalCount, "limit", c.limit,
+			"longest_wait", c.backlog.maxDelay, "failed_view_delay", c.sumFailedViewDelay())
 	}
 }
 

@@ -91,6 +91,19 @@ func TestSaturatedExecutionMakesASmallBacklogCongestion(t *testing.T) {
 	}
 }
 
+func TestFailedViewsPostponeCongestionByABoundedDelay(t *testing.T) {
+	const hotCount = 4 * backlogLimit
+	node := newSlowNode(t)
+	node.submitNonces(0, 0, hotCount)
+	for range (congestionDelay + maxFailedViewDelay) / (2 * blockInterval) {
+		require.False(t, node.pool.congestion.isLimited.Load())
+		node.pool.ObserveFailedView(blockInterval)
+		node.advanceTime(blockInterval)
+		node.commitBlocks(blockInterval)
+	}
+	node.requireRefusal(node.signTransfer(0, hotCount), errCongested)
+}
+
 func TestGapBetweenBlocksIsNotCongestion(t *testing.T) {
 	node := newTestNode(t)
 	for second := range uint64(5) {

@@ -18,8 +18,8 @@ const (
 	// minBatchInterval is the most that batching delays a transaction.
 	minBatchInterval = 5 * time.Millisecond
 
-	// A transaction is forwarded again when only the last of its leaders has yet to propose, or
-	// after retryTimeout.
+	// A transaction is forwarded again when only the last of its leaders has yet to propose, after
+	// a failed view, or after retryTimeout.
 	retryHeightCount = leaderFanout - 1
 	retryTimeout     = time.Second
 	// retryBytesPerSecond bounds the traffic, before fanout, of transactions that wait for long.
@@ -43,7 +43,7 @@ func (p *Pool) forwardSubmissions(ctx context.Context) {
 	}
 }
 
-func (p *Pool) takeUnsent() (transactions [][]byte) {
+func (p *Pool) takeUnsent() (items []batchItem) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := p.getTime()
@@ -51,16 +51,20 @@ func (p *Pool) takeUnsent() (transactions [][]byte) {
 		entry := getFirstEntry(&p.table.unsent)
 		p.table.markSent(entry, now, p.payloads.proposedHeight)
 		entry.submission.forwardedAt = now
-		transactions = append(transactions, entry.Raw)
+		items = append(items, entry.newBatchItem(now))
 	}
-	return transactions
+	return items
+}
+
+func (e *entry) newBatchItem(now time.Time) batchItem {
+	return batchItem{e.Raw, now.Sub(e.submittedAt)}
 }
 
 // retrySubmissions forwards the submissions that their leaders did not order. It also reads the
 // nonce of a sender with a gap again, which an EIP-7702 authorization can advance without a transaction.
 func (p *Pool) retrySubmissions() error {
-	transactions, senders := p.takeOverdue()
-	p.sendToLeaders(transactions)
+	items, senders := p.takeOverdue()
+	p.sendToLeaders(items)
 	if err := p.accessSenders(senders, func(map[common.Address]senderState) error { return nil }); !errors.Is(err, errCatchingUp) {
 		return err
 	}
@@ -69,7 +73,7 @@ func (p *Pool) retrySubmissions() error {
 
 // takeOverdue spends the retry budget on the lowest nonces. Among many validators a leader holds
 // nothing from its previous turn, so it cannot order a nonce without receiving all lower ones.
-func (p *Pool) takeOverdue() (transactions [][]byte, senders []common.Address) {
+func (p *Pool) takeOverdue() (items []batchItem, senders []common.Address) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.payloads.isExecutionFarBehind.Load() {
@@ -87,20 +91,24 @@ func (p *Pool) takeOverdue() (transactions [][]byte, senders []common.Address) {
 			}
 		}
 		if entry.Nonce() < retryEnds[entry.account] && p.retryLimiter.AllowN(now, len(entry.Raw)) {
-			transactions = append(transactions, entry.Raw)
+			items = append(items, entry.newBatchItem(now))
 		}
 	}
-	return transactions, senders
+	return items, senders
 }
 
 // takeUnordered restarts the retry timers that are due, and returns those entries that no payload holds.
+// A failed view used one of the leaders of every entry, and may have discarded a proposal. So all timers
+// are then due, and only finalized payloads count.
 func (p *Pool) takeUnordered(now time.Time) (unordered []*entry) {
-	for height := p.payloads.proposedHeight; p.table.sent.Len() > 0; {
+	hasFailedView, height := p.hasFailedView, p.payloads.proposedHeight
+	p.hasFailedView = false
+	for range p.table.sent.Len() {
 		entry := getFirstEntry(&p.table.sent)
-		if height < entry.sentHeight+retryHeightCount && now.Sub(entry.sentAt) < retryTimeout {
+		if !hasFailedView && height < entry.sentHeight+retryHeightCount && now.Sub(entry.sentAt) < retryTimeout {
 			break
 		}
-		if !p.payloads.containsTransaction(entry.fingerprint) {
+		if count := p.payloads.occurrences[entry.fingerprint]; count.finalized == 0 && (hasFailedView || count.proposed == 0) {
 			unordered = append(unordered, entry)
 		}
 		p.table.markSent(entry, now, height)
@@ -124,8 +132,8 @@ func (a *account) computeRetryEnd(now time.Time) uint64 {
 }
 
 // sendToLeaders passes over leaders that are disconnected or congested.
-func (p *Pool) sendToLeaders(transactions [][]byte) {
-	for _, message := range encodeBatches(transactions) {
+func (p *Pool) sendToLeaders(items []batchItem) {
+	for _, message := range encodeBatches(items) {
 		recipientCount := 0
 		for _, leader := range p.config.NextLeaders(leaderLookahead) {
 			if recipientCount < leaderFanout && (leader == p.config.Self || p.channel.Send(leader, message)) {

@@ -87,11 +87,10 @@ func TestRetryIsDueByHeightOrTimeUnlessOrdered(t *testing.T) {
 	ordered, censored := node.signTransfer(0, 0), node.signTransfer(1, 0)
 	node.submitTransaction(ordered)
 	node.submitTransaction(censored)
-	require.Equal(t, [][]byte{ordered, censored}, node.pool.takeUnsent())
+	require.Equal(t, [][]byte{ordered, censored}, listRawTransactions(node.pool.takeUnsent()))
 	requireOverdue := func(expected ...[]byte) {
 		t.Helper()
-		overdue, _ := node.pool.takeOverdue()
-		require.Equal(t, expected, overdue)
+		require.Equal(t, expected, node.takeOverdue())
 	}
 	first := node.finalizeChild(node.GetHeadPayload())
 	requireOverdue()
@@ -102,12 +101,34 @@ func TestRetryIsDueByHeightOrTimeUnlessOrdered(t *testing.T) {
 	requireOverdue(censored)
 }
 
+func TestFailedViewRetriesAllButFinalizedTransactionsWithTheirAge(t *testing.T) {
+	const age = retryTimeout / 2
+	node := newTestNode(t)
+	finalized, discarded, unordered := node.signTransfer(0, 0), node.signTransfer(1, 0), node.signTransfer(2, 0)
+	for _, raw := range [][]byte{finalized, discarded, unordered} {
+		node.submitTransaction(raw)
+	}
+	parent := node.finalizeChild(node.GetHeadPayload(), finalized)
+	node.pool.ObservePayload(node.NewPayload(parent, nil, discarded).Seal())
+	node.pool.takeUnsent()
+	node.now = node.now.Add(age)
+	require.Empty(t, node.takeOverdue())
+
+	node.pool.ObserveFailedView(age)
+	node.pool.applyFailedViews()
+	overdue, _ := node.pool.takeOverdue()
+	require.Equal(t, []batchItem{{discarded, age}, {unordered, age}}, overdue)
+	parent = node.finalizeChild(parent)
+	require.Empty(t, node.takeOverdue())
+	node.finalizeChild(parent)
+	require.Equal(t, [][]byte{discarded, unordered}, node.takeOverdue(), "two more leaders have proposed")
+}
+
 // takeRetries returns the transactions of the next retry by timeout.
 func (n *testNode) takeRetries() [][]byte {
 	n.pool.takeUnsent()
 	n.now = n.now.Add(retryTimeout)
-	overdue, _ := n.pool.takeOverdue()
-	return overdue
+	return n.takeOverdue()
 }
 
 func TestEveryRetrySpendsItsBudgetOnTheLowestNonces(t *testing.T) {
@@ -139,30 +160,44 @@ func TestRetriesBehindAGapStopUntilTheSenderAdvances(t *testing.T) {
 
 func TestBatchesRoundTripWithinTheMessageLimit(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
-		var transactions, decoded [][]byte
+		var items, decoded []batchItem
 		for _, size := range rapid.SliceOfN(rapid.SampledFrom([]int{1, 56, 512, 70_000, maxTransactionBytes}), 0, 3).Draw(t, "sizes") {
 			count := rapid.IntRange(1, min(2*maxBatchBytes/size, 2*maxBatchTransactions)).Draw(t, "count")
-			transactions = append(transactions, slices.Repeat([][]byte{make([]byte, size)}, count)...)
+			age := rapid.SampledFrom([]time.Duration{0, time.Millisecond, maxAge}).Draw(t, "age")
+			items = append(items, slices.Repeat([]batchItem{{make([]byte, size), age}}, count)...)
 		}
-		for _, message := range encodeBatches(transactions) {
+		for _, message := range encodeBatches(items) {
 			require.LessOrEqual(t, len(message), maxBatchMessageBytes)
 			batch, err := decodeBatch(message)
 			require.NoError(t, err)
 			decoded = append(decoded, batch...)
 		}
-		require.Equal(t, transactions, decoded)
+		require.Equal(t, items, decoded)
 	})
+}
+
+func TestBatchStatesAtMostTheMaximumAge(t *testing.T) {
+	decoded, err := decodeBatch(encodeBatches([]batchItem{{[]byte{1}, submissionLifetime}})[0])
+	require.NoError(t, err)
+	require.Equal(t, []batchItem{{[]byte{1}, maxAge}}, decoded)
 }
 
 func FuzzDecodeBatch(f *testing.F) {
 	f.Add(protocol.MustEncodeRLP([][]byte{{1}, {2, 3}}))
-	f.Add(protocol.MustEncodeRLP(make([][]byte, maxBatchTransactions+1)))
+	f.Add(protocol.MustEncodeRLP([][]byte{{1}, {2, 3, 4}}))
+	f.Add(protocol.MustEncodeRLP([][]byte{{1}}))
+	f.Add(protocol.MustEncodeRLP(make([][]byte, 2*(maxBatchTransactions+1))))
 	f.Add([]byte{0xc1, 0xc0})
 	f.Add([]byte{0xc0, 0x00})
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if transactions, err := decodeBatch(message); err == nil {
-			require.LessOrEqual(t, len(transactions), maxBatchTransactions)
-			require.Equal(t, message, protocol.MustEncodeRLP(transactions))
+		if items, err := decodeBatch(message); err == nil {
+			require.LessOrEqual(t, len(items), maxBatchTransactions)
+			var elements []any
+			for _, item := range items {
+				require.LessOrEqual(t, item.age, maxAge)
+				elements = append(elements, item.raw, uint64(item.age.Milliseconds()))
+			}
+			require.Equal(t, message, protocol.MustEncodeRLP(elements))
 		}
 	})
 }

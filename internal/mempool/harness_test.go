@@ -101,9 +101,29 @@ func (n *testNode) requireRefusal(raw []byte, expected error) {
 }
 
 func (n *testNode) forwardTransactions(from quorum.ValidatorIndex, transactions ...[]byte) {
-	for _, message := range encodeBatches(transactions) {
+	n.forwardWithAge(from, 0, transactions...)
+}
+
+func (n *testNode) forwardWithAge(from quorum.ValidatorIndex, age time.Duration, transactions ...[]byte) {
+	var items []batchItem
+	for _, raw := range transactions {
+		items = append(items, batchItem{raw, age})
+	}
+	for _, message := range encodeBatches(items) {
 		n.pool.receiveBatch(from, message)
 	}
+}
+
+func listRawTransactions(items []batchItem) (transactions [][]byte) {
+	for _, item := range items {
+		transactions = append(transactions, item.raw)
+	}
+	return transactions
+}
+
+func (n *testNode) takeOverdue() [][]byte {
+	overdue, _ := n.pool.takeOverdue()
+	return listRawTransactions(overdue)
 }
 
 func (n *testNode) proposePayload(parent *protocol.SealedPayload) *protocol.SealedPayload {

@@ -32,6 +32,9 @@ type finalizedGas struct {
 	gas    uint64
 }
 
+// occurrenceCount is the number of tracked payloads of each kind that hold a transaction.
+type occurrenceCount struct{ proposed, finalized int }
+
 // payloadTracker holds the payloads above the executed height.
 type payloadTracker struct {
 	seed maphash.Seed
@@ -41,7 +44,7 @@ type payloadTracker struct {
 	// payloads is in order of arrival.
 	payloads []*trackedPayload
 	// occurrences counts each transaction in payloads.
-	occurrences map[fingerprint]int
+	occurrences map[fingerprint]occurrenceCount
 	// recentGas covers the latest finalized payloads, executed or not, by height modulo its length.
 	recentGas [maxTrackedPayloads]finalizedGas
 
@@ -53,7 +56,7 @@ type payloadTracker struct {
 }
 
 func newPayloadTracker(maxBacklogGas uint64) *payloadTracker {
-	return &payloadTracker{seed: maphash.MakeSeed(), maxBacklogGas: maxBacklogGas, occurrences: make(map[fingerprint]int)}
+	return &payloadTracker{seed: maphash.MakeSeed(), maxBacklogGas: maxBacklogGas, occurrences: make(map[fingerprint]occurrenceCount)}
 }
 
 // computeFingerprint is the only method that needs no lock.
@@ -61,7 +64,26 @@ func (t *payloadTracker) computeFingerprint(raw []byte) fingerprint {
 	return fingerprint(maphash.Bytes(t.seed, raw))
 }
 
-func (t *payloadTracker) containsTransaction(key fingerprint) bool { return t.occurrences[key] > 0 }
+func (t *payloadTracker) containsTransaction(key fingerprint) bool {
+	return t.occurrences[key] != occurrenceCount{}
+}
+
+// countOccurrences adds delta for each transaction of payload.
+func (t *payloadTracker) countOccurrences(payload *trackedPayload, delta int) {
+	for _, key := range payload.fingerprints {
+		count := t.occurrences[key]
+		if payload.isFinalized {
+			count.finalized += delta
+		} else {
+			count.proposed += delta
+		}
+		if count == (occurrenceCount{}) {
+			delete(t.occurrences, key)
+		} else {
+			t.occurrences[key] = count
+		}
+	}
+}
 
 func (t *payloadTracker) addProposal(payload *protocol.SealedPayload) {
 	if payload.Height > t.finalizedHeight {
@@ -73,7 +95,9 @@ func (t *payloadTracker) addProposal(payload *protocol.SealedPayload) {
 func (t *payloadTracker) addFinalized(payload *protocol.SealedPayload) {
 	t.finalizedHeight = max(t.finalizedHeight, payload.Height)
 	tracked := t.trackPayload(payload)
+	t.countOccurrences(tracked, -1)
 	tracked.isFinalized = true
+	t.countOccurrences(tracked, 1)
 	t.recentGas[payload.Height%maxTrackedPayloads] = finalizedGas{payload.Height, tracked.gas}
 	t.prunePayloads()
 }
@@ -99,11 +123,11 @@ func (t *payloadTracker) trackPayload(payload *protocol.SealedPayload) *trackedP
 	tracked := &trackedPayload{SealedPayload: payload, fingerprints: make([]fingerprint, len(payload.Transactions))}
 	for index, raw := range payload.Transactions {
 		tracked.fingerprints[index] = t.computeFingerprint(raw)
-		t.occurrences[tracked.fingerprints[index]]++
 		if gas, err := execution.ReadGasLimit(raw); err == nil {
 			tracked.gas += gas
 		}
 	}
+	t.countOccurrences(tracked, 1)
 	t.payloads = append(t.payloads, tracked)
 	t.proposedHeight = max(t.proposedHeight, payload.Height)
 	return tracked
@@ -122,11 +146,7 @@ func (t *payloadTracker) prunePayloads() {
 			*count++
 			continue
 		}
-		for _, key := range tracked.fingerprints {
-			if t.occurrences[key]--; t.occurrences[key] == 0 {
-				delete(t.occurrences, key)
-			}
-		}
+		t.countOccurrences(tracked, -1)
 		t.payloads = slices.Delete(t.payloads, index, index+1)
 	}
 	t.isExecutionBehind = t.exceedsBacklogLimit(t.executedHeight)

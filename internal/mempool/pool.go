@@ -81,8 +81,10 @@ type Pool struct {
 	admissionSlots chan struct{}
 	admissionQueue *semaphore.Weighted
 	retryLimiter   *rate.Limiter
-	// hasUnsent and hasNewPayload wake the goroutines of Run.
-	hasUnsent, hasNewPayload chan struct{}
+	// hasUnsent and hasConsensusEvent wake the goroutines of Run.
+	hasUnsent, hasConsensusEvent chan struct{}
+	// failedViewNanoseconds sums the failed views that applyFailedViews has yet to apply.
+	failedViewNanoseconds atomic.Int64
 
 	// headMutex serializes updates of head. It is taken before mutex.
 	headMutex sync.Mutex
@@ -93,25 +95,27 @@ type Pool struct {
 	table      *table
 	payloads   *payloadTracker
 	congestion congestionControl
+	// hasFailedView means that a view has failed since the last retry.
+	hasFailedView bool
 }
 
 // New returns an empty pool. It opens a channel, so it must precede config.Mesh.Run.
 func New(config Config) *Pool {
 	chainConfig := execution.NewChainConfig(config.Network)
 	pool := &Pool{
-		config:         config,
-		chainConfig:    chainConfig,
-		signer:         types.LatestSigner(chainConfig),
-		getTime:        config.Now,
-		recoverySlots:  make(chan struct{}, max(process.CountCores()/2, 1)),
-		admissionSlots: make(chan struct{}, max(process.CountCores()/2, 1)),
-		admissionQueue: semaphore.NewWeighted(maxQueuedAdmissions),
-		retryLimiter:   rate.NewLimiter(retryBytesPerSecond, retryBytesPerSecond),
-		hasUnsent:      make(chan struct{}, 1),
-		hasNewPayload:  make(chan struct{}, 1),
-		table:          newTable(max(config.Network.ValidatorSet.Size(), int(config.Self)+1), config.Self),
-		congestion:     congestionControl{minLimit: max(minNetworkBacklogLimit/config.Network.ValidatorSet.Size(), minBacklogLimit), finalizedAt: config.Now()},
-		payloads:       newPayloadTracker(config.Network.Limits.Gas),
+		config:            config,
+		chainConfig:       chainConfig,
+		signer:            types.LatestSigner(chainConfig),
+		getTime:           config.Now,
+		recoverySlots:     make(chan struct{}, max(process.CountCores()/2, 1)),
+		admissionSlots:    make(chan struct{}, max(process.CountCores()/2, 1)),
+		admissionQueue:    semaphore.NewWeighted(maxQueuedAdmissions),
+		retryLimiter:      rate.NewLimiter(retryBytesPerSecond, retryBytesPerSecond),
+		hasUnsent:         make(chan struct{}, 1),
+		hasConsensusEvent: make(chan struct{}, 1),
+		table:             newTable(max(config.Network.ValidatorSet.Size(), int(config.Self)+1), config.Self),
+		congestion:        congestionControl{minLimit: max(minNetworkBacklogLimit/config.Network.ValidatorSet.Size(), minBacklogLimit), finalizedAt: config.Now()},
+		payloads:          newPayloadTracker(config.Network.Limits.Gas),
 	}
 	pool.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelTransactions, MaxMessageBytes: maxBatchMessageBytes, Bulk: true, IsOpenToFollowers: true, Handle: pool.receiveBatch,
@@ -138,7 +142,7 @@ func (p *Pool) followChain(ctx context.Context) error {
 		}
 		select {
 		case <-headChanged:
-		case <-p.hasNewPayload:
+		case <-p.hasConsensusEvent:
 		case <-time.After(maintenanceInterval):
 		case <-ctx.Done():
 			return nil
@@ -152,6 +156,7 @@ func (p *Pool) maintainEntries() error {
 	}
 	p.mutex.Lock()
 	p.expireEntries()
+	p.applyFailedViews()
 	p.updateCongestion()
 	p.mutex.Unlock()
 	return p.retrySubmissions()
@@ -162,7 +167,7 @@ func (p *Pool) ObservePayload(payload *protocol.SealedPayload) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.payloads.addProposal(payload)
-	signalEvent(p.hasNewPayload)
+	signalEvent(p.hasConsensusEvent)
 }
 
 // FinalizePayload records a finalized payload. Calls are in height order.
@@ -171,7 +176,21 @@ func (p *Pool) FinalizePayload(payload *protocol.SealedPayload) {
 	defer p.mutex.Unlock()
 	p.payloads.addFinalized(payload)
 	p.congestion.recordFinalization(p.getTime())
-	signalEvent(p.hasNewPayload)
+	signalEvent(p.hasConsensusEvent)
+}
+
+// ObserveFailedView records a view that ended without a block after duration. It does not block.
+func (p *Pool) ObserveFailedView(duration time.Duration) {
+	p.failedViewNanoseconds.Add(max(duration.Nanoseconds(), 1))
+	signalEvent(p.hasConsensusEvent)
+}
+
+func (p *Pool) applyFailedViews() {
+	if duration := time.Duration(p.failedViewNanoseconds.Swap(0)); duration > 0 {
+		p.congestion.recordFailedView(p.getTime(), duration)
+		// The next leader may propose at the height of the discarded proposal.
+		p.hasFailedView, p.payloads.proposedHeight = true, p.payloads.finalizedHeight
+	}
 }
 
 // GetPendingNonce returns the nonce that follows the executed transactions of address and those

@@ -26,9 +26,9 @@ func (p *Pool) receiveBatch(from quorum.ValidatorIndex, message []byte) {
 
 // submitBatch makes this validator the entry node of a follower's transactions, under the limits for clients.
 func (p *Pool) submitBatch(message []byte) error {
-	transactions, firstErr := decodeBatch(message)
-	for _, raw := range transactions {
-		_, err := p.Submit(raw)
+	items, firstErr := decodeBatch(message)
+	for _, item := range items {
+		_, err := p.Submit(item.raw)
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr
@@ -37,7 +37,7 @@ func (p *Pool) submitBatch(message []byte) error {
 // admitBatch takes the mutex twice, whatever the size of the batch. A peer's batches are handled
 // one at a time, so a wait for each transaction would cap that peer's throughput.
 func (p *Pool) admitBatch(origin *origin, message []byte) error {
-	transactions, err := decodeBatch(message)
+	items, err := decodeBatch(message)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (p *Pool) admitBatch(origin *origin, message []byte) error {
 	if err != nil {
 		return err
 	}
-	unknown, addresses := p.renewRetried(origin, transactions)
+	unknown, addresses := p.renewRetried(origin, items)
 	candidates, firstErr := p.newCandidates(unknown, head)
 	for _, candidate := range candidates {
 		addresses = append(addresses, candidate.Sender)
@@ -59,16 +59,16 @@ func (p *Pool) admitBatch(origin *origin, message []byte) error {
 	})
 }
 
-// renewRetried renews the pooled ones among transactions without decoding them. It returns the
+// renewRetried renews the pooled ones among items without decoding them. It returns the
 // others, and the senders whose nonces must be read again because they appear to have a gap.
-func (p *Pool) renewRetried(origin *origin, transactions [][]byte) (unknown [][]byte, gappedSenders []common.Address) {
+func (p *Pool) renewRetried(origin *origin, items []batchItem) (unknown []batchItem, gappedSenders []common.Address) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := p.getTime()
-	for _, raw := range transactions {
-		known := p.table.entryByFingerprint[p.payloads.computeFingerprint(raw)]
+	for _, item := range items {
+		known := p.table.entryByFingerprint[p.payloads.computeFingerprint(item.raw)]
 		if known == nil {
-			unknown = append(unknown, raw)
+			unknown = append(unknown, item)
 			continue
 		}
 		if known.origin == origin {
@@ -81,14 +81,14 @@ func (p *Pool) renewRetried(origin *origin, transactions [][]byte) (unknown [][]
 	return unknown, gappedSenders
 }
 
-// newCandidates checks transactions in parallel. It returns the valid ones in order, and the first refusal.
-func (p *Pool) newCandidates(transactions [][]byte, head *chainHead) ([]*entry, error) {
-	candidates, errs := make([]*entry, len(transactions)), make([]error, len(transactions))
+// newCandidates checks items in parallel. It returns the valid ones in order, and the first refusal.
+func (p *Pool) newCandidates(items []batchItem, head *chainHead) ([]*entry, error) {
+	candidates, errs := make([]*entry, len(items)), make([]error, len(items))
 	var workers sync.WaitGroup
-	for index, raw := range transactions {
+	for index, item := range items {
 		p.recoverySlots <- struct{}{}
 		workers.Go(func() {
-			candidates[index], errs[index] = p.newCandidate(raw, head)
+			candidates[index], errs[index] = p.newCandidate(item.raw, item.age, head)
 			<-p.recoverySlots
 		})
 	}

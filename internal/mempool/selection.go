@@ -1,11 +1,10 @@
 package mempool
 
 import (
+	"cmp"
 	"math/big"
 	"slices"
 	"time"
-
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -15,9 +14,13 @@ import (
 // Speculative execution has normally cached them.
 const ancestorDecodeTimeout = 25 * time.Millisecond
 
+// A full payload reserves 1/turnShareDivisor of each limit for the senders' turns, whatever ages peers claim.
+const turnShareDivisor = 4
+
 // SelectTransactions returns the transactions for a child of parent, or none while the network's
 // execution is behind. Senders take turns, one transaction each, so that a hot sender cannot fill the
-// payload. The base fee prices congestion; tips do not affect the order.
+// payload. If not all fit, the oldest precede the turns, or else hot senders would wait until the whole
+// backlog has drained. The base fee prices congestion; tips do not affect the order.
 func (p *Pool) SelectTransactions(parent *protocol.SealedPayload) [][]byte {
 	if _, err := p.syncHead(); err != nil {
 		return nil // Run reports it.
@@ -56,6 +59,8 @@ type selector struct {
 	baseFee        *big.Int
 	remaining      protocol.BlockLimits
 	selected       [][]byte
+	// hasOverflowed means that a transaction did not fit.
+	hasOverflowed bool
 }
 
 // newSelector returns nil if a child of parent gets no transactions.
@@ -117,54 +122,102 @@ func (s *selector) replayNonces(t *table) map[*account]nonceProgress {
 type cursor struct {
 	account *account
 	nonce   uint64
+	// isServed means that the payload has a transaction of account.
+	isServed bool
 }
 
-// selectFromTable assumes, without the full history, that the unknown part of it closes a sender's gap.
-// Otherwise a leader that executes late would delay every active sender. If the gap is real, execution
-// skips the transactions and a later leader orders them again.
 func (s *selector) selectFromTable(t *table) {
-	progressByAccount := s.replayNonces(t)
-	var cursors, assumed []cursor
-	for element := t.accountQueue.Front(); element != nil && !s.isFull(); element = element.Next() {
-		account := element.Value.(*account)
-		progress := progressByAccount[account]
-		if nonce := max(progress.nextNonce, account.nonce); s.hasFullHistory || account.entryByNonce[nonce] != nil {
-			cursors = s.selectNext(cursor{account, nonce}, cursors)
-		} else {
-			assumed = append(assumed, cursor{account, account.findNonceFrom(max(nonce, progress.unorderedNonce))})
-		}
-	}
-	for _, position := range assumed {
-		cursors = s.selectNext(position, cursors)
+	limits, initial := s.remaining, s.listCursors(t)
+	cursors := slices.Clone(initial)
+	if s.selectInTurns(cursors); s.hasOverflowed {
+		s.remaining, s.selected, cursors = limits, nil, initial
+		s.selectOldest(cursors)
+		s.selectInTurns(cursors)
 	}
 	// Accounts that were not reached come first in the next proposal.
-	for _, served := range cursors {
-		t.accountQueue.MoveToBack(served.account.queueElement)
-	}
-	for len(cursors) > 0 {
-		advanced := cursors[:0]
-		for _, position := range cursors {
-			advanced = s.selectNext(position, advanced)
+	for _, position := range cursors {
+		if position.isServed {
+			t.accountQueue.MoveToBack(position.account.queueElement)
 		}
-		cursors = advanced
 	}
 }
 
-func (s *selector) isFull() bool {
-	return s.remaining.TransactionCount == 0 || s.remaining.Gas < params.TxGas
+// listCursors assumes, without the full history, that the unknown part of it closes a sender's gap, and
+// lists those senders last. Otherwise a leader that executes late would delay every active sender. If the
+// gap is real, execution skips the transactions and a later leader orders them again.
+func (s *selector) listCursors(t *table) []cursor {
+	progressByAccount := s.replayNonces(t)
+	var cursors, assumed []cursor
+	for element := t.accountQueue.Front(); element != nil; element = element.Next() {
+		account := element.Value.(*account)
+		progress := progressByAccount[account]
+		if nonce := max(progress.nextNonce, account.nonce); account.entryByNonce[nonce] != nil {
+			cursors = append(cursors, cursor{account: account, nonce: nonce})
+		} else if !s.hasFullHistory {
+			assumed = append(assumed, cursor{account: account, nonce: account.findNonceFrom(max(nonce, progress.unorderedNonce))})
+		}
+	}
+	return append(cursors, assumed...)
 }
 
-// selectNext selects the transaction at position, unless it is missing or does not fit, and then
-// appends the following position to advanced.
-func (s *selector) selectNext(position cursor, advanced []cursor) []cursor {
+// selectInTurns counts the transactions that an account has in the payload already as its first turn.
+func (s *selector) selectInTurns(cursors []cursor) {
+	var active []*cursor
+	for index := range cursors {
+		if position := &cursors[index]; position.isServed || s.selectNext(position) {
+			active = append(active, position)
+		}
+	}
+	for len(active) > 0 {
+		active = slices.DeleteFunc(active, func(position *cursor) bool { return !s.selectNext(position) })
+	}
+}
+
+// selectOldest fills an empty payload up to the share of the turns. A transaction is no older than
+// the lower nonces that it needs.
+func (s *selector) selectOldest(cursors []cursor) {
+	type rankedEntry struct {
+		position     *cursor
+		waitingSince time.Time
+		nonceOffset  uint64
+	}
+	var ranking []rankedEntry
+	for index := range cursors {
+		ranked := rankedEntry{position: &cursors[index]}
+		for entries, first := ranked.position.account.entryByNonce, ranked.position.nonce; entries[first+ranked.nonceOffset] != nil; ranked.nonceOffset++ {
+			if since := entries[first+ranked.nonceOffset].waitingSince; since.After(ranked.waitingSince) {
+				ranked.waitingSince = since
+			}
+			ranking = append(ranking, ranked)
+		}
+	}
+	slices.SortStableFunc(ranking, func(a, b rankedEntry) int {
+		return cmp.Or(a.waitingSince.Compare(b.waitingSince), cmp.Compare(a.nonceOffset, b.nonceOffset))
+	})
+	limits := s.remaining
+	for _, ranked := range ranking {
+		if s.remaining.TransactionCount <= limits.TransactionCount/turnShareDivisor || s.remaining.Gas <= limits.Gas/turnShareDivisor ||
+			s.remaining.TransactionBytes <= limits.TransactionBytes/turnShareDivisor {
+			return
+		}
+		s.selectNext(ranked.position)
+	}
+}
+
+// selectNext selects the transaction at position and advances it, unless that is missing or does not fit.
+func (s *selector) selectNext(position *cursor) (isSelected bool) {
 	next := position.account.entryByNonce[position.nonce]
-	if next == nil || s.isFull() || next.GasFeeCapIntCmp(s.baseFee) < 0 ||
-		next.Gas() > s.remaining.Gas || uint64(len(next.Raw)) > s.remaining.TransactionBytes {
-		return advanced
+	if next == nil || next.GasFeeCapIntCmp(s.baseFee) < 0 {
+		return false
+	}
+	if s.remaining.TransactionCount == 0 || next.Gas() > s.remaining.Gas || uint64(len(next.Raw)) > s.remaining.TransactionBytes {
+		s.hasOverflowed = true
+		return false
 	}
 	s.remaining.TransactionCount--
 	s.remaining.Gas -= next.Gas()
 	s.remaining.TransactionBytes -= uint64(len(next.Raw))
 	s.selected = append(s.selected, next.Raw)
-	return append(advanced, cursor{position.account, position.nonce + 1})
+	position.nonce, position.isServed = position.nonce+1, true
+	return true
 }

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -100,6 +101,29 @@ func TestSendersTakeTurnsWithinAndAcrossPayloads(t *testing.T) {
 	require.Equal(t, [][]byte{node.signTransfer(3, 0), node.signTransfer(0, 1), node.signTransfer(0, 2)}, node.proposePayload(first).Transactions)
 }
 
+func TestFullPayloadStartsWithTheOldestButKeepsTurnsForOtherSenders(t *testing.T) {
+	node := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.TransactionCount = 8 })
+	var hot, cold [][]byte
+	for nonce := range uint64(10) {
+		hot = append(hot, node.signTransfer(0, nonce))
+	}
+	for sender := 1; sender <= 4; sender++ {
+		cold = append(cold, node.signTransfer(sender, 0))
+	}
+	node.forwardTransactions(2, cold...)
+	node.forwardWithAge(1, maxAge, hot...)
+	require.Equal(t, slices.Concat(hot[:6], cold[:2]), node.pool.SelectTransactions(node.GetHeadPayload()))
+}
+
+func TestTransactionIsNoOlderThanItsLowerNonce(t *testing.T) {
+	node := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.TransactionCount = 1 })
+	older := node.signTransfer(1, 0)
+	node.forwardTransactions(1, node.signTransfer(0, 0))
+	node.forwardWithAge(1, maxAge, node.signTransfer(0, 1))
+	node.forwardWithAge(2, maxAge/2, older)
+	require.Equal(t, [][]byte{older}, node.pool.SelectTransactions(node.GetHeadPayload()))
+}
+
 func TestSelectionRespectsGasAndByteLimits(t *testing.T) {
 	for name, enlarge := range map[string]func(*types.DynamicFeeTx){"gas": setMaxGas, "bytes": setDataBytes(100 << 10)} {
 		node := newTestNode(t, func(genesis *protocol.Genesis) {
@@ -144,10 +168,9 @@ func TestShortExecutionLagStopsNeitherAdmissionNorRetries(t *testing.T) {
 	require.True(t, node.pool.payloads.isExecutionBehind)
 	raw := node.signTransfer(1, 0)
 	node.submitTransaction(raw)
-	require.Equal(t, [][]byte{raw}, node.pool.takeUnsent())
+	require.Equal(t, [][]byte{raw}, listRawTransactions(node.pool.takeUnsent()))
 	node.now = node.now.Add(retryTimeout)
-	overdue, _ := node.pool.takeOverdue()
-	require.Equal(t, [][]byte{raw}, overdue)
+	require.Equal(t, [][]byte{raw}, node.takeOverdue())
 }
 
 func TestLongBacklogIsBoundedAndCountsAsOverload(t *testing.T) {

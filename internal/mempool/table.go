@@ -21,6 +21,8 @@ type entry struct {
 	hash        common.Hash
 	cost        *big.Int
 	fingerprint fingerprint
+	// waitingSince is the time of the submission. For a forwarded entry it relies on the entry node's claim.
+	waitingSince time.Time
 
 	account       *account
 	origin        *origin

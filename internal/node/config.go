@@ -40,7 +40,7 @@ type Config struct {
 
 // PeerConfig locates this validator and the others.
 type PeerConfig struct {
-	ListenAddress string   `toml:"listen_address"`
+	ListenAddress string   `toml:"listen_address" comment:"The host:port on which this node accepts links from its peers."`
 	PeerAddresses []string `toml:"peer_addresses" comment:"One host:port for each validator, in genesis order. Empty reads peers.json beside the genesis file."`
 }
 
@@ -57,14 +57,14 @@ type ExternalConfig struct {
 
 // RPCConfig configures the JSON-RPC server.
 type RPCConfig struct {
-	ListenAddress  string   `toml:"listen_address"`
+	ListenAddress  string   `toml:"listen_address"  comment:"The host:port of the server."`
 	AllowedHosts   []string `toml:"allowed_hosts"   comment:"Host header names to accept, beside localhost and IP addresses."`
 	AllowedOrigins []string `toml:"allowed_origins" comment:"Web origins whose pages may call the server."`
 }
 
 // CacheConfig caps the database caches. They grow on demand.
 type CacheConfig struct {
-	StateMiB uint32 `toml:"state_mib"`
+	StateMiB uint32 `toml:"state_mib" comment:"The most memory, in MiB, for cached EVM state."`
 }
 
 // DefaultConfig returns the values of the keys that a file may omit.

@@ -11,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external/observer"
+	"github.com/pinchain/pinchain/internal/mempool"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
@@ -39,6 +40,7 @@ type Parts struct {
 	Mesh        *p2p.Mesh
 	Observer    *observer.Observer
 	Application consensus.Application
+	Pool        *mempool.Pool
 	Chain       *execution.Chain
 	Checkpoints *checkpoint.Tracker
 	// Server is nil in Hooks.NewEngine.
@@ -51,7 +53,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	config := simplex.Config{
 		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh, BlockInterval: parts.Config.Consensus.BlockInterval.Duration,
 		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
-		Application: parts.Application, Logger: parts.Logger.With("component", "consensus"),
+		Application: parts.Application, ObserveFailedView: parts.Pool.ObserveFailedView, Logger: parts.Logger.With("component", "consensus"),
 	}
 	if parts.Config.isFollower() {
 		return simplex.NewFollower(config), nil
@@ -67,7 +69,7 @@ func ListLeaderOrder(network *protocol.Network) []quorum.ValidatorIndex {
 func (v *validator) getParts() Parts {
 	return Parts{
 		Config: v.config, Network: v.network, Keys: v.keys, Signer: v.signer, Mesh: v.mesh, Observer: v.observer,
-		Application: v.application, Chain: v.chain, Checkpoints: v.checkpoints, Server: v.server, Logger: v.logger,
+		Application: v.application, Pool: v.pool, Chain: v.chain, Checkpoints: v.checkpoints, Server: v.server, Logger: v.logger,
 	}
 }
 

@@ -75,6 +75,14 @@ func TestAdjacentLeadersFailAtOnce(t *testing.T) {
 	require.Less(t, measureWindow(t, s, "steady", 5*time.Second).P99, 800*time.Millisecond)
 }
 
+func TestAdjacentLeadersVoteButNeverPropose(t *testing.T) {
+	s := startRegions(t)
+	for _, index := range s.ListLeaders()[1:4] {
+		s.SetLie(index, simulation.NeverPropose)
+	}
+	require.Less(t, measureWindow(t, s, "three failed views", 3*time.Second).MaxBlockGap, 1400*time.Millisecond)
+}
+
 func TestMeasureLatency(t *testing.T) {
 	if !*isMeasuring {
 		t.Skip("needs -measure")
@@ -98,6 +106,7 @@ func TestMeasureLatency(t *testing.T) {
 		"lie never propose": setLies(simulation.NeverPropose),
 		"lie propose late":  setLies(simulation.ProposeLate),
 		"lie propose twice": setLies(simulation.ProposeTwice),
+		"lie header only":   setLies(simulation.WithholdPayload),
 		"lie withhold":      setLies(simulation.Withhold),
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-// A view times out after two block intervals and 200 ms, or later. A late proposal leaves after two
-// block intervals and lateProposalOffset.
+// A view lasts at most two block intervals and 200 ms, without backoff. A late proposal leaves after two
+// block intervals and lateProposalOffset, which is around or after the timeout for its header.
 const lateProposalOffset = 100 * time.Millisecond
 
 // installEquivocatingProposals sends each half of the peers the shards of a different valid payload.
@@ -67,7 +67,7 @@ func installWithheldProposals(l *liar, told *counter) {
 	l.addProposalLie(told, func(simplex.Header, *protocol.SealedPayload) {})
 }
 
-// installLateProposals proposes just before the view times out.
+// installLateProposals proposes too late for a timely view.
 func installLateProposals(l *liar, told *counter) {
 	var view atomic.Uint64
 	var enteredAt atomic.Int64

@@ -15,7 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
-// Config describes one validator's engine. All fields but RetainedBlocks are required.
+// Config describes one validator's engine. All fields but RetainedBlocks and ObserveFailedView are required.
 type Config struct {
 	Network *protocol.Network
 	Signer  *quorum.Signer
@@ -28,7 +28,9 @@ type Config struct {
 	// RetainedBlocks is how many delivered blocks keep their header and finalization. 0 keeps all.
 	RetainedBlocks uint64
 	Application    consensus.Application
-	Logger         *slog.Logger
+	// ObserveFailedView is called when an expected leader's view ends without a block. It must not block.
+	ObserveFailedView func(duration time.Duration)
+	Logger            *slog.Logger
 }
 
 // Engine runs a Machine on a real clock, network and disk. Run may be called once.

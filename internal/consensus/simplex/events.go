@@ -1,6 +1,8 @@
 package simplex
 
 import (
+	"time"
+
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -94,6 +96,14 @@ type ReportEvidence struct{ Evidence Evidence }
 // ReportLeaders publishes the distinct validators that are expected to propose next, soonest first.
 type ReportLeaders struct{ Leaders []quorum.ValidatorIndex }
 
+// ReportFailedView announces that a view was nullified although this validator expected a block.
+type ReportFailedView struct {
+	View     View
+	Leader   quorum.ValidatorIndex
+	Duration time.Duration
+	Cause    string
+}
+
 // ReportRecovery announces that this validator casts every kind of vote from View on.
 type ReportRecovery struct {
 	View View
@@ -102,12 +112,13 @@ type ReportRecovery struct {
 	IsStalled bool
 }
 
-func (Send) isEffect()           {}
-func (Broadcast) isEffect()      {}
-func (WriteLog) isEffect()       {}
-func (BuildPayload) isEffect()   {}
-func (VerifyPayload) isEffect()  {}
-func (Deliver) isEffect()        {}
-func (ReportEvidence) isEffect() {}
-func (ReportLeaders) isEffect()  {}
-func (ReportRecovery) isEffect() {}
+func (Send) isEffect()             {}
+func (Broadcast) isEffect()        {}
+func (WriteLog) isEffect()         {}
+func (BuildPayload) isEffect()     {}
+func (VerifyPayload) isEffect()    {}
+func (Deliver) isEffect()          {}
+func (ReportEvidence) isEffect()   {}
+func (ReportLeaders) isEffect()    {}
+func (ReportFailedView) isEffect() {}
+func (ReportRecovery) isEffect()   {}

@@ -28,6 +28,9 @@ const (
 	readmissionBurst    = 3
 	// restartTimeoutCount view timeouts cover the views in which a restarted validator may not lead yet.
 	restartTimeoutCount = 4
+	// A silence shorter than outageTimeoutCount view timeouts is no outage: a failed leader casts no
+	// vote in its own view, and none in the next until that ends.
+	outageTimeoutCount = 2
 	// maxReportedLeaders bounds ReportLeaders.
 	maxReportedLeaders = 16
 )
@@ -93,9 +96,9 @@ func (r *leaderRecord) readmit(now time.Duration) {
 	}
 }
 
-func (t *leaderTracker) recordVote(signer quorum.ValidatorIndex, now time.Duration) {
+func (t *leaderTracker) recordVote(signer quorum.ValidatorIndex, now, timeout time.Duration) {
 	record := &t.records[signer]
-	if record.isSilent {
+	if record.isSilent && now-record.lastVoteAt >= outageTimeoutCount*timeout {
 		record.readmit(now)
 	}
 	record.lastVoteAt, record.isSilent = now, false

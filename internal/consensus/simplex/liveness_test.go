@@ -87,7 +87,7 @@ func TestFastSkipsAreBoundedDuringAStall(t *testing.T) {
 func checkSilenceAfterVotes(tracker *leaderTracker, voterCount int) {
 	tracker.scheduleSilenceCheck(time.Second, time.Millisecond)
 	for _, validator := range tracker.order[:voterCount] {
-		tracker.recordVote(validator, time.Second)
+		tracker.recordVote(validator, time.Second, initialTimeout)
 	}
 	tracker.checkSilence()
 }
@@ -102,7 +102,7 @@ func TestSuspicionExpires(t *testing.T) {
 	require.Empty(t, tracker.listExcluded(unknownView), "fewer than a quorum voted")
 	checkSilenceAfterVotes(tracker, 3)
 	require.Equal(t, tracker.order[3:], tracker.listExcluded(unknownView))
-	tracker.recordVote(tracker.order[3], 2*time.Second)
+	tracker.recordVote(tracker.order[3], 2*time.Second, initialTimeout)
 	require.Empty(t, tracker.listExcluded(unknownView))
 }
 
@@ -111,7 +111,8 @@ func TestRestartedLeaderIsReadmittedButNotRepeatedly(t *testing.T) {
 	restartLeader := func(now time.Duration) (isReadmitted bool) {
 		tracker.recordFailure(3, 0)
 		tracker.records[tracker.getLeader(3)].isSilent = true
-		tracker.recordVote(tracker.getLeader(3), now)
+		tracker.records[tracker.getLeader(3)].lastVoteAt = now - outageTimeoutCount*initialTimeout
+		tracker.recordVote(tracker.getLeader(3), now, initialTimeout)
 		defer tracker.recordSuccess(3)
 		return len(tracker.listExcluded(4)) == 0
 	}
@@ -146,7 +147,7 @@ func TestLeaderThatRestartsWithinItsViewIsReadmittedButNotRepeatedly(t *testing.
 func TestOneOutageCostsALeaderOneReadmission(t *testing.T) {
 	h := newHarness(t, 4)
 	tracker, leader := h.machine.leaders, h.peers[2]
-	tracker.records[leader].isSilent = true
+	tracker.records[leader].isSilent, tracker.records[leader].lastVoteAt = true, -outageTimeoutCount*initialTimeout
 	tracker.recordFailure(3, 0)
 	tracker.recordFailure(7, 0)
 	update := &Update{IsAbstaining: true, Votes: []*Vote{h.signVote(leader, NewNullifyBallot(1))}}
@@ -394,4 +395,66 @@ func TestDeliveryResumesAboveSkippedPayloads(t *testing.T) {
 	require.Empty(t, h.listDelivered())
 	h.stepMachine(Skipped{500})
 	require.Equal(t, []string{"after the snapshot"}, h.listDelivered())
+}
+
+func TestEachStageOfAProposalHasItsOwnTimeout(t *testing.T) {
+	const stageTimeout, headerDelay = initialTimeout / 2, initialTimeout / 4
+	for cause, test := range map[string]struct {
+		hasProposal     bool
+		verdict         error
+		expectedTimeout time.Duration
+	}{
+		"no proposal":      {false, nil, stageTimeout},
+		"no valid payload": {true, errkind.ErrUnavailable, headerDelay + stageTimeout + payloadByteTime},
+		"too few votes":    {true, nil, initialTimeout + payloadByteTime},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			h := newHarness(t, 4)
+			h.nullifyViews(1, 1) // The first view after a start is not assessed.
+			h.verdict = test.verdict
+			h.advanceClock(headerDelay)
+			if test.hasProposal {
+				h.receiveProposal(2, genesisRef, "a")
+			}
+			h.advanceClock(test.expectedTimeout - headerDelay - 1)
+			require.NotContains(t, h.listSentBallots(2), NewNullifyBallot(2))
+			h.advanceClock(1)
+			require.Contains(t, h.listSentBallots(2), NewNullifyBallot(2))
+			h.nullifyViews(2, 2)
+			require.Equal(t, []ReportFailedView{{2, h.peers[1], test.expectedTimeout, cause}}, listEffects[ReportFailedView](h))
+		})
+	}
+}
+
+func TestTimeoutForAHeaderStartsAfterThePacingDelay(t *testing.T) {
+	const blockInterval = initialViewDuration
+	h := newHarness(t, 4)
+	h.machine.timing.blockInterval = blockInterval
+	h.receiveCertificate(Ballot{Notarize, h.receiveProposal(1, genesisRef, "a")})
+	h.advanceClock(blockInterval + initialTimeout/2 - 1)
+	require.Empty(t, h.listSentBallots(2))
+	h.advanceClock(1)
+	require.Equal(t, []Ballot{NewNullifyBallot(2)}, h.listSentBallots(2))
+}
+
+func TestNullificationBeforeTheOwnTimeoutExcludesTheLeaderOnce(t *testing.T) {
+	h := newHarness(t, 4)
+	for _, view := range []View{2, 6} {
+		h.nullifyViews(h.machine.view, view-1)
+		h.effects = nil
+		h.advanceClock(initialTimeout/2 - 1)
+		h.nullifyViews(view, view)
+		require.Equal(t, view == 2, len(listEffects[ReportFailedView](h)) == 1, "view 6 is skipped, and so does not fail")
+		require.Equal(t, h.peers[1:2], h.machine.leaders.listExcluded(view+1))
+		require.Equal(t, 1, h.machine.leaders.records[h.peers[1]].failureCount)
+	}
+}
+
+func TestSilenceWithinItsFailedViewDoesNotReadmitALeader(t *testing.T) {
+	tracker := newHarness(t, 4).machine.leaders
+	leader := tracker.getLeader(3)
+	tracker.recordFailure(3, 0)
+	tracker.records[leader].isSilent = true
+	tracker.recordVote(leader, outageTimeoutCount*initialTimeout-1, initialTimeout)
+	require.Contains(t, tracker.listExcluded(4), leader)
 }

@@ -50,6 +50,8 @@ type Machine struct {
 	// view is the lowest view above notarized that has no nullification.
 	view      View
 	enteredAt time.Duration
+	// proposalDueAt is when the leader of view should start to build: on entry, or after the pacing delay.
+	proposalDueAt time.Duration
 	// timeoutAt is when view is nullified, and after that when the next rebroadcast is due.
 	timeoutAt time.Duration
 	// rounds holds the views from getLowestView on.
@@ -202,6 +204,7 @@ func (m *Machine) advanceView() {
 		m.assessLeader()
 	}
 	m.view, m.enteredAt, m.timeoutAt = view, m.now, m.now+m.timing.getViewTimeout()
+	m.proposalDueAt = max(m.now, m.timing.getProposalTime(m.notarized.Height+1))
 	m.log.isAnnouncementDue = true
 	m.leaders.scheduleSilenceCheck(m.now, m.timing.getVoteSpread())
 }
@@ -210,8 +213,12 @@ func (m *Machine) advanceView() {
 func (m *Machine) assessLeader() {
 	r := m.getRound(m.view)
 	duration := m.now - m.enteredAt - r.getTransferTime()
-	isSlow := duration > m.timing.getSlowThreshold()
-	if isSlow || r.isLeaderFaulty {
+	// The nullification of a failed view may arrive just before this validator's own timeout.
+	isNullified, isSkipped := m.notarized.View < m.view, r.ownVotes[Nullify] != nil && !r.hasTimedOut && !r.isLeaderFaulty
+	if isNullified && !isSkipped {
+		m.emit(ReportFailedView{View: m.view, Leader: m.leaders.getLeader(m.view), Duration: m.now - m.enteredAt, Cause: r.describeFailure()})
+	}
+	if duration > m.timing.getSlowThreshold() || r.isLeaderFaulty || (isNullified && !isSkipped && duration > m.timing.getVoteSpread()) {
 		m.leaders.recordFailure(m.view, m.now)
 	} else if m.notarized.View == m.view {
 		m.leaders.recordSuccess(m.view)
@@ -228,10 +235,24 @@ func (m *Machine) assessLeader() {
 // isStalled reports whether more views have passed without a finalization than faulty leaders explain.
 func (m *Machine) isStalled() bool { return m.view > m.finalized.View+m.leaders.skipHorizon }
 
+// getTimeoutTime limits each stage of the proposal of r, so that a leader that sends no header, or
+// no valid payload after it, does not use the whole view timeout.
+func (m *Machine) getTimeoutTime(r *round) time.Duration {
+	timeoutAt := m.timeoutAt
+	switch {
+	case r.hasTimedOut:
+	case !r.hasProposal():
+		timeoutAt = min(timeoutAt, m.proposalDueAt+m.timing.getStageTimeout())
+	case len(r.candidates) > 0 && !r.candidates[0].isValid:
+		timeoutAt = min(timeoutAt, max(m.enteredAt, r.candidates[0].receivedAt)+m.timing.getStageTimeout())
+	}
+	return timeoutAt + r.getTransferTime()
+}
+
 // checkTimeout gives up on the current view, and then repeats what peers need to leave it.
 func (m *Machine) checkTimeout() {
 	r := m.getRound(m.view)
-	if !m.isDue(m.timeoutAt + r.getTransferTime()) {
+	if !m.isDue(m.getTimeoutTime(r)) {
 		return
 	}
 	if r.hasTimedOut || r.ownVotes[Nullify] != nil {

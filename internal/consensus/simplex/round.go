@@ -50,6 +50,19 @@ func (r *round) getTransferTime() time.Duration {
 	return time.Duration(r.payloadBytes) * payloadByteTime
 }
 
+// describeFailure names the first stage that the leader did not complete.
+func (r *round) describeFailure() string {
+	switch {
+	case r.isLeaderFaulty:
+		return "invalid proposal"
+	case !r.hasProposal():
+		return "no proposal"
+	case r.ownVotes[Notarize] == nil:
+		return "no valid payload"
+	}
+	return "too few votes"
+}
+
 func (r *round) findCandidate(ref BlockRef) *candidate {
 	for _, c := range r.candidates {
 		if c.ref == ref {

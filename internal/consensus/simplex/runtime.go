@@ -113,6 +113,11 @@ func (r *runtime) performEffect(effect Effect) {
 		r.evidence <- effect.Evidence
 	case ReportLeaders:
 		r.nextLeaders.Store(effect.Leaders)
+	case ReportFailedView:
+		r.config.Logger.Info("view failed", "view", effect.View, "leader", effect.Leader, "duration", effect.Duration, "cause", effect.Cause)
+		if r.config.ObserveFailedView != nil {
+			r.config.ObserveFailedView(effect.Duration)
+		}
 	case ReportRecovery:
 		r.config.Logger.Info("consensus recovery finished", "view", effect.View, "network_stalled", effect.IsStalled)
 	}

@@ -65,6 +65,9 @@ func (t *timing) getViewTimeout() time.Duration {
 	return t.getBaseTimeout() << (t.backoff / backoffPerDoubling)
 }
 
+// getStageTimeout returns the limit for the header of a proposal, and then for its valid payload.
+func (t *timing) getStageTimeout() time.Duration { return t.getViewTimeout() / 2 }
+
 func (t *timing) getRetryInterval() time.Duration { return min(t.getBaseTimeout(), maxRetryInterval) }
 
 // increaseBackoff doubles the timeout more than once only if isStalled: until more than f views

@@ -16,7 +16,7 @@ func (m *Machine) handleUpdate(from quorum.ValidatorIndex, update *Update) {
 			return
 		}
 		if !update.IsAbstaining && vote.View >= subtractOrZero(m.finalized.View, m.leaders.skipHorizon) {
-			m.leaders.recordVote(from, m.now)
+			m.leaders.recordVote(from, m.now, m.timing.getBaseTimeout())
 		}
 		if m.isInWindow(vote.View) {
 			m.addVote(from, vote)

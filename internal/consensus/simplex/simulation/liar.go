@@ -39,11 +39,17 @@ const (
 	ForgeSignatures
 	// MisleadFetches claims the highest view and height, and answers fetches with false data.
 	MisleadFetches
+	// WithholdPayload sends only the header of its proposal, lateHeaderDelay after its turn.
+	WithholdPayload
 	lieCount
 )
 
-// lateProposalDelay makes a view last almost the initial timeout.
-const lateProposalDelay = 330 * time.Millisecond
+const (
+	// lateProposalDelay makes a view last almost the initial timeout.
+	lateProposalDelay = 330 * time.Millisecond
+	// lateHeaderDelay makes a header arrive in most regions just before the initial timeout for it.
+	lateHeaderDelay = 200 * time.Millisecond
+)
 
 // SetLie makes a validator lie from now on.
 func (s *Simulation) SetLie(index quorum.ValidatorIndex, lie Lie) {
@@ -85,6 +91,8 @@ func (p *process) sendFalseProposal(request simplex.BuildPayload, payload []byte
 		p.sendProposals(header, payload[1:])
 	case ProposeBadShards:
 		p.sendBadShards(header, payload)
+	case WithholdPayload:
+		p.sendLateHeader(header, payload)
 	case NeverPropose:
 	default:
 		return false
@@ -116,6 +124,14 @@ func (p *process) sendBadShards(header simplex.Header, payload []byte) {
 	for _, shard := range shards {
 		p.sendMessage(p.host, shard.Index, &simplex.ProposalShard{SignedHeader: signed, Shard: shard})
 	}
+}
+
+// sendLateHeader sends every peer the same shard, from which none can decode payload.
+func (p *process) sendLateHeader(header simplex.Header, payload []byte) {
+	var shards []dispersal.Shard
+	header.Payload, shards = p.codec.EncodePayload(payload)
+	message := &simplex.ProposalShard{SignedHeader: p.signHeader(header), Shard: shards[p.host.index]}
+	p.runAfter(lateHeaderDelay, func(p *process) { p.sendMessage(p.host, allPeers, message) })
 }
 
 func (p *process) signHeader(header simplex.Header) simplex.SignedHeader {

@@ -1,0 +1,55 @@
+# Failed views at full load
+
+## Problem
+
+On 150 machines, 49 liars that spoil their proposals made entry nodes refuse valid transactions ([the run](full-scale.md)). A liar is noticed only in its own turn,
+so a third of the views fail for one rotation. The clients' records showed gaps of up to 1.6 s, followed by blocks at the gas limit of about 2,160 transactions. In the worst
+9 s the network confirmed 22,000 of 24,000. Most transactions waited 1 to 2.6 s, but some waited 8 s. Those waits started the refusals.
+
+## Method
+
+19 real validators on one core each of a shared 32-core EPYC VM, with region delays, at a third of the mission's rate, gas limit and retry budget. Six of them sent false
+receipts and checkpoint votes. A temporary patch made a pseudo-random third of the views have no proposal, and excluded no leader. Each row is one window of 60 s.
+The failing views are the same in each run, but a faster run reaches more of them.
+
+| Code | p50 | p99 | Maximum | Refused or shed, of 60,000 |
+|---|---|---|---|---|
+| Before | 936 ms | infinite | infinite | 6,404 |
+| **All four changes**, two runs | 687, 656 ms | 1,944, 2,654 ms | 2,818, 3,349 ms | 0 |
+| Without stage timeouts | 1,144 ms | 11,188 ms | infinite | 588 |
+| Without the retry after a failed view | 685 ms | 4,997 ms | infinite | 11 |
+| Without oldest-first selection | 625 ms | 3,164 ms | 5,487 ms | 0 |
+| Without the discount in admission control | 699 ms | 2,004 ms | 2,590 ms | 0 |
+
+## Changes
+
+| Cause | Change |
+|---|---|
+| A leader that sent nothing cost the whole view timeout, 600 ms, and a round of votes. | The header and then the payload each have 300 ms. The simulated p99 for 49 such leaders fell from 2,994 to 1,850 ms. |
+| Retries counted proposals, so failed views used up a transaction's three leaders unnoticed. A discarded proposal also counted as holding its transactions. One missing nonce then blocked a hot sender. | A failed view retries everything that is not finalized. |
+| Senders took turns. In a backlog of several blocks the hot senders, far more than 1% of the load, therefore waited until all of it had drained. | Batches state each transaction's age, and the oldest fill three quarters of a full payload. Ages cannot be verified, so the turns keep the rest. |
+| Full payloads after failed views looked like saturation. | Failed views postpone refusals by up to 3 s. This gained nothing above, where no wait reached a threshold; it is a margin for slower machines. |
+
+A queueing model chose the share. It has 12 leader orders, 3,000 tx/s from Zipf senders, execution at 5,200 tx/s, and 420 ms for a failed view. Its worst p99 was 7.1 s with turns only, and
+4.0, 3.7 and 3.5 s with a half, three quarters and all of the payload by age. Shares in proportion to each sender's backlog need no ages, but gave 4.9 s.
+
+The overload of `congestion.toml` on 19 validators gave 1,852 receipts a second before, and 1,796 and 1,974 after. Refusals ended within 5 s before, and 2.5 s after.
+
+## What failed
+
+- **The first stage timeouts kept liars from being excluded.** A leader casts no vote in its own failed view, so it counted as silent, and its next vote as a return from an outage.
+  The simulated p99 was still 1.7 s in the third rotation. Only a silence of two view timeouts now clears a failure. Leaders that propose twice had escaped exclusion before, too.
+- We suspected the rule that leaders propose nothing while execution is behind. Doubling its limit changed nothing in the model.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Join f+1 nullify votes | f liars and one honest validator with a wrong suspicion could then skip any leader. |
+| Exclude a leader for a false checkpoint vote | It helps only against liars that announce themselves. |
+| 250 ms for a header | The model gains up to 0.6 s. But distance and a late entry into the view take up to 150 ms, and a slow host must build and fsync a full payload in the rest. At 300 ms, 4 of about 200 honest views failed on one core. |
+
+## What remains
+
+A liar that sends its header just in time, and then no payload, still costs the whole view timeout: the simulated p99 is 2.8 s. The row without stage timeouts shows that
+49 such liars would exceed 4 s at the mission's load, because the gas limit then bounds the throughput. `pinbench` has no such lie.
