@@ -17,6 +17,9 @@ const ancestorDecodeTimeout = 25 * time.Millisecond
 // A full payload reserves 1/turnShareDivisor of each limit for the senders' turns, whatever ages peers claim.
 const turnShareDivisor = 4
 
+// minLoggedOmissions is more than a leader of a healthy network leaves behind nonce gaps.
+const minLoggedOmissions = 500
+
 // SelectTransactions returns the transactions for a child of parent, or none while the network's
 // execution is behind. Senders take turns, one transaction each, so that a hot sender cannot fill the
 // payload. If not all fit, the oldest precede the turns, or else hot senders would wait until the whole
@@ -41,6 +44,10 @@ func (p *Pool) SelectTransactions(parent *protocol.SealedPayload) [][]byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	selector.selectFromTable(p.table)
+	if omittedCount := p.table.usage.entryCount - selector.pooledOrderedCount - len(selector.selected); omittedCount >= minLoggedOmissions {
+		p.config.Logger.Info("a proposal omits pooled transactions", "height", parent.Height+1, "selected", len(selector.selected), "omitted", omittedCount,
+			"is_full", selector.hasOverflowed, "has_full_history", selector.hasFullHistory)
+	}
 	return selector.selected
 }
 
@@ -54,6 +61,8 @@ type orderedTransaction struct {
 type selector struct {
 	// ordered is in the order of execution.
 	ordered []orderedTransaction
+	// pooledOrderedCount is the number of those that the pool holds.
+	pooledOrderedCount int
 	// hasFullHistory means that ordered starts at the pool's head, and has every valid sender.
 	hasFullHistory bool
 	baseFee        *big.Int
@@ -72,7 +81,11 @@ func (p *Pool) newSelector(parent *protocol.SealedPayload) *selector {
 	// A fast leader waits for the f+1 validators that receipts need. A slow one relies on a majority,
 	// and not on those f+1, of which f may lie.
 	pacingHeight := min(max(p.payloads.executedHeight, majorityHeight), weakQuorumHeight)
-	if p.payloads.exceedsBacklogLimit(pacingHeight) || len(p.table.accounts) == 0 {
+	if len(p.table.accounts) == 0 {
+		return nil
+	}
+	if p.payloads.exceedsBacklogLimit(pacingHeight) {
+		p.config.Logger.Info("a proposal is empty until execution catches up", "height", parent.Height+1, "executed", pacingHeight, "pooled", p.table.usage.entryCount)
 		return nil
 	}
 	ancestors, isComplete := p.payloads.listUnexecuted(parent)
@@ -86,6 +99,7 @@ func (p *Pool) newSelector(parent *protocol.SealedPayload) *selector {
 			ordered := orderedTransaction{raw: ancestor.Transactions[index]}
 			if pooled := p.table.entryByFingerprint[key]; pooled != nil {
 				ordered.decoded = pooled.Transaction
+				s.pooledOrderedCount++
 			}
 			s.ordered = append(s.ordered, ordered)
 		}

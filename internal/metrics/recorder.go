@@ -58,9 +58,9 @@ type Recorder struct {
 	startTime time.Time
 	registry  *prometheus.Registry
 
-	receiptLatency                                prometheus.Histogram
-	stageDurations                                [stageCount]prometheus.Histogram
-	failedSubmissions, transactions, queries, gas prometheus.Counter
+	receiptLatency                                         prometheus.Histogram
+	stageDurations                                         [stageCount]prometheus.Histogram
+	failedSubmissions, transactions, skipped, queries, gas prometheus.Counter
 	// receiptStages is indexed by the bucket of the whole latency.
 	receiptStages []receiptStageCounters
 
@@ -84,6 +84,7 @@ func NewRecorder(readClock func() time.Time) *Recorder {
 		receiptLatency:    newHistogram("receipt_latency_seconds", "Time from a synchronous submission at this node to its receipt.", nil),
 		failedSubmissions: newCounter("failed_submissions_total", "Synchronous submissions that were refused, canceled or timed out."),
 		transactions:      newCounter("executed_transactions_total", "Transactions in the blocks that this process executed."),
+		skipped:           newCounter("skipped_transactions_total", "Payload entries that execution skipped, such as duplicates and those behind a nonce gap."),
 		queries:           newCounter("executed_queries_total", "External queries in the blocks that this process executed."),
 		gas:               newCounter("executed_gas_total", "Gas used by the blocks that this process executed."),
 		receiptStages:     newReceiptStages(factory),
@@ -112,6 +113,7 @@ func (r *Recorder) ObserveVerified(proposal protocol.PayloadHeader) {
 // ObserveExecuted records a finalized block that execution has committed.
 func (r *Recorder) ObserveExecuted(block *execution.Block) {
 	r.transactions.Add(float64(len(block.Receipts)))
+	r.skipped.Add(float64(len(block.Skipped)))
 	r.queries.Add(float64(block.QueryCount))
 	r.gas.Add(float64(block.GasUsed()))
 	r.advanceBlocks(block.Height(), stageExecuted)
