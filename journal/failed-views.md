@@ -30,6 +30,9 @@ The failing views are the same in each run, but a faster run reaches more of the
 | Senders took turns. In a backlog of several blocks the hot senders, far more than 1% of the load, therefore waited until all of it had drained. | Batches state each transaction's age, and the oldest fill three quarters of a full payload. Ages cannot be verified, so the turns keep the rest. |
 | Full payloads after failed views looked like saturation. | Failed views postpone refusals by up to 3 s. This gained nothing above, where no wait reached a threshold; it is a margin for slower machines. |
 
+A payload that reaches the limit of skipped transactions counts as a failed view for admission control. On 150 machines, 49 liars with junk payloads had slowed blocks to one in 340 ms, and 61 nodes
+became congested within one second. The 19 validators cannot show the gain: six such liars gave a p99 of 1,343 ms and no refusal without it.
+
 A queueing model chose the share. It has 12 leader orders, 3,000 tx/s from Zipf senders, execution at 5,200 tx/s, and 420 ms for a failed view. Its worst p99 was 7.1 s with turns only, and
 4.0, 3.7 and 3.5 s with a half, three quarters and all of the payload by age. Shares in proportion to each sender's backlog need no ages, but gave 4.9 s.
 

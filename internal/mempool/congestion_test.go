@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -102,6 +103,22 @@ func TestFailedViewsPostponeCongestionByABoundedDelay(t *testing.T) {
 		node.commitBlocks(blockInterval)
 	}
 	node.requireRefusal(node.signTransfer(0, hotCount), errCongested)
+}
+
+func TestJunkPayloadCountsAsAFailedView(t *testing.T) {
+	node := newTestNode(t)
+	node.advanceTime(0)
+	executeChild := func(skippedCount int) time.Duration {
+		parent := node.GetHeadPayload()
+		payload := node.NewPayload(parent, nil, slices.Repeat([][]byte{node.signTransfer(0, 1)}, skippedCount)...)
+		payload.Timestamp = parent.Timestamp + protocol.Timestamp(blockInterval.Milliseconds())
+		node.commitPayload(payload.Seal())
+		return node.pool.congestion.sumFailedViewDelay()
+	}
+	require.Zero(t, executeChild(priorityNonceCount))
+	require.Equal(t, blockInterval, executeChild(maxSenderNonces))
+	node.advanceTime(historyDuration)
+	require.Zero(t, executeChild(0))
 }
 
 func TestGapBetweenBlocksIsNotCongestion(t *testing.T) {

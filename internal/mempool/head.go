@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
@@ -24,6 +25,7 @@ var errCatchingUp = errkind.Unavailablef("this node is catching up: its head cha
 // chainHead is an immutable view of one executed block.
 type chainHead struct {
 	height      protocol.Height
+	timestamp   protocol.Timestamp
 	header      *types.Header
 	nextBaseFee *big.Int
 	state       *execution.State
@@ -62,7 +64,7 @@ func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
 		return nil, err
 	}
 	header := latest.Header()
-	head := &chainHead{height: latest.Height(), header: header, nextBaseFee: eip1559.CalcBaseFee(p.chainConfig, header), state: state}
+	head := &chainHead{height: latest.Height(), timestamp: latest.Payload.Timestamp, header: header, nextBaseFee: eip1559.CalcBaseFee(p.chainConfig, header), state: state}
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -71,12 +73,24 @@ func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
 			p.table.removeEntry(entry, fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired))
 		}
 	}
-	for _, block := range blocks {
+	for index, block := range blocks {
 		p.congestion.recordExecutions(p.getTime(), p.table.applyBlock(block))
+		if isJunk(block) { // Its view took as long as a failed one, and ordered as little.
+			parentTimestamp := previous.timestamp
+			if index > 0 {
+				parentTimestamp = blocks[index-1].Payload.Timestamp
+			}
+			p.congestion.recordFailedView(p.getTime(), time.Duration(block.Payload.Timestamp-parentTimestamp)*time.Millisecond)
+		}
 	}
 	p.payloads.setExecutedHeight(head.height)
 	p.head.Store(head)
 	return head, nil
+}
+
+// isJunk reports whether execution stopped examining the payload of block.
+func isJunk(block *execution.Block) bool {
+	return len(block.Skipped) > 0 && errors.Is(block.Skipped[len(block.Skipped)-1].Reason, execution.ErrSkipLimitReached)
 }
 
 func (p *Pool) listBlocksAfter(previous *chainHead, latest *execution.Block) ([]*execution.Block, error) {
