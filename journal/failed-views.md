@@ -16,10 +16,13 @@ The failing views are the same in each run, but a faster run reaches more of the
 |---|---|---|---|---|
 | Before | 936 ms | infinite | infinite | 6,404 |
 | **All four changes**, two runs | 687, 656 ms | 1,944, 2,654 ms | 2,818, 3,349 ms | 0 |
+| The same with a newer client, two runs | 750, 715 ms | 3,459, 2,077 ms | 5,953, 2,628 ms | 0 |
 | Without stage timeouts | 1,144 ms | 11,188 ms | infinite | 588 |
 | Without the retry after a failed view | 685 ms | 4,997 ms | infinite | 11 |
 | Without oldest-first selection | 625 ms | 3,164 ms | 5,487 ms | 0 |
 | Without the discount in admission control | 699 ms | 2,004 ms | 2,590 ms | 0 |
+
+In the run with 3,459 ms, three honest views also failed within the densest sequence of failures. The 10 s around it had a p99 of 5,395 ms.
 
 ## Changes
 
