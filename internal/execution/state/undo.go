@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -43,6 +44,8 @@ func (d *Database) writeLayer(parent *Snapshot, written *layer, head *headRecord
 	if head.Height > RecentStateCount {
 		records = append(records, Record{Key: encodeUndoKey(head.Height - RecentStateCount)})
 	}
+	// A memtable inserts ascending keys faster.
+	slices.SortFunc(records, func(a, b Record) int { return bytes.Compare(a.Key, b.Key) })
 	return d.writeRecords(records)
 }
 
