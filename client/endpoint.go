@@ -38,12 +38,11 @@ type endpoint struct {
 	suspension   atomic.Int64
 	receiptCount atomic.Uint64
 
-	// MultiClient.mutex guards the remaining fields.
 	excessLatency decayingMean
-	// nextFreeHedgeAt is when a request that is late at this node may be hedged without a token.
-	nextFreeHedgeAt time.Time
-	// refusedAt is the time of the last overload refusal.
-	refusedAt time.Time
+	// freeHedgedAt is the last hedge without a token of a request that was late at this node.
+	freeHedgedAt latestTime
+	// refusedAt is the last overload refusal.
+	refusedAt latestTime
 }
 
 func newEndpoint(index int, dial dialFunc, connectionCount int) *endpoint {

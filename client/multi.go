@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rpc"
 )
 
 // MultiClient sends transactions through several nodes of one network. It prefers the nodes that
@@ -16,20 +14,18 @@ import (
 type MultiClient struct {
 	verifier  *Verifier
 	endpoints []*endpoint
-	// lifetime ends with rpc.ErrClientQuit.
+	// lifetime is that of the endpoints' probes.
 	lifetime    context.Context
-	endLifetime context.CancelCauseFunc
+	endLifetime context.CancelFunc
 	goroutines  sync.WaitGroup
 
-	// mutex also guards the senderQueues and each endpoint's statistics.
-	mutex                   sync.Mutex
-	queueBySender           map[common.Address]*senderQueue
+	shards                  [senderShardCount]senderShard
 	latencies               latencyWindow
-	hedgeTokens, moveTokens float64
-	// latestAnsweredSentAt is the latest firstSentAt of the sends that have a receipt.
-	latestAnsweredSentAt time.Time
-	// nextProbeHedgeAt is when a request that no later one has overtaken may be hedged.
-	nextProbeHedgeAt time.Time
+	hedgeTokens, moveTokens *tokenBucket
+	// answeredSentAt is the latest firstSentAt of the sends that have a receipt.
+	answeredSentAt latestTime
+	// probeHedgedAt is the last hedge of a request that no later one had overtaken.
+	probeHedgedAt latestTime
 }
 
 // Route restricts the nodes of a request. An index refers to the urls of NewMultiClient.
@@ -55,8 +51,17 @@ func NewMultiClient(urls []string, verifier *Verifier, connectionsPerNode int) (
 }
 
 func newMultiClient(dials []dialFunc, verifier *Verifier, connectionsPerNode int) *MultiClient {
-	m := &MultiClient{verifier: verifier, queueBySender: make(map[common.Address]*senderQueue), hedgeTokens: initialHedgeTokens, moveTokens: maxMoveTokens}
-	m.lifetime, m.endLifetime = context.WithCancelCause(context.Background())
+	m := &MultiClient{
+		verifier:    verifier,
+		hedgeTokens: newTokenBucket(receiptsPerHedge, initialHedgeTokens, maxHedgeTokens),
+		moveTokens:  newTokenBucket(receiptsPerMove, maxMoveTokens, maxMoveTokens),
+	}
+	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
+	for index := range m.shards {
+		shard := &m.shards[index]
+		shard.lifetime, shard.endLifetime = context.WithCancel(context.Background())
+		shard.queueBySender = make(map[common.Address]*senderQueue)
+	}
 	for index, dial := range dials {
 		node := newEndpoint(index, dial, connectionsPerNode)
 		m.endpoints = append(m.endpoints, node)
@@ -67,9 +72,13 @@ func newMultiClient(dials []dialFunc, verifier *Verifier, connectionsPerNode int
 
 // Close ends all sends with rpc.ErrClientQuit, waits for their callbacks and releases the connections.
 func (m *MultiClient) Close() {
-	m.mutex.Lock() // No attempt starts after this.
-	m.endLifetime(rpc.ErrClientQuit)
-	m.mutex.Unlock()
+	m.endLifetime()
+	for index := range m.shards {
+		shard := &m.shards[index]
+		shard.mutex.Lock() // No attempt starts after this.
+		shard.endLifetime()
+		shard.mutex.Unlock()
+	}
 	m.goroutines.Wait()
 	for _, node := range m.endpoints {
 		node.closeConnections()
@@ -82,8 +91,6 @@ func (m *MultiClient) CallNode(ctx context.Context, route Route, call func(nodeI
 	if err := m.checkRoute(route); err != nil {
 		return err
 	}
-	m.mutex.Lock()
 	node := m.selectEndpoint(route, nil)
-	m.mutex.Unlock()
 	return node.runCall(ctx, func(connection *Client) error { return call(node.index, connection) })
 }

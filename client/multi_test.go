@@ -71,7 +71,7 @@ func TestHedgesStayWithinTheirBudgetWhenManyTransactionsAreOvertaken(t *testing.
 		_, requestCount := network.takeRequestCounts()
 		hedgeCount, freeCount := requestCount-2*seriesLength, nodeCount*int(time.Since(startTime)/freeHedgeInterval+1)
 		require.Greater(t, hedgeCount, freeCount)
-		require.LessOrEqual(t, hedgeCount, freeCount+initialHedgeTokens+2*seriesLength*hedgeTokensPerReceipt)
+		require.LessOrEqual(t, hedgeCount, freeCount+initialHedgeTokens+2*seriesLength/receiptsPerHedge)
 	})
 }
 
@@ -116,7 +116,7 @@ func TestHotSenderLeavesOneRefusingNodeWithoutAPause(t *testing.T) {
 func TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOldOrTheBudgetIsSpent(t *testing.T) {
 	for name, test := range map[string]struct {
 		capacity   int64
-		moveTokens float64
+		moveTokens int64
 	}{
 		"old backlog":  {int64(maxMovableBacklogAge/sendInterval) + 1, maxMoveTokens},
 		"spent budget": {10, 0},
@@ -126,7 +126,7 @@ func TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOldOrTheBudgetIsSpent(t *t
 			runSimulation(t, 2, 1, seriesLength, func(t *testing.T, network *simulatedNetwork) {
 				network.delay.Store(2 * maxMovableBacklogAge)
 				network.nodes[0].behavior.Store(nodeBehavior{maxPendingCount: test.capacity})
-				network.client.moveTokens = test.moveTokens
+				network.client.moveTokens.balance.Store(test.moveTokens * receiptsPerMove)
 				var heldBackCount atomic.Int64
 				network.sendSeries(seriesLength, countHeldBack(preferNode(0), &heldBackCount))
 				require.Positive(t, heldBackCount.Load())
@@ -149,7 +149,7 @@ func TestSuspensionMovesOnlyAsManyOpenRequestsAsItsBudget(t *testing.T) {
 	const seriesLength, moveCount = 30, 10
 	runSimulation(t, 2, 1, seriesLength, func(t *testing.T, network *simulatedNetwork) {
 		time.AfterFunc(seriesLength*sendInterval, func() { network.client.endpoints[0].suspend(maxSuspension) })
-		network.client.moveTokens = moveCount - seriesLength*moveTokensPerReceipt
+		network.client.moveTokens.balance.Store(moveCount*receiptsPerMove - seriesLength)
 		network.sendSeries(seriesLength, preferNode(0))
 		counts, _ := network.takeRequestCounts()
 		require.Equal(t, seriesLength, counts[0])
@@ -211,6 +211,8 @@ func TestSendEndsWithAConfirmedErrorABadRouteOrClose(t *testing.T) {
 
 		time.AfterFunc(time.Hour, network.client.Close)
 		require.ErrorIs(t, sendTransaction(nodeBehavior{isStalled: true}, SendOptions{}), rpc.ErrClientQuit)
-		require.Empty(t, network.client.queueBySender)
+		for index := range network.client.shards {
+			require.Empty(t, network.client.shards[index].queueBySender)
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 )
@@ -26,6 +27,8 @@ var errLagging = errors.New("the node did not deliver a receipt that another nod
 // SendOptions adjusts MultiClient.SendTransactionVerified. The zero value suits most callers.
 type SendOptions struct {
 	Route
+	// Sender, if set, must be the transaction's sender. It saves recovering that from the signature.
+	Sender common.Address
 	// DisableHedgeBudget leaves only the one hedge a second for each node that detects a stall.
 	DisableHedgeBudget bool
 	// IsDuplicated sends to a second node at once, outside the hedge budget.
@@ -70,8 +73,9 @@ type send struct {
 	client      *MultiClient
 	transaction *types.Transaction
 	createdAt   time.Time
+	shard       *senderShard
 	queue       *senderQueue
-	// isOutsideWindow, under the mutex, asks queue to signal queueChanged.
+	// isOutsideWindow, under the mutex of shard, asks queue to signal queueChanged.
 	isOutsideWindow bool
 	queueChanged    chan struct{}
 
@@ -103,33 +107,39 @@ func (m *MultiClient) SendTransactionVerified(ctx context.Context, transaction *
 	if err := m.checkRoute(options.Route); err != nil {
 		return nil, err
 	}
-	// An invalid signature yields the zero address here, and its error from the nodes.
-	sender, _ := types.Sender(m.verifier.Signer(), transaction)
-	s := &send{SendOptions: options, client: m, transaction: transaction, createdAt: time.Now(), queueChanged: make(chan struct{}, 1)}
-	m.mutex.Lock()
-	if s.queue = m.queueBySender[sender]; s.queue == nil {
+	if options.Sender == (common.Address{}) {
+		// An invalid signature yields the zero address here, and its error from the nodes.
+		options.Sender, _ = types.Sender(m.verifier.Signer(), transaction)
+	}
+	shard := &m.shards[int(options.Sender[common.AddressLength-1])%senderShardCount]
+	s := &send{SendOptions: options, client: m, shard: shard, transaction: transaction, createdAt: time.Now(), queueChanged: make(chan struct{}, 1)}
+	shard.mutex.Lock()
+	if s.queue = shard.queueBySender[s.Sender]; s.queue == nil {
 		s.queue = &senderQueue{window: maxSenderWindow}
-		m.queueBySender[sender] = s.queue
+		shard.queueBySender[s.Sender] = s.queue
 	}
 	s.queue.addSend(s)
-	m.mutex.Unlock()
+	shard.mutex.Unlock()
 
 	receipt, err = s.waitForReceipt(ctx)
 	s.primary.cancelRequest()
 	s.hedge.cancelRequest()
 
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
 	if s.queue.removeSend(s, err == nil); len(s.queue.sends) == 0 {
-		delete(m.queueBySender, sender)
+		delete(shard.queueBySender, s.Sender)
 	}
 	return receipt, err
 }
 
 func (s *send) waitForReceipt(ctx context.Context) (*types.Receipt, error) {
 	for {
-		if err := cmp.Or(ctx.Err(), context.Cause(s.client.lifetime)); err != nil {
+		if err := ctx.Err(); err != nil {
 			return nil, errors.Join(err, s.lastErr)
+		}
+		if s.shard.lifetime.Err() != nil {
+			return nil, errors.Join(rpc.ErrClientQuit, s.lastErr)
 		}
 		availabilityChanged, isHeldBack := s.updatePrimary()
 		if isHeldBack && !s.mayBeAccepted && s.hedge == nil && s.recordFailure(ErrSenderBacklog) {
@@ -155,7 +165,7 @@ func (s *send) waitForReceipt(ctx context.Context) (*types.Receipt, error) {
 		case <-availabilityChanged:
 		case <-s.queueChanged:
 		case <-s.pauseEnded:
-		case <-s.client.lifetime.Done():
+		case <-s.shard.lifetime.Done():
 		case <-ctx.Done():
 		}
 	}
@@ -165,14 +175,13 @@ func (s *send) waitForReceipt(ctx context.Context) (*types.Receipt, error) {
 // means that an overload of the sender prevents that.
 func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack bool) {
 	m, q := s.client, s.queue
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	s.shard.mutex.Lock()
+	defer s.shard.mutex.Unlock()
 	if s.primary != nil {
 		isAvailable, changed := s.primary.node.isAvailable.Watch()
-		if isAvailable || m.moveTokens < 1 || !s.selectPrimaryNode().isAvailable.Load() {
+		if isAvailable || !s.selectPrimaryNode().isAvailable.Load() || !m.moveTokens.takeToken() {
 			return changed, false
 		}
-		m.moveTokens--
 		s.hedge.cancelRequest()
 		s.primary, s.hedge, s.mayBeAccepted = nil, s.primary, true
 	}
@@ -186,7 +195,7 @@ func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack 
 	}
 	s.resumeAt = time.Time{}
 	s.primary = s.startAttempt(s.selectPrimaryNode())
-	s.hedgeDelay = cmp.Or(m.latencies.hedgeDelay, initialHedgeDelay)
+	s.hedgeDelay = m.latencies.getHedgeDelay()
 	s.hedgeDue = time.After(s.hedgeDelay)
 	if s.primaryCount++; s.primaryCount == 1 {
 		s.firstSentAt = time.Now()
@@ -198,7 +207,7 @@ func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack 
 	return changed, false
 }
 
-// selectPrimaryNode requires the mutex.
+// selectPrimaryNode requires the mutex of shard.
 func (s *send) selectPrimaryNode() *endpoint {
 	q := s.queue
 	if q.node == nil || !q.node.isAvailable.Load() || !s.permitsNode(q.node) {
@@ -210,9 +219,9 @@ func (s *send) selectPrimaryNode() *endpoint {
 	return q.node
 }
 
-// startAttempt requires the mutex.
+// startAttempt requires the mutex of shard.
 func (s *send) startAttempt(node *endpoint) *attempt {
-	ctx, cancel := context.WithCancelCause(s.client.lifetime)
+	ctx, cancel := context.WithCancelCause(s.shard.lifetime)
 	a := &attempt{node: node, cancel: cancel, done: make(chan struct{})}
 	if ctx.Err() != nil {
 		return a
@@ -242,7 +251,7 @@ func (s *send) startAttempt(node *endpoint) *attempt {
 	return a
 }
 
-// startHedge requires the mutex.
+// startHedge requires the mutex of shard.
 func (s *send) startHedge(node *endpoint) {
 	s.hedge.cancelRequest()
 	s.hedge = s.startAttempt(node)
@@ -254,8 +263,8 @@ func (s *send) handleLatePrimary() {
 		return
 	}
 	m := s.client
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	s.shard.mutex.Lock()
+	defer s.shard.mutex.Unlock()
 	m.recordNodeLatency(s.primary.node, s.hedgeDelay)
 	node := m.selectEndpoint(Route{NodeIndexes: s.NodeIndexes}, s.primary.node)
 	isUseful := node != s.primary.node && (node.isAvailable.Load() || !s.primary.node.isAvailable.Load())
@@ -270,15 +279,15 @@ func (s *send) handleLatePrimary() {
 // handlePrimaryError reports whether the send ends with the error of failed.
 func (s *send) handlePrimaryError(failed *attempt) (isFinal bool) {
 	s.mayBeAccepted = s.mayBeAccepted || !isRefusal(failed.err)
-	if s.client.lifetime.Err() != nil {
+	if s.shard.lifetime.Err() != nil {
 		return false
 	}
 	if s.recordFailure(failed.err) {
 		return true
 	}
 	m := s.client
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	s.shard.mutex.Lock()
+	defer s.shard.mutex.Unlock()
 	switch alternative := m.selectEndpoint(s.Route, failed.node); {
 	case IsOverloaded(failed.err):
 		s.handleOverloadRefusal(failed.node, alternative)
@@ -292,17 +301,16 @@ func (s *send) handlePrimaryError(failed *attempt) (isFinal bool) {
 }
 
 // handleOverloadRefusal moves the sender to alternative unless the overload extends beyond node. One node may
-// lie, or may only have a low limit for a sender that has just arrived. It requires the mutex.
+// lie, or may only have a low limit for a sender that has just arrived. It requires the mutex of shard.
 func (s *send) handleOverloadRefusal(node, alternative *endpoint) {
 	m, q := s.client, s.queue
-	node.refusedAt = time.Now()
+	node.refusedAt.advanceTo(time.Now(), 0)
 	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow || time.Since(q.sends[0].createdAt) >= maxMovableBacklogAge
 	s.wasRefused = true
-	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() || m.moveTokens < 1 {
+	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() || !m.moveTokens.takeToken() {
 		q.recordRefusal(s)
 		return
 	}
-	m.moveTokens--
 	if q.node == node {
 		q.node = alternative
 	}
@@ -327,9 +335,7 @@ func (s *send) acceptHedgeReceipt(finished *attempt) *types.Receipt {
 	if s.primary = nil; lagging == nil {
 		return s.acceptReceipt(finished, nil)
 	}
-	s.client.mutex.Lock()
-	tolerance := max(s.client.latencies.hedgeDelay/4, minLagTolerance)
-	s.client.mutex.Unlock()
+	tolerance := max(s.client.latencies.getHedgeDelay()/4, minLagTolerance)
 	time.AfterFunc(tolerance, func() { lagging.cancel(errLagging) })
 	return s.acceptReceipt(finished, lagging.node)
 }
@@ -341,13 +347,9 @@ func (s *send) acceptReceipt(finished *attempt, primaryNode *endpoint) *types.Re
 	if s.rejectedBy != nil && s.rejectedBy != finished.node {
 		s.rejectedBy.suspend(minSuspension)
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.hedgeTokens = min(m.hedgeTokens+hedgeTokensPerReceipt, maxHedgeTokens)
-	m.moveTokens = min(m.moveTokens+moveTokensPerReceipt, maxMoveTokens)
-	if s.firstSentAt.After(m.latestAnsweredSentAt) {
-		m.latestAnsweredSentAt = s.firstSentAt
-	}
+	m.hedgeTokens.addReceipt()
+	m.moveTokens.addReceipt()
+	m.answeredSentAt.advanceTo(s.firstSentAt, 0)
 	if latency := now.Sub(s.firstSentAt); s.primaryCount == 1 && primaryNode != nil {
 		m.latencies.addSample(now, latency)
 		m.recordNodeLatency(primaryNode, latency)

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -34,16 +37,16 @@ const (
 	minHedgeDelay     = 100 * time.Millisecond
 
 	// A hedge costs one token and only receipts earn them, so hedges cannot amplify an overload.
-	hedgeTokensPerReceipt = 0.1
-	initialHedgeTokens    = 10
-	maxHedgeTokens        = 500
+	receiptsPerHedge   = 10
+	initialHedgeTokens = 10
+	maxHedgeTokens     = 500
 	// freeHedgeInterval allows a hedge for each node without a token, which detects a stalled node.
 	// It also separates the hedges of all requests that no later one has overtaken.
 	freeHedgeInterval = time.Second
 	// Moving a request from a suspended or refusing node has a budget too, because an overload makes nodes
 	// lag in turn. maxMoveTokens covers a third of the nodes stalling for 2 s at 12,000 transactions a second.
-	moveTokensPerReceipt = 0.25
-	maxMoveTokens        = 8192
+	receiptsPerMove = 4
+	maxMoveTokens   = 8192
 )
 
 func (m *MultiClient) checkRoute(route Route) error {
@@ -59,7 +62,7 @@ func (r Route) permitsNode(node *endpoint) bool {
 }
 
 // selectEndpoint returns a fast node of route. That node is unavailable, or is excluded, only if route
-// has no alternative. It requires the mutex.
+// has no alternative.
 func (m *MultiClient) selectEndpoint(route Route, excluded *endpoint) *endpoint {
 	if route.PreferredIndex != nil {
 		if preferred := m.endpoints[*route.PreferredIndex]; preferred != excluded && preferred.isAvailable.Load() {
@@ -105,72 +108,79 @@ func selectFastEndpoint(nodes []*endpoint, now time.Time) (selected *endpoint) {
 	return selected
 }
 
-// estimateExcessLatency requires the mutex.
 func (e *endpoint) estimateExcessLatency(now time.Time) time.Duration {
-	if now.Sub(e.refusedAt) < refusalPenaltyDuration {
+	if e.refusedAt.isAfter(now.Add(-refusalPenaltyDuration)) {
 		return e.excessLatency.getValue(now) + refusalPenalty
 	}
 	return e.excessLatency.getValue(now)
 }
 
 // recordNodeLatency compares latency with the median, so that estimates from different times are
-// comparable. It requires the mutex.
+// comparable.
 func (m *MultiClient) recordNodeLatency(node *endpoint, latency time.Duration) {
-	if m.latencies.median > 0 {
-		node.excessLatency.addSample(time.Now(), min(max(latency-m.latencies.median, -maxExcessLatency), maxExcessLatency))
+	if median := time.Duration(m.latencies.median.Load()); median > 0 {
+		node.excessLatency.addSample(time.Now(), min(max(latency-median, -maxExcessLatency), maxExcessLatency))
 	}
 }
 
 // takeHedgeToken reports whether the late primary attempt of s may be hedged. Until a later send has a
 // receipt, the whole network may be slow, and a hedge only probes for a stalled node. Only a sender's lowest
-// nonce can succeed elsewhere by itself, so only that is free. It requires the mutex.
+// nonce can succeed elsewhere by itself, so only that is free. It requires the mutex of s.
 func (m *MultiClient) takeHedgeToken(s *send) bool {
-	node, isLowestNonce := s.primary.node, s.queue.getRank(s) == 0
-	switch now := time.Now(); {
-	case !m.latestAnsweredSentAt.After(s.firstSentAt):
-		if !isLowestNonce || now.Before(m.nextProbeHedgeAt) {
-			return false
-		}
-		m.nextProbeHedgeAt = now.Add(freeHedgeInterval)
-	case isLowestNonce && !now.Before(node.nextFreeHedgeAt):
-		node.nextFreeHedgeAt = now.Add(freeHedgeInterval)
-	case !s.DisableHedgeBudget && m.hedgeTokens >= 1:
-		m.hedgeTokens--
-	default:
-		return false
+	now, isLowestNonce := time.Now(), s.queue.getRank(s) == 0
+	if !m.answeredSentAt.isAfter(s.firstSentAt) {
+		return isLowestNonce && m.probeHedgedAt.advanceTo(now, freeHedgeInterval)
 	}
-	return true
+	return (isLowestNonce && s.primary.node.freeHedgedAt.advanceTo(now, freeHedgeInterval)) || (!s.DisableHedgeBudget && m.hedgeTokens.takeToken())
 }
 
-// decayingMean is an exponentially weighted mean that also decays to zero with time.
-type decayingMean struct {
+// decayingMean is an exponentially weighted mean that also decays to zero with time. Of concurrent
+// samples it may keep only one.
+type decayingMean struct{ latest atomic.Pointer[timedValue] }
+
+type timedValue struct {
 	value     time.Duration
 	updatedAt time.Time
 }
 
 func (d *decayingMean) getValue(now time.Time) time.Duration {
-	return time.Duration(float64(d.value) * math.Exp2(-float64(now.Sub(d.updatedAt))/float64(estimateHalfLife)))
+	latest := d.latest.Load()
+	if latest == nil {
+		return 0
+	}
+	return time.Duration(float64(latest.value) * math.Exp2(-float64(now.Sub(latest.updatedAt))/float64(estimateHalfLife)))
 }
 
 func (d *decayingMean) addSample(now time.Time, sample time.Duration) {
 	value := d.getValue(now)
-	d.value, d.updatedAt = value+time.Duration(sampleWeight*float64(sample-value)), now
+	d.latest.Store(&timedValue{value + time.Duration(sampleWeight*float64(sample-value)), now})
 }
 
-// latencyWindow holds the latencies of the latest receipts.
+// latencyWindow holds the latencies of the latest receipts. It drops a sample that would have to wait.
 type latencyWindow struct {
+	mutex     sync.Mutex
 	samples   []time.Duration
 	updatedAt time.Time
-	// median and hedgeDelay are 0 until there are minLatencySamples.
-	median, hedgeDelay time.Duration
+	// median and hedgeDelay are a time.Duration, which is 0 until there are minLatencySamples.
+	median, hedgeDelay atomic.Int64
 }
 
 func (w *latencyWindow) addSample(now time.Time, latency time.Duration) {
+	if !w.mutex.TryLock() {
+		return
+	}
+	defer w.mutex.Unlock()
 	w.samples = append(w.samples[max(0, len(w.samples)+1-maxLatencySamples):], latency)
 	if len(w.samples) < minLatencySamples || now.Sub(w.updatedAt) < quantileInterval {
 		return
 	}
 	sorted := slices.Sorted(slices.Values(w.samples))
-	w.updatedAt, w.median = now, sorted[len(sorted)/2]
-	w.hedgeDelay = max(min(sorted[len(sorted)*hedgePercentile/100], 2*w.median), minHedgeDelay)
+	median := sorted[len(sorted)/2]
+	w.updatedAt = now
+	w.median.Store(int64(median))
+	w.hedgeDelay.Store(int64(max(min(sorted[len(sorted)*hedgePercentile/100], 2*median), minHedgeDelay)))
+}
+
+func (w *latencyWindow) getHedgeDelay() time.Duration {
+	return cmp.Or(time.Duration(w.hedgeDelay.Load()), initialHedgeDelay)
 }

@@ -2,9 +2,13 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 )
 
 const (
@@ -15,11 +19,24 @@ const (
 	// A pause doubles between these bounds until the sender gets a receipt.
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 3 * time.Second
+	// senderShardCount keeps the waiters of each mutex few. The garbage collector's work for a mutex is
+	// quadratic in their number; see journal/client-routing.md.
+	senderShardCount = 256
 )
+
+// senderShard holds the queues of the senders whose addresses have the same last byte.
+type senderShard struct {
+	// lifetime ends when the client is closed. A shared one would have a contended mutex too.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	mutex         sync.Mutex
+	queueBySender map[common.Address]*senderQueue
+}
 
 // senderQueue coordinates the unfinished sends of one account. A transaction executes only after all
 // lower nonces, so they share one node and one retry timer, and the lowest are sent first.
-// MultiClient.mutex guards it.
+// The mutex of its senderShard guards it.
 type senderQueue struct {
 	// sends is ordered by nonce.
 	sends []*send
@@ -41,14 +58,16 @@ func (q *senderQueue) addSend(s *send) { q.sends = slices.Insert(q.sends, q.getR
 // removeSend doubles the window in each round trip that has only receipts. Without a receipt it also
 // wakes the highest nonce, which the caller may now be able to abandon.
 func (q *senderQueue) removeSend(s *send, hasReceipt bool) {
-	index := slices.Index(q.sends, s)
+	rank := q.getRank(s)
+	index := rank + slices.Index(q.sends[rank:], s)
 	q.sends = slices.Delete(q.sends, index, index+1)
 	if hasReceipt {
 		q.window, q.retryDelay = min(q.window+1, maxSenderWindow), 0
 	} else if len(q.sends) > 0 {
 		q.sends[len(q.sends)-1].signalQueueChange()
 	}
-	for _, other := range q.sends[:min(len(q.sends), q.window)] {
+	// The removal and the larger window each let in one send.
+	for _, other := range q.sends[min(len(q.sends), q.window-2):min(len(q.sends), q.window)] {
 		if other.isOutsideWindow {
 			other.isOutsideWindow = false
 			other.signalQueueChange()

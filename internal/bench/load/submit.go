@@ -71,6 +71,9 @@ func (g *generator) submitTransaction(ctx context.Context, r *request, transacti
 			return sample.IsAbandoned
 		},
 	}
+	if r.operation != Invalid { // A defect may change the sender.
+		options.Sender = r.plan.dataset.Addresses[r.sender]
+	}
 	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
 	receipt, err := g.nodes.SendTransactionVerified(ctx, transaction, options)
 	for err != nil && !sample.IsAbandoned && concurrency.Sleep(ctx, rejectionDelay) {

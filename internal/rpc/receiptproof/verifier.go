@@ -38,8 +38,8 @@ type Verifier struct {
 // checkpointState serializes the pairing checks for one checkpoint. Only success is shared between
 // callers: one server's bad certificate must not fail another server's proof.
 type checkpointState struct {
-	mutex       sync.Mutex
-	isCertified bool
+	// verifySlot has a capacity of 1. Unlike a mutex, certified releases all waiting receipts at once.
+	verifySlot, certified chan struct{}
 }
 
 // NewVerifier returns a verifier that trusts f+1 members of validators.
@@ -124,18 +124,22 @@ func (v *Verifier) verifyCheckpoint(checkpoint protocol.Checkpoint, certificate 
 	v.mutex.Lock()
 	state, exists := v.checkpoints.Get(checkpoint)
 	if !exists {
-		state = new(checkpointState)
+		state = &checkpointState{verifySlot: make(chan struct{}, 1), certified: make(chan struct{})}
 		v.checkpoints.Add(checkpoint, state)
 	}
 	v.mutex.Unlock()
 
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if state.isCertified {
+	select {
+	case <-state.certified:
 		return nil
+	case state.verifySlot <- struct{}{}:
 	}
 	err := v.validators.VerifyCertificate(checkpoint.Statement(), certificate, v.validators.WeakQuorum())
-	state.isCertified = err == nil
+	if err == nil {
+		close(state.certified) // The slot stays taken, so nothing closes it again.
+	} else {
+		<-state.verifySlot
+	}
 	return err
 }
 
