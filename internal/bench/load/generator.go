@@ -12,6 +12,7 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ const (
 	maxPendingRequests = 65536
 	// minConnectionCount spreads the decoding of replies, which is sequential on one connection.
 	minConnectionCount = 16
+	sampleChunkLength  = 256
 	pollTimeout        = 2 * time.Second
 )
 
@@ -70,6 +72,9 @@ type generator struct {
 
 	mutex  sync.Mutex
 	result Result
+	// sampleChunks holds the samples before those in result. Growing one slice of millions of
+	// samples would stall every request for the time of the copy.
+	sampleChunks [][]Sample
 }
 
 // Run sends the requests of one generator. It returns once all are complete, config.Drain has
@@ -102,6 +107,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	cancel()
 	background.Wait()
 	nodes.Close()
+	g.result.Samples = slices.Concat(append(g.sampleChunks, g.result.Samples)...)
 	return g.result, cmp.Or(ctx.Err(), err)
 }
 
@@ -156,6 +162,9 @@ func (g *generator) runRequest(ctx context.Context, next arrival, nonce uint64) 
 func (g *generator) addSample(sample Sample) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if len(g.result.Samples) == sampleChunkLength {
+		g.sampleChunks, g.result.Samples = append(g.sampleChunks, g.result.Samples), make([]Sample, 0, sampleChunkLength)
+	}
 	g.result.Samples = append(g.result.Samples, sample)
 }
 
