@@ -62,13 +62,48 @@ We had sized the audits for over 220 ms, so blocks carried 48,700 queries and no
 proposal and costs up to a timeout. Either the congestion rule takes those timeouts for saturation, or the declared gas fills the honest blocks; the run does not tell which.
 
 **The run has no promise check.** `pinbench prepare` failed on 2 of 150 hosts with "address already in use" on a reserved loopback port, probably because those hosts' ephemeral ports overlap
-the reserved range. That is not fixed. Preparing again used the machine time that was meant for the power loss, the partition and the collection.
+the reserved range. They did: those hosts' ephemeral ports start at 16384, and the range now ends there. Preparing again used the machine time that was meant for the power loss, the partition and the collection.
+
+## Mission load, fourth run
+
+The node of the third run, with `mission-faults.toml` at 86 queries a transaction. This was the first run at this scale whose record was checked: all nine promises held, with the replay.
+A rehearsal on 7 machines had passed every latency bound, those with liars too, so it did not predict this one.
+
+| Window | p99, ms | Failed |
+|---|---|---|
+| Healthy; split; reorg of 8; of 24 | 657; 681; 934; 646 | 0 |
+| A region without power: onset, steady, return | 1,052; 882; 994 | 0 |
+| A region cut off: onset, steady, return | 1,314; 935; 1,057 | 0 |
+| 49 spoil their proposals: onset, steady, return | 4,952; **infinite**; 862 | 7,034 |
+| 49 propose junk or censor: onset, steady, return | 5,679; **infinite**; **infinite** | 10,348 |
+| One returns from an empty disk | 694 | 0 |
+| 15 s after the ramp | 690 | 0 |
+
+The returns had taken 9,096 and 5,162 ms in the first run with faults. In the ramp the network reached 4,500 receipts a second on 2.6 cores, and then **fell to 2,500, with small blocks**;
+7 validators hold 5,200. So a backlog did not reach the leaders, or they could not order it. [Failed views](failed-views.md) has the causes and the changes.
+
+Means of block stages could not show where the slowest receipts wait, so nodes now export `pinchain_receipt_stage_seconds_total`.
 
 ## 45 minutes
 
-Two runs each lost one VM, for an unknown reason; the other validators held 2.7 GiB or less outside the page cache. The first, with 7 validators, gave no report. [The manual](../docs/performance.md#45-minutes)
-has the second. Its one minute above 1 s coincides with a stall of the generator, which shared its VM with the coordinator; we did not confirm that as the cause. The slow rise in memory was
-not traced, and may be the state cache filling with new credits. A run without a lost host is still needed.
+| Run | Result |
+|---|---|
+| 7 validators | One VM was lost, and there was no report. |
+| 4 validators, `b767d63` | One VM was lost. Minute 29 had a p99 of 1,090 ms, and the generator sent 363 ms late. |
+| 4 validators, `0fba7df` | Minutes 29 and 36 had 1,322 and 2,379 ms, and the generator sent 565 and 1,277 ms late. The other minutes had 380 to 566 ms. |
+
+**We had blamed the coordinator, which shared the generator's VM.** The third run gave the generator its own, and it stalled in the same minute. Its samples were in one slice, which `append` grows by a
+quarter under a mutex. For 40-byte samples at 3,000 a second, that predicts copies of 207 and 259 MB at 1,694 and 2,126 s; the stalls began at 1,695 and 2,127 s. The samples are now in chunks.
+
+Memory rises slowly throughout. One validator's mappings, sampled for the last 28 minutes of the third run, show why:
+
+| MiB | Minute 18 | Minute 45 | Bound |
+|---|---|---|---|
+| State cache, which each credit adds to | 569 | 743 | Its mapping of 1,462 |
+| Go heap | 1,309 | 1,299 | No trend; at most 1,560 |
+| The rest, mostly Pebble's caches and memtables | 626 | 641 | Their configured sizes |
+
+The lost VMs had filled their memory with page cache. Since we keep 1.2 GB free in each (`vm.min_free_kbytes`), none was lost; that does not prove the cause.
 
 ## Catch-up at full size
 
