@@ -77,10 +77,12 @@ A rehearsal on 7 machines had passed every latency bound, those with liars too, 
 | 49 spoil their proposals: onset, steady, return | 4,952; **infinite**; 862 | 7,034 |
 | 49 propose junk or censor: onset, steady, return | 5,679; **infinite**; **infinite** | 10,348 |
 | One returns from an empty disk | 694 | 0 |
-| 15 s after the ramp | 690 | 0 |
+| After the ramp: the first 13 s; from 15 s on | **infinite**; 690 | 18,841 |
 
 The returns had taken 9,096 and 5,162 ms in the first run with faults. In the ramp the network reached 4,500 receipts a second on 2.6 cores, and then **fell to 2,500, with small blocks**;
 7 validators hold 5,200. So a backlog did not reach the leaders, or they could not order it. [Failed views](failed-views.md) has the causes and the changes.
+
+A draft of the scenario allowed 15 s for the recovery from the ramp, where it had been 10 s, and so passed this run. An independent review found that, and the 10 s are back.
 
 Means of block stages could not show where the slowest receipts wait, so nodes now export `pinchain_receipt_stage_seconds_total`.
 
