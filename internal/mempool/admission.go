@@ -21,7 +21,7 @@ const (
 )
 
 // newCandidate applies the checks that need no account state. It may recover the sender.
-func (p *Pool) newCandidate(raw []byte, age time.Duration, head *chainHead) (*entry, error) {
+func (p *Pool) newCandidate(raw []byte, waitingSince time.Time, head *chainHead) (*entry, error) {
 	transaction, err := p.config.Transactions.Decode(raw)
 	if err != nil {
 		return nil, err
@@ -32,7 +32,7 @@ func (p *Pool) newCandidate(raw []byte, age time.Duration, head *chainHead) (*en
 	}
 	return &entry{
 		Transaction: transaction, hash: transaction.Hash(), cost: transaction.Cost(),
-		fingerprint: p.payloads.computeFingerprint(transaction.Raw), waitingSince: p.getTime().Add(-age),
+		fingerprint: p.payloads.computeFingerprint(transaction.Raw), waitingSince: waitingSince,
 	}, nil
 }
 

@@ -65,7 +65,7 @@ func (e *entry) newBatchItem(now time.Time) batchItem {
 func (p *Pool) retrySubmissions() error {
 	items, senders := p.takeOverdue()
 	p.sendToLeaders(items)
-	if err := p.accessSenders(senders, func(map[common.Address]senderState) error { return nil }); !errors.Is(err, errCatchingUp) {
+	if err := p.refreshNonces(senders); !errors.Is(err, errCatchingUp) {
 		return err
 	}
 	return nil

@@ -111,6 +111,8 @@ func (n *testNode) forwardWithAge(from quorum.ValidatorIndex, age time.Duration,
 	}
 	for _, message := range encodeBatches(items) {
 		n.pool.receiveBatch(from, message)
+		for n.pool.admitNextChunk() {
+		}
 	}
 }
 

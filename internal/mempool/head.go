@@ -168,6 +168,14 @@ func (p *Pool) accessSenders(addresses []common.Address, access func(map[common.
 	return errCatchingUp
 }
 
+// refreshNonces drops the entries of addresses that their nonces at the head rule out.
+func (p *Pool) refreshNonces(addresses []common.Address) error {
+	if len(addresses) == 0 {
+		return nil
+	}
+	return p.accessSenders(addresses, func(map[common.Address]senderState) error { return nil })
+}
+
 func (h *chainHead) readSenders(addresses []common.Address) (map[common.Address]senderState, error) {
 	senders := make(map[common.Address]senderState)
 	for _, address := range addresses {

@@ -75,9 +75,8 @@ type Pool struct {
 	channel     *p2p.Channel
 	getTime     func() time.Time
 
-	// recoverySlots limits forwarded transactions to half of the cores, which peers get in turn.
-	recoverySlots chan struct{}
-	// admissionSlots does the same for local submissions, and admissionQueue bounds those that wait.
+	inbox *inbox
+	// admissionSlots is a semaphore for the validation of local submissions, and admissionQueue bounds those that wait.
 	admissionSlots chan struct{}
 	admissionQueue *semaphore.Weighted
 	retryLimiter   *rate.Limiter
@@ -102,18 +101,19 @@ type Pool struct {
 // New returns an empty pool. It opens a channel, so it must precede config.Mesh.Run.
 func New(config Config) *Pool {
 	chainConfig := execution.NewChainConfig(config.Network)
+	validatorCount := max(config.Network.ValidatorSet.Size(), int(config.Self)+1)
 	pool := &Pool{
 		config:            config,
 		chainConfig:       chainConfig,
 		signer:            types.LatestSigner(chainConfig),
 		getTime:           config.Now,
-		recoverySlots:     make(chan struct{}, max(process.CountCores()/2, 1)),
-		admissionSlots:    make(chan struct{}, max(process.CountCores()/2, 1)),
+		inbox:             newInbox(validatorCount),
+		admissionSlots:    make(chan struct{}, countValidationWorkers()),
 		admissionQueue:    semaphore.NewWeighted(maxQueuedAdmissions),
 		retryLimiter:      rate.NewLimiter(retryBytesPerSecond, retryBytesPerSecond),
 		hasUnsent:         make(chan struct{}, 1),
 		hasConsensusEvent: make(chan struct{}, 1),
-		table:             newTable(max(config.Network.ValidatorSet.Size(), int(config.Self)+1), config.Self),
+		table:             newTable(validatorCount, config.Self),
 		congestion:        congestionControl{minLimit: max(minNetworkBacklogLimit/config.Network.ValidatorSet.Size(), minBacklogLimit), finalizedAt: config.Now()},
 		payloads:          newPayloadTracker(config.Network.Limits.Gas),
 	}
@@ -123,13 +123,22 @@ func New(config Config) *Pool {
 	return pool
 }
 
-// Run forwards transactions and follows the chain until ctx ends or reading the chain fails.
+// countValidationWorkers gives half of the cores to forwarded transactions, and half to local submissions.
+func countValidationWorkers() int { return max(process.CountCores()/2, 1) }
+
+// Run forwards and validates transactions and follows the chain until ctx ends or reading the chain fails.
 func (p *Pool) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		p.forwardSubmissions(ctx)
 		return nil
 	})
+	for range countValidationWorkers() {
+		group.Go(func() error {
+			p.validateForwarded(ctx)
+			return nil
+		})
+	}
 	group.Go(func() error { return p.followChain(ctx) })
 	return group.Wait()
 }

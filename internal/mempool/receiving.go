@@ -2,8 +2,7 @@ package mempool
 
 import (
 	"cmp"
-	"slices"
-	"sync"
+	"context"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -13,12 +12,14 @@ import (
 
 // receiveBatch gives no reply: the entry node retries a transaction that this pool refuses.
 func (p *Pool) receiveBatch(from quorum.ValidatorIndex, message []byte) {
-	var err error
 	if from >= p2p.GetFollowerSelf(p.config.Network) {
-		err = p.submitBatch(message)
+		p.logRefusal(from, p.submitBatch(message))
 	} else {
-		err = p.admitBatch(p.table.origins[from], message)
+		p.logRefusal(from, p.queueBatch(from, message))
 	}
+}
+
+func (p *Pool) logRefusal(from quorum.ValidatorIndex, err error) {
 	if err != nil {
 		p.config.Logger.Debug("refused forwarded transactions", "peer", from, "first_error", err)
 	}
@@ -34,29 +35,15 @@ func (p *Pool) submitBatch(message []byte) error {
 	return firstErr
 }
 
-// admitBatch takes the mutex twice, whatever the size of the batch. A peer's batches are handled
-// one at a time, so a wait for each transaction would cap that peer's throughput.
-func (p *Pool) admitBatch(origin *origin, message []byte) error {
+// queueBatch passes the transactions that the pool lacks to the inbox.
+func (p *Pool) queueBatch(from quorum.ValidatorIndex, message []byte) error {
 	items, err := decodeBatch(message)
 	if err != nil {
 		return err
 	}
-	head, err := p.syncHead()
-	if err != nil {
-		return err
-	}
-	unknown, addresses := p.renewRetried(origin, items)
-	candidates, firstErr := p.newCandidates(unknown, head)
-	for _, candidate := range candidates {
-		addresses = append(addresses, candidate.Sender)
-	}
-	return p.accessSenders(addresses, func(senders map[common.Address]senderState) error {
-		for _, candidate := range candidates {
-			_, err := p.admitCandidate(candidate, origin, senders[candidate.Sender])
-			firstErr = cmp.Or(firstErr, err)
-		}
-		return firstErr
-	})
+	unknown, gappedSenders := p.renewRetried(p.table.origins[from], items)
+	p.inbox.addItems(from, unknown, p.getTime())
+	return p.refreshNonces(gappedSenders)
 }
 
 // renewRetried renews the pooled ones among items without decoding them. It returns the
@@ -81,17 +68,46 @@ func (p *Pool) renewRetried(origin *origin, items []batchItem) (unknown []batchI
 	return unknown, gappedSenders
 }
 
-// newCandidates checks items in parallel. It returns the valid ones in order, and the first refusal.
-func (p *Pool) newCandidates(items []batchItem, head *chainHead) ([]*entry, error) {
-	candidates, errs := make([]*entry, len(items)), make([]error, len(items))
-	var workers sync.WaitGroup
-	for index, item := range items {
-		p.recoverySlots <- struct{}{}
-		workers.Go(func() {
-			candidates[index], errs[index] = p.newCandidate(item.raw, item.age, head)
-			<-p.recoverySlots
-		})
+// validateForwarded is one of the workers that drain the inbox until ctx ends.
+func (p *Pool) validateForwarded(ctx context.Context) {
+	for {
+		select {
+		case <-p.inbox.hasItems:
+			p.admitNextChunk()
+		case <-ctx.Done():
+			return
+		}
 	}
-	workers.Wait()
-	return slices.DeleteFunc(candidates, func(candidate *entry) bool { return candidate == nil }), cmp.Or(errs...)
+}
+
+// admitNextChunk returns false if the inbox is empty.
+func (p *Pool) admitNextChunk() (hasChunk bool) {
+	from, chunk := p.inbox.takeChunk(p.getTime())
+	if len(chunk) > 0 {
+		p.logRefusal(from, p.admitChunk(p.table.origins[from], chunk))
+	}
+	return len(chunk) > 0
+}
+
+// admitChunk returns the first refusal.
+func (p *Pool) admitChunk(origin *origin, chunk []inboxItem) (firstErr error) {
+	head, err := p.syncHead()
+	if err != nil {
+		return err
+	}
+	var candidates []*entry
+	var addresses []common.Address
+	for _, item := range chunk {
+		candidate, err := p.newCandidate(item.raw, item.waitingSince, head)
+		if firstErr = cmp.Or(firstErr, err); err == nil {
+			candidates, addresses = append(candidates, candidate), append(addresses, candidate.Sender)
+		}
+	}
+	return p.accessSenders(addresses, func(senders map[common.Address]senderState) error {
+		for _, candidate := range candidates {
+			_, err := p.admitCandidate(candidate, origin, senders[candidate.Sender])
+			firstErr = cmp.Or(firstErr, err)
+		}
+		return firstErr
+	})
 }

@@ -108,7 +108,7 @@ func (p *Pool) admitSubmission(raw []byte) (submission *Submission, err error) {
 	if err := p.checkLoad(raw); err != nil { // The submissions ahead may have reached the limit.
 		return nil, err
 	}
-	candidate, err := p.newCandidate(raw, 0, head)
+	candidate, err := p.newCandidate(raw, p.getTime(), head)
 	if err != nil {
 		return nil, err
 	}
