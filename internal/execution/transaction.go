@@ -110,23 +110,42 @@ func (c *TransactionCache) Preload(ctx context.Context, encodings [][]byte) {
 // ReadGasLimit returns the gas limit of an encoded transaction without allocating. It succeeds,
 // with the same value, for every encoding that Decode accepts. Every error wraps errkind.ErrInvalid.
 func ReadGasLimit(raw []byte) (uint64, error) {
-	const firstLegacyByte = 0x80 // EIP-2718 types are below it
-	var precedingFieldCount int
-	switch {
-	case len(raw) == 0 || raw[0] >= firstLegacyByte:
-		precedingFieldCount = 2 // nonce, gas price
-	case raw[0] == types.AccessListTxType:
-		raw, precedingFieldCount = raw[1:], 3 // chain id, nonce, gas price
-	case raw[0] == types.DynamicFeeTxType || raw[0] == types.SetCodeTxType:
-		raw, precedingFieldCount = raw[1:], 4 // chain id, nonce, tip cap, fee cap
-	default:
-		return 0, errkind.Invalidf("%w: type %d", types.ErrTxTypeNotSupported, raw[0])
+	list, _, gasLimitIndex, err := locateFields(raw)
+	if err != nil {
+		return 0, err
 	}
-	gasLimit, err := readUint64Field(raw, precedingFieldCount)
+	gasLimit, err := readUint64Field(list, gasLimitIndex)
 	if err != nil {
 		return 0, errkind.Invalidf("read gas limit of transaction: %w", err)
 	}
 	return gasLimit, nil
+}
+
+// ReadNonce is like ReadGasLimit, for the nonce.
+func ReadNonce(raw []byte) (uint64, error) {
+	list, nonceIndex, _, err := locateFields(raw)
+	if err != nil {
+		return 0, err
+	}
+	nonce, err := readUint64Field(list, nonceIndex)
+	if err != nil {
+		return 0, errkind.Invalidf("read nonce of transaction: %w", err)
+	}
+	return nonce, nil
+}
+
+// locateFields returns the RLP list of an encoded transaction, and the indexes of two of its fields.
+func locateFields(raw []byte) (list []byte, nonceIndex, gasLimitIndex int, err error) {
+	const firstLegacyByte = 0x80 // EIP-2718 types are below it
+	switch {
+	case len(raw) == 0 || raw[0] >= firstLegacyByte:
+		return raw, 0, 2, nil // nonce, gas price, gas limit
+	case raw[0] == types.AccessListTxType:
+		return raw[1:], 1, 3, nil // chain id, nonce, gas price, gas limit
+	case raw[0] == types.DynamicFeeTxType || raw[0] == types.SetCodeTxType:
+		return raw[1:], 1, 4, nil // chain id, nonce, tip cap, fee cap, gas limit
+	}
+	return nil, 0, 0, errkind.Invalidf("%w: type %d", types.ErrTxTypeNotSupported, raw[0])
 }
 
 // readUint64Field returns the integer at fieldIndex of an RLP list.

@@ -13,7 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
-func FuzzDecodeAgreesWithReadGasLimit(f *testing.F) {
+func FuzzDecodeAgreesWithFieldReaders(f *testing.F) {
 	cache := NewTransactionCache(protocoltest.NewFixture(f, 1).Network)
 	key := crypto.ToECDSAUnsafe(crypto.Keccak256(nil))
 	for _, data := range []types.TxData{
@@ -31,6 +31,7 @@ func FuzzDecodeAgreesWithReadGasLimit(f *testing.F) {
 	f.Add([]byte{types.BlobTxType})
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		gasLimit, readErr := ReadGasLimit(raw)
+		nonce, nonceErr := ReadNonce(raw)
 		buffer := bytes.Clone(raw)
 		transaction, err := cache.Decode(buffer)
 		if err != nil {
@@ -40,6 +41,8 @@ func FuzzDecodeAgreesWithReadGasLimit(f *testing.F) {
 		clear(buffer)
 		require.NoError(t, readErr)
 		require.Equal(t, transaction.Gas(), gasLimit)
+		require.NoError(t, nonceErr)
+		require.Equal(t, transaction.Nonce(), nonce)
 		require.Equal(t, crypto.Keccak256Hash(transaction.Raw), transaction.Hash())
 		cached, err := cache.Decode(raw)
 		require.NoError(t, err)

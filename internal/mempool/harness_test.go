@@ -105,14 +105,20 @@ func (n *testNode) forwardTransactions(from quorum.ValidatorIndex, transactions 
 }
 
 func (n *testNode) forwardWithAge(from quorum.ValidatorIndex, age time.Duration, transactions ...[]byte) {
+	n.queueWithAge(from, age, transactions...)
+	for n.pool.admitNextChunk() {
+		continue
+	}
+}
+
+// queueWithAge leaves transactions in the inbox.
+func (n *testNode) queueWithAge(from quorum.ValidatorIndex, age time.Duration, transactions ...[]byte) {
 	var items []batchItem
 	for _, raw := range transactions {
 		items = append(items, batchItem{raw, age})
 	}
 	for _, message := range encodeBatches(items) {
 		n.pool.receiveBatch(from, message)
-		for n.pool.admitNextChunk() {
-		}
 	}
 }
 

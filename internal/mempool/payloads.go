@@ -22,9 +22,7 @@ type fingerprint uint64
 type trackedPayload struct {
 	*protocol.SealedPayload
 	fingerprints []fingerprint
-	// gas is the sum of the transactions' gas limits.
-	gas         uint64
-	isFinalized bool
+	isFinalized  bool
 }
 
 type finalizedGas struct {
@@ -95,11 +93,22 @@ func (t *payloadTracker) addProposal(payload *protocol.SealedPayload) {
 func (t *payloadTracker) addFinalized(payload *protocol.SealedPayload) {
 	t.finalizedHeight = max(t.finalizedHeight, payload.Height)
 	tracked := t.trackPayload(payload)
+	t.recentGas[payload.Height%maxTrackedPayloads] = finalizedGas{payload.Height, t.sumNewGas(tracked)}
 	t.countOccurrences(tracked, -1)
 	tracked.isFinalized = true
 	t.countOccurrences(tracked, 1)
-	t.recentGas[payload.Height%maxTrackedPayloads] = finalizedGas{payload.Height, tracked.gas}
 	t.prunePayloads()
+}
+
+// sumNewGas sums the gas limits of the transactions of payload that no tracked finalized payload holds.
+// A repeated transaction is executed at most once, so it must not make honest leaders wait twice.
+func (t *payloadTracker) sumNewGas(payload *trackedPayload) (sum uint64) {
+	for index, raw := range payload.Transactions {
+		if gas, err := execution.ReadGasLimit(raw); err == nil && t.occurrences[payload.fingerprints[index]].finalized == 0 {
+			sum += gas
+		}
+	}
+	return sum
 }
 
 func (t *payloadTracker) setExecutedHeight(height protocol.Height) {
@@ -123,9 +132,6 @@ func (t *payloadTracker) trackPayload(payload *protocol.SealedPayload) *trackedP
 	tracked := &trackedPayload{SealedPayload: payload, fingerprints: make([]fingerprint, len(payload.Transactions))}
 	for index, raw := range payload.Transactions {
 		tracked.fingerprints[index] = t.computeFingerprint(raw)
-		if gas, err := execution.ReadGasLimit(raw); err == nil {
-			tracked.gas += gas
-		}
 	}
 	t.countOccurrences(tracked, 1)
 	t.payloads = append(t.payloads, tracked)

@@ -32,13 +32,7 @@ func (p *Pool) SelectTransactions(parent *protocol.SealedPayload) [][]byte {
 	if selector == nil {
 		return nil
 	}
-	deadline := p.getTime().Add(ancestorDecodeTimeout)
-	for index := 0; index < len(selector.ordered) && selector.hasFullHistory; index++ {
-		if ordered := &selector.ordered[index]; ordered.decoded == nil {
-			ordered.decoded, _ = p.config.Transactions.Decode(ordered.raw) // An invalid one uses no nonce.
-			selector.hasFullHistory = p.getTime().Before(deadline)
-		}
-	}
+	p.decodeAncestors(selector)
 
 	// An ancestor that was executed meanwhile holds only nonces that selector ignores.
 	p.mutex.Lock()
@@ -46,9 +40,26 @@ func (p *Pool) SelectTransactions(parent *protocol.SealedPayload) [][]byte {
 	selector.selectFromTable(p.table)
 	if omittedCount := p.table.usage.entryCount - selector.pooledOrderedCount - len(selector.selected); omittedCount >= minLoggedOmissions {
 		p.config.Logger.Info("a proposal omits pooled transactions", "height", parent.Height+1, "selected", len(selector.selected), "omitted", omittedCount,
-			"is_full", selector.hasOverflowed, "has_full_history", selector.hasFullHistory)
+			"is_full", selector.hasOverflowed, "has_full_history", selector.hasAllAncestors && len(selector.undecodedNonces) == 0)
 	}
 	return selector.selected
+}
+
+// decodeAncestors finds the senders of s.ordered until s.decodeDeadline, and then only their nonces.
+// An invalid transaction uses no nonce.
+func (p *Pool) decodeAncestors(s *selector) {
+	hasTimedOut := false
+	for index := range s.ordered {
+		ordered := &s.ordered[index]
+		if ordered.decoded != nil {
+			continue
+		}
+		if hasTimedOut = hasTimedOut || !p.getTime().Before(s.decodeDeadline); !hasTimedOut {
+			ordered.decoded, _ = p.config.Transactions.Decode(ordered.raw)
+		} else if nonce, err := execution.ReadNonce(ordered.raw); err == nil {
+			s.undecodedNonces[nonce] = true
+		}
+	}
 }
 
 // orderedTransaction is an element of an unexecuted ancestor. decoded is nil while its sender is unknown.
@@ -63,11 +74,16 @@ type selector struct {
 	ordered []orderedTransaction
 	// pooledOrderedCount is the number of those that the pool holds.
 	pooledOrderedCount int
-	// hasFullHistory means that ordered starts at the pool's head, and has every valid sender.
-	hasFullHistory bool
-	baseFee        *big.Int
-	remaining      protocol.BlockLimits
-	selected       [][]byte
+	// hasAllAncestors means that ordered starts at the pool's head.
+	hasAllAncestors bool
+	// decodeDeadline is zero if there are too many ancestors to try.
+	decodeDeadline time.Time
+	// undecodedNonces holds the nonces of the elements of ordered whose sender is unknown.
+	undecodedNonces map[uint64]bool
+
+	baseFee   *big.Int
+	remaining protocol.BlockLimits
+	selected  [][]byte
 	// hasOverflowed means that a transaction did not fit.
 	hasOverflowed bool
 }
@@ -90,9 +106,13 @@ func (p *Pool) newSelector(parent *protocol.SealedPayload) *selector {
 	}
 	ancestors, isComplete := p.payloads.listUnexecuted(parent)
 	s := &selector{
-		hasFullHistory: isComplete && !p.payloads.isExecutionBehind,
-		baseFee:        p.head.Load().nextBaseFee,
-		remaining:      p.config.Network.Limits,
+		hasAllAncestors: isComplete,
+		undecodedNonces: make(map[uint64]bool),
+		baseFee:         p.head.Load().nextBaseFee,
+		remaining:       p.config.Network.Limits,
+	}
+	if isComplete && !p.payloads.isExecutionBehind {
+		s.decodeDeadline = p.getTime().Add(ancestorDecodeTimeout)
 	}
 	for _, ancestor := range slices.Backward(ancestors) {
 		for index, key := range ancestor.fingerprints {
@@ -156,7 +176,7 @@ func (s *selector) selectFromTable(t *table) {
 	}
 }
 
-// listCursors assumes, without the full history, that the unknown part of it closes a sender's gap, and
+// listCursors assumes that the unknown part of the ancestors closes a sender's gap if it can, and
 // lists those senders last. Otherwise a leader that executes late would delay every active sender. If the
 // gap is real, execution skips the transactions and a later leader orders them again.
 func (s *selector) listCursors(t *table) []cursor {
@@ -167,8 +187,12 @@ func (s *selector) listCursors(t *table) []cursor {
 		progress := progressByAccount[account]
 		if nonce := max(progress.nextNonce, account.nonce); account.entryByNonce[nonce] != nil {
 			cursors = append(cursors, cursor{account: account, nonce: nonce})
-		} else if !s.hasFullHistory {
-			assumed = append(assumed, cursor{account: account, nonce: account.findNonceFrom(max(nonce, progress.unorderedNonce))})
+		} else if !s.hasAllAncestors || s.undecodedNonces[nonce] {
+			// The undecoded transactions must hold both ends of the gap.
+			first := account.findNonceFrom(max(nonce, progress.unorderedNonce))
+			if !s.hasAllAncestors || first == progress.unorderedNonce || s.undecodedNonces[first-1] {
+				assumed = append(assumed, cursor{account: account, nonce: first})
+			}
 		}
 	}
 	return append(cursors, assumed...)

@@ -3,6 +3,7 @@ package mempool
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -48,6 +49,30 @@ func TestTransactionOrderedBehindAGapIsOrderedAgainAtOnce(t *testing.T) {
 	node.forwardTransactions(1, transfers...)
 	misordered := node.finalizeChild(node.GetHeadPayload(), transfers[1])
 	require.Equal(t, transfers, node.pool.SelectTransactions(misordered))
+}
+
+func TestUndecodedAncestorsCloseOnlyTheGapsThatTheirNoncesFit(t *testing.T) {
+	node := newTestNode(t)
+	continuing := [][]byte{node.signTransfer(0, 3), node.signTransfer(1, 2)}
+	node.forwardTransactions(1, continuing...)
+	pooledAndOrdered, behindGap := node.signTransfer(1, 1), node.signTransfer(2, 9)
+	node.forwardTransactions(1, pooledAndOrdered, behindGap)
+	parent := node.finalizeChild(node.GetHeadPayload(), append(node.signTransfers(0, 3), node.signTransfer(1, 0), pooledAndOrdered)...)
+	node.pool.getTime = func() time.Time {
+		node.now = node.now.Add(ancestorDecodeTimeout)
+		return node.now
+	}
+	require.Equal(t, continuing, node.pool.SelectTransactions(parent))
+}
+
+func TestRepeatedTransactionsAddNoUnexecutedGas(t *testing.T) {
+	node := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.Gas = params.MaxTxGas })
+	node.submitTransaction(node.signTransfer(1, 0))
+	tip := node.GetHeadPayload()
+	for range 3 {
+		tip = node.finalizeChild(tip, node.signTransfer(0, 0, setMaxGas))
+	}
+	require.Len(t, node.pool.SelectTransactions(tip), 1)
 }
 
 // finalizeSeries finalizes count payloads that each reach a gas limit of params.MaxTxGas.
