@@ -12,17 +12,20 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/process"
 )
 
 const (
@@ -65,6 +68,9 @@ type generator struct {
 	Config
 	supply *supply
 	nonces nonceTable
+	// buildSlots parks the requests that wait for a core. As runnable goroutines, thousands of them
+	// would delay the rest of the process, such as its monitor, by seconds.
+	buildSlots chan struct{}
 	// readNodes has its own connections, so that reads delay no submission. It is nil if the plan has no reads.
 	nodes, readNodes *client.MultiClient
 	// certifiedHeight is that of the last polled validator.
@@ -86,6 +92,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, err
 	}
 	g := &generator{Config: config, nodes: nodes, result: Result{ErrorCounts: make(map[string]int)}}
+	g.buildSlots = make(chan struct{}, process.CountCores())
 	if g.Plan.hasReads() {
 		if g.readNodes, err = client.NewMultiClient(config.URLs, config.Verifier, connectionCount); err != nil {
 			nodes.Close()
@@ -150,13 +157,20 @@ func (g *generator) runRequest(ctx context.Context, next arrival, nonce uint64) 
 	sample := Sample{Operation: next.operation, ScheduledAt: next.offset}
 	if next.operation == Read {
 		g.sendRead(ctx, r, &sample)
-	} else if transaction, err := r.buildTransaction(nonce); err != nil {
+	} else if transaction, err := g.buildTransaction(r, nonce); err != nil {
 		return err
 	} else if err := g.submitTransaction(ctx, r, transaction, &sample); err != nil {
 		return err
 	}
 	g.addSample(sample)
 	return nil
+}
+
+func (g *generator) buildTransaction(r *request, nonce uint64) (*types.Transaction, error) {
+	g.buildSlots <- struct{}{}
+	defer func() { <-g.buildSlots }()
+	runtime.Gosched() // Every runnable goroutine precedes further load.
+	return r.buildTransaction(nonce)
 }
 
 func (g *generator) addSample(sample Sample) {
