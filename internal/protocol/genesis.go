@@ -90,7 +90,7 @@ func NewGenesis(chainID uint64, timestamp Timestamp, network external.Network, p
 		Timestamp:     timestamp,
 		EVMFork:       EVMForkOsaka,
 		External:      ExternalRules{Network: network, PinLag: 3, ConfirmationDepth: 6, SpentWindow: 1024},
-		Limits:        BlockLimits{Gas: 1_200_000_000, TransactionCount: 6000, TransactionBytes: 4 << 20},
+		Limits:        BlockLimits{Gas: 1_200_000_000, TransactionCount: 16384, TransactionBytes: 4 << 20},
 		Validators:    validators,
 	}
 	genesis.External.SetPin(pin)

@@ -22,10 +22,8 @@ import (
 )
 
 func newFullPayload(t testing.TB) *protocol.Payload {
-	// The payload covers the genesis hash, which must not follow the default limits.
-	fixture := protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) {
-		genesis.Limits.Gas, genesis.Limits.TransactionCount = 1_500_000_000, 16384
-	})
+	// The payload covers the genesis hash, which must not follow the default gas limit.
+	fixture := protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.Limits.Gas = 1_500_000_000 })
 	payload := fixture.Network.GenesisPayload().NewChild(fixture.Network.Timestamp + 1)
 	payload.PinProof = &protocol.PinProof{Slot: 7, Certificate: fixture.SignCertificate(protocol.PinAttestation{}.Statement(), 3)}
 	payload.PinProof.AppendHeader(chaincfg.MainNetParams.GenesisBlock.Header)
