@@ -47,10 +47,40 @@ The overload of `congestion.toml` on 19 validators gave 1,852 receipts a second 
   The simulated p99 was still 1.7 s in the third rotation. Only a silence of two view timeouts now clears a failure. Leaders that propose twice had escaped exclusion before, too.
 - We suspected the rule that leaders propose nothing while execution is behind. Doubling its limit changed nothing in the model.
 
+## Junk payloads and a backlog among many validators
+
+In the same run 49 liars filled valid payloads with junk, and 10% of the transactions were refused. In the ramp, throughput fell from 4,500 to 2,500 tx/s while blocks were a third full.
+Among 19 validators neither appeared: a leader there still holds the backlog from its last turn. Among 150 it must validate all of it within three views.
+
+A temporary patch mimicked that on 18 validators of one core each, at a third of the mission's rate, gas limit and retry budget. A leader dropped its forwarded entries after each proposal, and validating
+one took 200 µs more. Heights lied in the large run's order, which has runs of 6 and 4 liars, and building a junk payload of 4,096 entries took 170 ms. Other work shared the machine, so only the runs of a pair compare.
+The causes below were found by reading and confirmed in this setup, not observed on the 150 machines.
+
+| Code | p99 with junk, pair 1 | Pair 2 | Pair 3 | Receipts a second at the top of a ramp to 3,000 |
+|---|---|---|---|---|
+| Before | 5,746 ms | 3,500 ms | 4,539 ms | 1,267, after a peak of 1,670 |
+| The inbox alone | | 2,523 ms | | |
+| **The first three changes** | 3,505 ms | | 2,501 ms | 2,049 |
+
+| Cause | Change |
+|---|---|
+| Peers shared the validation one transaction at a time, but a batch of up to 256 entered the pool only as a whole. With a large backlog every batch was incomplete at the leader's turn. A hot sender's entry node also got only 1/n of the time. | An inbox admits chunks of 32. Every second chunk is the oldest, and the others go to the peers in turn, because ages cannot be verified. |
+| No leader decodes a junk ancestor in 25 ms, so each one after it assumed that every nonce gap was closed. | It reads the nonces of the undecoded entries, which needs no recovery, and assumes only the gaps that they fit. |
+| A junk payload repeats its parent, whose gas then counted twice as unexecuted. | It counts once. |
+| The mean times of the stages imply about 530 ms for a view with 16,384 junk entries (1.8 MB), against 260 ms for an honest one. Six adjacent ones then take 3.2 s. | The default `limits.transaction_count` is 6,000, which is 30,000 tx/s. The gas limit binds first for the mission's mix. |
+
+The second and third changes show no gain beyond the noise; unit tests cover them. The fourth cannot be measured on loopback, and rests on the estimate. It also changes the genesis hash, and so the order of the leaders.
+
+Without the patch nothing else moved. Four validators at 10,000 tx/s had a p99 of 465 and 547 ms before, and 593, 476 and 481 ms after. `overload.toml` gave 2,332 receipts a second before and 2,325 after, and recovered as fast.
+A fourth run at 10,000 tx/s, at a load average of 83, failed with a message that was not kept. Its record has no error and no latency above 640 ms.
+
+We suspected the erasure code, but it decodes 2.2 MB for 150 validators in 15 ms.
+
 ## Not built
 
 | Option | Why not |
 |---|---|
+| Exclude a leader for a junk or empty payload | It acts only from the second rotation, and an honest leader that executes late can produce either. |
 | Join f+1 nullify votes | f liars and one honest validator with a wrong suspicion could then skip any leader. |
 | Exclude a leader for a false checkpoint vote | It helps only against liars that announce themselves. |
 | 250 ms for a header | The model gains up to 0.6 s. But distance and a late entry into the view take up to 150 ms, and a slow host must build and fsync a full payload in the rest. At 300 ms, 4 of about 200 honest views failed on one core. |
