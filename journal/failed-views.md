@@ -60,26 +60,32 @@ The causes below were found by reading and confirmed in this setup, not observed
 |---|---|---|---|---|
 | Before | 5,746 ms | 3,500 ms | 4,539 ms | 1,267, after a peak of 1,670 |
 | The inbox alone | | 2,523 ms | | |
-| **The first three changes** | 3,505 ms | | 2,501 ms | 2,049 |
+| **All three changes** | 3,505 ms | | 2,501 ms | 2,049 |
 
 | Cause | Change |
 |---|---|
 | Peers shared the validation one transaction at a time, but a batch of up to 256 entered the pool only as a whole. With a large backlog every batch was incomplete at the leader's turn. A hot sender's entry node also got only 1/n of the time. | An inbox admits chunks of 32. Every second chunk is the oldest, and the others go to the peers in turn, because ages cannot be verified. |
 | No leader decodes a junk ancestor in 25 ms, so each one after it assumed that every nonce gap was closed. | It reads the nonces of the undecoded entries, which needs no recovery, and assumes only the gaps that they fit. |
 | A junk payload repeats its parent, whose gas then counted twice as unexecuted. | It counts once. |
-| The mean times of the stages imply about 530 ms for a view with 16,384 junk entries (1.8 MB), against 260 ms for an honest one. Six adjacent ones then take 3.2 s. | The default `limits.transaction_count` is 6,000, which is 30,000 tx/s. The gas limit binds first for the mission's mix. |
 
-The second and third changes show no gain beyond the noise; unit tests cover them. The fourth cannot be measured on loopback, and rests on the estimate. It also changes the genesis hash, and so the order of the leaders.
+The second and third changes show no gain beyond the noise; unit tests cover them.
 
 Without the patch nothing else moved. Four validators at 10,000 tx/s had a p99 of 465 and 547 ms before, and 593, 476 and 481 ms after. `overload.toml` gave 2,332 receipts a second before and 2,325 after, and recovered as fast.
 A fourth run at 10,000 tx/s, at a load average of 83, failed with a message that was not kept. Its record has no error and no latency above 640 ms.
 
+With these changes the 150 machines refused nothing, but 26% of the receipts in that window took over 3 s. Most honest payloads were full. After two or three honest leaders in a row, however, the
+next one held little of a backlog of about 6,000: it had validated what they then ordered. So retries now go to 5 leaders, a leader drops what is ordered while it is queued, and it decodes its ancestors for 5 ms
+instead of 25. With a validation that sleeps for 400 µs, one pair of runs gave a p99 of 4,169 ms before and 3,525 ms after. The three were not measured separately.
+
+A junk view took about 440 ms there. Six adjacent liars left 3.5 s between two honest proposals, so the transactions at the start of such a run still wait for over 4 s.
 We suspected the erasure code, but it decodes 2.2 MB for 150 validators in 15 ms.
 
 ## Not built
 
 | Option | Why not |
 |---|---|
+| A lower `limits.transaction_count` | It shrinks only the benchmark's junk. A liar can fill the byte limit with fewer entries. |
+| A longer header timeout after a large payload | In 35 s of junk, 4 honest leaders with a full payload missed the timeout, but so did 8 liars. Their junk would cost about as much time as the 4 blocks gain, and lengthen the runs of liars. This is an estimate. |
 | Exclude a leader for a junk or empty payload | It acts only from the second rotation, and an honest leader that executes late can produce either. |
 | Join f+1 nullify votes | f liars and one honest validator with a wrong suspicion could then skip any leader. |
 | Exclude a leader for a false checkpoint vote | It helps only against liars that announce themselves. |

@@ -13,6 +13,8 @@ import (
 const (
 	// leaderFanout covers a leader that builds before the batch arrives, and one more that fails.
 	leaderFanout = 3
+	// retryFanout gives a leader four views to validate a backlog, part of which its predecessors order meanwhile.
+	retryFanout = 5
 	// leaderLookahead bounds the search for connected leaders.
 	leaderLookahead = 16
 	// minBatchInterval is the most that batching delays a transaction.
@@ -35,7 +37,7 @@ func (p *Pool) forwardSubmissions(ctx context.Context) {
 	for {
 		select {
 		case <-p.hasUnsent:
-			p.sendToLeaders(p.takeUnsent())
+			p.sendToLeaders(p.takeUnsent(), leaderFanout)
 			time.Sleep(minBatchInterval)
 		case <-ctx.Done():
 			return
@@ -64,7 +66,7 @@ func (e *entry) newBatchItem(now time.Time) batchItem {
 // nonce of a sender with a gap again, which an EIP-7702 authorization can advance without a transaction.
 func (p *Pool) retrySubmissions() error {
 	items, senders := p.takeOverdue()
-	p.sendToLeaders(items)
+	p.sendToLeaders(items, retryFanout)
 	if err := p.refreshNonces(senders); !errors.Is(err, errCatchingUp) {
 		return err
 	}
@@ -132,11 +134,11 @@ func (a *account) computeRetryEnd(now time.Time) uint64 {
 }
 
 // sendToLeaders passes over leaders that are disconnected or congested.
-func (p *Pool) sendToLeaders(items []batchItem) {
+func (p *Pool) sendToLeaders(items []batchItem, fanout int) {
 	for _, message := range encodeBatches(items) {
 		recipientCount := 0
 		for _, leader := range p.config.NextLeaders(leaderLookahead) {
-			if recipientCount < leaderFanout && (leader == p.config.Self || p.channel.Send(leader, message)) {
+			if recipientCount < fanout && (leader == p.config.Self || p.channel.Send(leader, message)) {
 				recipientCount++
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -36,17 +37,25 @@ func TestEntryNodeForwardsToNextLeadersAndRetriesWithLaterOnes(t *testing.T) {
 	var leaders watch.Value[[]quorum.ValidatorIndex]
 	leaders.Store([]quorum.ValidatorIndex{1, 0, 2, 3})
 	pools := startPools(t, node, &leaders)
-	hash, err := pools[0].Submit(node.signTransfer(0, 0))
+	hasCopy := func(pool *Pool, raw []byte) bool { return pool.GetPendingTransaction(crypto.Keccak256Hash(raw)) != nil }
+	waitUntil := func(condition func() bool) { require.Eventually(t, condition, testTimeout, time.Millisecond) }
+	sendOnce := func(raw []byte) { pools[0].sendToLeaders([]batchItem{{raw: raw}}, leaderFanout) }
+
+	// Only a submission is retried, and only a retry reaches the fourth leader.
+	sentOnce, submitted := node.signTransfer(0, 0), node.signTransfer(1, 0)
+	sendOnce(sentOnce)
+	_, err := pools[0].Submit(submitted)
 	require.NoError(t, err)
-	waitForCopy := func(pool *Pool) {
-		require.Eventually(t, func() bool { return pool.GetPendingTransaction(hash) != nil }, testTimeout, time.Millisecond)
-	}
-	waitForCopy(pools[1])
-	waitForCopy(pools[2])
-	require.Nil(t, pools[3].GetPendingTransaction(hash))
+	waitUntil(func() bool {
+		return hasCopy(pools[1], submitted) && hasCopy(pools[2], submitted) && hasCopy(pools[3], submitted)
+	})
+	require.False(t, hasCopy(pools[3], sentOnce))
 
 	node.cluster.StopMesh(1)
-	waitForCopy(pools[3])
+	waitUntil(func() bool {
+		sendOnce(sentOnce)
+		return hasCopy(pools[3], sentOnce)
+	})
 }
 
 func TestHotKeyEnteringAtAllValidatorsIsExecutedInOrder(t *testing.T) {

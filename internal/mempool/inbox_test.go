@@ -32,6 +32,21 @@ func TestLeaderOrdersTheValidatedPartOfABacklog(t *testing.T) {
 	require.ElementsMatch(t, slices.Concat(recent[:chunkSize], oldest[:3*chunkSize]), node.pool.SelectTransactions(node.GetHeadPayload()))
 }
 
+func TestLeaderValidatesNothingThatWasOrderedWhileItWasQueued(t *testing.T) {
+	node := newTestNode(t)
+	transfers := node.signTransfers(0, 2)
+	node.queueWithAge(1, 0, transfers...)
+	node.now = node.now.Add(time.Millisecond)
+	proposal := node.NewPayload(node.GetHeadPayload(), nil, transfers[0]).Seal()
+	node.pool.ObservePayload(proposal)
+	require.True(t, node.pool.admitNextChunk())
+	require.Equal(t, 1, node.pool.table.usage.entryCount)
+	require.Equal(t, transfers[1:], node.pool.SelectTransactions(proposal))
+
+	node.forwardTransactions(1, transfers...)
+	require.Equal(t, transfers, node.pool.SelectTransactions(node.GetHeadPayload()), "retry after the proposal has failed")
+}
+
 func TestClaimedAgesTakeAtMostHalfOfTheValidation(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		peerCount, now := rapid.IntRange(1, 20).Draw(t, "peer count"), time.Now()

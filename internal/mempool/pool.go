@@ -94,6 +94,8 @@ type Pool struct {
 	table      *table
 	payloads   *payloadTracker
 	congestion congestionControl
+	// proposalSeenAt is the time of the last ObservePayload.
+	proposalSeenAt time.Time
 	// hasFailedView means that a view has failed since the last retry.
 	hasFailedView bool
 }
@@ -176,6 +178,7 @@ func (p *Pool) ObservePayload(payload *protocol.SealedPayload) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.payloads.addProposal(payload)
+	p.proposalSeenAt = p.getTime()
 	signalEvent(p.hasConsensusEvent)
 }
 

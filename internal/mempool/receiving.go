@@ -3,6 +3,7 @@ package mempool
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -84,9 +85,19 @@ func (p *Pool) validateForwarded(ctx context.Context) {
 func (p *Pool) admitNextChunk() (hasChunk bool) {
 	from, chunk := p.inbox.takeChunk(p.getTime())
 	if len(chunk) > 0 {
-		p.logRefusal(from, p.admitChunk(p.table.origins[from], chunk))
+		p.logRefusal(from, p.admitChunk(p.table.origins[from], p.dropOrdered(chunk)))
 	}
 	return len(chunk) > 0
+}
+
+// dropOrdered removes the items that a preceding leader has ordered while they were queued. An item that
+// arrived after the last proposal stays, because its entry node may know that this proposal has failed.
+func (p *Pool) dropOrdered(chunk []inboxItem) []inboxItem {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.DeleteFunc(chunk, func(item inboxItem) bool {
+		return item.receivedAt.Before(p.proposalSeenAt) && p.payloads.containsTransaction(p.payloads.computeFingerprint(item.raw))
+	})
 }
 
 // admitChunk returns the first refusal.

@@ -11,8 +11,8 @@ import (
 )
 
 // ancestorDecodeTimeout bounds the time that a leader spends on the senders of unexecuted payloads.
-// Speculative execution has normally cached them.
-const ancestorDecodeTimeout = 25 * time.Millisecond
+// Speculative execution has normally cached them. Every view after a junk payload takes this much longer.
+const ancestorDecodeTimeout = 5 * time.Millisecond
 
 // A full payload reserves 1/turnShareDivisor of each limit for the senders' turns, whatever ages peers claim.
 const turnShareDivisor = 4
