@@ -93,3 +93,46 @@ disk then counts against f.
 - `TestHonestValidatorsTolerateEachLie` started up to three networks until the liar had told its lies. That hid [a real fault](simplex.md#a-restart-that-was-too-quick-to-be-noticed).
 
 The list of packages that the checker may import gained `concurrency`, `watch` and `protocol/listtrie`, which the public client imports. None holds a protocol rule that the checker judges.
+
+## Third independent check
+
+A model that had written none of the code repeated the check at `f20aeaf`, after the stage timeouts, the oldest-first selection, the validation inbox and the client's routing changes.
+It used a temporary recorder, fault injector and checker of its own. From `pinbench` it took only the lying validator. Half of the senders used plain JSON-RPC, and half `MultiClient`.
+Three more sent bursts of up to 4,000 transactions with 16 million gas each, which filled payloads and caused overload refusals. Every node was polled for reads throughout.
+
+Up to f validators at a time were killed, paused, cut off in one or both directions, restarted on an empty or old disk, or lying. Each run ended with a kill of all. External blocks came once a
+second, with reorgs of 3 to 20 blocks, splits and withheld blocks. The runs shared 8 cores of an AMD EPYC VM, two at a time, with their files in RAM. All three passed.
+
+| Validators | Seed | Validator faults | Blocks | Transactions | Receipts | Answers to a contract | Credits |
+|---|---|---|---|---|---|---|---|
+| 4 | 9104 | 23 | 1,431 | 122,417 | 132,352 | 250,032 | 2,353 |
+| 7 | 9107 | 53 | 1,788 | 234,600 | 258,661 | 862,928 | 3,128 |
+| 10, with `sync.route = "snapshot"` | 9110 | 54 | 1,463 | 119,943 | 130,966 | 340,256 | 2,436 |
+
+| Promise | Evidence |
+|---|---|
+| `agreement`, `replay` | Every node served the same hash for every block. Three nodes of each run replayed to the last state root. Every query answer equalled a model of the external blocks. |
+| `no_loss`, one execution | Every receipt matched the final chain, no nonce repeated or was skipped, and 9,749 balances equalled the sum of the transfers. |
+| `pin_monotonic`, `reorg_visible` | The pin switched branch 40 times, 24 of them deep, and each event was right in every field. So were 61 `AnchorOrphaned` events. |
+| `credit_once` | Of 68,361 claims, exactly the valid first ones were credited. The others included 1,600 at 5 confirmations. |
+| `superfinal` | All 385 accepted anchors were deep, and every reported height followed from them. |
+| `blocks_continue`, `pin_recovery` | 900 blocks in 15 splits. The longest gap, apart from the kill of all, was 1.1 s, and the longest pin recovery 0.4 s. |
+| A node that is behind refuses reads | No answer was more than 4.9 s out of date. 7,639 reads were refused. |
+| A refusal without a hash means "not accepted" | None of 7,059 such transactions executed after its nonce was reused. |
+| A lost disk causes no conflicting votes | All equivocation evidence, and every forged receipt, came from a validator that had been a liar. |
+
+The checker detected each of 24 corruptions of the third record, at least one for every check. No run had 150 validators, a power loss, pruning, a follower, a loan or the custodian.
+Only the product's client verified signatures.
+
+### Findings
+
+No promise was violated at that commit. Of seven earlier runs, two failed for the first reason below, and one for the second.
+
+- **The checker's first rule for the pin's lag was wrong.** It allowed 1 s for its own poll of the simulator, which stalled for longer. The rule now has no tolerance: it fails if a poll that started after the block still lacked the third descendant.
+- **Four validators built with `-race` once finalized nothing for 11 s**, at `a6b021f` on overcommitted cores. One was restarting, and a second took 8 s for a read, so more than f were faulty. The same seed without `-race` had a gap of 1.1 s. No data race was reported.
+- **Two bounds of `mission-faults.toml` had been weakened, and are restored.** Recovery after the ramp was measured from 15 s instead of 10 s, which hid refusals until 13 s in one run. Recovery after lies had lost its bound of 1 s.
+- **A rewritten forwarding test no longer covered the first forwarding.** The package's tests passed with a fanout of 0, because retries made up for it.
+- **Liars can get honest leaders excluded.** In the consensus simulation, 49 liars let only 51 honest validators decode their payloads, and never the next leader. In each 40 s, 29 to 64 views of honest leaders were nullified, and at most one of a liar.
+  That predates the stage timeouts: 33 to 44 at `0fba7df`. The worst p99 was 1.4 s, and 1.9 s before.
+- **Claimed ages give liars a bounded advantage**: three quarters of a full payload, for which they pay, and two thirds of a leader's validation instead of one third. Rising ages also make each insertion into
+  the inbox move a peer's whole queue. In a microbenchmark, 4 MB/s of such batches cut the validation of honest transactions from 28,400 to 16,200 a second.
