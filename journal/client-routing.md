@@ -47,3 +47,42 @@ one-way delay is 75 ms, and batching adds 5.
 - Concurrent retries raced for the end of a pause, and the loser waited for the next one, even if it had the lowest nonce. A send now waits for one pause.
 - Moving the open requests of a suspended node had no budget at first. In an overload of 4 validators nodes lag in turn, and 2,536 requests lost to their hedges.
   The budget was added for that, and its effect was not measured.
+
+## A slow network is not an overloaded one
+
+With 49 liars of 150, latency was 1 to 4 s. About 3,850 of 90,000 transactions were shed unsent after 1,677 refusals. One node's refusal closed a sender's window to as few as
+16 nonces, and the window only doubles in each round trip. So a hot sender lost several seconds of traffic. Also, every request was late when the network slowed down, and each
+node allowed a free hedge a second.
+
+| Change | Simulated in `client/multi_test.go` | Before | After |
+|---|---|---|---|
+| A refused sender first moves to another node, and others avoid the first for 1 s | Calls with `ErrSenderBacklog`, for 1,000 transactions at 3 s of latency and one refusing node of 3 | 2,183 | 0 |
+| A hedge needs a receipt for a later request, apart from one probe a second | Hedges of 500 transactions when 30 nodes slow down to 4 s | 272 | at most 9 |
+
+The report still counts a transaction as failed after any node's overload refusal, even if another node gives its receipt. A shed one always counts.
+
+Two alternating pairs of `congestion.toml`, with 1,300 tx/s after the overload, had the same nodes and both clients. They show no clear difference, because the liars caused almost no refusals there.
+
+| Client | Receipts a second in overload | p50 in overload | p99 with 7 lying, first 15 s | Second 15 s | Failed with liars |
+|---|---|---|---|---|---|
+| Old | 1,921; 2,019 | 4.4; 4.3 s | 2,477; 1,388 ms | 1,918; 980 ms | 8; 0 |
+| New | 1,811; 1,963 | 6.9; 5.3 s | 1,589; 1,367 ms | 929; 895 ms | 5; 0 |
+
+The cost is in a real overload: a second node accepts some refused transactions, so the queue is longer. Both clients had a p99 under 700 ms from 5 s after its end.
+
+## The generator's collapse
+
+At 15,000 tx/s the generator sometimes used 10 cores and sent 1 s late, while the validators were partly idle. In a profile over a third of its time was in `runtime.adjustsudogs`.
+When Go 1.26 shrinks the stack of a goroutine that waits for a mutex, it walks the later waiters of that mutex. Tens of thousands of sends waited for the client's one mutex, so a
+collection took quadratic time, and more sends arrived meanwhile. Now senders are in 256 shards, and budgets and estimates are atomic. `SendOptions.Sender` saves a signature recovery,
+and a certificate's waiters wake together. These were not measured separately.
+
+| Offered load | Generator | Old | New |
+|---|---|---|---|
+| 9,000 tx/s on 2 cores, validators on one core each | Send lag p99 of five windows | 316 to 7,901 ms | 119 to 330 ms |
+| | Never sent | 150,414 | 0 |
+| 15,000, 15,000 and 18,000 tx/s on 16 cores, alternating | Cores | 7.6; 7.9; 9.2 | 3.8; 4.5; 5.4 |
+| | Never sent | 75,417; 83,382; 222,545 | 0; 16,899; 85 |
+
+Receipts a second did not rise: in the 16-core runs the validators were [the limit](baseline-comparison.md#throughput). The send lag still reaches 1 s there. Collections of the generator, which
+scan a stack for each pending request, are the suspect. On one machine they also delay the link proxy, which is in the same process.
