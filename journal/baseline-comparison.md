@@ -1,68 +1,126 @@
 # Comparison with the baseline
 
-[The baseline](baseline.md) was measured on other machines and without faults. These runs compare it with commit `e5bcbaf` on one machine and one dataset.
+These runs compare [the baseline](baseline.md) with commit `f25369b` on one machine, with one `pinbench` and one dataset.
+
+| Measure | Baseline | `f25369b` | Factor; required 2, goal 5 |
+|---|---|---|---|
+| Highest sustained load, three runs | 700, 850, 850 tx/s | 7,000 to 8,000 tx/s | **8.2 or more** |
+| p99 with f down at 850 tx/s, three runs | 2,955 ms, infinite, 3,180 ms | 606, 588, 562 ms | 4.9 in the worst pair, and 5.4 between medians |
+| The same at 700 tx/s, one run of an earlier commit | 2,534 ms | 582 ms | **4.4** |
+
+The baseline did not sustain 850 tx/s in the runs with the fault, even before it. So that row flatters the new version, and **the goal of 5 for latency is not shown**.
 
 ## Method
 
-A 32-core AMD EPYC VM that ran nothing else, with the data on its disk. Four validators had 4 cores each, and `pinbench`, its link proxy and the simulator
-had the other 16. The data and the region delays were those of `scenarios/mission.toml`, with 41.6 million unspent outputs. Memory was not limited, so the page
-cache was larger than on a 16 GiB validator. The newer `pinbench` drove both binaries. Every run is listed, and each passed all its checks.
+A 32-core AMD EPYC (Zen 3) VM that ran nothing else, with the data on its disk. Four validators had 4 cores each, and `pinbench`, its link proxy and the simulator
+had the other 16. Data, mix and region delays were those of `scenarios/mission.toml`: 41.6 million unspent outputs and 86 queries a transaction. Memory was not limited.
+
+The baseline cannot run today's contracts. So the `pinbench` of commit `919b5b1` drove both binaries, with that commit's contracts and client. The versions alternated, the baseline
+first. Each run's check of its record was suspended until its series had ended.
 
 ```sh
-MISSION="scenarios/mission.toml --validators 4 --dir DIR"
-BASELINE="--pinchain BASELINE_CHECKOUT/bin/pinchain --cometbft --template old"
-pinbench prepare $MISSION
-pinbench prepare $MISSION $BASELINE
+MISSION="scenarios/mission.toml --validators 4 --dir DIR"          # in a checkout of 919b5b1
+NODE="--pinchain BASELINE/bin/pinchain --cometbft --template old"  # or: --pinchain NEW/bin/pinchain --template new
+pinbench prepare $MISSION $NODE
+pinbench run $MISSION $NODE --cores 4 --seed SEED --set 'required_checks=[]' OPTIONS
 ```
 
-## One of four validators killed, at 200 tx/s
+## Highest sustained load
 
-The versions alternated, the baseline first. After a 30 s warm-up, the windows are 20 s healthy, the 10 s after the kill (onset), and the next 20 s (steady).
+The load rose in steps of 12 s, after a warm-up at the first rate of 20 s (baseline) or 10 s. A step is sustained if its p99 is under 2 s and nothing fails. Such a step can hide a slowly
+growing backlog. No check failed. Cells are p50 / p99 in milliseconds, and receipts a second.
 
 ```sh
-pinbench run $MISSION --cores 4 --seed SEED --set load.rate=200 --set duration=50s --set drain=45s \
-  --set 'groups.faulty={count=49,shuffled=true}' --set 'fault=[{kind="kill",group="faulty",at="20s",duration="30s"}]' \
-  --set 'window=[{name="healthy",to="20s"},{name="onset",from="20s",to="30s"},{name="steady",from="30s"}]'    # with and without $BASELINE
+--set load.rate=550 --set warm_up=20s --set duration=60s --set drain=4s --set 'window=[{name="s",every="12s"}]' \
+  --set 'phase=[{at="12s",load={rate=700}},{at="24s",load={rate=850}},{at="36s",load={rate=1000}},{at="48s",load={rate=1200}}]'
 ```
 
-Times are in milliseconds. No transaction failed. Cores and memory are those of the validator that used the most.
+| Version | Offered | Seed 61 | Seed 62 | Seed 63 |
+|---|---|---|---|---|
+| baseline | 550 | 1,148 / 1,598; 582 | 372 / 658; 551 | 370 / 603; 567 |
+| | 700 | **627 / 1,000; 704** | 413 / 657; 698 | 616 / 990; 697 |
+| | 850 | 1,710 / 2,505; 723 | **867 / 1,398; 802** | **750 / 1,302; 814** |
+| | 1,000 | 3,086 / infinite; 759 | 2,821 / infinite; 747 | 2,193 / infinite; 808 |
+| | 1,200 | 3,700 / infinite; 762 | infinite; 662 | 2,645 / infinite; 904 |
+| `f25369b` | 5,000 | 318 / 568; 4,990 | 327 / 557; 4,974 | 308 / 551; 4,937 |
+| | 6,000 | 386 / 608; 5,872 | 378 / 628; 5,889 | 352 / 596; 6,003 |
+| | 7,000 | 493 / 762; 6,978 | 415 / 648; 7,046 | 418 / 644; 6,924 |
+| | 8,000 | 1,074 / 1,714; 7,160 | 491 / 808; 7,916 | 661 / 1,604; 7,860 |
 
-| Seed | Killed validator | Version | Healthy p50 / p99 | Onset p50 / p99 | Steady p50 / p99 | Longest block gap | Cores, healthy | MiB |
+All three met the rule at 8,000, the last step, but seed 61 was falling behind. So the factor uses 7,000 against 850. The 200 tx/s of [the first measurement](baseline.md) came from other VMs, and
+had made it look like 15.
+
+## One of four validators killed
+
+The load was the median of the baseline's limits. The windows are 10 s healthy, the 10 s after the kill (onset), and the next 20 s (steady).
+
+```sh
+--set load.rate=850 --set warm_up=20s --set duration=40s --set drain=6s --set 'groups.faulty={count=49,shuffled=true}' \
+  --set 'fault=[{kind="kill",group="faulty",at="10s",duration="30s"}]' \
+  --set 'window=[{name="healthy",to="10s"},{name="onset",from="10s",to="20s"},{name="steady",from="20s"}]'
+```
+
+| Seed | Version | Healthy p50 / p99 | Onset p50 / p99 | Steady p50 / p99 | Failed | Longest block gap | Cores, steady | MiB |
 |---|---|---|---|---|---|---|---|---|
-| 11 | 1 | baseline | 301 / 523 | 739 / 1,877 | 713 / **1,878** | 1,658 | 1.64 | 4,190 |
-| 11 | 1 | `e5bcbaf` | 239 / 464 | 370 / 544 | 369 / **556** | 351 | 0.31 | 1,692 |
-| 12 | 0 | baseline | 290 / 493 | 791 / 1,805 | 756 / **1,894** | 1,801 | 1.12 | 4,256 |
-| 12 | 0 | `e5bcbaf` | 235 / 458 | 302 / 497 | 299 / **454** | 399 | 0.34 | 1,705 |
-| 13 | 2 | baseline | 303 / 528 | 758 / 1,853 | 758 / **2,014** | 1,800 | 1.43 | 4,237 |
-| 13 | 2 | `e5bcbaf` | 245 / 468 | 377 / 637 | 374 / **542** | 501 | 0.33 | 1,681 |
+| 64 | baseline | 1,691 / 2,293 | 1,538 / 2,636 | 1,665 / **2,955** | 0 | 1,933 | 2.69 | 5,541 |
+| 64 | `f25369b` | 328 / 541 | 405 / 898 | 397 / **606** | 0 | 749 | 0.82 | 1,975 |
+| 65 | baseline | 3,591 / infinite | 6,422 / infinite | 3,801 / **infinite** | 8,202 | 2,130 | 2.97 | 4,910 |
+| 65 | `f25369b` | 246 / 774 | 377 / 649 | 379 / **588** | 0 | 700 | 0.70 | 2,033 |
+| 66 | baseline | 2,158 / 2,687 | 3,043 / infinite | 1,951 / **3,180** | 230 | 1,819 | 2.91 | 5,402 |
+| 66 | `f25369b` | 244 / 488 | 373 / 554 | 376 / **562** | 0 | 449 | 0.67 | 2,010 |
 
-**With f down, the median p99 fell from 1,894 to 542 ms: 3.5 times**, and 3.4 to 4.2 times by pair. That meets the required factor of 2 and misses the goal of 5.
-The healthy p99 fell by only 11%.
+The VM's CPUs waited for the host's for 515 s in this series, against 4 s in the steps. **All six runs failed the check that the killed validator recovers**: it restarts at the
+end, and had only the 6 s of the drain. Only the first two failures of each report were kept, so these runs prove nothing about the promises.
 
-The VM's host had other tenants. Its CPUs waited for a total of 66, 2 and 107 s in the baseline's three runs. The run with the least waiting has the median steady p99.
+### Earlier runs
+
+A rehearsal on another Zen 3 VM used a commit shortly after `69e8dba`. The baseline sustained 700 tx/s (p99 937 ms) and not 850 (2,969 ms). The new version sustained its last step, 7,000 (702 ms).
+With 20 s to recover from the kill it passed every check, and the baseline's validator did not recover.
+
+| Load | Version | Healthy p99 | Onset p99 | Steady p99 |
+|---|---|---|---|---|
+| 700 tx/s, the rehearsal | baseline; new | 1,757; 508 | 2,558; 698 | 2,534; 582 |
+| 200 tx/s, seed 11 | baseline; `e5bcbaf` | 523; 464 | 1,877; 544 | 1,878; 556 |
+| 200 tx/s, seed 12 | baseline; `e5bcbaf` | 493; 458 | 1,805; 497 | 1,894; 454 |
+| 200 tx/s, seed 13 | baseline; `e5bcbaf` | 528; 468 | 1,853; 637 | 2,014; 542 |
 
 ## Throughput
 
-One run of each command, on `e5bcbaf`. The setting was 4 queries a transaction, but the mix produced **6.7**.
+Commit `f25369b` with its own `pinbench`, on the VM of the comparison; one run each. The setting is 4 queries a transaction, but the mix produces **6.7**. No check failed.
 
 ```sh
-pinbench run $MISSION --cores 4 --seed 21 --set load.rate=6000 --set load.queries.per_transaction=4 --set warm_up=15s --set duration=40s \
-  --set 'window=[{name="6000",max={p99_ms=2000}}]'
-pinbench run $MISSION --cores 4 --seed 22 --set load.rate=6000 --set load.queries.per_transaction=4 --set warm_up=8s --set duration=55s \
-  --set 'phase=[{at="11s",load={rate=8000}},{at="22s",load={rate=10000}},{at="33s",load={rate=12000}},{at="44s",load={rate=15000}}]' \
-  --set 'window=[{name="s",every="11s"}]'
+pinbench run $MISSION --cores 4 --seed 70 --set load.rate=RATE --set load.queries.per_transaction=4 --set warm_up=15s --set duration=30s \
+  --set drain=5s --set 'window=[{name="w"}]' --set 'required_checks=[]'
 ```
 
-| Offered tx/s | Window | Receipts/s | Queries/s | p50 | p99 | Failed | Cores |
+| Offered tx/s | Receipts/s | Queries/s | p50 | p99 | Failed | Send lag p99 | Cores |
 |---|---|---|---|---|---|---|---|
-| **6,000** | 40 s | 6,014 | 40,446 | 298 ms | **542 ms** | 0 | 2.0 |
-| 6,000 | 11 s step | 6,099 | 41,035 | 274 ms | 491 ms | 0 | 1.8 |
-| 8,000 | 11 s step | 7,791 | 52,145 | 311 ms | 549 ms | 0 | 2.15 |
-| 10,000 | 11 s step | 9,850 | 65,866 | 358 ms | 570 ms | 0 | 2.65 |
-| 12,000 | 11 s step | 12,004 | 80,136 | 396 ms | 622 ms | 0 | 3.0 |
-| 15,000 | 11 s step | 13,141 | 89,650 | 930 ms | **4,519 ms** | 858 | 3.6 |
+| 6,000 | 6,019 | 40,170 | 266 ms | 467 ms | 0 | 12 ms | 1.78 |
+| **12,000** | 11,908 | 79,348 | 487 ms | **851 ms** | 0 | 120 ms | 3.28 |
+| 15,000 | 11,194 | 75,997 | 3,107 ms | infinite | 184,276 | 2,792 ms | 3.69 |
 
-The required 6,000 tx/s at a p99 under 2 s is met. **The goal of 15,000 is missed.** An 11 s step is too short to show that 12,000 is sustained.
+**The goal of 15,000 is missed.** The validators' CPU is the limit, and its profile is flat: decoding with sender recovery takes 27%, the EVM 17%, RPC 10%, allocation and collection 11%, and Pebble 8%.
+Sorting a block's state records before the memtable cut their writing from 3.8, 3.7 and 3.1 s to 2.6, 2.4 and 2.2 s for 600,000 transactions. That is about 1% of a validator.
+
+### A regression that was not one
+
+`e5bcbaf` had given 13,141 receipts a second of 15,000, and `69e8dba` 9,116, each in one run on its own VM. The rows below are from Zen 3 VMs, with windows of 10 or 15 s.
+
+| VM | Commit | Offered | Receipts/s | p99 |
+|---|---|---|---|---|
+| 1, data in memory | `e5bcbaf` | 12,000; 15,000 | 10,115; 10,912 | infinite |
+| | `69e8dba` | 12,000 | 12,121 | 677 and 779 ms |
+| | `69e8dba` | 15,000 | 14,939 | 1,150 and 945 ms |
+| | `69e8dba` without latency routing and hedging | 15,000 | 13,091 | infinite |
+| | The node of `69e8dba` with the `pinbench` of `e5bcbaf` | 15,000 | 8,942 | infinite |
+| 2 | The rehearsal's | 15,000; 18,000 | 6,669; 7,478 | infinite |
+| 3, three runs | `1bb1b9d` with the old client | 15,000; 15,000; 18,000 | 10,484; 10,306; 10,172 | infinite |
+| | `1bb1b9d` | The same | 10,895; 9,148; 11,099 | infinite |
+| 4, on disk; in memory | `da78a1c` | 13,000 | 12,728; 12,835 | infinite (102 refused) to 993 ms; 1,292 to 1,615 ms |
+| | `da78a1c`, two runs of each | 15,000 | 9,790, 11,746; 10,784, 10,310 | infinite |
+
+So on one machine the newer commit was faster, and it held 15,000 once, for 20 s. That load is at the limit, and past it throughput falls. On VM 2 [the generator collapsed](client-routing.md#the-generators-collapse),
+which probably also explains the 9,116. On VM 4 each validator saw 6 to 8 views of honest leaders time out; whether the link proxy's delays caused that is not known. The disk was a wrong guess: it was under 20% busy.
 
 ## Mission load through a reorg
 
@@ -81,6 +139,3 @@ pinbench run $MISSION --cores 4 --seed 23 --set warm_up=15s --set duration=50s \
 | With 1,000 reads a second | 3,051 | 281,781 | 55,615 | 277 ms | 521 ms | 382 ms | 353 ms | 1.95 |
 
 The reads had a p99 of 10 ms.
-
-This load is 15 times the 200 tx/s that the baseline sustained on separate VMs. The baseline's limit was not measured again here, and is probably higher,
-because it used under 2 of its 4 cores.
