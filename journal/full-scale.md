@@ -9,6 +9,23 @@
 | `failover.toml`, 16 machines | Steady p99 of 489 to 674 ms, but infinite in four windows | Returning validators refused transactions; see [failover-refusals.md](failover-refusals.md) |
 | The same, 150 machines, commit `75580ec` | Healthy 591 ms; 49 down or paused 656, 711, 741 and 721 ms; longest gap 1,543 ms. **49 lying: 4,082 ms, above the required 4 s.** | Execution now stops examining a payload of mostly invalid entries, and late validators refuse submissions. The two were not measured separately. |
 
+The last run at this load (3,000 tx/s, 20,000 queries a second, 220,000 outputs) was `scenarios/failover.toml` at commit `f721daf`, before it had the last fault. No transaction failed, and every exercised promise held. Onset is the first 10 s of a fault, and steady state the next 20 s.
+
+| 49 validators are | Steady p50 | Steady p99 | Onset p99 | Longest block gap |
+|---|---|---|---|---|
+| Healthy | 329 ms | 621 ms | | 411 ms |
+| Killed, at random | 491 ms | 691 ms | 769 ms | 502 ms |
+| Killed, adjacent in the leader order | 480 ms | 811 ms | 923 ms | 533 ms |
+| Killed, one region | 533 ms | 864 ms | 1,179 ms | 837 ms |
+| Paused | 493 ms | 893 ms | 2,198 ms | 411 ms |
+| Lying about payloads, shards, pins and results | 678 ms | 1,802 ms | 1,327 ms | 938 ms |
+| Equivocating and forging votes | 512 ms | 740 ms | 1,486 ms | 1,261 ms |
+| *CometBFT: healthy* | 631 ms | 2,551 ms | | 575 ms |
+| *CometBFT: killed, at random* | 11,489 ms | infinite | infinite | 7,659 ms |
+
+The CometBFT rows are the same validator with the engine in `experiments/`, on the same machines. The liars led only 23 blocks, all junk or censored: no invalid,
+late or equivocating proposal occurred at this scale.
+
 ## Mission load, healthy
 
 The first run (commit `75580ec`, 40 s, all exercised promises held) had a p50 of 765 ms and a p99 of 3,011 ms, with 535 refusals. Seven machines had given
@@ -85,6 +102,23 @@ The returns had taken 9,096 and 5,162 ms in the first run with faults. In the ra
 A draft of the scenario allowed 15 s for the recovery from the ramp, where it had been 10 s, and so passed this run. An independent review found that, and the 10 s are back.
 
 Means of block stages could not show where the slowest receipts wait, so nodes now export `pinchain_receipt_stage_seconds_total`.
+
+## Mission load, fifth run
+
+Commit `a6b021f` has the changes of [failed views](failed-views.md) and a client that moves a refused sender. The genesis, the seed and the liars were those of the fourth run.
+[The manual](../docs/performance.md#the-mission-on-150-machines) has every window. Nothing was refused outside the ramp, which held 5,200 receipts a second instead of 2,500.
+Spoiled proposals fell from infinite to 2,034 ms, and junk to **4,467 ms, which still misses the required 4 s**.
+
+| Miss | Bottleneck | Tried |
+|---|---|---|
+| Junk, required 4 s | Waiting for a block. Six adjacent liars build a backlog in the first 10 s. Honest blocks are then at the gas limit, about 2,000 transactions, and the backlog takes 15 s to drain. | Commit `f20aeaf` gained 15% in a scaled setup, and has not run here. A lower `limits.transaction_count` was reverted: it shrinks only our own junk, and draws another leader order. |
+| Spoiled proposals, goal 1.5 s | Each liar costs one timeout before it is excluded, and the full blocks after it execute slowly. | Stage timeouts |
+| Healthy, goal 600 ms | The slowest receipts miss one block (321 against 136 ms of waiting) and come from a slow host (113 against 13 ms of execution). | Routing and hedging in the client. A shorter block interval was not tried: with blocks every 215 ms, the quorum's round trips already set the pace. |
+| Reorg of 8, goal healthy + 10% | Not isolated. It was 934 ms in the fourth run and 591 ms in the third, and the reorg of 24 was faster, so it may be noise of the hosts. | Nothing |
+| Superfinality with liars, 16 to 29 blocks | Not isolated. The liars' checkpoint votes are false, and they restart at the onset. | Nothing |
+
+The gas limit counts declared gas, 555,000 a transaction against 289,000 used. A higher limit would drain a backlog at the speed of execution, 5,200 instead of about 3,800 a second,
+but it also lengthens the costliest block. A cheaper view for a large payload would shorten the runs of liars. Neither is built.
 
 ## 45 minutes
 
