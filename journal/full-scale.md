@@ -115,7 +115,7 @@ Spoiled proposals fell from infinite to 2,034 ms, and junk to **4,467 ms, which 
 | Spoiled proposals, goal 1.5 s | Each liar costs one timeout before it is excluded, and the full blocks after it execute slowly. | Stage timeouts |
 | Healthy, goal 600 ms | The slowest receipts miss one block (321 against 136 ms of waiting) and come from a slow host (113 against 13 ms of execution). | Routing and hedging in the client. A shorter block interval was not tried: with blocks every 215 ms, the quorum's round trips already set the pace. |
 | Reorg of 8, goal healthy + 10% | Not isolated. It was 934 ms in the fourth run and 591 ms in the third, and the reorg of 24 was faster, so it may be noise of the hosts. | Nothing |
-| Superfinality with liars, 16 to 29 blocks | Not isolated. The liars' checkpoint votes are false, and they restart at the onset. | Nothing |
+| Superfinality with liars, 16 to 29 blocks | An anchor needs a quorum, which is then every honest validator, and the slowest executed 27 s late in that window. That is the probable cause; it was not confirmed. | Nothing |
 
 The gas limit counts declared gas, 555,000 a transaction against 289,000 used. A higher limit would drain a backlog at the speed of execution, 5,200 instead of about 3,800 a second,
 but it also lengthens the costliest block. A cheaper view for a large payload would shorten the runs of liars. Neither is built.
