@@ -131,7 +131,7 @@ No promise was violated at that commit. Of seven earlier runs, two failed for th
 - **The checker's first rule for the pin's lag was wrong.** It allowed 1 s for its own poll of the simulator, which stalled for longer. The rule now has no tolerance: it fails if a poll that started after the block still lacked the third descendant.
 - **Four validators built with `-race` once finalized nothing for 11 s**, at `a6b021f` on overcommitted cores. One was restarting, and a second took 8 s for a read, so more than f were faulty. The same seed without `-race` had a gap of 1.1 s. No data race was reported.
 - **Two bounds of `mission-faults.toml` had been weakened, and are restored.** Recovery after the ramp was measured from 15 s instead of 10 s, which hid refusals until 13 s in one run. Recovery after lies had lost its bound of 1 s.
-- **A rewritten forwarding test no longer covered the first forwarding.** The package's tests passed with a fanout of 0, because retries made up for it.
+- **A rewritten forwarding test no longer covered the first forwarding.** The package's tests passed with a fanout of 0, because retries made up for it. A new test covers it.
 - **Liars can get honest leaders excluded.** In the consensus simulation, 49 liars let only 51 honest validators decode their payloads, and never the next leader. In each 40 s, 29 to 64 views of honest leaders were nullified, and at most one of a liar.
   That predates the stage timeouts: 33 to 44 at `0fba7df`. The worst p99 was 1.4 s, and 1.9 s before.
 - **Claimed ages give liars a bounded advantage**: three quarters of a full payload, for which they pay, and two thirds of a leader's validation instead of one third. Rising ages also make each insertion into

@@ -58,6 +58,33 @@ func TestEntryNodeForwardsToNextLeadersAndRetriesWithLaterOnes(t *testing.T) {
 	})
 }
 
+func TestSubmissionReachesTheNextLeadersWithoutARetry(t *testing.T) {
+	node := newTestNode(t)
+	var leaders watch.Value[[]quorum.ValidatorIndex]
+	pools := startPools(t, node, &leaders)
+	entryPool := pools[0]
+	entryPool.retryLimiter.SetBurst(0)
+	leaders.Store([]quorum.ValidatorIndex{1, 0, 2, 3})
+	isPooled := func(index int, raw []byte) bool {
+		return pools[index].GetPendingTransaction(crypto.Keccak256Hash(raw)) != nil
+	}
+	// A link keeps its order, so a marker proves that it is connected and has delivered all earlier batches.
+	sendMarker := func(marker []byte) {
+		require.Eventually(t, func() bool {
+			entryPool.sendToLeaders([]batchItem{{raw: marker}}, retryFanout)
+			return isPooled(1, marker) && isPooled(2, marker) && isPooled(3, marker)
+		}, testTimeout, time.Millisecond)
+	}
+
+	sendMarker(node.signTransfer(1, 0))
+	submitted := node.signTransfer(0, 0)
+	_, err := entryPool.Submit(submitted)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return isPooled(1, submitted) && isPooled(2, submitted) }, testTimeout, time.Millisecond)
+	sendMarker(node.signTransfer(2, 0))
+	require.False(t, isPooled(3, submitted))
+}
+
 func TestHotKeyEnteringAtAllValidatorsIsExecutedInOrder(t *testing.T) {
 	const transactionCount = 400
 	node := newTestNode(t)
