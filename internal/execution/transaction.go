@@ -109,43 +109,41 @@ func (c *TransactionCache) Preload(ctx context.Context, encodings [][]byte) {
 
 // ReadGasLimit returns the gas limit of an encoded transaction without allocating. It succeeds,
 // with the same value, for every encoding that Decode accepts. Every error wraps errkind.ErrInvalid.
-func ReadGasLimit(raw []byte) (uint64, error) {
-	list, _, gasLimitIndex, err := locateFields(raw)
-	if err != nil {
-		return 0, err
-	}
-	gasLimit, err := readUint64Field(list, gasLimitIndex)
-	if err != nil {
-		return 0, errkind.Invalidf("read gas limit of transaction: %w", err)
-	}
-	return gasLimit, nil
-}
+func ReadGasLimit(raw []byte) (uint64, error) { return readField(raw, gasLimitField) }
 
 // ReadNonce is like ReadGasLimit, for the nonce.
-func ReadNonce(raw []byte) (uint64, error) {
-	list, nonceIndex, _, err := locateFields(raw)
-	if err != nil {
-		return 0, err
-	}
-	nonce, err := readUint64Field(list, nonceIndex)
-	if err != nil {
-		return 0, errkind.Invalidf("read nonce of transaction: %w", err)
-	}
-	return nonce, nil
+func ReadNonce(raw []byte) (uint64, error) { return readField(raw, nonceField) }
+
+// transactionField has the index of one field in the RLP list of each type of transaction.
+type transactionField struct {
+	name                                          string
+	legacyIndex, accessListIndex, dynamicFeeIndex int
 }
 
-// locateFields returns the RLP list of an encoded transaction, and the indexes of two of its fields.
-func locateFields(raw []byte) (list []byte, nonceIndex, gasLimitIndex int, err error) {
+// A typed transaction starts with the chain id. The gas price, or the tip cap and the fee cap, follow the nonce.
+var (
+	nonceField    = transactionField{"nonce", 0, 1, 1}
+	gasLimitField = transactionField{"gas limit", 2, 3, 4}
+)
+
+func readField(raw []byte, field transactionField) (uint64, error) {
 	const firstLegacyByte = 0x80 // EIP-2718 types are below it
+	var fieldIndex int
 	switch {
 	case len(raw) == 0 || raw[0] >= firstLegacyByte:
-		return raw, 0, 2, nil // nonce, gas price, gas limit
+		fieldIndex = field.legacyIndex
 	case raw[0] == types.AccessListTxType:
-		return raw[1:], 1, 3, nil // chain id, nonce, gas price, gas limit
+		raw, fieldIndex = raw[1:], field.accessListIndex
 	case raw[0] == types.DynamicFeeTxType || raw[0] == types.SetCodeTxType:
-		return raw[1:], 1, 4, nil // chain id, nonce, tip cap, fee cap, gas limit
+		raw, fieldIndex = raw[1:], field.dynamicFeeIndex
+	default:
+		return 0, errkind.Invalidf("%w: type %d", types.ErrTxTypeNotSupported, raw[0])
 	}
-	return nil, 0, 0, errkind.Invalidf("%w: type %d", types.ErrTxTypeNotSupported, raw[0])
+	value, err := readUint64Field(raw, fieldIndex)
+	if err != nil {
+		return 0, errkind.Invalidf("read %s of transaction: %w", field.name, err)
+	}
+	return value, nil
 }
 
 // readUint64Field returns the integer at fieldIndex of an RLP list.

@@ -98,8 +98,8 @@ type congestionControl struct {
 
 func (c *congestionControl) recordExecutions(now time.Time, executed []*entry) {
 	if len(executed) > 0 {
-		oldest := slices.MinFunc(executed, func(a, b *entry) int { return a.submittedAt.Compare(b.submittedAt) })
-		c.executions = append(c.executions, executionSample{now, len(executed), now.Sub(oldest.submittedAt)})
+		oldest := slices.MinFunc(executed, func(a, b *entry) int { return a.submission.admittedAt.Compare(b.submission.admittedAt) })
+		c.executions = append(c.executions, executionSample{now, len(executed), now.Sub(oldest.submission.admittedAt)})
 	}
 }
 
@@ -244,7 +244,7 @@ func (p *Pool) measureBacklog() (measured backlog) {
 			if e.Nonce()-account.nonce < priorityNonceCount {
 				measured.priorityCount++
 			}
-			measured.maxDelay = max(measured.maxDelay, now.Sub(e.submittedAt))
+			measured.maxDelay = max(measured.maxDelay, now.Sub(e.submission.admittedAt))
 			measured.maxBlockCount = max(measured.maxBlockCount, p.payloads.finalizedHeight-e.submittedHeight)
 		}
 	}

@@ -59,7 +59,7 @@ func (p *Pool) takeUnsent() (items []batchItem) {
 }
 
 func (e *entry) newBatchItem(now time.Time) batchItem {
-	return batchItem{e.Raw, now.Sub(e.submittedAt)}
+	return batchItem{e.Raw, now.Sub(e.submission.admittedAt)}
 }
 
 // retrySubmissions forwards the submissions that their leaders did not order. It also reads the

@@ -139,8 +139,8 @@ func (p *Pool) checkLoad(raw []byte) error {
 
 func (p *Pool) trackSubmission(entry *entry) *Submission {
 	if entry.submission == nil {
-		entry.submission, entry.submittedAt, entry.submittedHeight = newSubmission(entry.hash), p.getTime(), p.payloads.finalizedHeight
-		entry.submission.admittedAt = entry.submittedAt
+		entry.submission, entry.submittedHeight = newSubmission(entry.hash), p.payloads.finalizedHeight
+		entry.submission.admittedAt = p.getTime()
 		entry.forwardElement = p.table.unsent.PushBack(entry)
 		signalEvent(p.hasUnsent)
 	}

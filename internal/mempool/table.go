@@ -32,9 +32,8 @@ type entry struct {
 	renewedNonce uint64
 
 	// The remaining fields are set only if origin is local.
-	submission  *Submission
-	submittedAt time.Time
-	// submittedHeight is the finalized height at submittedAt.
+	submission *Submission
+	// submittedHeight is the finalized height at the admission of submission.
 	submittedHeight protocol.Height
 	// forwardElement is in table.unsent or table.sent.
 	forwardElement *list.Element
