@@ -40,3 +40,17 @@ Two changes, measured only together:
 
 Ten seconds at 3,000 a second, about twice the capacity, then gave 23,000 failed attempts for 34,000 transactions, and p99 was under 1 s
 from 5 s after the load fell. That run had 21 queries a transaction, so the two are not a controlled comparison.
+
+## An overloaded generator starved the monitor
+
+On 2 cores the end-to-end overload test reported block gaps of 11 to 37 s, although the nodes' logs showed a block every 2 s. The generator shares its process with the monitor,
+and thousands of its goroutines were runnable while they waited to sign. The test is unchanged in every row, on 2 cores of a shared 32-core EPYC VM.
+
+| Generator | Runs that passed |
+|---|---|
+| Unbounded | 1 of 4 |
+| One build for each core at a time | 2 of 4 |
+| **The same, yielding before each build** | 4 of 4 |
+
+Running the roles as separate processes passed 4 of 5, but took 130 to 168 s instead of 90. Yielding has a cost: with the generator on 2 shared cores at 5,000 tx/s, one noisy pair of runs
+had a send lag of 11 s with it and 1.5 to 3 s without. At the mission load on 150 machines the lag stayed at 2 to 5 ms outside the ramp.
