@@ -29,7 +29,7 @@ var (
 
 // IsRetryable reports whether the same request may succeed later or at another node: the node is
 // syncing, overloaded, unreachable or faulty, or the request timed out. It reports false for nil,
-// a refused or reverted request, ethereum.NotFound, a canceled context and a closed client.
+// a refused or reverted request, pruned history, ethereum.NotFound, a canceled context and a closed client.
 // An expired context is retryable with a new one, so a retry loop must also check its own context.
 func IsRetryable(err error) bool {
 	if errors.Is(err, context.Canceled) || errors.Is(err, rpc.ErrClientQuit) {
@@ -46,6 +46,10 @@ func IsRetryable(err error) bool {
 func IsSyncing(err error) bool {
 	return hasCode(err, pinapi.CodeSyncing) || hasCode(err, pinapi.CodeNotReady)
 }
+
+// IsPruned reports whether a node has deleted the blocks that could hold the answer. A retry at that
+// node fails again: ask one that keeps its history.
+func IsPruned(err error) bool { return hasCode(err, pinapi.CodeHistoryPruned) }
 
 // IsOverloaded reports whether a node refused a request because one of its queues is full, or
 // err is ErrSenderBacklog.

@@ -18,6 +18,9 @@ const (
 	CodeReceiptTimeout = 4
 	// CodeNotReady replaces CodeSyncing in eth_sendRawTransactionSync (EIP-7966).
 	CodeNotReady = 5
+	// CodeHistoryPruned means that the answer could be in a block below SyncStatus.FirstRetainedHeight.
+	// Only another node can answer. The error's data is a PrunedHistory.
+	CodeHistoryPruned = 4444
 	// CodeSyncing means that the node is catching up, cut off or stopping, or refuses a new
 	// transaction because it is late (NodeStatus.Late).
 	CodeSyncing = -32002

@@ -35,6 +35,14 @@ type SyncStatus struct {
 	MissingBlockCount uint64 `json:"missingBlockCount"`
 	// MissingBranchCount is the number of reorgs whose orphaned external bodies may be missing.
 	MissingBranchCount uint64 `json:"missingBranchCount"`
+	// FirstRetainedHeight is the lowest block above the genesis that the node holds or will backfill.
+	// It is 0 if no history is pruned.
+	FirstRetainedHeight uint64 `json:"firstRetainedHeight"`
+}
+
+// PrunedHistory is the data of an error with CodeHistoryPruned.
+type PrunedHistory struct {
+	FirstRetainedHeight uint64 `json:"firstRetainedHeight"`
 }
 
 // String returns the stage, its progress and the time left.

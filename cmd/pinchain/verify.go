@@ -63,7 +63,7 @@ earliest deep one wins. The exit status is 0 only if the node's history agrees w
 	for _, online := range []*cobra.Command{command, transaction} {
 		s.addExternalPeerFlag(online.Flags())
 		online.Flags().StringVar(&s.rpcURL, "rpc", "", "RPC URL of the node to check (default: the devnet's first validator)")
-		online.Flags().StringSliceVar(&s.headerURLs, "header-rpc", nil, "RPC URL of a node that serves the headers of another history; repeatable")
+		online.Flags().StringSliceVar(&s.headerURLs, "header-rpc", nil, "RPC URL of a node that serves pruned headers, or those of another history; repeatable")
 	}
 	transaction.Flags().StringVar(&s.exportPath, "export", "", "file to which the proof is written")
 	command.AddCommand(transaction, &cobra.Command{
@@ -110,7 +110,10 @@ func (s *verifySession) runCheck(command *cobra.Command, check func(context.Cont
 	for _, conflict := range s.prover.Conflicts {
 		fmt.Fprintf(s.output, "WARNING: a quorum certified a second history: %s loses to an earlier anchor.\n", conflict)
 	}
-	return check(ctx)
+	if err = check(ctx); client.IsPruned(err) {
+		return fmt.Errorf("%w\nName such a node with --header-rpc for old headers, or with --rpc for an old transaction", err)
+	}
+	return err
 }
 
 func (s *verifySession) checkHistory(ctx context.Context) error {

@@ -27,6 +27,19 @@ const recordKey = "G"
 // ErrMissing accompanies errkind.ErrUnavailable from a read whose result could be in a gap.
 var ErrMissing = errors.New("skipped by a snapshot or pruned")
 
+// MissingError is ErrMissing with its heights.
+type MissingError struct {
+	Gap Range
+	// NeededHeight is the height that backfill, which descends, must reach before a retry can succeed.
+	NeededHeight protocol.Height
+}
+
+func (e *MissingError) Error() string {
+	return fmt.Sprintf("this node lacks blocks %d to %d, which were %v", e.Gap.First, e.Gap.Last, ErrMissing)
+}
+
+func (*MissingError) Unwrap() error { return ErrMissing }
+
 // Range is the heights from First to Last, inclusive. It is empty if First exceeds Last.
 type Range struct {
 	First, Last protocol.Height
@@ -89,14 +102,20 @@ func (s Set) GetHighest() Range {
 	return s[len(s)-1]
 }
 
-// CheckStored returns an error that wraps ErrMissing if s has a height from first to last.
+// CheckStored returns an error that wraps a *MissingError if s has a height from first to last.
 func (s Set) CheckStored(first, last protocol.Height) error {
-	for _, member := range slices.Backward(s) {
+	for _, member := range s {
 		if member.First <= last && first <= member.Last {
-			return errkind.Unavailablef("this node lacks blocks %d to %d, which were %w", member.First, member.Last, ErrMissing)
+			return errkind.Unavailablef("%w", &MissingError{Gap: member, NeededHeight: max(first, member.First)})
 		}
 	}
 	return nil
+}
+
+// CheckEmpty is CheckStored for a search that any one height could satisfy.
+func (s Set) CheckEmpty() error {
+	highest := s.GetHighest().Last
+	return s.CheckStored(highest, highest)
 }
 
 // FindLowestStored returns the lowest consecutive heights from 1 to limit that are not in s.

@@ -22,6 +22,8 @@ const (
 	ChannelSnapshotOffer         ChannelID = 7
 	ChannelSnapshotChunk         ChannelID = 8
 	ChannelHistory               ChannelID = 9
+	ChannelHeightProbe           ChannelID = 10
+	ChannelCheckpointSignature   ChannelID = 11
 	ChannelConsensusVote         ChannelID = 16
 	ChannelConsensusBlock        ChannelID = 17
 	ChannelConsensusSync         ChannelID = 18

@@ -75,7 +75,7 @@ func (s *Server) convertError(err error) *rpcError {
 	case errors.Is(err, mempool.ErrOverloaded):
 		return newError(pinapi.CodeOverloaded, "%v", err)
 	case errors.Is(err, errkind.ErrUnavailable):
-		return newError(pinapi.CodeSyncing, "node is syncing: %v (stage: %s)", err, s.config.GetSyncStatus())
+		return convertUnavailable(err, s.config.GetSyncStatus())
 	case errors.Is(err, context.DeadlineExceeded):
 		return newError(codeRefused, "execution aborted (timeout = %v)", readTimeout)
 	case isRefusal, isFailedCall, errors.Is(err, execution.ErrStatePruned), errors.Is(err, context.Canceled):

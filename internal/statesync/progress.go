@@ -98,5 +98,8 @@ func (s *Syncer) GetStatus() pinapi.SyncStatus {
 	status.SnapshotHeight = s.installedHeight.Load()
 	status.MissingBlockCount = max(s.config.Chain.ListGaps().CountHeights(), s.config.Payloads.ListGaps().CountHeights())
 	status.MissingBranchCount = s.orphans.countMissingBranches()
+	if limit := s.getPruneLimit(); limit > 0 {
+		status.FirstRetainedHeight = uint64(limit) + 1
+	}
 	return status
 }

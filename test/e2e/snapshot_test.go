@@ -241,9 +241,13 @@ func TestValidatorSelectsASnapshotWhenItsPeersHavePruned(t *testing.T) {
 	require.NotZero(t, n.waitUntil(joiner, isCurrent).Sync.SnapshotHeight)
 	n.sendTransfer(joiner)
 	for _, index := range []int{0, joiner} {
-		_, err := n.Validators[index].Client.TransactionReceipt(t.Context(), pruned.TxHash)
+		var err error
+		n.waitUntil(index, func(pinapi.NodeStatus) bool {
+			_, err = n.Validators[index].Client.TransactionReceipt(t.Context(), pruned.TxHash)
+			return !client.IsRetryable(err)
+		})
 		require.NotErrorIs(t, err, ethereum.NotFound)
-		require.ErrorContains(t, err, "skipped by a snapshot or pruned")
+		require.True(t, client.IsPruned(err), "error %v", err)
 	}
 	n.killValidator(0)
 	require.Contains(t, runFailingProgram(t, "pinchain", "replay", "--config", n.getPath(0, "node.toml")), "skipped by a snapshot or pruned")

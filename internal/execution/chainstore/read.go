@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -153,7 +152,7 @@ func (s *Store) findRecord(key []byte, record any) (found bool, err error) {
 	if found || err != nil {
 		return found, err
 	}
-	return false, cmp.Or(gapsBefore.CheckStored(0, math.MaxUint64), s.ListGaps().CheckStored(0, math.MaxUint64))
+	return false, cmp.Or(gapsBefore.CheckEmpty(), s.ListGaps().CheckEmpty())
 }
 
 func readBlockRecord(database *pebble.DB, prefix byte, height protocol.Height, record any) error {
