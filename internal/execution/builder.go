@@ -87,7 +87,7 @@ func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte
 }
 
 func (b *blockBuilder) skipTransaction(raw []byte, reason error) {
-	b.block.Skipped = append(b.block.Skipped, SkippedTransaction{Hash: crypto.Keccak256Hash(raw), Reason: reason})
+	b.block.Skipped = append(b.block.Skipped, SkippedTransaction{Hash: crypto.Keccak256Hash(raw), Reason: reason, IsDeferred: isDeferral(reason)})
 }
 
 // takeOptimisticOutcome returns nil unless next has an optimistic outcome that holds on the current
@@ -139,6 +139,7 @@ func (b *blockBuilder) includeTransaction(transaction *types.Transaction, sender
 	}
 	b.included = append(b.included, transaction)
 	b.block.Senders = append(b.block.Senders, sender)
+	b.block.Works = append(b.block.Works, result.work)
 	b.block.Receipts = append(b.block.Receipts, receipt)
 	b.hasher.observePrefix(bodyPrefix{b.included, b.block.Receipts})
 }

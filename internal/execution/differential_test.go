@@ -3,6 +3,7 @@ package execution_test
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
@@ -121,7 +122,7 @@ func (r *referenceChain) executeBlock(t *rapid.T, header *types.Header, payload 
 		if err != nil {
 			r.stateDB.RevertToSnapshot(stateSnapshot)
 			gasPool.Set(gasSnapshot)
-			block.Skipped = append(block.Skipped, execution.SkippedTransaction{Hash: transaction.Hash(), Reason: err})
+			block.Skipped = append(block.Skipped, execution.SkippedTransaction{Hash: transaction.Hash(), Reason: err, IsDeferred: errors.Is(err, core.ErrNonceTooHigh) || errors.Is(err, core.ErrFeeCapTooLow) || errors.Is(err, core.ErrGasLimitReached)})
 			continue
 		}
 		r.stateDB.Finalise(evm.GetRules())

@@ -104,6 +104,7 @@ type outcome struct {
 
 	status  uint64
 	gasUsed uint64
+	work    protocol.TransactionWork
 	effects state.Effects
 	queries precompile.Summary
 }

@@ -62,7 +62,7 @@ func LoadNetwork(path string) (*Network, error) {
 // GenesisPayload returns the parent of the payload at height 1.
 func (n *Network) GenesisPayload() *SealedPayload {
 	return &SealedPayload{Hash: n.GenesisHash, Payload: Payload{PayloadHeader: PayloadHeader{
-		RulesVersion:       RulesVersion,
+		RulesVersion:       GenesisRulesVersion,
 		Epoch:              n.ValidatorSet.Epoch(),
 		NextValidatorsHash: n.ValidatorSet.Hash(),
 		Timestamp:          n.Timestamp,
@@ -74,6 +74,7 @@ func (n *Network) GenesisPayload() *SealedPayload {
 func (p *SealedPayload) NewChild(timestamp Timestamp) *Payload {
 	header := p.PayloadHeader
 	header.Height, header.ParentHash, header.Timestamp = p.Height+1, p.Hash, timestamp
+	header.RulesVersion = max(p.RulesVersion, RulesVersion)
 	return &Payload{PayloadHeader: header}
 }
 

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// RulesVersion names the validity and execution rules that this code implements.
-	RulesVersion = 1
 	// payloadFormatVersion is the first byte of an encoded payload.
 	payloadFormatVersion = 1
 

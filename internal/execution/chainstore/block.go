@@ -18,6 +18,8 @@ type Block struct {
 	// Skipped lists the payload's transactions that were left out, including repetitions of
 	// included ones. It is not stored, so it is nil in a block that was read from disk.
 	Skipped []SkippedTransaction
+	// Works has one entry for each transaction, which is zero under rules version 1. It is not stored.
+	Works []protocol.TransactionWork
 	// QueryCount is the number of output and confirmation lookups, reverted calls included.
 	QueryCount uint64
 	// TransactionTrie and ReceiptTrie save hashing the block again for proofs. They are not stored either.
@@ -30,6 +32,9 @@ type SkippedTransaction struct {
 	Hash common.Hash
 	// Reason wraps go-ethereum's error value, such as core.ErrNonceTooLow.
 	Reason error
+	// IsDeferred means that the entry may execute in a later block: the work budget cut this one, a nonce gap
+	// precedes the entry, or its fee cap is below the base fee. Otherwise it was rejected for its own fault.
+	IsDeferred bool
 }
 
 // Height returns the block number.

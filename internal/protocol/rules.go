@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	// GenesisRulesVersion is the version of every genesis payload, and of all payloads of release 0.1.0.
+	GenesisRulesVersion = 1
+	// RulesVersion is the version of the payloads that this code proposes and votes for.
+	RulesVersion = 1
+)
+
+// Rules has the consensus constants of one version, apart from those that a genesis file chooses and
+// the limits of the payload format. It is immutable.
+type Rules struct {
+	Version uint32
+	// MaxExcessSkips, unless zero, ends a block once its skipped entries outnumber its transactions by this many.
+	MaxExcessSkips int
+	// MinParallelGas is the least gas limit with which a transaction runs ahead of its turn. Shorter ones
+	// conflict so often that doing so costs more CPU than it saves time. See journal/parallel-execution.md.
+	MinParallelGas uint64
+
+	// IsMetered reports whether the fields below apply. Without them, the sum of gas limits caps a
+	// payload, and the base fee follows EIP-1559.
+	IsMetered bool
+	// WorkPerMillisecond accrues to the budget with chain time, up to MaxBudget.
+	WorkPerMillisecond, MaxBudget Work
+	// ParallelWorkerCount is the number of workers in the schedule that defines Work.Serial.
+	ParallelWorkerCount int
+	// MinBaseFee is in wei.
+	MinBaseFee uint64
+	// FeeDoublingMilliseconds is the chain time in which the base fee doubles while transactions use the
+	// whole budget, and halves while they use none.
+	FeeDoublingMilliseconds int64
+}
+
+var rulesByVersion = map[uint32]*Rules{
+	1: {Version: 1, MaxExcessSkips: 1024, MinParallelGas: 1_000_000},
+	2: {
+		Version:                 2,
+		MinParallelGas:          1_000_000,
+		IsMetered:               true,
+		WorkPerMillisecond:      Work{Total: 450_000, Serial: 140_000, Bytes: 16 << 10},
+		MaxBudget:               Work{Total: 90_000_000, Serial: 28_000_000, Bytes: 4 << 20},
+		ParallelWorkerCount:     3,
+		MinBaseFee:              params.GWei,
+		FeeDoublingMilliseconds: 10_000,
+	},
+}
+
+// GetRules returns the rules of version. The error for an unknown version wraps errkind.ErrInvalid.
+func GetRules(version uint32) (*Rules, error) {
+	rules := rulesByVersion[version]
+	if rules == nil {
+		return nil, errkind.Invalidf("rules version is %d, this binary implements 1..%d", version, len(rulesByVersion))
+	}
+	return rules, nil
+}
+
+// GetCurrentRules returns the rules of RulesVersion.
+func GetCurrentRules() *Rules { return rulesByVersion[RulesVersion] }
+
+// GetValidatorSet returns the validators of epoch. The error for an unknown epoch wraps errkind.ErrInvalid.
+func (n *Network) GetValidatorSet(epoch quorum.Epoch) (*quorum.Set, error) {
+	if epoch != n.ValidatorSet.Epoch() {
+		return nil, errkind.Invalidf("epoch is %d, expected %d", epoch, n.ValidatorSet.Epoch())
+	}
+	return n.ValidatorSet, nil
+}

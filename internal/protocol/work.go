@@ -1,0 +1,129 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+)
+
+// Work is a deterministic estimate of what execution costs a validator. Total and Serial are CPU time,
+// counted in gas of the slowest plain opcode. As a budget, a component is negative after an overdraft.
+type Work struct {
+	// Total is the time of all cores.
+	Total int64
+	// Serial is the time of the goroutine that applies transactions in order, including its waits for workers.
+	Serial int64
+	// Bytes is the size of the stored transactions, logs and state changes.
+	Bytes int64
+}
+
+// Add returns the sum of w and other.
+func (w Work) Add(other Work) Work {
+	return Work{w.Total + other.Total, w.Serial + other.Serial, w.Bytes + other.Bytes}
+}
+
+// Subtract returns the difference of w and other.
+func (w Work) Subtract(other Work) Work { return w.Add(other.Scale(-1)) }
+
+// Scale returns the product of w and factor.
+func (w Work) Scale(factor int64) Work {
+	return Work{w.Total * factor, w.Serial * factor, w.Bytes * factor}
+}
+
+// IsPositive reports whether every component is. A transaction starts only on a positive budget.
+func (w Work) IsPositive() bool { return min(w.Total, w.Serial, w.Bytes) > 0 }
+
+// maxElapsedMilliseconds keeps products with an elapsed time from overflowing.
+const maxElapsedMilliseconds = 1<<31 - 1
+
+// CountMillisecondsSince returns the chain time from earlier to t, limited to the range from 0 to 24 days.
+func (t Timestamp) CountMillisecondsSince(earlier Timestamp) int64 {
+	return int64(min(t-min(t, earlier), maxElapsedMilliseconds))
+}
+
+// AccrueBudget returns the budget of a block whose parent left remaining, elapsedMilliseconds before it.
+func (r *Rules) AccrueBudget(remaining Work, elapsedMilliseconds int64) Work {
+	budget, limit := remaining.Add(r.WorkPerMillisecond.Scale(elapsedMilliseconds)), r.MaxBudget
+	return Work{min(budget.Total, limit.Total), min(budget.Serial, limit.Serial), min(budget.Bytes, limit.Bytes)}
+}
+
+// ComputeAccrualMicroseconds returns the chain time in which every component of work accrues.
+func (r *Rules) ComputeAccrualMicroseconds(work Work) int64 {
+	scaled, rate := work.Scale(1000), r.WorkPerMillisecond
+	return max(scaled.Total/rate.Total, scaled.Serial/rate.Serial, scaled.Bytes/rate.Bytes)
+}
+
+// TransactionWork is the work of one payload entry.
+type TransactionWork struct {
+	// Work.Serial excludes Parallel.
+	Work
+	// Parallel is the part of Total that a worker can do ahead of the transaction's turn. It is zero if the gas
+	// limit is below Rules.MinParallelGas, or if the transaction depends on an earlier one of its block.
+	Parallel int64
+}
+
+// WorkTally sums the work of a block's entries. Its Serial is the duration of a fixed schedule, in which
+// the first free worker runs each long transaction on the state before the block.
+type WorkTally struct {
+	// Sum is the work so far.
+	Sum            Work
+	minParallelGas uint64
+	// busyUntil has the value of Sum.Serial at which each worker is free.
+	busyUntil []int64
+}
+
+// NewWorkTally returns the tally of an empty block.
+func (r *Rules) NewWorkTally() *WorkTally {
+	return &WorkTally{minParallelGas: r.MinParallelGas, busyUntil: make([]int64, r.ParallelWorkerCount)}
+}
+
+// AddEntry adds the next entry of the payload, which declares gasLimit.
+func (t *WorkTally) AddEntry(gasLimit uint64, work TransactionWork) {
+	if gasLimit >= t.minParallelGas {
+		worker := &t.busyUntil[slices.Index(t.busyUntil, slices.Min(t.busyUntil))]
+		switch {
+		case *worker > t.Sum.Serial: // No worker is free before the entry's turn.
+			t.Sum.Serial += work.Parallel
+		case work.Parallel == 0: // The worker's run is discarded, and only the gas limit bounds its duration.
+			*worker += int64(min(gasLimit, params.MaxTxGas))
+		default:
+			*worker += work.Parallel
+			t.Sum.Serial = max(t.Sum.Serial, *worker)
+		}
+	}
+	t.Sum = t.Sum.Add(work.Work)
+}
+
+// WorkReport is what a block's header records about work. It determines the child's budget and base fee.
+type WorkReport struct {
+	// Paid is the work of the block's transactions, without that of skipped entries.
+	Paid Work
+	// Remaining is the budget after the block.
+	Remaining Work
+	// ElapsedMilliseconds is the chain time since the parent.
+	ElapsedMilliseconds int64
+}
+
+func (r *WorkReport) listFields() []*int64 {
+	return []*int64{&r.Paid.Total, &r.Paid.Serial, &r.Paid.Bytes, &r.Remaining.Total, &r.Remaining.Serial, &r.Remaining.Bytes, &r.ElapsedMilliseconds}
+}
+
+// Encode returns the header's requestsHash. Each field is a big-endian int32:
+//
+//	| paid total, serial, bytes | remaining total, serial, bytes | elapsed milliseconds | zero |
+func (r WorkReport) Encode() (word common.Hash) {
+	for index, field := range r.listFields() {
+		binary.BigEndian.PutUint32(word[4*index:], uint32(*field))
+	}
+	return word
+}
+
+// DecodeWorkReport is the inverse of WorkReport.Encode.
+func DecodeWorkReport(word common.Hash) (report WorkReport) {
+	for index, field := range report.listFields() {
+		*field = int64(int32(binary.BigEndian.Uint32(word[4*index:])))
+	}
+	return report
+}
