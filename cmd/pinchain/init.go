@@ -39,7 +39,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.Address, "address", "", "host:port at which the other validators reach this one (required)")
 	flags.StringVar(&options.ListenAddress, "listen", "", "host:port on which to accept them (default: the port of --address)")
 	flags.StringVar(&options.RPCAddress, "rpc", rpc.DefaultListenAddress, "host:port of JSON-RPC and the dashboard")
-	flags.StringVar((*string)(&options.ExternalNetwork), "external-network", "", "mainnet, regtest or retarget (required)")
+	flags.StringVar((*string)(&options.ExternalNetwork), "external-network", "", "mainnet, signet, testnet4, regtest or retarget (required)")
 	flags.StringSliceVar(&options.ExternalPeers, "external-peer", nil, "host:port of a trusted external full node; repeatable (required)")
 	requireFlags(command, "name", "address", "external-network", "external-peer")
 	return command

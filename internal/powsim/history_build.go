@@ -111,7 +111,7 @@ type historyBuilder struct {
 func newHistoryBuilder(config HistoryConfig) (*historyBuilder, error) {
 	config.Network = cmp.Or(config.Network, external.Regtest)
 	params, err := config.Network.Params()
-	if err != nil || config.Network == external.Mainnet {
+	if err != nil || config.Network.IsPublic() {
 		return nil, errkind.Invalidf("network is %q, expected %q or %q", config.Network, external.Regtest, external.Retarget)
 	}
 	if config.EndTime.IsZero() {
