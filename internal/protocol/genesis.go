@@ -128,7 +128,7 @@ func (g *Genesis) validate() error {
 		{"external.confirmation_depth", uint64(g.External.ConfirmationDepth), 1, 1024},
 		{"external.spent_window", uint64(g.External.SpentWindow), uint64(g.External.ConfirmationDepth) + 1, 1 << 20},
 		{"limits.gas", g.Limits.Gas, 1 << 24, 1 << 40},
-		{"limits.transaction_count", g.Limits.TransactionCount, 1, 1 << 20},
+		{"limits.transaction_count", g.Limits.TransactionCount, 1, maxTransactionCount},
 		{"limits.transaction_bytes", g.Limits.TransactionBytes, 128 << 10, 64 << 20},
 	} {
 		if field.value < field.low || field.value > field.high {

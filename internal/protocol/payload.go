@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -133,18 +132,6 @@ type SealedPayload struct {
 func (p *Payload) Seal() *SealedPayload {
 	encoding := append([]byte{payloadFormatVersion}, MustEncodeRLP(p)...)
 	return &SealedPayload{Payload: *p, Encoding: encoding, Hash: sha256.Sum256(encoding)}
-}
-
-// DecodePayload parses encoding, which it retains. Every error wraps errkind.ErrInvalid.
-func DecodePayload(encoding []byte) (*SealedPayload, error) {
-	if len(encoding) == 0 || encoding[0] != payloadFormatVersion {
-		return nil, errkind.Invalidf("payload does not start with format version %d", payloadFormatVersion)
-	}
-	sealed := &SealedPayload{Encoding: encoding, Hash: sha256.Sum256(encoding)}
-	if err := rlp.DecodeBytes(encoding[1:], &sealed.Payload); err != nil {
-		return nil, errkind.Invalidf("decode payload: %w", err)
-	}
-	return sealed, nil
 }
 
 // MustEncodeRLP encodes a value whose type is known to have an RLP encoding.

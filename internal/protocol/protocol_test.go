@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/configfile"
-	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
@@ -44,19 +43,6 @@ func TestPayloadRoundTrip(t *testing.T) {
 // stored data needs a new format version and a migration.
 func TestPayloadEncodingIsStable(t *testing.T) {
 	require.Equal(t, "0x9a80598395b316496f7a7e5aaa2fe4dc2569946bdd58974fd240225bade8b668", newFullPayload(t).Seal().Hash.Hex())
-}
-
-func FuzzDecodePayload(f *testing.F) {
-	f.Add(newFullPayload(f).Seal().Encoding)
-	f.Add([]byte{1, 0xc0})
-	f.Fuzz(func(t *testing.T, encoding []byte) {
-		decoded, err := protocol.DecodePayload(encoding)
-		if err != nil {
-			require.ErrorIs(t, err, errkind.ErrInvalid)
-			return
-		}
-		require.Equal(t, encoding, decoded.Seal().Encoding, "a payload has one encoding")
-	})
 }
 
 // loadEditedGenesis writes the genesis of network, applies edit to the text and loads it.

@@ -1,0 +1,75 @@
+package protocol_test
+
+import (
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/costtest"
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+func newWork(bitCount uint) *big.Int { return new(big.Int).Lsh(big.NewInt(1), bitCount-1) }
+
+func TestOversizedFieldIsRejectedAtConstantCost(t *testing.T) {
+	const fieldBytes = 7_000_000
+	network := protocoltest.NewFixture(t, 4).Network
+	for name, edit := range map[string]func(*protocol.Payload){
+		"work":               func(p *protocol.Payload) { p.Pin.Work = newWork(8 * fieldBytes) },
+		"work of 257 bits":   func(p *protocol.Payload) { p.Pin.Work = newWork(257) },
+		"signer bitmap":      func(p *protocol.Payload) { p.PinProof.Certificate.Signers = make([]byte, fieldBytes) },
+		"headers":            func(p *protocol.Payload) { p.PinProof.Headers = make([]protocol.RawHeader, 2*protocol.MaxProofHeaders) },
+		"anchor script":      func(p *protocol.Payload) { p.AnchorClaim.Script = make([]byte, fieldBytes) },
+		"empty transactions": func(p *protocol.Payload) { p.Transactions = make([][]byte, network.Limits.TransactionCount+1) },
+		"transaction":        func(p *protocol.Payload) { p.Transactions[0] = make([]byte, network.MaxPayloadBytes()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			payload := newFullPayload(t)
+			edit(payload)
+			encoding := payload.Seal().Encoding
+			require.ErrorIs(t, costtest.Check(t, 0, func() error {
+				_, err := network.DecodePayload(encoding)
+				return err
+			}), errkind.ErrInvalid)
+		})
+	}
+}
+
+func TestPayloadAtEveryLimitDecodes(t *testing.T) {
+	network, payload := protocoltest.NewFixture(t, 4).Network, newFullPayload(t)
+	payload.Pin.Work = newWork(256)
+	payload.PinProof.Certificate.Signers = make([]byte, quorum.MaxValidators/8)
+	payload.PinProof.Headers = make([]protocol.RawHeader, protocol.MaxProofHeaders)
+	payload.AnchorClaim.Script = make([]byte, protocol.MaxAnchorScriptBytes)
+	transaction := make([]byte, network.Limits.TransactionBytes/network.Limits.TransactionCount)
+	payload.Transactions = slices.Repeat([][]byte{transaction}, int(network.Limits.TransactionCount))
+	sealed := payload.Seal()
+	decoded, err := network.DecodePayload(sealed.Encoding)
+	require.NoError(t, err)
+	require.Equal(t, sealed.Hash, decoded.Seal().Hash)
+}
+
+func FuzzDecodePayload(f *testing.F) {
+	network := protocoltest.NewFixture(f, 4, func(genesis *protocol.Genesis) { genesis.Limits.TransactionCount = 1024 }).Network
+	seed := newFullPayload(f).Seal().Encoding
+	costtest.AddRLPSeeds(f, seed[1:])
+	f.Fuzz(func(t *testing.T, input []byte) {
+		for _, encoding := range [][]byte{input, append([]byte{seed[0]}, input...)} {
+			var decoded *protocol.SealedPayload
+			err := costtest.Check(t, len(encoding), func() (err error) {
+				decoded, err = network.DecodePayload(encoding)
+				return err
+			})
+			if err != nil {
+				require.ErrorIs(t, err, errkind.ErrInvalid)
+				continue
+			}
+			require.Equal(t, encoding, decoded.Seal().Encoding, "a payload has one encoding")
+		}
+	})
+}
