@@ -78,17 +78,21 @@ func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding 
 	if err != nil {
 		return err
 	}
-	sealed, err := protocol.DecodePayload(encoding)
+	sealed, err := a.Network.DecodePayload(encoding)
 	if err != nil {
 		return err
 	}
-	if err := CheckHeader(parent, sealed.PayloadHeader, a.getTimestamp()); err != nil {
+	if err := CheckHeader(parent, sealed.PayloadHeader); err != nil {
 		return err
 	}
 	if err := checkLimits(a.Network.Limits, &sealed.Payload); err != nil {
 		return err
 	}
 	if err := a.Pins.VerifyPin(parent.PayloadHeader, &sealed.Payload); err != nil {
+		return err
+	}
+	// The clock comes last, because a *consensus.ClockError implies that the payload is valid.
+	if err := CheckClock(parent.Timestamp, &sealed.Payload, a.getTimestamp()); err != nil {
 		return err
 	}
 	a.announceProposal(sealed)

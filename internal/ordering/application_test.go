@@ -49,7 +49,7 @@ func (f *fakeServices) Speculate(payload *protocol.SealedPayload) {
 }
 
 // newApplication returns an application whose clock is clockOffset after the genesis timestamp.
-func newApplication(t *testing.T, clockOffset time.Duration) (*Application, *fakeServices) {
+func newApplication(t testing.TB, clockOffset time.Duration) (*Application, *fakeServices) {
 	network := protocoltest.NewFixture(t, 4).Network
 	log, err := payloadlog.Open(vfs.NewMem(), "payloads", network, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
@@ -61,7 +61,7 @@ func newApplication(t *testing.T, clockOffset time.Duration) (*Application, *fak
 	}, services
 }
 
-func encodeTransaction(t *testing.T, gas, dataBytes uint64) []byte {
+func encodeTransaction(t testing.TB, gas, dataBytes uint64) []byte {
 	encoding, err := types.NewTx(&types.DynamicFeeTx{Gas: gas, Data: make([]byte, dataBytes)}).MarshalBinary()
 	require.NoError(t, err)
 	return encoding
@@ -100,9 +100,9 @@ func TestVerifyPayloadEnforcesHeaderRulesAndLimits(t *testing.T) {
 		edit          func(*protocol.Payload)
 		expectedError error
 	}{
-		"tolerated skew":   {func(p *protocol.Payload) { p.Timestamp += maxClockSkewMilliseconds - 1 }, nil},
+		"tolerated skew":   {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead - 1 }, nil},
 		"gas at the limit": {setTransactions(2, limits.Gas/2, 0), nil},
-		"future timestamp": {func(p *protocol.Payload) { p.Timestamp += maxClockSkewMilliseconds }, errkind.ErrUnavailable},
+		"future timestamp": {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead }, errkind.ErrUnavailable},
 		"equal timestamp":  {func(p *protocol.Payload) { p.Timestamp-- }, errkind.ErrInvalid},
 		"rules version":    {func(p *protocol.Payload) { p.RulesVersion++ }, errkind.ErrInvalid},
 		"epoch":            {func(p *protocol.Payload) { p.Epoch++ }, errkind.ErrInvalid},

@@ -95,11 +95,11 @@ func (f *Follower) decodeSegment(reply []byte, firstHeight protocol.Height) (*Se
 	return segment, segment.Finalization.Verify(f.config.Network.ValidatorSet)
 }
 
-// deliverPayload waits while payload cannot be verified yet, such as while the local clock is behind.
+// deliverPayload waits while payload cannot be verified yet. No clock check applies, because payload is finalized.
 func (f *Follower) deliverPayload(ctx context.Context, parent, payload []byte) error {
 	for {
 		err := f.config.Application.VerifyPayload(ctx, parent, payload)
-		if err == nil {
+		if _, isClockError := errors.AsType[*consensus.ClockError](err); err == nil || isClockError {
 			return f.config.Application.DeliverPayload(ctx, payload)
 		}
 		if !errors.Is(err, errkind.ErrUnavailable) {

@@ -74,7 +74,10 @@ func (p *process) verifyPayload(parentEncoding, encoding []byte) error {
 	if payload == nil {
 		return errkind.ErrInvalid
 	}
-	if err := ordering.CheckHeader(parent, payload.PayloadHeader, p.getTimestamp()); err != nil {
+	if err := ordering.CheckHeader(parent, payload.PayloadHeader); err != nil {
+		return err
+	}
+	if err := ordering.CheckClock(parent.Timestamp, &payload.Payload, p.getTimestamp()); err != nil {
 		return err
 	}
 	if !p.host.isHealed && p.random.IntN(100) < p.links.lossPercent {
