@@ -1,11 +1,13 @@
 package execution
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
 
@@ -14,33 +16,73 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// maxPrunedBlocks bounds the work of one PruneBlocks.
-const maxPrunedBlocks = 128
+const (
+	// maxPrunedBlocks bounds the work of one PruneBlocks.
+	maxPrunedBlocks = 128
+	// maxHeaderBytes exceeds the encoding of every header that execution produces.
+	maxHeaderBytes = 1024
+	// maxSystemBytes exceeds the system transaction, and its receipt after the deepest reorg. Neither uses gas.
+	maxSystemBytes = 256 * protocol.MaxProofHeaders
+	// minGasPerReceiptByte is below the price of log data after the highest refund.
+	minGasPerReceiptByte = params.LogDataGas * (params.RefundQuotientEIP3529 - 1) / params.RefundQuotientEIP3529
+)
 
-// transferredBlock has only what the block hash commits to. The lists stay encoded until their lengths
-// are checked, because a decoded item can take 100 times its encoded size.
+// transferredBlock has only what the block hash commits to. Each part stays encoded until it matches
+// its hash, because a decoded item can take 100 times its encoded size.
 type transferredBlock struct {
-	Header       *types.Header
-	Transactions rlp.RawList[*types.Transaction]
+	Header rlp.RawValue
+	// Transactions are in the EIP-2718 encoding.
+	Transactions rlp.RawList[[]byte]
 	Receipts     rlp.RawList[*types.ReceiptForStorage]
 }
 
 // EncodeBlock returns the input of Chain.DecodeBlock: the RLP of a transferredBlock.
 func EncodeBlock(block *Block) []byte {
-	receipts := make([]*types.ReceiptForStorage, len(block.Receipts))
+	transactions, receipts := make([][]byte, len(block.Receipts)), make([]*types.ReceiptForStorage, len(block.Receipts))
 	for index, receipt := range block.Receipts {
-		receipts[index] = (*types.ReceiptForStorage)(receipt)
+		var encoding bytes.Buffer
+		block.Transactions().EncodeIndex(index, &encoding)
+		transactions[index], receipts[index] = encoding.Bytes(), (*types.ReceiptForStorage)(receipt)
 	}
-	return protocol.MustEncodeRLP([]any{block.Header(), block.Transactions(), receipts})
+	return protocol.MustEncodeRLP([]any{block.Header(), transactions, receipts})
 }
 
-func (b *transferredBlock) decodeLists(maxCount int) (types.Transactions, []*types.ReceiptForStorage, error) {
-	if count := max(b.Transactions.Len(), b.Receipts.Len()); count > maxCount {
-		return nil, nil, fmt.Errorf("it has %d transactions or receipts, expected at most %d", count, maxCount)
+// DecodeHeader returns the header with expectedHash. Every error wraps errkind.ErrInvalid.
+func DecodeHeader(encoding []byte, expectedHash common.Hash) (*types.Header, error) {
+	header := new(types.Header)
+	if len(encoding) > maxHeaderBytes || crypto.Keccak256Hash(encoding) != expectedHash || rlp.DecodeBytes(encoding, header) != nil {
+		return nil, errkind.Invalidf("the header does not match hash %s", expectedHash)
 	}
-	transactions, transactionsErr := b.Transactions.Items()
-	receipts, receiptsErr := b.Receipts.Items()
-	return transactions, receipts, errors.Join(transactionsErr, receiptsErr)
+	return header, nil
+}
+
+// decodeLists costs time in proportion to the real block of header, and memory in proportion to b.
+func (b *transferredBlock) decodeLists(header *types.Header, payload *protocol.SealedPayload) (types.Transactions, []*types.ReceiptForStorage, error) {
+	// The system transaction is not in the payload.
+	if count, maxCount := b.Transactions.Len(), len(payload.Transactions)+1; count > maxCount || b.Receipts.Len() != count {
+		return nil, nil, fmt.Errorf("it has %d transactions and %d receipts, expected equal counts of at most %d", count, b.Receipts.Len(), maxCount)
+	}
+	maxBytes := uint64(len(payload.Encoding)) + header.GasUsed/minGasPerReceiptByte + maxSystemBytes
+	if byteCount := b.Transactions.Size() + b.Receipts.Size(); byteCount > maxBytes {
+		return nil, nil, fmt.Errorf("it has %d bytes, expected at most %d for its payload and gas", byteCount, maxBytes)
+	}
+	encodings, err := b.Transactions.Items()
+	if err != nil || types.DeriveSha(encodedTransactions(encodings), trie.NewStackTrie(nil)) != header.TxHash {
+		return nil, nil, fmt.Errorf("its transactions do not match root %s", header.TxHash)
+	}
+	encoded := encodedReceipts{}
+	for iterator := b.Receipts.ContentIterator(); iterator.Next(); {
+		transaction := new(types.Transaction)
+		if err := transaction.UnmarshalBinary(encodings[len(encoded.receipts)]); err != nil {
+			return nil, nil, err
+		}
+		encoded.transactions, encoded.receipts = append(encoded.transactions, transaction), append(encoded.receipts, iterator.Value())
+	}
+	if types.DeriveSha(&encoded, trie.NewStackTrie(nil)) != header.ReceiptHash || encoded.err != nil {
+		return nil, nil, fmt.Errorf("its receipts do not match root %s", header.ReceiptHash)
+	}
+	receipts, err := b.Receipts.Items()
+	return encoded.transactions, receipts, err
 }
 
 // DecodeBlock returns the block with expectedHash, which was derived from payload. It verifies or
@@ -50,13 +92,13 @@ func (c *Chain) DecodeBlock(encoding []byte, expectedHash common.Hash, payload *
 	if err := rlp.DecodeBytes(encoding, &transferred); err != nil {
 		return nil, errkind.Invalidf("decode block %d: %w", payload.Height, err)
 	}
-	header := transferred.Header
-	transactions, receipts, err := transferred.decodeLists(len(payload.Transactions) + 1) // with the system transaction
+	header, err := DecodeHeader(transferred.Header, expectedHash)
+	if err != nil || header.MixDigest != payload.Hash {
+		return nil, errkind.Invalidf("the header of block %d does not match hash %s and its payload", payload.Height, expectedHash)
+	}
+	transactions, receipts, err := transferred.decodeLists(header, payload)
 	if err != nil {
 		return nil, errkind.Invalidf("decode block %d: %w", payload.Height, err)
-	}
-	if header.Hash() != expectedHash || header.MixDigest != payload.Hash || types.DeriveSha(transactions, trie.NewStackTrie(nil)) != header.TxHash {
-		return nil, errkind.Invalidf("the header or the transactions of block %d do not match hash %s", payload.Height, expectedHash)
 	}
 	block := &Block{
 		Block:   types.NewBlockWithHeader(header).WithBody(types.Body{Transactions: transactions, Withdrawals: types.Withdrawals{}}),
@@ -73,8 +115,8 @@ func (c *Chain) DecodeBlock(encoding []byte, expectedHash common.Hash, payload *
 		block.Receipts = append(block.Receipts, (*types.Receipt)(receipt))
 	}
 	err = block.Receipts.DeriveFields(c.processor.chainConfig, expectedHash, block.NumberU64(), header.Time, header.BaseFee, nil, transactions)
-	if err != nil || types.DeriveSha(block.Receipts, trie.NewStackTrie(nil)) != header.ReceiptHash {
-		return nil, errkind.Invalidf("the receipts of block %d do not match root %s", payload.Height, header.ReceiptHash)
+	if err != nil {
+		return nil, errkind.Invalidf("receipts of block %d: %w", payload.Height, err)
 	}
 	return block, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/costtest"
 	"github.com/pinchain/pinchain/internal/crashtest"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
@@ -168,9 +169,16 @@ func FuzzDecodeBlock(f *testing.F) {
 	h := executiontest.NewHarness(f)
 	expected := h.ExecuteBlock(h.External.MineBlock(h.External.Genesis), h.SignCall(h.Accounts[0], nil, nil))
 	payload := h.GetHeadPayload()
-	f.Add(execution.EncodeBlock(expected))
+	costtest.AddRLPSeeds(f, execution.EncodeBlock(expected))
+	inflated := *expected
+	inflated.Receipts = append(types.Receipts{{Logs: slices.Repeat([]*types.Log{{}}, 50_000)}}, expected.Receipts[1:]...)
+	f.Add(execution.EncodeBlock(&inflated))
 	f.Fuzz(func(t *testing.T, encoding []byte) {
-		if decoded, err := h.Chain.DecodeBlock(encoding, expected.Hash(), payload); err == nil {
+		var decoded *execution.Block
+		if costtest.Check(t, len(encoding), func() (err error) {
+			decoded, err = h.Chain.DecodeBlock(encoding, expected.Hash(), payload)
+			return err
+		}) == nil {
 			requireEqualBlocks(t, expected, decoded)
 		}
 	})

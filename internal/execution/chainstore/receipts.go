@@ -2,11 +2,15 @@ package chainstore
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 )
+
+// maxLogTopics is that of the opcode LOG4.
+const maxLogTopics = 4
 
 // receiptScanner reads the encoding of a []receiptRecord in place, so that a reader decodes only
 // what it returns. Decoding a receipt also hashes its topics for the Bloom filter.
@@ -80,9 +84,28 @@ func (s *receiptScanner) scanLog() bool {
 	s.log, fields = s.takeElement(&s.logs)
 	s.logKeys.Address.SetBytes(s.takeContent(&fields))
 	s.logKeys.Topics = s.logKeys.Topics[:0]
-	for topics := s.takeContent(&fields); len(topics) > 0; {
+	for topics := s.takeContent(&fields); len(topics) > 0 && len(s.logKeys.Topics) < maxLogTopics; {
 		s.logKeys.Topics = append(s.logKeys.Topics, common.BytesToHash(s.takeContent(&topics)))
 	}
 	s.logCount++
 	return s.err == nil
+}
+
+// ComputeBloom returns the Bloom filter of an untrusted RLP list of logs, in constant memory.
+func ComputeBloom(logs []byte) (bloom types.Bloom, err error) {
+	var (
+		scanner receiptScanner
+		buffer  [6]byte
+	)
+	for scanner.logs = scanner.takeContent(&logs); scanner.scanLog(); {
+		// Without this, one byte of input could cost a hash.
+		if minBytes := common.AddressLength + len(scanner.logKeys.Topics)*common.HashLength; len(scanner.log) < minBytes {
+			return bloom, fmt.Errorf("log has %d bytes, expected at least %d", len(scanner.log), minBytes)
+		}
+		bloom.AddWithBuffer(scanner.logKeys.Address[:], &buffer)
+		for index := range scanner.logKeys.Topics {
+			bloom.AddWithBuffer(scanner.logKeys.Topics[index][:], &buffer)
+		}
+	}
+	return bloom, scanner.err
 }
