@@ -5,13 +5,36 @@ import (
 	"time"
 )
 
+// NodeState says how far a node is behind. It answers reads in every state but the first two.
+type NodeState string
+
+const (
+	// StateSyncing means that the node is behind its peers, or has not confirmed that it is not.
+	StateSyncing NodeState = "syncing"
+	// StateStalled means that no new block arrives: the node is cut off, or the network has no quorum.
+	StateStalled NodeState = "stalled"
+	// StateBacklog means that the node keeps up with its peers, but that execution trails ordering.
+	StateBacklog NodeState = "backlog"
+	// StateLagging means that the node executes blocks after most validators, and refuses new transactions.
+	StateLagging NodeState = "lagging"
+	// StateCurrent is the healthy state.
+	StateCurrent NodeState = "current"
+)
+
+// IsAnswering reports whether a node in state s answers reads.
+func (s NodeState) IsAnswering() bool {
+	return s == StateBacklog || s == StateLagging || s == StateCurrent
+}
+
 // SyncStage is what a node does to become or stay current.
 type SyncStage string
 
-// The values of SyncStage. A node answers only in the last two.
+// The values of SyncStage. A node answers in the last two, and in StageExecuting with StateBacklog.
 const (
 	// StageWaiting means that the node knows of no work, and has no recent certificate.
-	StageWaiting          SyncStage = "waiting"
+	StageWaiting SyncStage = "waiting"
+	// StageHistoryPruned means that the node cannot catch up, because its peers have pruned its next block.
+	StageHistoryPruned    SyncStage = "history_pruned"
 	StageIndexing         SyncStage = "indexing"
 	StageExecuting        SyncStage = "executing"
 	StageSnapshotManifest SyncStage = "snapshot_manifest"
@@ -23,6 +46,7 @@ const (
 
 // SyncStatus is the progress of a node's catch-up.
 type SyncStatus struct {
+	State NodeState `json:"state"`
 	Stage SyncStage `json:"stage"`
 	// Done and Total count external blocks, local blocks, signatures or bytes, as String shows.
 	Done  uint64 `json:"done"`
@@ -31,7 +55,7 @@ type SyncStatus struct {
 	SecondsLeft *uint64 `json:"secondsLeft"`
 	// SnapshotHeight is the height of the last snapshot that this process installed, or 0.
 	SnapshotHeight uint64 `json:"snapshotHeight"`
-	// MissingBlockCount is the number of local blocks that are pruned or not yet backfilled.
+	// MissingBlockCount is the number of local blocks that are pruned, or not yet backfilled with their certificates.
 	MissingBlockCount uint64 `json:"missingBlockCount"`
 	// MissingBranchCount is the number of reorgs whose orphaned external bodies may be missing.
 	MissingBranchCount uint64 `json:"missingBranchCount"`
@@ -57,6 +81,9 @@ func (s SyncStatus) String() string {
 		text += fmt.Sprintf(", %d of %d signatures", s.Done, s.Total)
 	case StageSnapshotDownload:
 		text += fmt.Sprintf(", %.1f of %.1f MB", float64(s.Done)/1e6, float64(s.Total)/1e6)
+	case StageHistoryPruned:
+		text += fmt.Sprintf(", every connected validator has pruned block %d: connect to one with sync.retained_blocks = 0, "+
+			"or copy the directories of a stopped node that is current", s.Done+1)
 	case StageWaiting, StageSnapshotInstall, StageCurrent:
 	}
 	if s.SecondsLeft != nil {

@@ -12,12 +12,8 @@ import (
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-const (
-	// maxLagBlocks is how far behind the network a node still votes.
-	maxLagBlocks = 32
-	// votesPerValidator keeps the votes for every block within maxLagBlocks, with slack.
-	votesPerValidator = 4 * maxLagBlocks
-)
+// votesPerValidator keeps the votes for twice the blocks that a validator can vote behind the network.
+const votesPerValidator = 2 * maxVoteLagBlocks
 
 // Vote is the message on p2p.ChannelCheckpointVote, in RLP. The link identifies the signer.
 type Vote struct {
@@ -36,6 +32,8 @@ type Certifier struct {
 	// votedHeights holds the height of each validator's latest vote. With the highest one, the false
 	// heights of validators that lied at different times would add up to f+1.
 	votedHeights []protocol.Height
+	// quorumHeight is the highest height for which q validators sent the same vote, verified or not.
+	quorumHeight protocol.Height
 	// ahead holds the latest checkpoints above executedHeight that have f+1 votes.
 	ahead []protocol.Checkpoint
 
@@ -70,6 +68,9 @@ func (c *Certifier) AddVote(signer quorum.ValidatorIndex, vote Vote) error {
 	if checkpoint.Height <= c.quorumCertified.Height || !c.votes.AddVote(checkpoint, signer, vote.Signature) ||
 		c.votes.VoteCount(checkpoint) < c.set.WeakQuorum() {
 		return nil
+	}
+	if c.votes.VoteCount(checkpoint) >= c.set.Quorum() {
+		c.quorumHeight = max(c.quorumHeight, checkpoint.Height)
 	}
 	if checkpoint.Height <= c.executedHeight {
 		return c.certifyCheckpoint(checkpoint)

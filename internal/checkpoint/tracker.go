@@ -3,6 +3,9 @@
 // Each validator signs the height and hash of every block that it has finalized and executed.
 // f+1 matching votes prove finality and result; a node shows a block only once it holds them and
 // its own result matches. q matching votes make the certificate that an anchor carries.
+//
+// Every node stores a certificate for each span of its retained blocks. It fetches those that it
+// missed, or asks the validators to sign again, so no receipt proof depends on one disk.
 package checkpoint
 
 import (
@@ -16,35 +19,26 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/kvstore"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/peerfetch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/readiness"
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
 const (
-	// maxMessageBytes bounds a vote, a certificate and a certificate request.
-	maxMessageBytes = 512
 	// voteQueueLength bounds the received votes that wait for Run. A full queue blocks the link.
 	voteQueueLength = 4096
-	// A node is cut off after maxCertificateAge without a new certificate, or after
-	// maxCertificateAgeIntervals block intervals if that is longer. Three failed leaders in a row take less.
-	maxCertificateAge          = 5 * time.Second
-	maxCertificateAgeIntervals = 8
-	// maxBlockAge catches a node that receives old votes late. It compares clocks of different
-	// machines, so it is far above the tolerated skew.
-	maxBlockAge = time.Minute
-	// A node becomes current within caughtUpLagBlocks of the network height, and stays current within
-	// maxCurrentLagBlocks. So clients neither return to a node that is still catching up, nor leave
-	// one that is briefly slow.
-	caughtUpLagBlocks   = 2
-	maxCurrentLagBlocks = 16
+	// A validator votes for a block that is at most maxVoteLag, and maxVoteLagBlocks, behind the network.
+	maxVoteLag       = 8 * time.Second
+	maxVoteLagBlocks = 128
+	// A validator's votes are dropped above voteRateFactor times the block rate, after a burst of votesPerValidator.
+	voteRateFactor = 20
 )
 
 // Config holds the dependencies of a Tracker.
@@ -56,9 +50,8 @@ type Config struct {
 	Directory string
 	// RetainedBlocks is how many certified blocks keep their certificate. 0 keeps all.
 	RetainedBlocks uint64
-	BlockInterval  time.Duration
-	// Finalized is the last ordered payload.
-	Finalized *watch.Value[*protocol.SealedPayload]
+	// Readiness receives the heights that the tracker learns.
+	Readiness *readiness.Monitor
 	// WatchExecuted returns the executed height, and a channel that is closed when it changes.
 	WatchExecuted func() (protocol.Height, <-chan struct{})
 	// GetHeader returns the header of an executed block.
@@ -79,26 +72,23 @@ type Tracker struct {
 	voteChannel        *p2p.Channel
 	certificateFetcher *peerfetch.Fetcher
 	latestFetcher      *peerfetch.Fetcher
+	signatureService   *p2p.Service
+	prober             *prober
 	receivedVotes      chan receivedVote
 	stopped            chan struct{}
 
-	// startHeight is the finalized height at Open. The node may have shown every block up to it
-	// before a restart, and its peers may vote for lower ones again after theirs.
-	startHeight protocol.Height
+	voteLimiters, signatureLimiters peerLimiters
 
-	// certifier, lateness and retention belong to the goroutine of Run. A follower has no lateness.
+	// certifier and retention belong to the goroutine that publishes certificates.
 	certifier *Certifier
-	lateness  *latenessDetector
 	retention kvstore.Retention
 
 	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
 	latestOwnVote              atomic.Pointer[[]byte]
-	networkHeight              atomic.Uint64
-	isLate                     atomic.Bool
 	// signedHeights has the height of each validator's latest vote, which need not be verified.
 	signedHeights []atomic.Uint64
-	// currentUntil is when the certified block stops counting as the latest; nil if it does not.
-	currentUntil atomic.Pointer[time.Time]
+
+	coverage watch.Value[coverage]
 }
 
 // Open opens the certificate store and registers with config.Mesh, which must not run yet.
@@ -108,26 +98,42 @@ func Open(config Config) (*Tracker, error) {
 		return nil, err
 	}
 	t := &Tracker{config: config, store: store, receivedVotes: make(chan receivedVote, voteQueueLength), stopped: make(chan struct{})}
-	t.startHeight = config.Finalized.Load().Height
+	t.prober = newProber(config)
+	t.voteLimiters = newPeerLimiters(config.Network, voteRateFactor*int(config.Readiness.CountBlocks(time.Second)), votesPerValidator)
+	t.signatureLimiters = newPeerLimiters(config.Network, signaturesPerSecond, signatureBurstCount)
 	t.retention = kvstore.Retention{Prefix: keyPrefix, HeightCount: config.RetainedBlocks}
 	t.signedHeights = make([]atomic.Uint64, config.Network.ValidatorSet.Size())
 	t.certifier = NewCertifier(config.Network.ValidatorSet, t.getBlockHash)
 	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveVote,
 	})
-	openService := func(id p2p.ChannelID, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *peerfetch.Fetcher {
-		return peerfetch.New(config.Mesh, config.Mesh.OpenService(p2p.ServiceConfig{
-			ID: id, MaxRequestBytes: maxMessageBytes, MaxReplyBytes: maxMessageBytes, IsOpenToFollowers: true, Serve: serve,
-		}))
-	}
-	t.certificateFetcher = openService(p2p.ChannelCheckpointCertificate, t.serveCertificate)
-	t.latestFetcher = openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate)
+	t.certificateFetcher = peerfetch.New(config.Mesh, t.openService(p2p.ChannelCheckpointCertificate, t.serveCertificate))
+	t.latestFetcher = peerfetch.New(config.Mesh, t.openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate))
+	t.signatureService = t.openService(p2p.ChannelCheckpointSignature, t.serveVote)
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
 		if message := t.latestOwnVote.Load(); message != nil {
 			t.voteChannel.Send(peer, *message)
 		}
 	})
 	return t, nil
+}
+
+// openService opens a service whose request is a height, and whose reply is the result of serve, both in RLP.
+func (t *Tracker) openService(id p2p.ChannelID, serve func(quorum.ValidatorIndex, protocol.Height) (any, error)) *p2p.Service {
+	return t.config.Mesh.OpenService(p2p.ServiceConfig{
+		ID: id, MaxRequestBytes: maxMessageBytes, MaxReplyBytes: maxMessageBytes, IsOpenToFollowers: true,
+		Serve: func(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
+			height, err := decodeMessage[protocol.Height](request)
+			if err != nil {
+				return nil, err
+			}
+			reply, err := serve(from, height)
+			if err != nil {
+				return nil, err
+			}
+			return protocol.MustEncodeRLP(reply), nil
+		},
+	})
 }
 
 // Close closes the store, after Run and all readers have finished.
@@ -142,9 +148,6 @@ func (t *Tracker) QuorumCertified() *watch.Value[protocol.CertifiedCheckpoint] {
 	return &t.quorumCertified
 }
 
-// GetNetworkHeight returns a height that an honest validator has executed, or 0 before f+1 have voted.
-func (t *Tracker) GetNetworkHeight() protocol.Height { return protocol.Height(t.networkHeight.Load()) }
-
 // GetVotedHeights returns the highest heights that f+1 validators, and a majority, claim to have executed.
 func (t *Tracker) GetVotedHeights() (weakQuorumHeight, majorityHeight protocol.Height) {
 	heights := make([]protocol.Height, len(t.signedHeights))
@@ -152,26 +155,8 @@ func (t *Tracker) GetVotedHeights() (weakQuorumHeight, majorityHeight protocol.H
 		heights[index] = protocol.Height(t.signedHeights[index].Load())
 	}
 	slices.Sort(heights)
-	return t.GetNetworkHeight(), heights[(len(heights)-1)/2]
+	return t.config.Readiness.GetHeights().Network, heights[(len(heights)-1)/2]
 }
-
-// CheckCurrent returns an error that wraps errkind.ErrUnavailable while this node is catching up
-// or cut off, and so must not present its certified block as the latest.
-func (t *Tracker) CheckCurrent() error {
-	if t.isCurrent() {
-		return nil
-	}
-	return errkind.Unavailablef("this node is catching up or cut off: its certified height is %d and its finalized height is %d",
-		t.certified.Load().Height, t.config.Finalized.Load().Height)
-}
-
-func (t *Tracker) isCurrent() bool {
-	deadline := t.currentUntil.Load()
-	return deadline != nil && t.config.Now().Before(*deadline)
-}
-
-// IsLate reports whether this node is current, but persistently executes blocks after most validators.
-func (t *Tracker) IsLate() bool { return t.isLate.Load() }
 
 // GetSignedHeight returns the height of the latest vote that validator sent, or 0.
 func (t *Tracker) GetSignedHeight(validator quorum.ValidatorIndex) protocol.Height {
@@ -181,12 +166,21 @@ func (t *Tracker) GetSignedHeight(validator quorum.ValidatorIndex) protocol.Heig
 // Run votes and counts votes until ctx ends. It returns an error that wraps errkind.ErrCorrupt
 // if f+1 validators certify a block hash that differs from this node's.
 func (t *Tracker) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return t.backfillCertificates(ctx) })
+	group.Go(func() error {
+		defer t.config.Readiness.RecordStop()
+		if t.config.Signer == nil {
+			return t.followCertificates(ctx)
+		}
+		group.Go(func() error { t.prober.sendProbes(ctx); return nil })
+		return t.exchangeVotes(ctx)
+	})
+	return group.Wait()
+}
+
+func (t *Tracker) exchangeVotes(ctx context.Context) error {
 	defer close(t.stopped)
-	defer t.currentUntil.Store(nil)
-	if t.config.Signer == nil {
-		return t.followCertificates(ctx)
-	}
-	t.lateness = newLatenessDetector(t.config.Signer.Index(), t.config.Network.ValidatorSet.Size())
 	height, executed := t.config.WatchExecuted()
 	err := t.voteForBlocks(max(height, 1), height)
 	for err == nil {
@@ -205,8 +199,11 @@ func (t *Tracker) Run(ctx context.Context) error {
 }
 
 func (t *Tracker) receiveVote(signer quorum.ValidatorIndex, message []byte) {
-	var vote Vote
-	if err := rlp.DecodeBytes(message, &vote); err != nil {
+	if !t.voteLimiters[signer].Allow() {
+		return
+	}
+	vote, err := decodeMessage[Vote](message)
+	if err != nil {
 		t.config.Logger.Debug("dropped a malformed checkpoint vote", "peer", signer, "error", err)
 		return
 	}
@@ -221,16 +218,15 @@ func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
 	if err := t.certifier.SetExecutedHeight(last); err != nil {
 		return err
 	}
-	for height := max(first, t.getLowestCurrentHeight()); height <= last; height++ {
-		blockHash, err := t.getBlockHash(height)
+	lagBlocks := min(t.config.Readiness.CountBlocks(maxVoteLag), maxVoteLagBlocks)
+	for height := max(first, max(t.getNetworkHeight(), last, lagBlocks)-lagBlocks); height <= last; height++ {
+		vote, err := t.signBlock(height)
 		if errors.Is(err, gaps.ErrMissing) {
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		checkpoint := protocol.Checkpoint{Height: height, BlockHash: blockHash}
-		vote := Vote{Checkpoint: checkpoint, Signature: t.config.Signer.Sign(checkpoint.Statement())}
 		message := protocol.MustEncodeRLP(&vote)
 		t.latestOwnVote.Store(&message)
 		t.voteChannel.Broadcast(message)
@@ -241,40 +237,30 @@ func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
 	return t.publishCertificates()
 }
 
+func (t *Tracker) signBlock(height protocol.Height) (Vote, error) {
+	blockHash, err := t.getBlockHash(height)
+	if err != nil {
+		return Vote{}, err
+	}
+	checkpoint := protocol.Checkpoint{Height: height, BlockHash: blockHash}
+	return Vote{Checkpoint: checkpoint, Signature: t.config.Signer.Sign(checkpoint.Statement())}, nil
+}
+
 func (t *Tracker) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 	t.signedHeights[signer].Store(uint64(vote.Checkpoint.Height))
 	if err := t.certifier.AddVote(signer, vote); err != nil {
 		return err
 	}
-	if uint64(vote.Checkpoint.Height) != t.networkHeight.Load() {
-		t.networkHeight.Store(uint64(t.certifier.getNetworkHeight()))
-	}
-	if !t.isWithinLag(maxCurrentLagBlocks) {
-		t.currentUntil.Store(nil)
-	}
-	if !t.isCurrent() {
-		t.lateness.discardSamples() // The lag during catch-up does not predict the lag after it.
-	}
-	t.lateness.recordVote(signer, vote.Checkpoint.Height, t.config.Now())
-	t.isLate.Store(t.lateness.isLate)
 	return t.publishCertificates()
 }
 
+// publishCertificates follows every change of the certifier.
 func (t *Tracker) publishCertificates() error {
+	t.config.Readiness.RecordNetworkHeight(t.getNetworkHeight())
+	t.config.Readiness.RecordProgress(t.certifier.quorumHeight)
 	if certified := t.certifier.certified; certified.Height > t.certified.Load().Height {
-		header, err := t.config.GetHeader(certified.Height)
-		if err != nil {
+		if err := t.publishCertified(certified); err != nil {
 			return err
-		}
-		// A reader that sees the new height must find its certificate.
-		if err := errors.Join(t.store.Put(certified), t.retention.DeleteExpired(t.store.db, uint64(certified.Height))); err != nil {
-			return err
-		}
-		t.certified.Store(certified)
-		isRecent := certified.Height > t.startHeight && certified.Height >= t.getLowestCurrentHeight()
-		isCaughtUp := t.isCurrent() || t.isWithinLag(caughtUpLagBlocks)
-		if isRecent && isCaughtUp && t.config.Now().Sub(time.Unix(int64(header.Time), 0)) < maxBlockAge {
-			t.currentUntil.Store(new(t.config.Now().Add(max(maxCertificateAge, maxCertificateAgeIntervals*t.config.BlockInterval))))
 		}
 	}
 	if certified := t.certifier.quorumCertified; certified.Height > t.quorumCertified.Load().Height {
@@ -283,14 +269,20 @@ func (t *Tracker) publishCertificates() error {
 	return nil
 }
 
-// isWithinLag reports whether the certified height is at most blockCount below the network height.
-func (t *Tracker) isWithinLag(blockCount protocol.Height) bool {
-	return t.certifier.certified.Height+blockCount >= t.GetNetworkHeight()
+// publishCertified makes a block above the certified height visible.
+func (t *Tracker) publishCertified(certified protocol.CertifiedCheckpoint) error {
+	// A reader that sees the new height must find its certificate.
+	if err := errors.Join(t.store.Put(certified), t.retention.DeleteExpired(t.store.db, uint64(certified.Height))); err != nil {
+		return err
+	}
+	t.certified.Store(certified)
+	t.config.Readiness.RecordCertified(certified.Height)
+	return nil
 }
 
-// getLowestCurrentHeight returns the lowest height within maxLagBlocks of the network.
-func (t *Tracker) getLowestCurrentHeight() protocol.Height {
-	return max(t.certifier.getNetworkHeight(), t.config.Finalized.Load().Height, maxLagBlocks) - maxLagBlocks
+// getNetworkHeight returns a height that an honest validator has executed, or 0.
+func (t *Tracker) getNetworkHeight() protocol.Height {
+	return max(t.certifier.getNetworkHeight(), protocol.Height(t.prober.networkHeight.Load()))
 }
 
 func (t *Tracker) getBlockHash(height protocol.Height) (common.Hash, error) {

@@ -12,12 +12,15 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/readiness"
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
@@ -26,6 +29,7 @@ var blockTime = time.Unix(1_800_000_000, 0)
 // validator is a Tracker on a fake chain and clock.
 type validator struct {
 	*Tracker
+	*readiness.Monitor
 	executed watch.Value[protocol.Height]
 	elapsed  watch.Value[time.Duration]
 	// stateRoot is in every header, so a non-zero value makes this validator diverge.
@@ -37,6 +41,8 @@ func (v *validator) getHeader(height protocol.Height) (*types.Header, error) {
 	return &types.Header{Number: big.NewInt(int64(height)), Root: v.stateRoot, Time: uint64(blockTime.Unix())}, nil
 }
 
+func (v *validator) getTime() time.Time { return blockTime.Add(v.elapsed.Load()) }
+
 func waitForHeight(t *testing.T, value *watch.Value[protocol.CertifiedCheckpoint], height protocol.Height) protocol.CertifiedCheckpoint {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -47,10 +53,10 @@ func waitForHeight(t *testing.T, value *watch.Value[protocol.CertifiedCheckpoint
 
 // startValidators runs four trackers on meshes that are not connected yet.
 func startValidators(t *testing.T) (*protocoltest.Fixture, *p2ptest.Cluster, []*validator) {
-	return startValidatorsAt(t, 0)
+	return startPruningValidators(t, 0)
 }
 
-func startValidatorsAt(t *testing.T, finalizedHeight protocol.Height) (*protocoltest.Fixture, *p2ptest.Cluster, []*validator) {
+func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.Fixture, *p2ptest.Cluster, []*validator) {
 	fixture := protocoltest.NewFixture(t, 4)
 	var validators []*validator
 	var running sync.WaitGroup
@@ -62,17 +68,16 @@ func startValidatorsAt(t *testing.T, finalizedHeight protocol.Height) (*protocol
 		}
 	})
 	cluster := p2ptest.NewCluster(t, fixture)
-	var finalized watch.Value[*protocol.SealedPayload]
-	last := fixture.Network.GenesisPayload()
-	last.Height = finalizedHeight
-	finalized.Store(last)
 	for index, signer := range fixture.Signers {
 		v := &validator{runResult: make(chan error, 1)}
+		v.Monitor = readiness.NewMonitor(readiness.Config{
+			BlockInterval: 10 * time.Millisecond, GetFinalizedHeight: v.executed.Load, GetExecutedHeight: v.executed.Load, Now: v.getTime,
+		})
 		var err error
 		v.Tracker, err = Open(Config{
-			Network: fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: 128,
-			Finalized: &finalized, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
-			Now: func() time.Time { return blockTime.Add(v.elapsed.Load()) },
+			Network: fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
+			Readiness: v.Monitor, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
+			Now: v.getTime,
 		})
 		require.NoError(t, err)
 		running.Go(func() { v.runResult <- v.Run(t.Context()) })
@@ -99,72 +104,147 @@ func TestBlockIsShownOnlyWithVotesAndOwnResult(t *testing.T) {
 	require.NoError(t, set.VerifyCertificate(certified.Statement(), certified.Certificate, set.Quorum()))
 }
 
-func TestNodeWithoutFreshCertificatesIsNotCurrent(t *testing.T) {
-	_, cluster, validators := startValidators(t)
-	cluster.Start()
-	certifyBlock := func(height protocol.Height) {
-		for _, v := range validators {
-			v.executed.Store(height)
-		}
-		waitForHeight(t, validators[0].QuorumCertified(), height)
-	}
-	certifyBlock(1)
-	require.NoError(t, validators[0].CheckCurrent())
-	validators[0].elapsed.Store(maxCertificateAge)
-	require.ErrorIs(t, validators[0].CheckCurrent(), errkind.ErrUnavailable, "cut off")
-	certifyBlock(2)
-	require.NoError(t, validators[0].CheckCurrent())
-	validators[0].elapsed.Store(maxBlockAge)
-	certifyBlock(3)
-	require.ErrorIs(t, validators[0].CheckCurrent(), errkind.ErrUnavailable, "new certificate for an old block")
-}
-
-func TestLongBlockIntervalKeepsANodeCurrentBetweenBlocks(t *testing.T) {
-	_, cluster, validators := startValidators(t)
-	validators[0].config.BlockInterval = maxCertificateAge
-	cluster.Start()
+func executeOnAll(t *testing.T, validators []*validator, height protocol.Height) {
 	for _, v := range validators {
-		v.executed.Store(1)
+		v.executed.Store(height)
 	}
-	waitForHeight(t, validators[0].QuorumCertified(), 1)
-	validators[0].elapsed.Store(2 * maxCertificateAge)
-	require.NoError(t, validators[0].CheckCurrent())
-	validators[0].elapsed.Store(maxCertificateAgeIntervals * maxCertificateAge)
-	require.ErrorIs(t, validators[0].CheckCurrent(), errkind.ErrUnavailable)
+	for _, v := range validators {
+		waitForHeight(t, v.QuorumCertified(), height)
+	}
 }
 
-func TestRestartedNodeIsNotCurrentUntilANewBlockIsCertified(t *testing.T) {
-	const finalizedHeight = 5
-	_, cluster, validators := startValidatorsAt(t, finalizedHeight)
-	cluster.Start()
-	for _, height := range []protocol.Height{finalizedHeight - 1, finalizedHeight + 1} {
-		for _, v := range validators {
-			v.executed.Store(height)
+func TestBufferedVotesAndRepliesDoNotRenewTheLeaseOfAPausedValidator(t *testing.T) {
+	fixture, _, validators := startValidators(t)
+	paused := validators[0]
+	deliverBlock := func(height protocol.Height, probeID uint64) {
+		paused.executed.Store(height)
+		for _, peer := range validators[1:] {
+			vote, err := peer.signBlock(height)
+			require.NoError(t, err)
+			paused.receiveVote(peer.config.Signer.Index(), protocol.MustEncodeRLP(&vote))
+			paused.prober.receiveMessage(peer.config.Signer.Index(), protocol.MustEncodeRLP(&probeMessage{probeID, true, height}))
 		}
-		waitForHeight(t, validators[0].QuorumCertified(), height)
-		require.Equal(t, height > finalizedHeight, validators[0].CheckCurrent() == nil, "height %d", height)
+		waitForHeight(t, paused.QuorumCertified(), height)
+	}
+	deliverBlock(1, paused.prober.openProbe(0))
+	require.NoError(t, paused.CheckCurrent())
+
+	earlierID := paused.prober.openProbe(1)
+	paused.elapsed.Store(10 * time.Second)
+	deliverBlock(2, earlierID)
+	require.Equal(t, pinapi.StateSyncing, paused.GetState())
+
+	laterID := paused.prober.openProbe(2)
+	for range fixture.Signers {
+		paused.prober.recordReply(1, laterID, 0)
+	}
+	paused.prober.recordReply(2, laterID, 100)
+	require.Equal(t, pinapi.StateSyncing, paused.GetState(), "one Byzantine validator understates the height")
+	deliverBlock(100, laterID)
+	require.NoError(t, paused.CheckCurrent())
+}
+
+func TestFalseProbeReplyNeitherWithholdsTheLeaseNorRaisesTheNetworkHeight(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	for index := range 3 {
+		cluster.StartMesh(index)
+	}
+	executeOnAll(t, validators[:3], 1)
+	v := validators[0]
+	v.elapsed.Store(readiness.MinLeaseDuration)
+	id := v.prober.openProbe(1)
+	v.prober.recordReply(3, id, math.MaxUint64)
+	v.prober.recordReply(1, id, 2)
+	v.prober.recordReply(2, id, 2)
+	executeOnAll(t, validators[:3], 2)
+	require.NoError(t, v.CheckCurrent())
+	require.Equal(t, readiness.Heights{Finalized: 2, Executed: 2, Certified: 2, Network: 2, Quorum: 2}, v.GetHeights())
+}
+
+func TestValidatorWithASkewedClockBecomesCurrentByItsOwnProbes(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	validators[0].elapsed.Store(10 * time.Minute)
+	cluster.Start()
+	executeOnAll(t, validators, 1)
+	require.Eventually(t, func() bool { return validators[0].CheckCurrent() == nil }, time.Minute, time.Millisecond)
+}
+
+func TestFollowerLeaseCountsFromTheRequest(t *testing.T) {
+	_, _, validators := startValidators(t)
+	v := validators[0]
+	// Without its Run loop, the tracker acts as that of a follower.
+	follower := &Tracker{config: v.config, store: v.store}
+	acceptBlock := func(height protocol.Height, requestedAfter, receivedAfter time.Duration) error {
+		v.executed.Store(height)
+		v.elapsed.Store(receivedAfter)
+		vote, err := v.signBlock(height)
+		require.NoError(t, err)
+		require.NoError(t, follower.acceptLatestCertificate(t.Context(), protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint}, blockTime.Add(requestedAfter)))
+		return v.CheckCurrent()
+	}
+	require.NoError(t, acceptBlock(1, 0, 0))
+	require.ErrorIs(t, acceptBlock(2, 0, 10*time.Second), errkind.ErrUnavailable, "the reply waited in a buffer")
+	require.NoError(t, acceptBlock(100, 10*time.Second, 10*time.Second))
+	require.ErrorIs(t, acceptBlock(101, maxBlockAge, maxBlockAge), errkind.ErrUnavailable, "new certificate for an old block")
+}
+
+func TestEveryRetainedSpanGetsACertificate(t *testing.T) {
+	const heldHeight, lastHeight = SpanBlocks + 7, 6*SpanBlocks + 200
+	fixture, cluster, validators := startValidators(t)
+	for index := range 3 {
+		cluster.StartMesh(index)
+	}
+	// No validator has a certificate for the spans between these heights, as after a loss of all disks.
+	executeOnAll(t, validators[:3], heldHeight)
+	executeOnAll(t, validators[:3], lastHeight)
+	cluster.Start()
+	joiner, set := validators[3], fixture.Network.ValidatorSet
+	executeOnAll(t, validators[3:], lastHeight)
+
+	onDemand, err := joiner.FindCertificate(2*SpanBlocks + 1)
+	require.NoError(t, err)
+	require.LessOrEqual(t, onDemand.Height, protocol.Height(4*SpanBlocks))
+
+	require.Eventually(t, func() bool { return len(joiner.ListUnprovableBlocks()) == 0 }, time.Minute, time.Millisecond)
+	for first := protocol.Height(1); first < lastHeight; first += SpanBlocks {
+		stored, err := joiner.store.FindAtOrAbove(first)
+		require.NoError(t, err)
+		require.Equal(t, getSpan(first), getSpan(stored.Height))
+		require.NoError(t, set.VerifyCertificate(stored.Statement(), stored.Certificate, set.WeakQuorum()))
+		require.NoError(t, checkOwnResult(stored.Checkpoint, joiner.getBlockHash))
 	}
 }
 
-func TestNodeIsCurrentFromCatchUpUntilItLagsFarBehind(t *testing.T) {
+func TestOldBlocksAreSignedOnlyIfCertifiedAndWithinThePeersRate(t *testing.T) {
 	_, cluster, validators := startValidators(t)
 	cluster.Start()
-	lagging := validators[3]
-	requireCurrent := func(height, lag protocol.Height, expected bool) {
-		t.Helper()
-		for _, v := range validators[:3] {
-			v.executed.Store(height + lag)
-		}
-		require.Eventually(t, func() bool { return lagging.GetNetworkHeight() == height+lag }, time.Minute, time.Millisecond)
-		lagging.executed.Store(height)
-		waitForHeight(t, lagging.QuorumCertified(), height)
-		require.Equal(t, expected, lagging.CheckCurrent() == nil, "height %d, lag %d", height, lag)
+	executeOnAll(t, validators, 1)
+	v := validators[0]
+	v.executed.Store(2)
+	for _, height := range []protocol.Height{0, 2, math.MaxUint64} {
+		_, err := v.serveVote(1, height)
+		require.ErrorIs(t, err, errkind.ErrUnavailable, "height %d", height)
 	}
-	requireCurrent(1, 0, true)
-	requireCurrent(2, maxCurrentLagBlocks-1, true)
-	requireCurrent(3, maxCurrentLagBlocks+1, false)
-	requireCurrent(20, caughtUpLagBlocks+1, false)
-	requireCurrent(21, caughtUpLagBlocks, true)
+	v.signatureLimiters[2].SetLimit(rate.Every(time.Hour))
+	for count := range signatureBurstCount + 1 {
+		_, err := v.serveVote(2, 1)
+		require.Equal(t, count < signatureBurstCount, err == nil)
+	}
+	_, err := v.serveVote(3, 1)
+	require.NoError(t, err)
+	_, err = v.serveLatestCertificate(3, math.MaxUint64)
+	require.ErrorIs(t, err, errkind.ErrInvalid, "a validator must not hold the followers' slots")
+}
+
+func TestOneValidatorCannotFillTheVoteQueue(t *testing.T) {
+	_, _, validators := startValidators(t)
+	idle := &Tracker{voteLimiters: validators[0].voteLimiters, receivedVotes: make(chan receivedVote, voteQueueLength+1)}
+	idle.voteLimiters[1].SetLimit(rate.Every(time.Hour))
+	for range voteQueueLength {
+		idle.receiveVote(1, protocol.MustEncodeRLP(&Vote{}))
+	}
+	idle.receiveVote(2, protocol.MustEncodeRLP(&Vote{}))
+	require.Len(t, idle.receivedVotes, votesPerValidator+1)
 }
 
 func TestDivergentNodeStops(t *testing.T) {
@@ -233,7 +313,7 @@ func TestFalseHeightStopsCountingOnceItsSignerVotesHonestly(t *testing.T) {
 }
 
 func TestCertificatesBelowTheRetainedBlocksAreDeleted(t *testing.T) {
-	_, cluster, validators := startValidators(t)
+	_, cluster, validators := startPruningValidators(t, 128)
 	cluster.Start()
 	for _, height := range []protocol.Height{1, 400} {
 		for _, v := range validators {

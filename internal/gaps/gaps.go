@@ -68,7 +68,8 @@ func (s Set) RemoveRange(removed Range) Set {
 	return result
 }
 
-func (s Set) addRange(added Range) Set {
+// AddRange returns s with the heights of added.
+func (s Set) AddRange(added Range) Set {
 	if added.IsEmpty() {
 		return s
 	}
@@ -160,7 +161,7 @@ func (t *Tracker) Gaps() *watch.Value[Set] { return &t.published }
 func (t *Tracker) CommitGap(batch *pebble.Batch, heights Range, options *pebble.WriteOptions) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	next := t.published.Load().addRange(heights)
+	next := t.published.Load().AddRange(heights)
 	t.published.Store(next)
 	return commitSet(batch, next, options)
 }

@@ -18,7 +18,7 @@ func TestSetMatchesAMapOfHeights(t *testing.T) {
 		for range 10 {
 			changed, isAdded := Range{drawHeight(), drawHeight()}, rapid.Bool().Draw(t, "isAdded")
 			if isAdded {
-				set = set.addRange(changed)
+				set = set.AddRange(changed)
 			} else {
 				set = set.RemoveRange(changed)
 			}

@@ -3,14 +3,15 @@ package node
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// minLongReplayBlocks is a lag at which the transaction cache no longer holds what the mempool decoded.
-const minLongReplayBlocks = 128
+// minLongReplay is a lag at which the transaction cache no longer holds what the mempool decoded.
+const minLongReplay = 25 * time.Second
 
 // executePayloads feeds the finalized payloads to execution, in order.
 func (v *validator) executePayloads(ctx context.Context) error {
@@ -21,7 +22,7 @@ func (v *validator) executePayloads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if isLong := v.payloads.Last().Load().Height >= payload.Height+minLongReplayBlocks; isLong != isLongReplay {
+		if isLong := v.payloads.Last().Load().Height >= payload.Height+v.readiness.CountBlocks(minLongReplay); isLong != isLongReplay {
 			isLongReplay = isLong
 			v.setLongReplay(isLong)
 		}

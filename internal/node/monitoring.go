@@ -40,7 +40,7 @@ func (v *validator) wireMonitoring() error {
 }
 
 func (v *validator) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	if err := v.checkpoints.CheckCurrent(); err != nil {
+	if err := v.readiness.CheckCurrent(); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

@@ -83,7 +83,7 @@ func (v *validator) logProgress(ctx context.Context) error {
 		case <-time.After(progressLogInterval):
 		}
 		finalized, observed := v.payloads.Last().Load(), v.observer.GetStatus()
-		v.logger.Info("progress", "finalized", finalized.Height, "executed", v.chain.Head().Load().Height(),
+		v.logger.Info("progress", "state", v.readiness.GetState(), "finalized", finalized.Height, "executed", v.chain.Head().Load().Height(),
 			"certified", v.checkpoints.Certified().Load().Height, "pin", finalized.Pin.Height,
 			"external_tip", observed.Tip.Height, "external_headers", observed.HeaderHeight,
 			"external_peers", observed.PeerCount, "validator_peers", len(v.mesh.ListConnectedPeers()))

@@ -16,7 +16,7 @@ func (v *validator) newSyncer() *statesync.Syncer {
 	}
 	return statesync.New(statesync.Config{
 		Settings: settings, Network: v.network, Signer: v.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
-		Mesh: v.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: v.checkpoints,
+		Mesh: v.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: v.checkpoints, Readiness: v.readiness,
 		ExecutePayloads: v.executePayloads, ObserveOutputs: v.anchors.ObserveImportedOutputs, Logger: v.getLogger("sync"),
 	})
 }

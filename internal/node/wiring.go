@@ -29,6 +29,7 @@ import (
 	"github.com/pinchain/pinchain/internal/pin"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/readiness"
 	"github.com/pinchain/pinchain/internal/rpc"
 	"github.com/pinchain/pinchain/internal/statesync"
 )
@@ -53,6 +54,7 @@ type validator struct {
 	engine       consensus.Engine
 	payloads     *payloadlog.Log
 	chain        *execution.Chain
+	readiness    *readiness.Monitor
 	checkpoints  *checkpoint.Tracker
 	syncer       *statesync.Syncer
 	anchors      *anchoring.Service
@@ -64,6 +66,12 @@ type validator struct {
 	pages, metricsPages http.ServeMux
 
 	openedStores []io.Closer
+}
+
+// certifiedChain implements rpc.Checkpoints.
+type certifiedChain struct {
+	*checkpoint.Tracker
+	*readiness.Monitor
 }
 
 func (v *validator) getLogger(component string) *slog.Logger {
@@ -124,11 +132,15 @@ func (v *validator) openStores() (err error) {
 	v.openedStores = append(v.openedStores, v.chain)
 	v.observer.SetExecutedPin(v.chain.DurablePin())
 
+	v.readiness = readiness.NewMonitor(readiness.Config{
+		BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: v.config.readClock,
+		GetFinalizedHeight: func() protocol.Height { return v.payloads.Last().Load().Height },
+		GetExecutedHeight:  func() protocol.Height { return v.chain.Head().Load().Height() },
+	})
 	v.checkpoints, err = checkpoint.Open(checkpoint.Config{
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Directory: v.config.GetCheckpointDirectory(),
-		Finalized: v.payloads.Last(), WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
+		Readiness: v.readiness, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
-		BlockInterval: v.config.Consensus.BlockInterval.Duration,
 	})
 	if err != nil {
 		return err
@@ -151,7 +163,7 @@ func (v *validator) wireServices() (err error) {
 	})
 	v.pool = mempool.New(mempool.Config{
 		Network: v.network, Self: v.self, Mesh: v.mesh, Chain: v.chain, Transactions: v.transactions, Logger: v.getLogger("mempool"),
-		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }, Now: time.Now, IsLate: v.checkpoints.IsLate,
+		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }, Now: time.Now, IsLate: v.readiness.IsLagging,
 		GetVotedHeights: v.checkpoints.GetVotedHeights,
 	})
 	getPublisherStatus, err := v.wireAnchoring()
@@ -171,7 +183,7 @@ func (v *validator) wireServices() (err error) {
 		Network: v.network, Self: v.self, Version: Version, Now: v.config.readClock, GetPublisherStatus: getPublisherStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
 		Pages: &v.pages, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
-		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: v.checkpoints, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
+		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: certifiedChain{v.checkpoints, v.readiness}, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
 		ListEvidence: v.engine.ListEvidence, GetSyncStatus: v.syncer.GetStatus,
 	})
 	return err

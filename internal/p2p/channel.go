@@ -24,6 +24,7 @@ const (
 	ChannelHistory               ChannelID = 9
 	ChannelHeightProbe           ChannelID = 10
 	ChannelCheckpointSignature   ChannelID = 11
+	ChannelPruneLimit            ChannelID = 12
 	ChannelConsensusVote         ChannelID = 16
 	ChannelConsensusBlock        ChannelID = 17
 	ChannelConsensusSync         ChannelID = 18

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -26,9 +25,8 @@ const (
 	// maxAttempts bounds the validators that one fetch asks. The next fetch starts with others.
 	maxAttempts = 8
 
-	// MaxPollWait is the longest time for which a service holds a request of PollReply until its data exists.
-	MaxPollWait    = time.Second
-	pollRetryDelay = 100 * time.Millisecond
+	// MaxPollWait is the longest time for which a service holds a follower's request until its data exists.
+	MaxPollWait = time.Second
 )
 
 // Mesh is the part of p2p.Mesh that a Fetcher needs.
@@ -93,17 +91,6 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 		}
 	}
 	return nil, errkind.Unavailablef("no validator sent a valid reply: %s", lastFailure)
-}
-
-// PollReply repeats FetchReply until it succeeds. It fails only if ctx ends.
-func (f *Fetcher) PollReply(ctx context.Context, request []byte, verify func(reply []byte) error) error {
-	if !concurrency.PollUntil(ctx, pollRetryDelay, func() bool {
-		_, err := f.FetchReply(ctx, request, verify)
-		return err == nil
-	}) {
-		return ctx.Err()
-	}
-	return nil
 }
 
 // rankPeers returns the validators to ask, fewest unanswered requests first, in random order among equals.

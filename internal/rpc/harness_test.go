@@ -64,7 +64,7 @@ func (n *testNode) Certified() *watch.Value[protocol.CertifiedCheckpoint] { retu
 
 func (n *testNode) CheckCurrent() error { return n.currentError.Load() }
 
-func (n *testNode) IsLate() bool { return n.isLate.Load() }
+func (n *testNode) IsLagging() bool { return n.isLate.Load() }
 
 // FindCertificate holds only the last certificate, so proofs of earlier blocks need header chains.
 func (n *testNode) FindCertificate(protocol.Height) (protocol.CertifiedCheckpoint, error) {
@@ -90,7 +90,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	node.pool = mempool.New(mempool.Config{
 		Network: node.Network, Self: 1, Mesh: mesh, Chain: node.Chain, Transactions: node.Config.Transactions, Logger: logger,
 		GetVotedHeights: func() (_, _ protocol.Height) { return math.MaxUint64, 0 },
-		IsLate:          node.IsLate,
+		IsLate:          node.IsLagging,
 		NextLeaders:     func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
 		Now:             sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
 	})

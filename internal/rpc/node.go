@@ -98,7 +98,7 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 			ValidatorIndex:       validatorIndex,
 			ValidatorCount:       config.Network.ValidatorSet.Size(),
 			Syncing:              isSyncing,
-			Late:                 config.Checkpoints.IsLate(),
+			Late:                 config.Checkpoints.IsLagging(),
 			Sync:                 config.GetSyncStatus(),
 			CertifiedHeight:      uint64(chain.latest),
 			CertifiedHash:        header.Hash(),

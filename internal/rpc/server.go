@@ -40,12 +40,12 @@ import (
 // DefaultListenAddress accepts connections from this machine only.
 const DefaultListenAddress = "127.0.0.1:8545"
 
-// Checkpoints is the part of checkpoint.Tracker that the server needs.
+// Checkpoints is the part of checkpoint.Tracker and readiness.Monitor that the server needs.
 type Checkpoints interface {
 	Certified() *watch.Value[protocol.CertifiedCheckpoint]
 	FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error)
 	CheckCurrent() error
-	IsLate() bool
+	IsLagging() bool
 }
 
 // Observer is the part of observer.Observer that the server needs.

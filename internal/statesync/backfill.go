@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -33,7 +34,7 @@ func (b *backoff) recordFailure() {
 func (s *Syncer) maintainHistory(ctx context.Context) error {
 	var retry backoff
 	for concurrency.Sleep(ctx, pollInterval) {
-		if s.config.Checkpoints.CheckCurrent() == nil {
+		if s.config.Readiness.CheckCurrent() == nil {
 			limit := s.getPruneLimit()
 			if err := errors.Join(s.config.Payloads.PrunePayloads(limit), s.config.Chain.PruneBlocks(limit)); err != nil {
 				return err
@@ -47,7 +48,7 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 			retry = backoff{}
 		case errors.Is(err, errkind.ErrUnavailable):
 			retry.recordFailure()
-			s.config.Logger.Warn("no validator served the missing history", "retry_in", retry.interval, "error", err)
+			s.config.Logger.Warn("no validator served the missing history", "pruned_by_all_up_to", s.pollPeerPruneLimit(ctx), "retry_in", retry.interval, "error", err)
 		default:
 			return err
 		}
@@ -64,10 +65,16 @@ func (s *Syncer) getPruneLimit() protocol.Height {
 	return executedHeight - min(executedHeight, retainedCount)
 }
 
+// getUnretainedHeight is getPruneLimit, or the highest missing height that every peer has pruned.
+func (s *Syncer) getUnretainedHeight() protocol.Height {
+	obtainable := gaps.Range{First: protocol.Height(s.peerPruneLimit.Load()) + 1, Last: math.MaxUint64}
+	return max(s.getPruneLimit(), s.config.Chain.ListGaps().RemoveRange(obtainable).GetHighest().Last)
+}
+
 // listNeededGaps returns what to backfill. Until the node is current, that is only what execution needs.
 func (s *Syncer) listNeededGaps() (payloads, blocks gaps.Set) {
 	unneeded := gaps.Range{First: 1, Last: s.getPruneLimit()}
-	if s.config.Checkpoints.CheckCurrent() != nil {
+	if s.config.Readiness.CheckCurrent() != nil {
 		unneeded.Last = s.getExecutedHeight()
 	}
 	return s.config.Payloads.ListGaps().RemoveRange(unneeded), s.config.Chain.ListGaps().RemoveRange(unneeded)
@@ -98,6 +105,7 @@ func (s *Syncer) backfillGaps(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		s.peerPruneLimit.Store(0)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
@@ -23,9 +24,11 @@ import (
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/external/outputindex"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/payloadlog"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/readiness"
 )
 
 const (
@@ -47,17 +50,43 @@ type harness struct {
 	importedCount atomic.Int64
 }
 
-// chainCheckpoints makes own current when it has reached network.
-type chainCheckpoints struct{ own, network *execution.Chain }
+// fakeTracker implements Checkpoints and Readiness. It makes own current when it has reached network.
+type fakeTracker struct {
+	own, network *execution.Chain
+	payloads     *payloadlog.Log
+}
 
-func (c chainCheckpoints) GetNetworkHeight() protocol.Height { return c.network.Head().Load().Height() }
+func (f fakeTracker) GetHeights() readiness.Heights {
+	return readiness.Heights{Finalized: f.payloads.Last().Load().Height, Executed: f.own.Head().Load().Height(), Network: f.network.Head().Load().Height()}
+}
 
-func (c chainCheckpoints) CheckCurrent() error {
-	if c.own.Head().Load().Height() < c.GetNetworkHeight() {
+func (f fakeTracker) CheckCurrent() error {
+	if heights := f.GetHeights(); heights.Executed < heights.Network {
 		return errkind.ErrUnavailable
 	}
 	return nil
 }
+
+func (f fakeTracker) GetState() pinapi.NodeState {
+	if f.CheckCurrent() != nil {
+		return pinapi.StateSyncing
+	}
+	return pinapi.StateCurrent
+}
+
+func (fakeTracker) CountBlocks(duration time.Duration) protocol.Height {
+	return protocol.Height(duration / (100 * time.Millisecond))
+}
+
+func (f fakeTracker) ObtainCertificate(_ context.Context, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
+	header, err := f.network.GetHeader(heights.Last)
+	if err != nil {
+		return protocol.CertifiedCheckpoint{}, err
+	}
+	return protocol.CertifiedCheckpoint{Checkpoint: protocol.Checkpoint{Height: heights.Last, BlockHash: header.Hash()}}, nil
+}
+
+func (fakeTracker) ListUnprovableBlocks() gaps.Set { return nil }
 
 func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Genesis)) *harness {
 	h := &harness{t: t, source: executiontest.NewHarness(t, edits...)}
@@ -110,9 +139,10 @@ func (h *harness) openStores(chain *execution.Chain) Config {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	require.NoError(t, opened.AddCertifiedHeaders(h.pin.ListHeadersAbove(0)))
+	tracker := fakeTracker{chain, h.source.Chain, payloads}
 	return Config{
 		Settings: DefaultSettings(), Network: network, Directory: t.TempDir(), Logger: logger,
-		Payloads: payloads, Observer: opened, Chain: chain, Checkpoints: chainCheckpoints{chain, h.source.Chain},
+		Payloads: payloads, Observer: opened, Chain: chain, Checkpoints: tracker, Readiness: tracker,
 		ObserveOutputs: func(records []recordstore.Record) { h.importedCount.Add(int64(len(records))) },
 		ExecutePayloads: func(ctx context.Context) error {
 			for chain != h.source.Chain {
@@ -150,7 +180,7 @@ func (h *harness) startSyncers(syncers ...*Syncer) {
 
 func (h *harness) waitForJoiner() {
 	require.Eventually(h.t, func() bool {
-		return h.joiner.config.Checkpoints.CheckCurrent() == nil && h.joiner.GetStatus().MissingBlockCount == 0
+		return h.joiner.config.Readiness.CheckCurrent() == nil && h.joiner.GetStatus().MissingBlockCount == 0
 	}, waitTimeout, 20*time.Millisecond)
 	require.Equal(h.t, h.source.Chain.Head().Load().Hash(), h.joiner.config.Chain.Head().Load().Hash())
 }

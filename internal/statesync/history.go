@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/time/rate"
@@ -29,11 +30,20 @@ func getMaxHistoryReplyBytes(network *protocol.Network) int {
 	return min(targetChunkBytes+network.MaxPayloadBytes()+int(network.Limits.Gas/params.LogDataGas), p2p.MaxFrameBytes)
 }
 
+// itemKind selects what a historyRequest asks for.
+type itemKind uint8
+
+const (
+	kindPayload itemKind = iota
+	kindBlock
+	kindHeader
+)
+
 // historyRequest is a request on p2p.ChannelHistory. The reply is the RLP list of the encodings of
-// at least one payload or block, from Heights.Last downward.
+// at least one item, from Heights.Last downward.
 type historyRequest struct {
-	IsForBlocks bool
-	Heights     gaps.Range
+	Kind    itemKind
+	Heights gaps.Range
 }
 
 // serveHistory charges a reply to the later requests, so that no item is too large for the request's timeout.
@@ -45,7 +55,7 @@ func (s *server) serveHistory(from quorum.ValidatorIndex, encoding []byte) ([]by
 	ctx, cancel := context.WithTimeout(context.Background(), maxHistoryDelay)
 	defer cancel()
 	if s.peerHistoryLimiters[from].Wait(ctx) != nil {
-		return nil, errkind.Unavailablef("validator %d has used its upload limit for history", from)
+		return nil, errkind.Unavailablef("peer %d has used its upload limit for history", from)
 	}
 	s.historyMutex.Lock()
 	defer s.historyMutex.Unlock()
@@ -74,7 +84,7 @@ func chargeBytes(limiter *rate.Limiter, byteCount int) {
 
 func (s *server) readHistoryItems(request historyRequest) (items [][]byte, err error) {
 	for height, byteCount := request.Heights.Last, 0; height >= max(request.Heights.First, 1); height-- {
-		item, err := s.readHistoryItem(request.IsForBlocks, height)
+		item, err := s.readHistoryItem(request.Kind, height)
 		if err != nil && len(items) == 0 {
 			return nil, err
 		}
@@ -89,19 +99,45 @@ func (s *server) readHistoryItems(request historyRequest) (items [][]byte, err e
 	return items, nil
 }
 
-func (s *server) readHistoryItem(isBlock bool, height protocol.Height) ([]byte, error) {
-	if isBlock {
+func (s *server) readHistoryItem(kind itemKind, height protocol.Height) ([]byte, error) {
+	switch kind {
+	case kindPayload:
+		payload, err := s.config.Payloads.GetPayload(height)
+		if err != nil {
+			return nil, err
+		}
+		return payload.Encoding, nil
+	case kindBlock:
 		block, err := s.config.Chain.GetBlock(height)
 		if err != nil {
 			return nil, err
 		}
 		return execution.EncodeBlock(block), nil
+	case kindHeader:
+		header, err := s.config.Chain.GetHeader(height)
+		if err != nil {
+			return nil, err
+		}
+		return protocol.MustEncodeRLP(header.Header), nil
+	default:
+		return nil, errkind.Invalidf("history item kind is %d, expected at most %d", kind, kindHeader)
 	}
-	payload, err := s.config.Payloads.GetPayload(height)
+}
+
+// fetchHeader returns the header of block.
+func (s *Syncer) fetchHeader(ctx context.Context, block protocol.Checkpoint) (*types.Header, error) {
+	decodeHeader := func(encoding []byte, _ protocol.Height, hash common.Hash) (*types.Header, common.Hash, error) {
+		header, err := execution.DecodeHeader(encoding, hash)
+		if err != nil {
+			return nil, hash, err
+		}
+		return header, header.ParentHash, nil
+	}
+	headers, err := fetchAncestors(ctx, s, historyRequest{kindHeader, gaps.Range{First: block.Height, Last: block.Height}}, block.BlockHash, decodeHeader)
 	if err != nil {
 		return nil, err
 	}
-	return payload.Encoding, nil
+	return headers[0], nil
 }
 
 // fetchPayloads returns the highest payloads of heights in descending order. The first has lastHash.
@@ -116,7 +152,7 @@ func (s *Syncer) fetchPayloads(ctx context.Context, heights gaps.Range, lastHash
 		}
 		return payload, payload.ParentHash, nil
 	}
-	return fetchAncestors(ctx, s, historyRequest{Heights: heights}, lastHash, decodePayload)
+	return fetchAncestors(ctx, s, historyRequest{kindPayload, heights}, lastHash, decodePayload)
 }
 
 // fetchBlocks is fetchPayloads for blocks, whose payloads getPayload supplies.
@@ -136,7 +172,7 @@ func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash c
 		}
 		return block, block.ParentHash(), nil
 	}
-	blocks, err := fetchAncestors(ctx, s, historyRequest{IsForBlocks: true, Heights: heights}, lastHash, decodeBlock)
+	blocks, err := fetchAncestors(ctx, s, historyRequest{kindBlock, heights}, lastHash, decodeBlock)
 	if localErr != nil {
 		return nil, localErr
 	}
@@ -159,7 +195,7 @@ func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyReq
 			if encoding, remainder, err = rlp.SplitString(remainder); err == nil {
 				item, hash, err = decodeItem(encoding, height, hash)
 			}
-			if items = append(items, item); len(remainder) == 0 || height == request.Heights.First {
+			if items = append(items, item); len(remainder) == 0 || height == request.Heights.First || len(items) == maxHistoryItems {
 				break
 			}
 		}

@@ -57,7 +57,7 @@ func TestBlockThatSpendsAllGasOnLogsIsServedWithinTheLimits(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected.Hash(), blocks[0].Hash())
 
-	s, request := h.servers[0].server, protocol.MustEncodeRLP(historyRequest{IsForBlocks: true, Heights: heights})
+	s, request := h.servers[0].server, protocol.MustEncodeRLP(historyRequest{Kind: kindBlock, Heights: heights})
 	s.peerHistoryLimiters[1].SetLimit(rate.Limit(1 << 10))
 	s.historyLimiter.SetLimit(rate.Inf)
 	_, err = s.serveHistory(1, request)

@@ -36,7 +36,7 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		if err := b.pruneForkBodies(); err != nil {
 			return err
 		}
-		if b.countMissingBranches() == 0 || !retry.isDue() || b.config.Checkpoints.CheckCurrent() != nil {
+		if b.countMissingBranches() == 0 || !retry.isDue() || b.config.Readiness.CheckCurrent() != nil {
 			continue
 		}
 		head := b.config.Chain.Head().Load()

@@ -3,10 +3,12 @@ package statesync
 import (
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/gaps"
 )
 
 const (
@@ -82,24 +84,43 @@ func (r *reporter) reportStatus(status pinapi.SyncStatus, timeLeft time.Duration
 	}
 }
 
-// GetStatus returns the stage that this node is in.
+// GetStatus returns the state and the stage that this node is in.
 func (s *Syncer) GetStatus() pinapi.SyncStatus {
-	s.reporter.mutex.Lock()
-	defer s.reporter.mutex.Unlock()
-	status := pinapi.SyncStatus{Stage: pinapi.StageWaiting}
-	switch isCurrent := s.config.Checkpoints.CheckCurrent() == nil; {
-	case isCurrent && s.reporter.backfill.Done < s.reporter.backfill.Total:
-		status = s.reporter.backfill
-	case isCurrent:
-		status.Stage = pinapi.StageCurrent
-	case s.reporter.catchUp.Done < s.reporter.catchUp.Total:
-		status = s.reporter.catchUp
+	var missing gaps.Set
+	for _, gap := range slices.Concat(s.config.Chain.ListGaps(), s.config.Payloads.ListGaps(), s.config.Checkpoints.ListUnprovableBlocks()) {
+		missing = missing.AddRange(gap)
 	}
-	status.SnapshotHeight = s.installedHeight.Load()
-	status.MissingBlockCount = max(s.config.Chain.ListGaps().CountHeights(), s.config.Payloads.ListGaps().CountHeights())
-	status.MissingBranchCount = s.orphans.countMissingBranches()
-	if limit := s.getPruneLimit(); limit > 0 {
-		status.FirstRetainedHeight = uint64(limit) + 1
+	state, unretained := s.config.Readiness.GetState(), gaps.Range{First: 1, Last: s.getUnretainedHeight()}
+	status := s.getStage(state, missing.RemoveRange(unretained).CountHeights())
+	status.State, status.SnapshotHeight = state, s.installedHeight.Load()
+	status.MissingBlockCount, status.MissingBranchCount = missing.CountHeights(), s.orphans.countMissingBranches()
+	if !unretained.IsEmpty() {
+		status.FirstRetainedHeight = uint64(unretained.Last) + 1
 	}
 	return status
+}
+
+// getStage returns the stage with its progress. backfillCount is the number of retained blocks that are incomplete.
+func (s *Syncer) getStage(state pinapi.NodeState, backfillCount uint64) pinapi.SyncStatus {
+	s.reporter.mutex.Lock()
+	catchUp, backfill := s.reporter.catchUp, s.reporter.backfill
+	s.reporter.mutex.Unlock()
+	heights := s.config.Readiness.GetHeights()
+	executed := progress{uint64(heights.Executed), uint64(max(heights.Finalized, heights.Network))}
+	switch isCaughtUp := state.IsAnswering() && state != pinapi.StateBacklog; {
+	case isCaughtUp && backfillCount > 0:
+		backfill.Stage, backfill.Total = pinapi.StageBackfilling, max(backfill.Total, backfillCount)
+		backfill.Done = backfill.Total - backfillCount
+		return backfill
+	case isCaughtUp:
+		return pinapi.SyncStatus{Stage: pinapi.StageCurrent}
+	case s.isNextPayloadPruned():
+		return executed.buildStatus(pinapi.StageHistoryPruned)
+	case state != pinapi.StateBacklog && catchUp.Done < catchUp.Total:
+		return catchUp
+	case state == pinapi.StateBacklog || executed.countRemaining() > 0:
+		return executed.buildStatus(pinapi.StageExecuting)
+	default:
+		return pinapi.SyncStatus{Stage: pinapi.StageWaiting}
+	}
 }

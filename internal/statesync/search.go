@@ -20,13 +20,11 @@ import (
 )
 
 const (
-	// offerTimeout bounds one poll of the validators, which ends earlier with f+1 matching signatures.
-	offerTimeout = 2 * time.Second
 	// searchTimeout is the time after which another height is requested.
 	searchTimeout = 2 * time.Minute
-	// maxSnapshotLag is the age in blocks above which executing the later blocks takes longer than
+	// maxSnapshotAge is the age above which executing the later blocks takes longer than
 	// building a new manifest.
-	maxSnapshotLag = 4 * snapshotInterval
+	maxSnapshotAge = 100 * time.Second
 )
 
 // selectedSnapshot is a verified manifest, with the payload and the block that it names.
@@ -51,7 +49,7 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 	var current search
 	for hasChunks := true; concurrency.Sleep(ctx, pollInterval); {
 		// Deleting the chunks of an installed snapshot takes seconds, for which execution does not wait.
-		if hasChunks && (s.hasInstalledChunks || s.config.Checkpoints.CheckCurrent() == nil) {
+		if hasChunks && (s.hasInstalledChunks || s.config.Readiness.CheckCurrent() == nil) {
 			if err := os.RemoveAll(s.config.Directory); err != nil {
 				return nil, err
 			}
@@ -82,17 +80,18 @@ func (s *Syncer) getExecutedHeight() protocol.Height { return s.config.Chain.Hea
 func (s *Syncer) measureReplay() replayProgress {
 	executedHeight, observed := s.getExecutedHeight(), s.config.Observer.GetStatus()
 	return replayProgress{
-		executed:            progress{uint64(executedHeight), uint64(s.config.Checkpoints.GetNetworkHeight())},
+		executed:            progress{uint64(executedHeight), uint64(s.config.Readiness.GetHeights().Network)},
 		indexed:             progress{uint64(observed.Tip.Height), uint64(observed.HeaderHeight)},
-		needsSkippedPayload: s.config.Payloads.ListGaps().CheckStored(executedHeight+1, s.config.Payloads.Last().Load().Height) != nil,
+		needsSkippedPayload: s.needsSkippedPayload(),
 	}
 }
 
 // advanceSearch polls the validators once. It returns errkind.ErrUnavailable until it has a snapshot.
 func (s *Syncer) advanceSearch(ctx context.Context, current *search) (*selectedSnapshot, error) {
-	networkHeight, threshold := s.config.Checkpoints.GetNetworkHeight(), s.config.Network.ValidatorSet.WeakQuorum()
+	networkHeight, threshold := s.config.Readiness.GetHeights().Network, s.config.Network.ValidatorSet.WeakQuorum()
 	if time.Now().After(current.deadline) {
-		*current = search{deadline: time.Now().Add(searchTimeout), minHeight: networkHeight - min(networkHeight, maxSnapshotLag)}
+		maxLag := max(s.config.Readiness.CountBlocks(maxSnapshotAge), snapshotInterval)
+		*current = search{deadline: time.Now().Add(searchTimeout), minHeight: networkHeight - min(networkHeight, maxLag)}
 	}
 	result := s.pollOffers(ctx, *current)
 	signatures := progress{uint64(min(result.signatureCount, threshold-1)), uint64(threshold)}
@@ -115,24 +114,14 @@ type pollResult struct {
 }
 
 func (s *Syncer) pollOffers(ctx context.Context, current search) (result pollResult) {
-	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
-	defer cancel()
-	type reply struct {
-		peer   quorum.ValidatorIndex
-		offers []offer
-	}
-	peers, set := s.config.Mesh.ListConnectedPeers(), s.config.Network.ValidatorSet
-	replies, signatures := make(chan reply, len(peers)), quorum.NewPool[snapshotID](set, maxHeldSnapshots)
-	for _, peer := range peers {
-		go func() { replies <- reply{peer, s.requestOffers(ctx, peer, current.buildHeight)} }()
-	}
-	for range peers {
-		received := <-replies
-		if slices.ContainsFunc(received.offers, func(held offer) bool { return held.ID.Height == current.buildHeight }) {
+	set := s.config.Network.ValidatorSet
+	signatures := quorum.NewPool[snapshotID](set, maxHeldSnapshots)
+	for peer, offers := range pollPeers[[]offer](ctx, s, s.offerService, current.buildHeight) {
+		if slices.ContainsFunc(offers, func(held offer) bool { return held.ID.Height == current.buildHeight }) {
 			result.builderCount++
 		}
-		for _, held := range slices.Backward(received.offers) {
-			if !s.isAcceptable(held.ID, current) || !signatures.AddVote(held.ID, received.peer, held.Signature) {
+		for _, held := range slices.Backward(offers) {
+			if !s.isAcceptable(held.ID, current) || !signatures.AddVote(held.ID, peer, held.Signature) {
 				continue
 			}
 			result.signatureCount = max(result.signatureCount, signatures.VoteCount(held.ID))
@@ -145,19 +134,6 @@ func (s *Syncer) pollOffers(ctx context.Context, current search) (result pollRes
 		}
 	}
 	return result
-}
-
-// requestOffers returns no offer for a validator that fails.
-func (s *Syncer) requestOffers(ctx context.Context, peer quorum.ValidatorIndex, buildHeight protocol.Height) (offers []offer) {
-	reply, err := s.offerService.Request(ctx, peer, protocol.MustEncodeRLP(buildHeight))
-	if err == nil {
-		offers, err = decodeMessage[[]offer](reply)
-	}
-	if err != nil {
-		s.config.Logger.Debug("request for snapshot offers failed", "peer", peer, "error", err)
-		return nil
-	}
-	return offers
 }
 
 func (s *Syncer) isAcceptable(id snapshotID, current search) bool {
@@ -175,14 +151,8 @@ func (s *Syncer) fetchManifest(ctx context.Context, id snapshotID) (*selectedSna
 	if selected.manifest, err = decodeMessage[manifest](encoding); err != nil {
 		return nil, err
 	}
-	payloads, err := s.fetchPayloads(ctx, heights, selected.PayloadHash)
-	if err != nil {
+	if selected.payload, err = s.fetchSkipTarget(ctx, id.Height, selected.PayloadHash); err != nil {
 		return nil, err
-	}
-	selected.payload = payloads[0]
-	if pin := selected.payload.Pin; s.config.Observer.Headers().Get(pin.Hash) == nil {
-		s.config.Observer.Prefetch(pin.Hash) // the external peers do not announce an orphaned pin
-		return nil, errkind.Unavailablef("the header of pin %s is unknown", pin.BlockRef)
 	}
 	blocks, err := s.fetchBlocks(ctx, heights, selected.BlockHash, func(protocol.Height) (*protocol.SealedPayload, error) { return selected.payload, nil })
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -33,8 +34,8 @@ const (
 	// without a download, and in any case after maxSnapshotLifetime.
 	snapshotIdleTimeout = 5 * time.Minute
 	maxSnapshotLifetime = 15 * time.Minute
-	// maxHeldSnapshots exceeds the snapshot heights in one lifetime at the default block interval.
-	maxHeldSnapshots = 64
+	// maxHeldSnapshots exceeds the snapshot heights in one lifetime at a block interval of 100 ms.
+	maxHeldSnapshots = 96
 	// No snapshot is held while the disk has less than minFreeBytes. That exceeds what a disk of 2 GB/s
 	// takes in one expiryInterval, plus the index merges in progress.
 	minFreeBytes   = 1 << 30
@@ -63,7 +64,7 @@ type heldSnapshot struct {
 type server struct {
 	config                        Config
 	uploadLimiter, historyLimiter *rate.Limiter
-	// These two are indexed by validator.
+	// These two are indexed by peer.
 	buildLimiters, peerHistoryLimiters []*rate.Limiter
 	buildQueue                         chan *heldSnapshot
 	getDiskUsage                       func(directory string) (vfs.DiskUsage, error)
@@ -84,7 +85,7 @@ func newServer(config Config) *server {
 		buildQueue:     make(chan *heldSnapshot, maxHeldSnapshots),
 		getDiskUsage:   vfs.Default.GetDiskUsage,
 	}
-	for range config.Network.ValidatorSet.Size() {
+	for range config.Network.ValidatorSet.Size() + p2p.MaxFollowers {
 		s.buildLimiters = append(s.buildLimiters, rate.NewLimiter(rate.Every(buildInterval), buildBurst))
 		s.peerHistoryLimiters = append(s.peerHistoryLimiters, rate.NewLimiter(s.historyLimiter.Limit()/historyRateDivisor, 2*targetChunkBytes))
 	}

@@ -24,17 +24,20 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/payloadlog"
 	"github.com/pinchain/pinchain/internal/peerfetch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/readiness"
 )
 
 // pollInterval is the period of the route decision, and of the search for history to backfill or prune.
@@ -42,8 +45,16 @@ const pollInterval = time.Second
 
 // Checkpoints is the part of checkpoint.Tracker that a Syncer needs.
 type Checkpoints interface {
-	GetNetworkHeight() protocol.Height
+	ObtainCertificate(context.Context, gaps.Range) (protocol.CertifiedCheckpoint, error)
+	ListUnprovableBlocks() gaps.Set
+}
+
+// Readiness is the part of readiness.Monitor that a Syncer needs.
+type Readiness interface {
+	GetHeights() readiness.Heights
+	GetState() pinapi.NodeState
 	CheckCurrent() error
+	CountBlocks(time.Duration) protocol.Height
 }
 
 // Config holds the dependencies of a Syncer.
@@ -58,6 +69,7 @@ type Config struct {
 	Payloads    *payloadlog.Log
 	Observer    *observer.Observer
 	Chain       *execution.Chain
+	Readiness   Readiness
 	Checkpoints Checkpoints
 	// ExecutePayloads feeds Payloads to Chain until ctx ends. It is called again after each snapshot.
 	ExecutePayloads func(ctx context.Context) error
@@ -72,13 +84,15 @@ type Syncer struct {
 	server          *server
 	reporter        reporter
 	installedHeight atomic.Uint64
+	// peerPruneLimit is the last result of pollPeerPruneLimit.
+	peerPruneLimit atomic.Uint64
 	// hasInstalledChunks is set from an installation until config.Directory is deleted.
 	hasInstalledChunks bool
 
-	offerService, chunkService *p2p.Service
-	historyFetcher             *peerfetch.Fetcher
-	selector                   routeSelector
-	orphans                    orphanBackfill
+	offerService, chunkService, pruneLimitService *p2p.Service
+	historyFetcher                                *peerfetch.Fetcher
+	selector                                      routeSelector
+	orphans                                       orphanBackfill
 }
 
 // New registers with config.Mesh, which must not run yet.
@@ -87,10 +101,14 @@ func New(config Config) *Syncer {
 	s.reporter.logger, s.orphans.config = config.Logger, config
 	s.orphans.orphanedHeights = make(map[external.Height]bool)
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
-		return config.Mesh.OpenService(p2p.ServiceConfig{ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve})
+		return config.Mesh.OpenService(p2p.ServiceConfig{
+			ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve,
+			IsOpenToFollowers: id == p2p.ChannelHistory || id == p2p.ChannelPruneLimit,
+		})
 	}
 	s.offerService = openService(p2p.ChannelSnapshotOffer, maxOffersBytes, s.server.serveOffers)
 	s.chunkService = openService(p2p.ChannelSnapshotChunk, maxChunkBytes, s.server.serveChunk)
+	s.pruneLimitService = openService(p2p.ChannelPruneLimit, maxRequestBytes, s.servePruneLimit)
 	s.historyFetcher = peerfetch.New(config.Mesh, openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory))
 	return s
 }
@@ -133,7 +151,7 @@ func (s *Syncer) replayUntilSnapshot(ctx context.Context) (*selectedSnapshot, er
 		selected, err = s.selectSnapshot(ctx)
 		return err
 	}
-	for _, run := range []func(context.Context) error{s.executePayloads, s.maintainHistory, s.orphans.run, selectSnapshot} {
+	for _, run := range []func(context.Context) error{s.executePayloads, s.maintainHistory, s.resolveStalls, s.orphans.run, selectSnapshot} {
 		group.Go(func() error {
 			defer endPhase()
 			if err := run(phaseCtx); !errors.Is(err, context.Canceled) {
@@ -163,7 +181,7 @@ func (s *Syncer) suspendReplayWhileBehind(ctx context.Context) error {
 	s.config.Observer.SetSuspended(true)
 	defer s.config.Observer.SetSuspended(false)
 	for startTime := time.Now(); concurrency.Sleep(ctx, pollInterval/10); {
-		if time.Since(startTime) > minRateWindow && s.config.Checkpoints.GetNetworkHeight() < s.getExecutedHeight()+snapshotInterval {
+		if time.Since(startTime) > minRateWindow && s.config.Readiness.GetHeights().Network < s.getExecutedHeight()+snapshotInterval {
 			break
 		}
 	}

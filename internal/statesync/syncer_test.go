@@ -100,7 +100,7 @@ func TestOneValidatorExhaustsOnlyItsOwnQuotas(t *testing.T) {
 	h := newHarness(t, 1)
 	s := h.servers[0].server
 	h.extendSource((buildBurst + 1) * snapshotInterval)
-	for height := range protocol.Height(2 * maxSnapshotLag) {
+	for height := range protocol.Height(8 * snapshotInterval) {
 		requestBuild(t, s, greedy, height)
 	}
 	require.Len(t, s.buildQueue, buildBurst)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -146,6 +147,17 @@ func (n *syncNetwork) sendTransfer(index int) (receipt *types.Receipt) {
 	return receipt
 }
 
+// orphanPin returns once a deep reorg is recorded.
+func (n *syncNetwork) orphanPin() {
+	simulator := n.Simulator.Controller()
+	tip, err := simulator.Mine(n.t.Context(), 12)
+	require.NoError(n.t, err)
+	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return status.Pin.Height+3 >= uint32(tip.Height) })
+	_, err = simulator.Reorg(n.t.Context(), powsim.ReorgRequest{Depth: 10})
+	require.NoError(n.t, err)
+	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return status.Pin.ReorgCount > 0 })
+}
+
 func isCurrent(status pinapi.NodeStatus) bool { return !status.Syncing }
 
 func hasAllHistory(status pinapi.NodeStatus) bool {
@@ -159,13 +171,7 @@ func TestEmptyValidatorResumesASnapshotAndReplaysFromGenesis(t *testing.T) {
 	n.configureSnapshotRoute(joiner)
 	n.killValidator(joiner, "data", "derived")
 	skipped := n.sendTransfer(0)
-	simulator := n.Simulator.Controller()
-	tip, err := simulator.Mine(t.Context(), 12)
-	require.NoError(t, err)
-	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return status.Pin.Height+3 >= uint32(tip.Height) })
-	_, err = simulator.Reorg(t.Context(), powsim.ReorgRequest{Depth: 10})
-	require.NoError(t, err)
-	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return status.Pin.ReorgCount > 0 })
+	n.orphanPin()
 	n.waitForBlocks(0, missedBlockCount)
 	require.NotContains(t, n.readLog(0), "snapshot manifest", "a healthy network builds no snapshot")
 
@@ -231,12 +237,16 @@ func TestValidatorsReturnAtOnceDespiteCorruptAndSlowPeers(t *testing.T) {
 func TestValidatorSelectsASnapshotWhenItsPeersHavePruned(t *testing.T) {
 	runInParallel(t)
 	const joiner, retainedBlocks = 3, 512
-	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = retainedBlocks })
+	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) {
+		allowFollower(config)
+		config.Sync.RetainedBlocks = retainedBlocks
+	})
 	n.killValidator(joiner)
 	pruned := n.sendTransfer(0)
 	n.waitUntil(0, func(status pinapi.NodeStatus) bool {
 		return status.Sync.MissingBlockCount > pruned.BlockNumber.Uint64()+missedBlockCount
 	})
+	follower := n.startFollower()
 	n.startValidator(joiner)
 	require.NotZero(t, n.waitUntil(joiner, isCurrent).Sync.SnapshotHeight)
 	n.sendTransfer(joiner)
@@ -249,6 +259,21 @@ func TestValidatorSelectsASnapshotWhenItsPeersHavePruned(t *testing.T) {
 		require.NotErrorIs(t, err, ethereum.NotFound)
 		require.True(t, client.IsPruned(err), "error %v", err)
 	}
+	waitForLogMatch(t, follower.configPath, regexp.MustCompile(`cannot catch up.*sync.retained_blocks = 0`))
+	status, err := follower.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, pinapi.StageHistoryPruned, status.Sync.Stage)
+
+	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return isCurrent(status) && status.AnchorCount > 0 })
+	anchors, err := n.Validators[0].Client.GetAnchors(t.Context(), 0, 1)
+	require.NoError(t, err)
+	n.waitUntil(0, func(status pinapi.NodeStatus) bool {
+		return min(status.Sync.FirstRetainedHeight, status.SuperfinalHeight) > anchors[0].LocalHeight+missedBlockCount
+	})
+	n.killValidator(0) // A running node also serves pruned headers from its cache.
+	n.startValidator(0)
+	n.waitUntil(0, isCurrent)
+	require.Contains(t, runFailingProgram(t, "pinchain", "verify", "--dir", string(n.Directory)), "--header-rpc")
 	n.killValidator(0)
 	require.Contains(t, runFailingProgram(t, "pinchain", "replay", "--config", n.getPath(0, "node.toml")), "skipped by a snapshot or pruned")
 }

@@ -39,6 +39,10 @@ type Archive struct {
 
 // ReadSegment answers request with at least one payload, or fails.
 func (a Archive) ReadSegment(request *SegmentRequest) (*Segment, error) {
+	// A request for backfilled blocks fails before it reads payloads, because no rate limit charges a failure.
+	if _, err := a.ReadEntry(request.FirstHeight); err != nil {
+		return nil, err
+	}
 	segment := &Segment{}
 	for byteCount := 0; uint64(len(segment.Payloads)) < request.BlockCount && byteCount < targetSegmentBytes; {
 		payload, err := a.ReadPayload(request.FirstHeight + protocol.Height(len(segment.Payloads)))

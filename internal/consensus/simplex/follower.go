@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/p2p"
@@ -62,14 +63,16 @@ func NewFollower(config Config) *Follower {
 
 // Run implements consensus.Engine.
 func (f *Follower) Run(ctx context.Context) error {
-	for {
+	for ctx.Err() == nil {
+		// The height is read for each request, because the application may skip payloads that no peer serves here.
 		height, parent := f.config.Application.LastDelivered()
 		var segment *Segment
-		if f.fetcher.PollReply(ctx, protocol.MustEncodeRLP(height+1), func(reply []byte) (err error) {
+		if _, err := f.fetcher.FetchReply(ctx, protocol.MustEncodeRLP(height+1), func(reply []byte) (err error) {
 			segment, err = f.decodeSegment(reply, height+1)
 			return err
-		}) != nil {
-			return nil
+		}); err != nil {
+			concurrency.Sleep(ctx, peerPollInterval)
+			continue
 		}
 		for _, payload := range segment.Payloads {
 			if height++; ctx.Err() != nil {
@@ -81,9 +84,13 @@ func (f *Follower) Run(ctx context.Context) error {
 			parent = payload
 		}
 	}
+	return nil
 }
 
 func (f *Follower) decodeSegment(reply []byte, firstHeight protocol.Height) (*Segment, error) {
+	if len(reply) == 0 || messageType(reply[0]) != typeSegment {
+		return nil, errkind.Invalidf("the reply is not a segment")
+	}
 	message, err := f.decoder.DecodeMessage(reply)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/costtest"
+	"github.com/pinchain/pinchain/internal/costtest/extremerlp"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/propertytest"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -72,4 +74,19 @@ func TestFollowerAcceptsOnlyAFinalizedSegmentAtTheNextHeight(t *testing.T) {
 	segment.Finalization.Votes = h.buildSegment(2).Finalization.Votes
 	_, err = follower.decodeSegment(EncodeMessage(segment), 1)
 	require.ErrorContains(t, err, "aggregate signature does not match")
+}
+
+func TestFollowerRejectsExtremeSegmentsAtLinearCost(t *testing.T) {
+	h := newHarness(t, 4)
+	follower, encoding := &Follower{config: Config{Network: h.network}, decoder: NewDecoder(h.network)}, EncodeMessage(h.buildSegment(3))
+	for variant := range extremerlp.GenerateVariants(encoding[1:], costtest.SeedFieldBytes) {
+		reply := slices.Concat(encoding[:1], variant)
+		err := costtest.Check(t, len(reply), func() error {
+			_, err := follower.decodeSegment(reply, 1)
+			return err
+		})
+		if !slices.Equal(reply, encoding) {
+			require.ErrorIs(t, err, errkind.ErrInvalid)
+		}
+	}
 }

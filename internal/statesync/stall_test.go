@@ -1,0 +1,76 @@
+package statesync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+func (h *harness) waitForStatus(condition func(pinapi.SyncStatus) bool) {
+	require.Eventually(h.t, func() bool { return condition(h.joiner.GetStatus()) }, waitTimeout, 20*time.Millisecond)
+}
+
+// pruneSource deletes the blocks up to limit.
+func (h *harness) pruneSource(limit protocol.Height) {
+	require.NoError(h.t, h.servers[0].config.Payloads.PrunePayloads(limit))
+	require.NoError(h.t, h.source.Chain.PruneBlocks(limit))
+	for _, server := range h.servers {
+		server.config.RetainedBlocks = uint64(h.source.Chain.Head().Load().Height() - limit)
+	}
+}
+
+func TestReplayNeedsNoFinalizationFromConsensus(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(20)
+	h.startSyncers(h.servers[0], h.joiner)
+	h.waitForJoiner()
+	require.Zero(t, h.joiner.GetStatus().SnapshotHeight)
+}
+
+func TestReplayReportsThatAllPeersHavePruned(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(20)
+	h.pruneSource(10)
+	h.joiner.config.Route = RouteReplay
+	h.startSyncers(h.joiner)
+	h.waitForStatus(func(status pinapi.SyncStatus) bool { return status.Stage == pinapi.StageHistoryPruned })
+	require.Zero(t, h.joiner.config.Payloads.Last().Load().Height)
+}
+
+func TestBackfillEndsAtTheHistoryThatAllPeersHavePruned(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(snapshotInterval)
+	h.pruneSource(10)
+	h.startSyncers(append(h.servers, h.joiner)...)
+	h.waitForStatus(func(status pinapi.SyncStatus) bool { return status.Stage == pinapi.StageCurrent })
+	status := h.joiner.GetStatus()
+	require.EqualValues(t, 11, status.FirstRetainedHeight)
+	require.EqualValues(t, 10, status.MissingBlockCount)
+}
+
+// fixedState replaces the state of a Readiness.
+type fixedState struct {
+	Readiness
+	state pinapi.NodeState
+}
+
+func (f fixedState) GetState() pinapi.NodeState { return f.state }
+
+func TestBacklogThatTheWholeNetworkSharesIsReportedAsExecuting(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(1)
+	s := h.servers[0]
+	require.NoError(t, s.config.Payloads.Append(h.source.NewPayload(h.source.GetHeadPayload(), nil).Seal()))
+	for _, state := range []pinapi.NodeState{pinapi.StateBacklog, pinapi.StateSyncing} {
+		s.config.Readiness = fixedState{s.config.Readiness, state}
+		require.Equal(t, pinapi.SyncStatus{State: state, Stage: pinapi.StageExecuting, Done: 1, Total: 2}, s.GetStatus())
+	}
+}
