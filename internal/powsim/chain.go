@@ -129,6 +129,21 @@ func (c *chain) mineBranch(request ReorgRequest, settings Settings) (ReorgResult
 	return c.mineBranchOn(c.tip.Ancestor(c.tip.Height()-external.Height(request.Depth)), request, settings)
 }
 
+// prepareReorg mines the blocks without which the replacement of request has too little work, and
+// returns their count.
+func (c *chain) prepareReorg(request ReorgRequest, settings Settings) (int, error) {
+	if err := checkRange("depth", request.Depth, 1, int(c.tip.Height())); err != nil {
+		return 0, err
+	}
+	slots := mining.PlanExtension(c.params, c.tip, request.Depth, request.ReplacementLength, time.Now())
+	for _, slot := range slots {
+		if err := c.mineBlock(slot, settings, 0); err != nil {
+			return 0, err
+		}
+	}
+	return len(slots), nil
+}
+
 // restoreBranch extends the orphaned block hash until its branch has the most work.
 func (c *chain) restoreBranch(hash chainhash.Hash, settings Settings) (ReorgResult, error) {
 	parent := c.tree.Get(hash)

@@ -119,6 +119,13 @@ func TestShorterBranchHasMoreWorkOnRetarget(t *testing.T) {
 	result := cluster.injectReorg(ReorgRequest{Depth: 24, ReplacementLength: 22})
 	require.Less(t, result.NewTip.Height, result.OldTip.Height)
 	btcd.syncTo(result.NewTip)
+
+	// The last 4 blocks then contain no retarget.
+	tip := cluster.mineBlocks(13 - int(result.NewTip.Height)%8)
+	result = cluster.injectReorg(ReorgRequest{Depth: 4, ReplacementLength: 3})
+	require.Greater(t, result.OldTip.Height, tip.Height)
+	require.Equal(t, []external.Height{result.OldTip.Height - 4, result.OldTip.Height - 1}, []external.Height{result.ForkPoint.Height, result.NewTip.Height})
+	btcd.syncTo(result.NewTip)
 }
 
 func TestPoissonMiningForksAndConfirmsConcurrentPayments(t *testing.T) {

@@ -26,6 +26,7 @@ const (
 	statusEndpoint    endpoint[empty, nodeReport]                = "/v1/status"
 	configureEndpoint endpoint[Settings, empty]                  = "/v1/configure"
 	mineEndpoint      endpoint[ReorgRequest, ReorgResult]        = "/v1/mine"
+	prepareEndpoint   endpoint[ReorgRequest, int]                = "/v1/prepare-reorg"
 	restoreEndpoint   endpoint[chainhash.Hash, ReorgResult]      = "/v1/restore"
 	defectEndpoint    endpoint[DefectRequest, external.BlockRef] = "/v1/defect"
 	payEndpoint       endpoint[[]wire.TxOut, []wire.OutPoint]    = "/v1/pay"
@@ -59,6 +60,7 @@ func (n *node) serveControl(ctx context.Context, listener net.Listener) error {
 	statusEndpoint.register(mux, n.handleStatus)
 	configureEndpoint.register(mux, n.handleConfigure)
 	mineEndpoint.register(mux, n.handleMine)
+	prepareEndpoint.register(mux, n.handlePrepareReorg)
 	restoreEndpoint.register(mux, n.handleRestore)
 	defectEndpoint.register(mux, n.handleDefect)
 	payEndpoint.register(mux, n.handlePay)
@@ -139,6 +141,14 @@ func (n *node) handleMine(_ context.Context, request ReorgRequest) (result Reorg
 		return err
 	})
 	return result, err
+}
+
+func (n *node) handlePrepareReorg(_ context.Context, request ReorgRequest) (blockCount int, err error) {
+	err = n.updateState(func() error {
+		blockCount, err = n.chain.prepareReorg(request, n.settings.Load())
+		return err
+	})
+	return blockCount, err
 }
 
 func (n *node) handleRestore(_ context.Context, tipHash chainhash.Hash) (result ReorgResult, err error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/powsim/ledger"
@@ -16,6 +17,8 @@ import (
 const (
 	convergencePollInterval = 5 * time.Millisecond
 	maxBlocksPerRequest     = 1_000_000
+	// extensionIndexingDelay lets the observers follow an extension before a reorg removes it.
+	extensionIndexingDelay = time.Second
 )
 
 // ReorgRequest describes an injected reorg.
@@ -24,7 +27,7 @@ type ReorgRequest struct {
 	Depth int `json:"depth"`
 	// ReplacementLength is the length of the new branch. 0 selects the shortest branch that is
 	// higher and has more work: Depth+1 on external.Regtest. A length up to Depth needs
-	// external.Retarget and a difficulty adjustment within the branch.
+	// external.Retarget.
 	ReplacementLength int `json:"replacement_length"`
 	// DropOrphaned selects the submitted transactions of the removed blocks to discard; they can be
 	// submitted again. The new branch includes the others, from its first block on.
@@ -66,7 +69,8 @@ func (c *Controller) MineInGroup(ctx context.Context, group, count int) (tip ext
 }
 
 // Reorg replaces exactly request.Depth blocks, and returns once all nodes hold the new branch.
-// If the nodes are on both sides of a natural fork, it first mines one block to decide the fork.
+// If the nodes are on both sides of a natural fork, it first mines one block to decide the fork. If the
+// replacement needs a retarget at another position, it first extends the chain.
 func (c *Controller) Reorg(ctx context.Context, request ReorgRequest) (result ReorgResult, err error) {
 	err = c.runOnCommonTip(ctx, func(tip external.BlockRef) error {
 		if err := cmp.Or(
@@ -75,10 +79,25 @@ func (c *Controller) Reorg(ctx context.Context, request ReorgRequest) (result Re
 		); err != nil {
 			return err
 		}
+		if err := c.prepareReorg(ctx, request); err != nil {
+			return err
+		}
 		result, err = replaceBranch(ctx, c.nodes, request)
 		return err
 	})
 	return result, err
+}
+
+func (c *Controller) prepareReorg(ctx context.Context, request ReorgRequest) error {
+	blockCount, err := prepareEndpoint.call(ctx, c.nodes[0], request)
+	if err != nil || blockCount == 0 {
+		return err
+	}
+	reports, err := waitForEqualWork(ctx, c.nodes)
+	if err == nil {
+		concurrency.Sleep(ctx, reports[0].Settings.DeliveryDelay+extensionIndexingDelay)
+	}
+	return err
 }
 
 // RestoreBranch extends the orphaned block tipHash until its branch has the most work, and returns

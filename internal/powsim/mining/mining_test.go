@@ -39,6 +39,42 @@ func TestScheduleIsValidAndWorkIsBoundedAtAnyInterval(t *testing.T) {
 	}
 }
 
+func TestShorterBranchCanHaveMoreWorkAtEveryHeight(t *testing.T) {
+	params, err := external.Retarget.Params()
+	require.NoError(t, err)
+	block := Assemble(params, Template{})
+	var requestCount, extendedCount, longestExtension int
+	for _, interval := range []time.Duration{0, time.Second, 2 * time.Second, time.Minute} {
+		tree := headertree.New(params)
+		mineSlots := func(tip *headertree.Node, slots []Slot) *headertree.Node {
+			for _, slot := range slots {
+				header, _ := block.Solve(tip.Hash(), slot)
+				_, err := tree.AddHeaders([]wire.BlockHeader{header})
+				require.NoError(t, err)
+				tip = tree.Get(header.BlockHash())
+			}
+			return tip
+		}
+		for tip, now := tree.Genesis(), startTime; tip.Height() < 80; now = now.Add(interval) {
+			tip = mineSlots(tip, []Slot{NewSchedule(params, tip).Advance(now)})
+			for depth, length := range map[int]int{3: 2, 6: 5, 8: 4, 9: 8, 12: 10, 24: 22} {
+				if depth > int(tip.Height()) {
+					continue
+				}
+				extension := PlanExtension(params, tip, depth, length, now)
+				oldTip := mineSlots(tip, extension)
+				fork := oldTip.Ancestor(oldTip.Height() - external.Height(depth))
+				slots, err := PlanBranch(params, fork, oldTip, length, now.Add(time.Minute))
+				require.NoError(t, err, "interval %s, height %d", interval, tip.Height())
+				require.Len(t, slots, length)
+				require.True(t, mineSlots(fork, slots).HasMoreWork(oldTip))
+				requestCount, extendedCount, longestExtension = requestCount+1, extendedCount+min(1, len(extension)), max(longestExtension, len(extension))
+			}
+		}
+	}
+	t.Logf("%d of %d requests needed an extension, of at most %d blocks", extendedCount, requestCount, longestExtension)
+}
+
 func TestPlanBranchRefusesTimestampsThatPeersWouldReject(t *testing.T) {
 	params := &chaincfg.RegressionNetParams
 	genesis := headertree.New(params).Genesis()

@@ -25,6 +25,8 @@ const (
 	// expected hashes, above which the next retarget lowers it.
 	ordinaryWorkLimit = 1 << 4
 	heavyWorkLimit    = 1 << 14
+	// maxExtensionLength is 8 retarget periods, which pass through every ordinary difficulty.
+	maxExtensionLength = 64
 )
 
 // Slot holds the header fields that depend on a block's ancestors.
@@ -107,16 +109,26 @@ func (s *Schedule) adjustDifficulty(actualSeconds, targetSeconds int64) {
 // It returns errkind.ErrInvalid if no branch of that length has enough work, and
 // errkind.ErrUnavailable if a timestamp would be too far after now.
 func PlanBranch(params *chaincfg.Params, fork, tip *headertree.Node, length int, now time.Time) ([]Slot, error) {
+	slots, err := NewSchedule(params, fork).planOvertaking(NewSchedule(params, tip), length, now)
+	if err == nil && slots == nil {
+		err = errkind.Invalidf("a replacement of %d blocks has no more work than the %d blocks that it replaces on network %s",
+			length, tip.Height()-fork.Height(), params.Name)
+	}
+	return slots, err
+}
+
+// planOvertaking is PlanBranch from the last block of s. It returns no slots if the work does not suffice.
+func (s *Schedule) planOvertaking(tip *Schedule, length int, now time.Time) ([]Slot, error) {
 	// The second attempt uses the earliest timestamps, which raise the difficulty fastest.
 	for _, attempt := range []struct {
 		earliest  time.Time
 		workLimit int64
 	}{{now, ordinaryWorkLimit}, {time.Time{}, heavyWorkLimit}} {
-		schedule := NewSchedule(params, fork)
+		schedule := s.clone()
 		schedule.workLimit = attempt.workLimit
-		hasMoreWork := func() bool { return schedule.work.Cmp(tip.Ref().Work) > 0 }
+		hasMoreWork := func() bool { return schedule.work.Cmp(tip.work) > 0 }
 		var slots []Slot
-		for len(slots) < length || length == 0 && (schedule.height <= tip.Height() || !hasMoreWork()) {
+		for len(slots) < length || length == 0 && (schedule.height <= tip.height || !hasMoreWork()) {
 			slot := schedule.Advance(attempt.earliest)
 			if slot.Timestamp.Sub(now) > maxTimestampLead {
 				return nil, errkind.Unavailablef("the timestamp at height %d would be more than %s ahead of the clock", schedule.height, maxTimestampLead)
@@ -127,6 +139,36 @@ func PlanBranch(params *chaincfg.Params, fork, tip *headertree.Node, length int,
 			return slots, nil
 		}
 	}
-	return nil, errkind.Invalidf("a replacement of %d blocks has no more work than the %d blocks that it replaces on network %s",
-		length, tip.Height()-fork.Height(), params.Name)
+	return nil, nil
+}
+
+func (s *Schedule) clone() *Schedule {
+	copied := *s
+	copied.work, copied.timestamps = new(big.Int).Set(s.work), slices.Clone(s.timestamps)
+	return &copied
+}
+
+// PlanExtension returns the fewest slots on tip after which a branch of length blocks can replace the
+// last depth blocks, where depth is at most the height of tip. The extension moves a retarget into the
+// replaced blocks, and lowers their difficulty. It is empty if none is needed, or if none suffices.
+func PlanExtension(params *chaincfg.Params, tip *headertree.Node, depth, length int, now time.Time) []Slot {
+	if params.PoWNoRetargeting || length == 0 {
+		return nil
+	}
+	for count := range maxExtensionLength + 1 {
+		fork, extended := NewSchedule(params, tip.Ancestor(tip.Height()-external.Height(max(0, depth-count)))), NewSchedule(params, tip)
+		slots := make([]Slot, count)
+		for index := range slots {
+			if index < count-depth {
+				fork.Advance(now)
+			} else {
+				extended.workLimit = 0
+			}
+			slots[index] = extended.Advance(now)
+		}
+		if replacement, _ := fork.planOvertaking(extended, length, now); replacement != nil { // PlanBranch reports an error.
+			return slots
+		}
+	}
+	return nil
 }
