@@ -131,3 +131,14 @@ func TestMeasurements(t *testing.T) {
 	require.Len(t, result.SuperfinalDistances, int(s.queries))
 	require.EqualValues(t, s.Network.External.ConfirmationDepth, result.SuperfinalDistances[s.queries-1].Value)
 }
+
+func TestUnreadyPollsExcludeOnlyAFaultAndItsRecovery(t *testing.T) {
+	s := runScript(t)
+	h := s.history
+	h.addFault(record.EffectUnavailable, s.claim, time.Millisecond, 1)
+	for _, status := range []*record.ValidatorStatus{h.Statuses[s.claim+1][1], h.Statuses[s.claim+2][1], h.Statuses[s.claim+1][2], h.Statuses[s.heal][1]} {
+		status.Syncing = true
+	}
+	result, _ := s.requirePass(t, h)
+	require.Equal(t, []check.Sample[int]{{Time: getPollTime(s.claim + 1).ToTime(), Value: 2}, {Time: getPollTime(s.heal).ToTime(), Value: 1}}, result.UnreadyPolls)
+}

@@ -84,6 +84,10 @@ func TestAgreement(t *testing.T) {
 		forgeHash(h)
 		h.addFault(record.EffectUnavailable, 1, 0, 2)
 	})
+	s.requireViolation(t, "resynchronization while cut off", check.Agreement, "without an injected fault", func(h *history) {
+		restartExecution(h)
+		h.addFault(record.EffectUnreachable, s.loan-1, time.Second, 2)
+	})
 	s.requireTolerated(t, "declared liar", func(h *history) {
 		forgeHash(h)
 		h.addFault(record.EffectLying, s.loan, blockInterval, 2)
@@ -113,6 +117,9 @@ func TestNoLoss(t *testing.T) {
 	} {
 		s.requireViolation(t, name, check.NoLoss, "acknowledged transaction", corrupt)
 	}
+	s.requireViolation(t, "missing first nonce", check.NoLoss, "has nonce 1", func(h *history) {
+		h.Blocks[s.earlyClaim].Transactions, h.Submissions = nil, nil
+	})
 	s.requireViolation(t, "second execution", check.NoLoss, "has nonce", func(h *history) { h.Blocks[s.split].Transactions = h.Blocks[s.loan].Transactions })
 }
 
@@ -194,6 +201,14 @@ func TestBlocksContinue(t *testing.T) {
 	s.requireViolation(t, "stall after an outage", check.BlocksContinue, "no block for 20.1s", func(h *history) {
 		h.delayPolls(s.heal, time.Minute)
 		h.addFault(record.EffectUnavailable, s.split, 10*time.Second, 0, 1)
+	})
+	s.requireViolation(t, "stall after graceful restarts", check.BlocksContinue, "no block for 11.1s", func(h *history) {
+		h.delayPolls(s.heal, 12*time.Second)
+		h.addFault(record.EffectRestart, s.split, time.Second, 0, 1)
+	})
+	s.requireViolation(t, "stall after the first block after an outage", check.BlocksContinue, "no block for 12.1s", func(h *history) {
+		h.delayPolls(s.heal+1, 12*time.Second)
+		h.addFault(record.EffectUnavailable, s.split, time.Millisecond, 0, 1)
 	})
 	s.requireTolerated(t, "stall with more than f faulty", func(h *history) {
 		h.delayPolls(s.heal, time.Minute)
@@ -285,6 +300,19 @@ func TestReadFreshness(t *testing.T) {
 		h.addFault(record.EffectUnavailable, s.recovery, 0, 1)
 	}
 	s.requireViolation(t, "cut-off validator serves", check.ReadFreshness, "as the latest for 11s", func(h *history) { repeatPollLater(h, false) })
+	s.requireViolation(t, "paused validator serves after a failed poll", check.ReadFreshness, "as the latest for 11s", func(h *history) {
+		failed := &record.ValidatorStatus{Validator: 1, Time: getPollTime(s.recovery).Add(5 * time.Second), Error: "timeout"}
+		repeatPollLater(h, false)
+		h.Statuses, h.Faults[0].Effect = append(h.Statuses, []*record.ValidatorStatus{failed}), record.EffectUnreachable
+	})
+	s.requireViolation(t, "old block that is new to the validator", check.ReadFreshness, "returned a status without block", func(h *history) {
+		status := *h.Statuses[s.loan][1]
+		status.Time = status.Time.Add(20 * time.Second)
+		h.Statuses = append(h.Statuses, []*record.ValidatorStatus{&status})
+	})
+	s.requireViolation(t, "lookup at an old block", check.ReadFreshness, "returned a lookup without block", func(h *history) {
+		h.Reads[0].ScheduledAt = h.Reads[0].ScheduledAt.Add(11 * time.Second)
+	})
 	s.requireTolerated(t, "cut-off validator refuses", func(h *history) { repeatPollLater(h, true) })
 }
 
@@ -293,6 +321,10 @@ func TestConvergence(t *testing.T) {
 	stopValidator := func(h *history) { h.Statuses[len(h.Statuses)-1][1].Error = "connection refused" }
 	s.requireViolation(t, "crashed validator", check.Convergence, "connection refused", stopValidator)
 	s.requireViolation(t, "syncing validator", check.Convergence, "syncing=true", func(h *history) { h.Statuses[len(h.Statuses)-1][1].Syncing = true })
+	s.requireViolation(t, "fault with a repair after the last poll", check.Convergence, "connection refused", func(h *history) {
+		stopValidator(h)
+		h.addFault(record.EffectUnavailable, s.recovery, time.Second, 1)
+	})
 	s.requireTolerated(t, "fault without a repair", func(h *history) {
 		stopValidator(h)
 		h.addFault(record.EffectUnavailable, s.recovery, 0, 1)

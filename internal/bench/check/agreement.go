@@ -40,7 +40,7 @@ func (c *checker) checkStatuses() {
 			c.addChecked(Agreement, 1)
 		}
 		// A node that computes another result never shows it, but executes the chain again.
-		if earlier != nil && status.ExecutedHeight < earlier.ExecutedHeight && !c.isFaulty(status.Validator, interval{earlier.Time, status.Time}) {
+		if earlier != nil && status.ExecutedHeight < earlier.ExecutedHeight && !c.mayHaveRestarted(status.Validator, interval{earlier.Time, status.Time}) {
 			c.addViolation(Agreement, "at %s the executed height of validator %d fell from %d to %d without an injected fault",
 				status.Time, status.Validator, earlier.ExecutedHeight, status.ExecutedHeight)
 		}

@@ -66,16 +66,20 @@ func Run(ctx context.Context, paths []string, source chainmodel.Source) (*Result
 		fingerprintSeed: maphash.MakeSeed(), filter: chainmodel.NewFilter(), tree: chainmodel.NewTree(source),
 	}
 	for _, step := range []func(context.Context) error{
-		c.loadObservations, c.loadBlocks, c.loadExternalChain, c.checkAnchors, c.checkContracts, c.checkClients,
+		c.loadObservations, c.loadBlocks, c.loadExternalChain, c.checkAnchors, c.checkContracts,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
 	}
+	t := c.buildTimeline()
+	if err := t.checkClients(ctx); err != nil {
+		return nil, err
+	}
 	c.checkPins()
 	c.checkStatuses()
 	c.checkReplays()
-	result := c.checkLiveness()
+	result := t.checkLiveness()
 	result.Promises, result.Checks = c.selectVerdicts(promiseNames), c.selectVerdicts(checkNames)
 	return result, nil
 }

@@ -20,14 +20,17 @@ var statusNames = [...]pinapi.OutputStatus{
 }
 
 // checkClients compares what the clients received with the finalized chain.
-func (c *checker) checkClients(ctx context.Context) error {
-	return record.Scan(c.paths,
+func (t *timeline) checkClients(ctx context.Context) error {
+	return record.Scan(t.paths,
 		record.Visit(func(submission *record.Submission) error {
-			c.checkSubmission(submission)
+			t.checkSubmission(submission)
 			return ctx.Err()
 		}),
 		record.Visit(func(read *record.Read) error {
-			c.checkRead(read)
+			if read.Error == "" && !t.isLying(read.Validator, interval{read.ScheduledAt, read.AnsweredAt}) {
+				t.checkRead(read)
+				t.checkServedHeight(read.Validator, "a lookup", read.LocalHeight, read.ScheduledAt)
+			}
 			return ctx.Err()
 		}),
 	)
@@ -61,9 +64,6 @@ func (c *checker) checkSubmission(submission *record.Submission) {
 }
 
 func (c *checker) checkRead(read *record.Read) {
-	if read.Error != "" || c.isLying(read.Validator, interval{read.ScheduledAt, read.AnsweredAt}) {
-		return
-	}
 	c.addChecked(QueryAnswers, len(read.Outpoints)+len(read.Txids))
 	block := c.getBlock(read.LocalHeight)
 	if block == nil || block.pin.Hash != read.PinHash {

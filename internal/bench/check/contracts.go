@@ -63,10 +63,11 @@ func (c *contractChecker) checkBlock(block *record.Block) error {
 	return nil
 }
 
-// checkNonce detects a transaction that executed twice, or is missing before a later one.
+// checkNonce detects a transaction that executed twice, or is missing before a later one. Only the
+// operator has used nonces at genesis.
 func (c *contractChecker) checkNonce(transaction *userTransaction) {
 	sender, nonce := transaction.Sender, transaction.signed.Nonce()
-	if expected, isKnown := c.nextNonces[sender]; isKnown && nonce != expected {
+	if expected, isKnown := c.nextNonces[sender]; (isKnown || sender != c.book.Operator) && nonce != expected {
 		c.addViolation(NoLoss, "%s has nonce %d of sender %s, expected %d", transaction, nonce, sender, expected)
 	}
 	c.nextNonces[sender] = nonce + 1

@@ -12,6 +12,9 @@ import (
 // endOfTime is the end of a fault without a repair. Durations can be added to it without overflow.
 const endOfTime record.Time = math.MaxInt64
 
+// faultyEffects lists the effects that count a validator against f.
+var faultyEffects = []record.Effect{record.EffectUnavailable, record.EffectLying, record.EffectUnreachable, record.EffectRestart}
+
 // interval is a closed range of time.
 type interval struct{ start, end record.Time }
 
@@ -40,7 +43,11 @@ func (c *checker) isLying(validator uint, period interval) bool {
 }
 
 func (c *checker) isFaulty(validator uint, period interval) bool {
-	return c.hasFault(validator, period, record.EffectLying, record.EffectUnavailable)
+	return c.hasFault(validator, period, faultyEffects...)
+}
+
+func (c *checker) mayHaveRestarted(validator uint, period interval) bool {
+	return c.hasFault(validator, period, record.EffectLying, record.EffectUnavailable, record.EffectRestart)
 }
 
 func (c *checker) hasFault(validator uint, period interval, effects ...record.Effect) bool {
@@ -50,7 +57,7 @@ func (c *checker) hasFault(validator uint, period interval, effects ...record.Ef
 }
 
 // listOutages returns the periods, sorted by start, in which more than f validators have a fault
-// with one of effects. Each is extended by restartGracePeriod.
+// with one of effects.
 func (c *checker) listOutages(effects ...record.Effect) (outages []interval) {
 	var boundaries []record.Time
 	for _, fault := range c.faults {
@@ -66,8 +73,29 @@ func (c *checker) listOutages(effects ...record.Effect) (outages []interval) {
 			}
 		}
 		if faultyCount > c.getFaultLimit() {
-			outages = append(outages, interval{start, end.Add(restartGracePeriod)})
+			outages = append(outages, interval{start, end})
 		}
 	}
 	return outages
+}
+
+// listSuspensions returns the periods, sorted by start, in which faults with effects suspend a
+// liveness limit: each outage, and the time until the next block, up to restartGracePeriod. An outage
+// that exists only with graceful restarts has no grace period.
+func (t *timeline) listSuspensions(effects ...record.Effect) []interval {
+	suspensions := t.listOutages(effects...)
+	effects = slices.DeleteFunc(slices.Clone(effects), func(effect record.Effect) bool { return effect == record.EffectRestart })
+	for _, outage := range t.listOutages(effects...) {
+		grace := interval{outage.end, outage.end.Add(restartGracePeriod)}
+		if height, _ := slices.BinarySearch(t.seenAt, outage.end); height < len(t.seenAt) {
+			grace.end = min(grace.end, t.seenAt[height])
+		}
+		suspensions = append(suspensions, grace)
+	}
+	sortIntervals(suspensions)
+	return suspensions
+}
+
+func sortIntervals(intervals []interval) {
+	slices.SortFunc(intervals, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
 }

@@ -11,7 +11,7 @@ import (
 
 // checkBlockGaps bounds every gap of the run, including the one from the last block to its end.
 func (t *timeline) checkBlockGaps() {
-	outages := t.listOutages(record.EffectUnavailable, record.EffectLying)
+	outages := t.listSuspensions(faultyEffects...)
 	times := append(slices.Clone(t.seenAt), t.period.end)
 	for height := t.initialHeight; times[height] < t.period.end; height++ {
 		gap := interval{times[height], min(times[height+1], t.period.end)}
@@ -49,27 +49,6 @@ func hasSeveralBranches(tips []*chainmodel.Block) bool {
 	return false
 }
 
-// checkReadFreshness requires that a validator stops serving a block as the latest when it gets no
-// newer one. A failed poll may be a restart, after which the same certificate is new to the node.
-func (c *checker) checkReadFreshness() {
-	// firstStatuses has, for each validator, the first poll that showed its current block.
-	firstStatuses := make(map[uint]*record.ValidatorStatus)
-	for _, status := range c.statuses {
-		first := firstStatuses[status.Validator]
-		if first == nil || first.Error != "" || status.Error != "" || first.CertifiedHeight != status.CertifiedHeight {
-			first, firstStatuses[status.Validator] = status, status
-		}
-		if !status.IsServing() {
-			continue
-		}
-		c.addChecked(ReadFreshness, 1)
-		if age := status.Time.Sub(first.Time); age > maxServedBlockAge {
-			c.addViolation(ReadFreshness, "at %s validator %d had served block %d as the latest for %s, expected at most %s",
-				status.Time, status.Validator, status.CertifiedHeight, age, maxServedBlockAge)
-		}
-	}
-}
-
 // checkConvergence requires that the last poll of each validator without a lasting fault shows it
 // serving the last block of the run.
 func (t *timeline) checkConvergence() {
@@ -82,7 +61,7 @@ func (t *timeline) checkConvergence() {
 		}
 	}
 	for validator := range t.network.ValidatorCount {
-		if t.isFaulty(validator, interval{t.period.end, endOfTime}) {
+		if t.isFaulty(validator, interval{endOfTime, endOfTime}) {
 			continue
 		}
 		t.addChecked(Convergence, 1)

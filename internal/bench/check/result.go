@@ -70,6 +70,8 @@ type Result struct {
 	// SuperfinalDistances has, for each block that became superfinal, the growth of the external tip's
 	// height since the block was finalized.
 	SuperfinalDistances []Sample[int]
+	// UnreadyPolls has the node index of each poll that found a node without a fault not serving.
+	UnreadyPolls []Sample[int]
 }
 
 // verdictTable accumulates the verdicts.

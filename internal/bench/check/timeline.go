@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -19,7 +18,7 @@ const (
 	maxPinDelay = 30 * time.Second
 	// maxRecoveredDistance is the number of blocks by which a recovered pin may trail the lagged tip.
 	maxRecoveredDistance = 2
-	// restartGracePeriod suspends the limits after more than f validators were faulty.
+	// restartGracePeriod bounds the wait for the first block after more than f validators were faulty.
 	restartGracePeriod = 30 * time.Second
 )
 
@@ -47,8 +46,7 @@ type timeline struct {
 	pinStalls []interval
 }
 
-func (c *checker) checkLiveness() *Result {
-	t := c.buildTimeline()
+func (t *timeline) checkLiveness() *Result {
 	t.checkBlockGaps()
 	t.countBlocksDuringDisagreement()
 	t.checkReadFreshness()
@@ -56,7 +54,7 @@ func (c *checker) checkLiveness() *Result {
 	t.checkPinLag()
 	return &Result{
 		Blocks: t.listBlockMetrics(), PinDelays: t.checkPinDelays(), PinRecoveries: t.checkPinRecoveries(),
-		SuperfinalDistances: t.listSuperfinalDistances(),
+		SuperfinalDistances: t.listSuperfinalDistances(), UnreadyPolls: t.listUnreadyPolls(),
 	}
 }
 
@@ -72,7 +70,7 @@ func (c *checker) buildTimeline() *timeline {
 		}
 	}
 	t.period.end = max(t.period.start, c.simulatorStatuses[len(c.simulatorStatuses)-1].Time)
-	t.pinStalls = c.listOutages(record.EffectUnavailable, record.EffectLying, record.EffectFeedLoss)
+	t.pinStalls = t.listSuspensions(append(slices.Clone(faultyEffects), record.EffectFeedLoss)...)
 	for index, status := range c.simulatorStatuses {
 		state := externalState{status, c.tree.GetBlock(status.Tips[0])}
 		for _, hash := range status.Tips {
@@ -89,7 +87,7 @@ func (c *checker) buildTimeline() *timeline {
 		}
 		t.states = append(t.states, state)
 	}
-	slices.SortFunc(t.pinStalls, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
+	sortIntervals(t.pinStalls)
 	return t
 }
 

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
 )
@@ -71,6 +72,7 @@ func (*oldDisk) applyToProcess(ctx context.Context, run *faultRun, validator *su
 	if err := cmp.Or(run.createBackup(ctx, validator), run.waitForEnd(ctx)); err != nil {
 		return err
 	}
+	defer run.writeRecord(record.EffectUnavailable, record.Now(), validator.Index)
 	if err := run.killValidator(ctx, validator); err != nil {
 		return err
 	}
@@ -81,6 +83,7 @@ func (*oldDisk) applyToProcess(ctx context.Context, run *faultRun, validator *su
 }
 
 func (r *faultRun) createBackup(ctx context.Context, validator *supervisor.Validator) (err error) {
+	defer r.writeRecord(record.EffectUnreachable, record.Now(), validator.Index)
 	r.suspendValidator(ctx, validator)
 	defer validator.Process().Signal(syscall.SIGCONT)
 	for _, directory := range validator.ListStoreDirectories() {

@@ -103,17 +103,16 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 	case processAction:
 		r.forEachValidator(func(index int) error { return r.runProcessAction(ctx, action, index) })
 	case linkAction:
-		if r.addError(r.impairLinks(ctx, action.getRule())); isCoordinator {
-			r.forEachValidator(func(index int) error {
-				r.writeRecord(index, start)
-				return r.observeRecovery(ctx, index)
-			})
+		rule := action.getRule()
+		if r.addError(r.impairLinks(ctx, rule)); isCoordinator {
+			r.writeRecord(rule.effect, start, rule.faultyValidators...)
+			r.forEachValidator(func(index int) error { return r.observeRecovery(ctx, index) })
 		}
 	case *manual:
 		if isCoordinator {
 			r.forEachValidator(func(index int) error {
 				err := r.observeStall(ctx, index)
-				r.writeRecord(index, start)
+				r.writeRecord(kinds[r.Kind].effect, start, index)
 				return cmp.Or(err, r.observeRecovery(ctx, index))
 			})
 		}
@@ -155,9 +154,7 @@ func (r *faultRun) runProcessAction(ctx context.Context, action processAction, i
 		return ctx.Err()
 	}
 	if err := r.runExclusive(layout.ValidatorName(index), func() error {
-		if _, isRejoin := action.(*rejoin); !isRejoin {
-			defer r.writeRecord(index, record.Now())
-		}
+		defer r.writeRecord(kinds[r.Kind].effect, record.Now(), index)
 		return action.applyToProcess(ctx, r, r.Validators[position])
 	}); err != nil {
 		return err
@@ -165,9 +162,13 @@ func (r *faultRun) runProcessAction(ctx context.Context, action processAction, i
 	return r.observeRecovery(ctx, index)
 }
 
-// writeRecord tells the checker that the validator at index was faulty from start until now.
-func (r *faultRun) writeRecord(index int, start record.Time) {
-	r.Record.Write(&record.Fault{Name: r.Name, Effect: kinds[r.Kind].effect, Validators: []uint{uint(index)}, Start: start, End: record.Now()})
+// writeRecord tells the checker that effect applied to the validators at indexes from start until now.
+func (r *faultRun) writeRecord(effect record.Effect, start record.Time, indexes ...int) {
+	entry := &record.Fault{Name: r.Name, Effect: effect, Start: start, End: record.Now()}
+	for _, index := range indexes {
+		entry.Validators = append(entry.Validators, uint(index))
+	}
+	r.Record.Write(entry)
 }
 
 // observeRecovery waits until the validator at index serves a block that it certified after the repair.

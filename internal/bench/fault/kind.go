@@ -35,7 +35,9 @@ type chainAction interface {
 
 type kind struct {
 	newAction func() action
-	effect    record.Effect
+	// effect is recorded for the whole duration of a processAction. An action that leaves the validator
+	// working for a part of that time has none, and records the other parts itself.
+	effect record.Effect
 	// resource names the part of the simulator to which a chainAction needs exclusive access.
 	resource string
 	// isDurationOptional marks a kind that can be instantaneous.
@@ -47,20 +49,20 @@ const randomKind = "random"
 
 var kinds = map[string]kind{
 	"kill":            {newAction: func() action { return &kill{} }, effect: record.EffectUnavailable},
-	"pause":           {newAction: func() action { return &pause{} }, effect: record.EffectUnavailable},
-	"rolling_restart": {newAction: func() action { return &rollingRestart{} }, effect: record.EffectUnavailable},
-	"clock_skew":      {newAction: func() action { return &clockSkew{} }, effect: record.EffectUnavailable},
+	"pause":           {newAction: func() action { return &pause{} }, effect: record.EffectUnreachable},
+	"rolling_restart": {newAction: func() action { return &rollingRestart{} }},
+	"clock_skew":      {newAction: func() action { return &clockSkew{} }},
 	"lie":             {newAction: func() action { return &lie{} }, effect: record.EffectLying},
 	"manual":          {newAction: func() action { return &manual{} }, effect: record.EffectUnavailable},
 	"empty_disk":      {newAction: func() action { return &emptyDisk{} }, effect: record.EffectUnavailable},
-	"old_disk":        {newAction: func() action { return &oldDisk{} }, effect: record.EffectUnavailable},
+	"old_disk":        {newAction: func() action { return &oldDisk{} }},
 	"full_disk":       {newAction: func() action { return &fullDisk{} }, effect: record.EffectUnavailable},
-	"rejoin":          {newAction: func() action { return &rejoin{} }, effect: record.EffectUnavailable},
+	"rejoin":          {newAction: func() action { return &rejoin{} }},
 
-	"cut":         {newAction: func() action { return &cut{} }, effect: record.EffectUnavailable},
-	"lossy_link":  {newAction: func() action { return &lossyLink{} }, effect: record.EffectUnavailable},
-	"silent_feed": {newAction: func() action { return &silentFeed{} }, effect: record.EffectFeedLoss},
-	"slow_feed":   {newAction: func() action { return &slowFeed{} }, effect: record.EffectFeedLoss},
+	"cut":         {newAction: func() action { return &cut{} }},
+	"lossy_link":  {newAction: func() action { return &lossyLink{} }},
+	"silent_feed": {newAction: func() action { return &silentFeed{} }},
+	"slow_feed":   {newAction: func() action { return &slowFeed{} }},
 
 	"gap":               {newAction: func() action { return &gap{} }, resource: "the gap"},
 	"reorg":             {newAction: func() action { return &reorg{} }, resource: "the branches", isDurationOptional: true},
@@ -69,9 +71,4 @@ var kinds = map[string]kind{
 	"defective_branch":  {newAction: func() action { return &defectiveBranch{} }, resource: "the defective branch"},
 	"external_settings": {newAction: func() action { return &externalSettings{} }, resource: "the settings"},
 	"spend_deposits":    {newAction: func() action { return &spendDeposits{} }, isDurationOptional: true},
-}
-
-// removesValidators reports whether the validators of a fault count against f.
-func (k kind) removesValidators() bool {
-	return k.effect == record.EffectUnavailable || k.effect == record.EffectLying
 }

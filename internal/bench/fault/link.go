@@ -9,7 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"github.com/pinchain/pinchain/internal/bench/fault/linkproxy"
+	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 )
 
@@ -19,6 +22,9 @@ const (
 	maxLinkDelay          = time.Minute
 	minFeedBytesPerSecond = 10_000
 	maxLoss               = 0.9
+	// A link with less delay and less loss than these is an ordinary wide-area link, and excuses nothing.
+	minCutOffDelay = time.Second
+	minCutOffLoss  = 0.05
 )
 
 // edge is the traffic from one endpoint to another, whichever of them dialed. An endpoint is a
@@ -29,6 +35,9 @@ type edge struct{ sender, receiver int }
 type linkRule struct {
 	edges         map[edge]bool
 	newImpairment func() *linkproxy.Impairment
+	// effect is recorded for faultyValidators.
+	effect           record.Effect
+	faultyValidators []int
 }
 
 // linkAction is a fault that the proxy applies.
@@ -96,6 +105,10 @@ func (l *peerLinks) selectEdges(s *scenario.Scenario, fault *Fault) error {
 	if l.Direction != "outbound" {
 		l.addEdges(peers, fault.validators)
 	}
+	// Without the smaller side, all validators are connected.
+	if l.faultyValidators = fault.validators; len(peers) < len(fault.validators) {
+		l.faultyValidators = peers
+	}
 	fault.requireEvidence(impairedByteCount, 1)
 	return nil
 }
@@ -104,7 +117,7 @@ func (l *peerLinks) selectEdges(s *scenario.Scenario, fault *Fault) error {
 type cut struct{ peerLinks }
 
 func (a *cut) prepareFault(s *scenario.Scenario, fault *Fault) error {
-	a.newImpairment = newBlockedImpairment
+	a.newImpairment, a.effect = newBlockedImpairment, record.EffectUnreachable
 	return a.selectEdges(s, fault)
 }
 
@@ -119,6 +132,9 @@ func (a *lossyLink) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	if a.Loss == 0 && a.Delay.Duration == 0 {
 		return errors.New("loss or delay is required")
 	}
+	if a.Loss >= minCutOffLoss || a.Delay.Duration >= minCutOffDelay {
+		a.effect = record.EffectUnreachable
+	}
 	a.newImpairment = func() *linkproxy.Impairment { return &linkproxy.Impairment{Loss: a.Loss, Delay: a.Delay.Duration} }
 	return cmp.Or(a.selectEdges(s, fault), scenario.CheckRange("loss", a.Loss, 0, maxLoss), scenario.CheckRange("delay", a.Delay.Duration, 0, maxLinkDelay))
 }
@@ -127,7 +143,7 @@ func (a *lossyLink) prepareFault(s *scenario.Scenario, fault *Fault) error {
 type silentFeed struct{ linkRule }
 
 func (a *silentFeed) prepareFault(_ *scenario.Scenario, fault *Fault) error {
-	a.newImpairment = newBlockedImpairment
+	a.newImpairment, a.effect, a.faultyValidators = newBlockedImpairment, record.EffectFeedLoss, fault.validators
 	a.addEdges([]int{simulatorEndpoint}, fault.validators)
 	a.addEdges(fault.validators, []int{simulatorEndpoint})
 	fault.requireEvidence(impairedByteCount, 1)
@@ -141,7 +157,10 @@ type slowFeed struct {
 	linkRule
 }
 
-func (a *slowFeed) prepareFault(_ *scenario.Scenario, fault *Fault) error {
+func (a *slowFeed) prepareFault(s *scenario.Scenario, fault *Fault) error {
+	if float64(a.BytesPerSecond)*s.External.BlockInterval.Seconds() < wire.MaxBlockPayload {
+		a.effect, a.faultyValidators = record.EffectFeedLoss, fault.validators
+	}
 	a.newImpairment = func() *linkproxy.Impairment { return &linkproxy.Impairment{BytesPerSecond: a.BytesPerSecond} }
 	a.addEdges([]int{simulatorEndpoint}, fault.validators)
 	fault.requireEvidence(impairedByteCount, 1)

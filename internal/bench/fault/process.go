@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/concurrency"
@@ -61,6 +62,16 @@ func restartValidator(validator *supervisor.Validator) error {
 	return validator.Start()
 }
 
+// restartAndWait is restartValidator, which it records until the new process answers.
+func (r *faultRun) restartAndWait(ctx context.Context, validator *supervisor.Validator) error {
+	defer r.writeRecord(record.EffectRestart, record.Now(), validator.Index)
+	if err := restartValidator(validator); err != nil {
+		return err
+	}
+	_, err := r.waitForStatus(ctx, validator.Index, acceptAnyStatus)
+	return err
+}
+
 func (r *faultRun) startAtEnd(ctx context.Context, validator *supervisor.Validator) error {
 	if err := r.waitForEnd(ctx); err != nil {
 		return err
@@ -109,15 +120,13 @@ func (a *rollingRestart) prepareFault(_ *scenario.Scenario, fault *Fault) error 
 
 func (*rollingRestart) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
 	previousPID := validator.Process().PID()
-	if err := restartValidator(validator); err != nil {
-		return err
-	}
-	_, err := run.waitForStatus(ctx, validator.Index, acceptAnyStatus)
+	err := run.restartAndWait(ctx, validator)
 	run.countIf(restartedCount, err == nil && validator.Process().PID() != previousPID)
 	return err
 }
 
-// clockSkew restarts the validator with an offset on its clock, and without it at the end.
+// clockSkew restarts the validator with an offset on its clock, and without it at the end. It counts
+// against f only during those restarts.
 type clockSkew struct {
 	Offset scenario.Duration `toml:"offset"`
 }
@@ -129,7 +138,7 @@ func (a *clockSkew) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 
 func (a *clockSkew) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
 	validator.Config.ClockOffset = a.Offset
-	if err := restartValidator(validator); err != nil {
+	if err := run.restartAndWait(ctx, validator); err != nil {
 		return err
 	}
 	_, err := run.waitForStatus(ctx, validator.Index, func(status pinapi.NodeStatus) bool {
@@ -140,7 +149,7 @@ func (a *clockSkew) applyToProcess(ctx context.Context, run *faultRun, validator
 		return err
 	}
 	validator.Config.ClockOffset = scenario.Duration{}
-	return restartValidator(validator)
+	return run.restartAndWait(ctx, validator)
 }
 
 // manual declares a fault that the operator injects into the machine, such as a power loss or a

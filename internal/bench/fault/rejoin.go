@@ -80,7 +80,7 @@ func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *s
 	defer func() { validator.Config.Sync.Route = statesync.RouteAuto }()
 	observer := &rejoinObserver{faultRun: run, keys: a, validator: validator, stopped: stopped, startTime: time.Now()}
 	err = validator.Start()
-	run.writeRecord(validator.Index, start)
+	run.writeRecord(record.EffectUnavailable, start, validator.Index)
 	if err != nil {
 		return err
 	}

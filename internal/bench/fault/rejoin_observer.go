@@ -196,7 +196,7 @@ func (o *rejoinObserver) interruptCatchUp(ctx context.Context, interrupted pinap
 	o.validator.Process().Kill()
 	previousLog, err := os.ReadFile(o.validator.Spec.LogPath)
 	err = errors.Join(err, o.validator.Start())
-	o.writeRecord(o.validator.Index, start)
+	o.writeRecord(record.EffectUnavailable, start, o.validator.Index)
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func (s *Schedule) completeFault(fault *Fault, kindKeys map[string]any) error {
 	if err := cmp.Or(s.checkInterval(fault), scenario.DecodeTable(kindKeys, fault.action)); err != nil {
 		return err
 	}
-	if kind.removesValidators() {
+	if len(fault.validators) > 0 {
 		fault.requireOfEachValidator(recoveredCount)
 	}
 	return fault.action.prepareFault(s.scenario, fault)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/devnet"
@@ -108,4 +109,23 @@ func TestHostProxiesOnlyTheAffectedLinksThatItsValidatorDials(t *testing.T) {
 		require.Equal(t, index >= 2, address == direct[index])
 	}
 	require.ElementsMatch(t, []edge{{0, 6}, {6, 0}, {1, 6}, {6, 1}}, slices.Collect(maps.Keys(injector.directions)))
+}
+
+func TestLinkFaultExcusesOnlyTheValidatorsThatItCutsOff(t *testing.T) {
+	for keys, expected := range map[string][]int{
+		`kind="cut"`:                                 {0, 1},
+		`kind="cut", peers="last"`:                   {6},
+		`kind="lossy_link", delay="50ms", loss=0.01`: nil,
+		`kind="lossy_link", delay="5s"`:              {0, 1},
+		`kind="slow_feed", bytes_per_s=100_000_000`:  nil,
+		`kind="slow_feed", bytes_per_s=10_000`:       {0, 1},
+	} {
+		schedule, err := parseSchedule(t, `{duration="5s", group="two", `+keys+`}`)
+		require.NoError(t, err)
+		var excused []int
+		if rule := schedule.faults[0].action.(linkAction).getRule(); rule.effect != record.EffectNone {
+			excused = rule.faultyValidators
+		}
+		require.Equal(t, expected, excused, keys)
+	}
 }

@@ -99,12 +99,18 @@ const (
 	// EffectNone excuses nothing. It suits reorgs, and also splits and withholding, which
 	// SimulatorStatus shows.
 	EffectNone Effect = iota
-	// EffectUnavailable counts the validators against f. Their answers must still be right.
+	// EffectUnavailable counts the validators against f, and lets them lose executed blocks. Their
+	// answers must still be right.
 	EffectUnavailable
 	// EffectLying counts the validators against f, and voids their unverified answers.
 	EffectLying
 	// EffectFeedLoss counts the validators against f for the progress of the pin only.
 	EffectFeedLoss
+	// EffectUnreachable counts the validators against f. Their processes continue, and lose nothing.
+	EffectUnreachable
+	// EffectRestart is EffectUnavailable for a graceful restart that ends once the new process answers.
+	// It has no grace period.
+	EffectRestart
 )
 
 // Fault is an injected fault. It is written once, when it ends or when the run does.

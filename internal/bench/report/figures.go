@@ -37,3 +37,5 @@ func computePercentile(values []Figure, percent int) Figure {
 	slices.Sort(values)
 	return values[(len(values)*percent+99)/100-1]
 }
+
+func convertCount(count int) Figure { return Figure(count) }

@@ -49,6 +49,7 @@ type Figures struct {
 	SuperfinalCount     int    `json:"superfinal_count"`
 	SuperfinalP99Blocks Figure `json:"superfinal_p99_blocks"`
 
+	UnreadyCount          int    `json:"unready_count"`
 	MaxValidatorCores     Figure `json:"max_validator_cores"`
 	MaxValidatorMemoryMiB Figure `json:"max_validator_memory_mib"`
 }
@@ -68,6 +69,7 @@ func (in *Input) computeWindow(source scenario.Window) Window {
 	in.addRequestFigures(span, &figures)
 	in.addBlockFigures(span, &figures)
 	in.addExternalFigures(span, &figures)
+	figures.UnreadyCount = len(selectValues(in.Check.UnreadyPolls, in.Start, span, convertCount))
 	for _, process := range in.Processes {
 		if usage := in.summarizeUsage(process, span); process.IsValidator {
 			figures.MaxValidatorCores = max(figures.MaxValidatorCores, usage.MeanCores)
@@ -137,7 +139,7 @@ func (in *Input) addExternalFigures(span interval, figures *Figures) {
 	delays := selectValues(in.Check.PinDelays, in.Start, span, convertToMilliseconds)
 	figures.PinCount, figures.PinDelayP50Ms, figures.PinDelayP99Ms = len(delays), computePercentile(delays, 50), computePercentile(delays, 99)
 	figures.PinRecoveryMaxMs = computePercentile(selectValues(in.Check.PinRecoveries, in.Start, span, convertToMilliseconds), 100)
-	distances := selectValues(in.Check.SuperfinalDistances, in.Start, span, func(count int) Figure { return Figure(count) })
+	distances := selectValues(in.Check.SuperfinalDistances, in.Start, span, convertCount)
 	figures.SuperfinalCount, figures.SuperfinalP99Blocks = len(distances), computePercentile(distances, 99)
 }
 
