@@ -55,12 +55,12 @@ func (h *host) getSimulatorStatus(ctx context.Context) (record.SimulatorStatus, 
 func describeLoanBook(data *dataset.Dataset) *record.LoanBook {
 	parameters := data.GetParameters()
 	book := &record.LoanBook{
-		Lend: data.Deployment.Lend, Token: data.Deployment.Token, Probe: data.Probe, Operator: data.Addresses[data.OperatorIndex()],
+		Lend: data.Deployment.Lend, Token: data.Deployment.Token, Probe: data.Probe, Watchlist: data.Watchlist, Operator: data.Addresses[data.OperatorIndex()],
 		CustodianKey: parameters.CustodianKey.SerializeCompressed(), Parameters: parameters.Risk, Price: parameters.Price,
 		PoolBalance: parameters.PoolAmount, Accounts: make([]record.Account, data.Config.AccountCount),
 	}
 	for index := range book.Accounts {
-		book.Accounts[index] = record.Account{Address: data.Addresses[index], TokenBalance: dataset.AccountTokenBalance}
+		book.Accounts[index] = record.Account{Address: data.Addresses[index], TokenBalance: dataset.AccountTokenBalance, WatchedOutputs: data.ListWatchedOutputs(index)}
 	}
 	for index, position := range data.Positions {
 		account := &book.Accounts[index]

@@ -57,7 +57,7 @@ func TestModelPredictsRandomWorkload(t *testing.T) {
 	}
 	lendABI, err := contracts.DolmenLendMetaData.ParseABI()
 	require.NoError(t, err)
-	for _, name := range []string{"BadDebtDetected", "Borrowed", "DepositEvicted", "DepositImpaired", "DepositRestored", "DepositSeized", "Repaid"} {
+	for _, name := range []string{"BadDebtDetected", "Borrowed", "DepositEvicted", "DepositImpaired", "DepositReleased", "DepositRestored", "DepositSeized", "Repaid"} {
 		require.True(t, hasTopic[lendABI.Events[name].ID], "no seed caused a %s event", name)
 	}
 }
@@ -172,6 +172,7 @@ func (w *workload) callLendFunctions() {
 			lendBinding.PackAuditPositions([]common.Address{w.pickAddress(), w.pickAddress()}),
 			lendBinding.PackLiquidate(external.NewOutputID(outpoint), math.MaxBig256, pickElement(w.random, payeeScripts...)),
 			lendBinding.PackLiquidate(external.NewOutputID(outpoint), w.pickAmount(), payeeScripts[0]),
+			lendBinding.PackRequestRelease(external.NewOutputID(outpoint), pickElement(w.random, payeeScripts...)),
 			lendBinding.PackSetPrice(pickElement(w.random, common.Big0, math.MaxBig256, w.book.Price)),
 		)
 		if w.random.IntN(30) == 0 {

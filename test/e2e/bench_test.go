@@ -25,7 +25,7 @@ func requireSmokeReport(t *testing.T, result report.Report) {
 	require.Len(t, result.Promises, 9)
 	require.Positive(t, result.Promises["replay"].CheckedCount)
 	require.Len(t, result.Windows, 2)
-	for _, name := range []string{"check_collateral", "borrow", "repay", "claim", "transfer", "audit", "liquidate", "set_price", "read"} {
+	for _, name := range []string{"check_collateral", "borrow", "repay", "claim", "transfer", "audit", "liquidate", "release", "plain", "set_price", "read"} {
 		require.Positive(t, result.Operations[name].SucceededCount, name)
 	}
 	for _, name := range []string{"check_collateral", "repay", "transfer", "audit", "set_price"} {

@@ -23,6 +23,7 @@ var bindings = []binding{
 	{"externalchain.gen.go", "contracts", []string{"src/IExternalChain.sol"}},
 	{"lend.gen.go", "contracts", []string{"src/lend/DolmenLend.sol", "src/lend/LendProxy.sol", "src/lend/LoanToken.sol"}},
 	{"queryprobe/queryprobe.gen.go", "queryprobe", []string{"queryprobe/QueryProbe.sol"}},
+	{"queryprobe/plainwatchlist.gen.go", "queryprobe", []string{"queryprobe/PlainWatchlist.sol"}},
 	{"internal/testcontracts/testcontracts.gen.go", "testcontracts", []string{
 		"internal/testcontracts/LibraryHarness.sol", "src/testing/MockExternalChain.sol",
 	}},

@@ -48,6 +48,7 @@ func (c *checker) loadObservations(context.Context) error {
 func (c *checker) loadBlocks(ctx context.Context) error {
 	for _, account := range c.book.Accounts {
 		c.addKeys(account.Deposits, nil)
+		c.addKeys(account.WatchedOutputs, nil)
 	}
 	err := record.Scan(c.paths,
 		record.Visit(func(block *record.Block) error { return cmp.Or(c.addBlock(block), ctx.Err()) }),

@@ -69,6 +69,9 @@ func (d *Dataset) buildFiles(ctx context.Context, logger *slog.Logger, onHistory
 			onHistoryReady(d)
 			logger.Info("sampling the external outputs and executing the loan book", "positions", len(d.Positions))
 			group, ctx := errgroup.WithContext(ctx)
+			if d.Config.WatchlistCount > 0 {
+				group.SetLimit(1) // The watchlists need the sample.
+			}
 			group.Go(func() error { return d.sampleOutputs(ctx, history) })
 			group.Go(func() error {
 				return d.writeGenesisAccounts(ctx, genesis, deployment, newPaymentView(genesis.External.Pin(), payments, history))
@@ -156,6 +159,10 @@ func (d *Dataset) planDeployment() (calls []lend.Call) {
 	calls, d.Deployment = lend.PlanDeployment(operator, 0, d.GetParameters())
 	d.Probe = crypto.CreateAddress(operator, uint64(len(calls)))
 	calls = append(calls, lend.Call{Data: common.FromHex(queryprobe.QueryProbeMetaData.Bin)})
+	if d.Config.WatchlistCount > 0 {
+		d.Watchlist = crypto.CreateAddress(operator, uint64(len(calls)))
+		calls = append(calls, lend.Call{Data: common.FromHex(queryprobe.PlainWatchlistMetaData.Bin)})
+	}
 	d.OperatorNonce = uint64(len(calls))
 	return calls
 }

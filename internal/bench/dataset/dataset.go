@@ -77,6 +77,10 @@ type Dataset struct {
 	Deployment    lend.Deployment
 	// Probe is the address of the QueryProbe contract.
 	Probe common.Address
+	// Watchlist is the address of the PlainWatchlist contract. It is zero if Config.WatchlistCount is.
+	Watchlist common.Address
+	// HasServiceAccounts is false in a dataset of release 0.1.0.
+	HasServiceAccounts bool
 	// Addresses has the accounts by index, and then the operator.
 	Addresses []common.Address
 	// OperatorNonce is the operator's nonce at genesis. All other nonces are 0.

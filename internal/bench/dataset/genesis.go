@@ -69,7 +69,11 @@ func (d *Dataset) writeGenesisAccounts(ctx context.Context, genesis *protocol.Ge
 			accounts = append(accounts, protocol.Account{Address: address, Nonce: 1, Code: deployed.GetCode(address), Storage: storage.listSlots(address)})
 		}
 	}
-	genesis.AccountFile, err = protocol.WriteAccountFile(d.joinPath(accountFileName), slices.Values(accounts))
+	serviceAccounts, err := d.createServiceAccounts()
+	if err != nil {
+		return err
+	}
+	genesis.AccountFile, err = protocol.WriteAccountFile(d.joinPath(accountFileName), slices.Values(append(accounts, serviceAccounts...)))
 	return err
 }
 
@@ -87,6 +91,7 @@ func (d *Dataset) setUpAccounts(machine *machine, firstIndex, endIndex int) {
 	callLend(operator, lendBinding.PackSetPrice(new(big.Int).Lsh(price, 1)))
 	for index := firstIndex; index < endIndex; index++ {
 		callToken(operator, tokenBinding.PackMint(d.Addresses[index], big.NewInt(AccountTokenBalance)))
+		d.fillWatchlist(machine, index)
 	}
 	for index := firstIndex; index < min(endIndex, len(d.Positions)); index++ {
 		borrower := d.Addresses[index]

@@ -25,6 +25,7 @@ const (
 	// recheckGas covers a full position in which every deposit changes state.
 	recheckGas       = lend.MaxPositionDeposits * 6000
 	payoutGas        = 200_000
+	watchedOutputGas = 8000
 	auditAccountGas  = 6000
 	auditStoredGas   = 3500
 	auditCalldataGas = 4500
@@ -55,9 +56,10 @@ const (
 
 // The bindings are immutable.
 var (
-	lendBinding  = contracts.NewDolmenLend()
-	tokenBinding = contracts.NewLoanToken()
-	probeBinding = queryprobe.NewQueryProbe()
+	lendBinding      = contracts.NewDolmenLend()
+	tokenBinding     = contracts.NewLoanToken()
+	watchlistBinding = queryprobe.NewPlainWatchlist()
+	probeBinding     = queryprobe.NewQueryProbe()
 )
 
 // call is the content of a transaction.
@@ -92,8 +94,13 @@ func (r *request) buildCall() call {
 		return r.buildAudit()
 	case Liquidate:
 		deposit := r.plan.liquidatable[r.serial%len(r.plan.liquidatable)]
-		payeeScript := append([]byte{txscript.OP_0, txscript.OP_DATA_20}, data.Addresses[r.sender][:]...)
-		return callLend(lendBinding.PackLiquidate(external.NewOutputID(deposit.Outpoint), math.MaxBig256, payeeScript), recheckGas+payoutGas)
+		return callLend(lendBinding.PackLiquidate(external.NewOutputID(deposit.Outpoint), math.MaxBig256, r.buildPayeeScript()), recheckGas+payoutGas)
+	case Release:
+		deposit := r.plan.releasable[r.serial%len(r.plan.releasable)]
+		return callLend(lendBinding.PackRequestRelease(external.NewOutputID(deposit.Outpoint), r.buildPayeeScript()), recheckGas+payoutGas)
+	case Plain:
+		account := data.Addresses[r.stage.watchlists.selectIndex(r.random.Float64())]
+		return call{data.Watchlist, watchlistBinding.PackSumUnspentValue(account), baseGas + dataset.WatchlistLength*watchedOutputGas}
 	case SetPrice:
 		price := float64(data.GetParameters().Price.Int64()) * r.stage.Operations.PriceFactor * r.drawFactor(priceJitter)
 		return callLend(lendBinding.PackSetPrice(big.NewInt(int64(price))), 0)
@@ -101,6 +108,10 @@ func (r *request) buildCall() call {
 		recipient := data.Addresses[r.stage.accounts.selectIndex(r.random.Float64())]
 		return call{data.Deployment.Token, tokenBinding.PackTransfer(recipient, amount), baseGas}
 	}
+}
+
+func (r *request) buildPayeeScript() []byte {
+	return append([]byte{txscript.OP_0, txscript.OP_DATA_20}, r.plan.dataset.Addresses[r.sender][:]...)
 }
 
 // drawFactor returns a value between 1-jitter and 1+jitter.

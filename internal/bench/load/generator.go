@@ -12,6 +12,7 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
+	"net/http"
 	"runtime"
 	"slices"
 	"sync"
@@ -34,7 +35,6 @@ const (
 	// minConnectionCount spreads the decoding of replies, which is sequential on one connection.
 	minConnectionCount = 16
 	sampleChunkLength  = 256
-	pollTimeout        = 2 * time.Second
 )
 
 // Recorder receives every attempt. It must be safe for concurrent use.
@@ -73,7 +73,10 @@ type generator struct {
 	buildSlots chan struct{}
 	// readNodes has its own connections, so that reads delay no submission. It is nil if the plan has no reads.
 	nodes, readNodes *client.MultiClient
-	// certifiedHeight is that of the last polled validator.
+	stockClients     []*client.Client
+	regions          []regionHealth
+	// certifiedHeight and suggestion are those of the last polled node.
+	suggestion      atomic.Pointer[Suggestion]
 	certifiedHeight atomic.Uint64
 
 	mutex  sync.Mutex
@@ -87,11 +90,17 @@ type generator struct {
 // passed, or ctx ends.
 func Run(ctx context.Context, config Config) (Result, error) {
 	connectionCount := (minConnectionCount-1)/len(config.URLs) + 1
+	transport := &http.Transport{MaxIdleConnsPerHost: maxPendingRequests}
+	defer transport.CloseIdleConnections()
+	stockClients, err := newStockClients(ctx, config.URLs, transport, config.Verifier)
+	if err != nil {
+		return Result{}, err
+	}
 	nodes, err := client.NewMultiClient(config.URLs, config.Verifier, connectionCount)
 	if err != nil {
 		return Result{}, err
 	}
-	g := &generator{Config: config, nodes: nodes, result: Result{ErrorCounts: make(map[string]int)}}
+	g := &generator{Config: config, nodes: nodes, stockClients: stockClients, result: Result{ErrorCounts: make(map[string]int)}}
 	g.buildSlots = make(chan struct{}, process.CountCores())
 	if g.Plan.hasReads() {
 		if g.readNodes, err = client.NewMultiClient(config.URLs, config.Verifier, connectionCount); err != nil {
@@ -105,7 +114,12 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	end := g.Plan.stages[len(g.Plan.stages)-1].To + g.Drain
 	runContext, cancel := context.WithDeadline(ctx, g.Clock.Start.Add(end))
 	var background sync.WaitGroup
-	background.Go(func() { g.followPin(runContext) })
+	g.suggestion.Store(&initialSuggestion)
+	g.regions = make([]regionHealth, len(g.Plan.regionWeights))
+	for index := range g.regions {
+		g.regions[index].markServing()
+		background.Go(func() { g.pollRegion(runContext, index) })
+	}
 
 	var streams errgroup.Group
 	streams.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listTransactions) })
@@ -118,7 +132,9 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	return g.result, cmp.Or(ctx.Err(), err)
 }
 
-func (g *generator) isOwnAccount(index int) bool { return index%g.Count == g.Index }
+func (g *generator) isOwnAccount(index int) bool {
+	return g.Plan.selectGenerator(index, g.Count) == g.Index
+}
 
 // dispatchRequests starts each of its own arrivals on time, however many are pending, and waits for them.
 func (g *generator) dispatchRequests(ctx context.Context, arrivals iter.Seq[arrival]) error {
@@ -133,7 +149,9 @@ func (g *generator) dispatchRequests(ctx context.Context, arrivals iter.Seq[arri
 			break
 		}
 		if !isRunning || !g.startRequest(ctx, next, &pending) {
-			g.addSample(Sample{Operation: next.operation, Outcome: Unsent, ScheduledAt: next.offset, SentAt: g.Clock.GetOffset()})
+			sample := g.newSample(next)
+			sample.Outcome, sample.SentAt = Unsent, g.Clock.GetOffset()
+			g.addSample(sample)
 		}
 	}
 	return pending.Wait()
@@ -154,7 +172,7 @@ func (g *generator) startRequest(ctx context.Context, next arrival, pending *err
 
 func (g *generator) runRequest(ctx context.Context, next arrival, nonce uint64) error {
 	r := &request{next, g.Plan, g.supply, rand.New(rand.NewPCG(next.seed, 0))}
-	sample := Sample{Operation: next.operation, ScheduledAt: next.offset}
+	sample := g.newSample(next)
 	if next.operation == Read {
 		g.sendRead(ctx, r, &sample)
 	} else if transaction, err := g.buildTransaction(r, nonce); err != nil {
@@ -170,7 +188,12 @@ func (g *generator) buildTransaction(r *request, nonce uint64) (*types.Transacti
 	g.buildSlots <- struct{}{}
 	defer func() { <-g.buildSlots }()
 	runtime.Gosched() // Every runnable goroutine precedes further load.
-	return r.buildTransaction(nonce)
+	return r.buildTransaction(nonce, g.selectFees(r.arrival))
+}
+
+func (g *generator) newSample(a arrival) Sample {
+	regionIndex, _ := g.Plan.locateAccount(a.sender)
+	return Sample{Operation: a.operation, Cohort: g.Plan.getCohort(a), RegionIndex: uint8(regionIndex), ScheduledAt: a.offset}
 }
 
 func (g *generator) addSample(sample Sample) {
@@ -182,19 +205,32 @@ func (g *generator) addSample(sample Sample) {
 	g.result.Samples = append(g.result.Samples, sample)
 }
 
-// followPin polls the available validators.
-func (g *generator) followPin(ctx context.Context) {
-	for concurrency.Sleep(ctx, FeedInterval) {
-		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		// The next poll replaces one that fails.
-		_ = g.nodes.CallNode(pollContext, client.Route{}, func(_ int, connection *client.Client) error {
-			status, err := connection.GetStatus(pollContext)
-			if err == nil && !status.Syncing {
-				g.supply.updatePin(external.Height(status.Pin.Height))
-				g.certifiedHeight.Store(status.CertifiedHeight)
-			}
-			return err
+// pollRegion polls the available entry nodes of a region. Polls overlap, so a paused node delays none.
+func (g *generator) pollRegion(ctx context.Context, regionIndex int) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	for isRunning := true; isRunning; isRunning = concurrency.Sleep(ctx, FeedInterval) {
+		polls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, regionTimeout)
+			defer cancel()
+			route := client.Route{NodeIndexes: g.Plan.findStage(g.Clock.GetOffset()).regionEntries[regionIndex]}
+			// The next poll replaces one that fails.
+			_ = g.nodes.CallNode(ctx, route, func(_ int, node *client.Client) error { return g.pollNode(ctx, regionIndex, node) })
 		})
-		cancel()
 	}
+}
+
+func (g *generator) pollNode(ctx context.Context, regionIndex int, node *client.Client) error {
+	status, err := node.GetStatus(ctx)
+	if err != nil || status.Syncing {
+		return err
+	}
+	g.regions[regionIndex].markServing()
+	g.supply.updatePin(external.Height(status.Pin.Height))
+	g.certifiedHeight.Store(status.CertifiedHeight)
+	suggestion, err := FetchSuggestion(ctx, node)
+	if err == nil {
+		g.suggestion.Store(&suggestion)
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bench/dataset"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/lend"
 )
 
 // maxAuditQueries bounds the mean size of an audit, so that the largest stays within the gas limit
@@ -29,8 +30,10 @@ type Plan struct {
 	seed    uint64
 	dataset *dataset.Dataset
 	stages  []*stage
-	// liquidatable lists the deposits that liquidators try to seize, in order.
-	liquidatable []dataset.Deposit
+	// liquidatable and releasable list the deposits that liquidations and releases name, in order.
+	liquidatable, releasable []dataset.Deposit
+	// regionWeights has the sizes of the regions. A scenario without regions has one.
+	regionWeights distribution
 }
 
 // stage adds the distributions and sizes that follow from a scenario.Stage.
@@ -39,10 +42,13 @@ type stage struct {
 	operations, readKinds distribution
 	// An account's rank in a skewed distribution is its index, so the hot accounts are borrowers.
 	accounts, borrowers distribution
-	entryGroup          []int
-	entries             distribution
+	// regionEntries has the part of entryGroup in each region, or all of it if there is none.
+	entryGroup    []int
+	regionEntries [][]int
+	// entries has a weight for each element of entryGroup. A region uses a prefix.
+	entries distribution
 
-	auditedPositions, keySources, unspentKeys, spentKeys distribution
+	auditedPositions, watchlists, keySources, unspentKeys, spentKeys distribution
 	// The mean numbers of queries in an audit. The single queries are among those from calldata.
 	auditStoredCount, auditCalldataCount, auditSingleCount float64
 }
@@ -62,6 +68,11 @@ type arrival struct {
 // NewPlan returns the plan of s.
 func NewPlan(s *scenario.Scenario, data *dataset.Dataset) (*Plan, error) {
 	plan, zipfs := &Plan{seed: s.Seed, dataset: data}, make(zipfCache)
+	regions, err := s.ListRegionMembers()
+	if err != nil {
+		return nil, err
+	}
+	plan.regionWeights = weighRegions(regions)
 	for _, source := range s.ListStages() {
 		entryGroup, err := s.ListMembers(source.Clients.EntryGroup)
 		if err != nil {
@@ -77,26 +88,38 @@ func NewPlan(s *scenario.Scenario, data *dataset.Dataset) (*Plan, error) {
 			accounts:         zipfs.getZipf(data.Config.AccountCount, source.Clients.AccountSkew),
 			borrowers:        zipfs.getZipf(data.HealthyCount, source.Clients.AccountSkew),
 			entryGroup:       entryGroup,
+			regionEntries:    splitEntryGroup(entryGroup, regions),
 			entries:          zipfs.getZipf(len(entryGroup), source.Clients.EntrySkew),
 			auditedPositions: selectKeys(len(data.Positions)),
+			watchlists:       selectKeys(data.Config.WatchlistCount),
 			keySources:       newDistribution(source.Queries.Keys.ListWeights()),
 			unspentKeys:      selectKeys(data.UnspentSample.Len()),
 			spentKeys:        selectKeys(data.SpentSample.Len()),
 		}
-		if err := next.sizeAudits(data.Positions); err != nil {
+		if err := cmp.Or(next.sizeAudits(data.Positions),
+			scenario.CheckRange("load.operations.hot_liquidators", source.Operations.HotLiquidatorCount, 0, data.HealthyCount)); err != nil {
 			return nil, err
 		}
 		plan.stages = append(plan.stages, next)
 	}
-	// One deposit of each position in turn: a position's next liquidation then sees the previous one.
-	for depositIndex := range data.Config.MaxPositionDeposits {
-		for _, position := range data.Positions[data.HealthyCount:] {
+	// The positions with the least traffic are released first.
+	healthy := slices.Clone(data.Positions[:data.HealthyCount])
+	slices.Reverse(healthy)
+	plan.liquidatable, plan.releasable = interleaveDeposits(data.Positions[data.HealthyCount:]), interleaveDeposits(healthy)
+	return plan, nil
+}
+
+// interleaveDeposits takes one deposit of each position in turn, so that the next operation on a
+// position sees the previous one.
+func interleaveDeposits(positions []dataset.Position) (deposits []dataset.Deposit) {
+	for depositIndex := range lend.MaxPositionDeposits {
+		for _, position := range positions {
 			if depositIndex < len(position.Deposits) {
-				plan.liquidatable = append(plan.liquidatable, position.Deposits[depositIndex])
+				deposits = append(deposits, position.Deposits[depositIndex])
 			}
 		}
 	}
-	return plan, nil
+	return deposits
 }
 
 // sizeAudits gives audits the queries that the other operations leave of the stage's targets.
@@ -135,7 +158,7 @@ func (p *Plan) listTransactions(yield func(arrival) bool) {
 		for offset := range stage.listArrivalTimes(random) {
 			operation := Operation(stage.operations.selectIndex(random.Float64()))
 			for _, operation := range stage.expandArrival(operation, random) {
-				if !yield(arrival{offset, stage, operation, p.drawSender(stage, operation, random), serials[operation], random.Uint64()}) {
+				if !yield(arrival{offset, stage, operation, p.drawSender(stage, operation, serials[operation], random), serials[operation], random.Uint64()}) {
 					return
 				}
 			}
@@ -156,11 +179,16 @@ func (s *stage) expandArrival(operation Operation, random *rand.Rand) []Operatio
 	return operations
 }
 
-func (p *Plan) drawSender(stage *stage, operation Operation, random *rand.Rand) int {
+func (p *Plan) drawSender(stage *stage, operation Operation, serial int, random *rand.Rand) int {
 	switch operation {
 	case SetPrice:
 		return p.dataset.OperatorIndex()
+	case Release:
+		return p.releasable[serial%len(p.releasable)].AccountIndex
 	case Borrow, Repay, Liquidate:
+		if count := stage.Operations.HotLiquidatorCount; count > 0 && operation == Liquidate {
+			return p.dataset.HealthyCount - 1 - random.IntN(count)
+		}
 		return stage.borrowers.selectIndex(random.Float64())
 	default:
 		return stage.accounts.selectIndex(random.Float64())
@@ -177,7 +205,7 @@ func (p *Plan) listReads(yield func(arrival) bool) {
 	for _, stage := range p.stages {
 		rate := stage.Clients.ReadRate
 		for offset := stage.drawNextTime(stage.From, rate, random); offset < stage.To; offset = stage.drawNextTime(offset, rate, random) {
-			if !yield(arrival{offset, stage, Read, p.drawSender(stage, Read, random), 0, random.Uint64()}) {
+			if !yield(arrival{offset, stage, Read, p.drawSender(stage, Read, 0, random), 0, random.Uint64()}) {
 				return
 			}
 		}

@@ -31,7 +31,8 @@ func (g *generator) sendRead(ctx context.Context, r *request, sample *Sample) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
-	err := g.readNodes.CallNode(ctx, g.getRoute(r.arrival), func(nodeIndex int, connection *client.Client) error {
+	route, _ := g.getRoute(r.arrival)
+	err := g.readNodes.CallNode(ctx, route, func(nodeIndex int, connection *client.Client) error {
 		switch kind := r.stage.readKinds.selectIndex(r.random.Float64()); kind {
 		case positionRead:
 			return readPosition(ctx, r, connection)

@@ -15,6 +15,8 @@ const (
 	Audit
 	Liquidate
 	SetPrice
+	Release
+	Plain
 	// Read is a read-only request.
 	Read
 	// Invalid is a submission that every validator must refuse.
@@ -22,11 +24,28 @@ const (
 )
 
 func (o Operation) String() string {
-	return [...]string{"check_collateral", "borrow", "repay", "claim", "transfer", "audit", "liquidate", "set_price", "read", "invalid"}[o]
+	return [...]string{"check_collateral", "borrow", "repay", "claim", "transfer", "audit", "liquidate", "set_price", "release", "plain", "read", "invalid"}[o]
 }
 
 // IsTransaction reports whether o is a valid transaction.
 func (o Operation) IsTransaction() bool { return o < Read }
+
+// Cohort is a class of accounts whose latency the report also gives separately.
+type Cohort uint8
+
+// The cohorts.
+const (
+	Ordinary Cohort = iota
+	// Priority accounts pay a higher tip.
+	Priority
+	// Stock accounts use one endpoint.
+	Stock
+	// Liquidator accounts are the hot liquidators.
+	Liquidator
+	CohortCount
+)
+
+func (c Cohort) String() string { return [...]string{"ordinary", "priority", "stock", "liquidator"}[c] }
 
 // Outcome is the result of a request.
 type Outcome uint8
@@ -45,6 +64,9 @@ const (
 type Sample struct {
 	Operation Operation
 	Outcome   Outcome
+	Cohort    Cohort
+	// RegionIndex is 0 in a scenario without regions.
+	RegionIndex uint8
 	// IsRefused means that a validator refused a transaction as invalid or for overload, or that
 	// neither its entry validator nor a second one was current. It may still get a receipt later.
 	IsRefused bool

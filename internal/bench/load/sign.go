@@ -10,9 +10,6 @@ import (
 	"github.com/pinchain/pinchain/internal/devnet"
 )
 
-// gasFeeCap is a million times the initial base fee, so that congestion does not price out the load.
-const gasFeeCap = 1_000_000 * params.GWei
-
 // The defects of invalid submissions.
 const (
 	wrongChainID = iota
@@ -24,10 +21,10 @@ const (
 )
 
 // buildTransaction returns the signed transaction of r. An Invalid operation is a transfer with one defect.
-func (r *request) buildTransaction(nonce uint64) (*types.Transaction, error) {
+func (r *request) buildTransaction(nonce uint64, fees Fees) (*types.Transaction, error) {
 	content, keyIndex, defect := r.buildCall(), r.sender, noDefect
 	fields := &types.DynamicFeeTx{
-		ChainID: big.NewInt(devnet.ChainID), Nonce: nonce, GasTipCap: big.NewInt(1), GasFeeCap: big.NewInt(gasFeeCap),
+		ChainID: big.NewInt(devnet.ChainID), Nonce: nonce, GasTipCap: fees.Tip, GasFeeCap: fees.Cap,
 		Gas: content.gasLimit, To: &content.to, Data: content.input,
 	}
 	if r.operation == Invalid {

@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"regexp"
 	"time"
 
@@ -24,19 +23,6 @@ const (
 
 var numberPattern = regexp.MustCompile(`0x[0-9a-fA-F]+|[0-9]+`)
 
-// getRoute returns the validators to which a's sender may go. Each account has one home validator.
-func (g *generator) getRoute(a arrival) client.Route {
-	clients, group := a.stage.Clients, a.stage.entryGroup
-	home := group[a.stage.entries.selectIndex(rand.New(rand.NewPCG(g.Plan.seed, uint64(a.sender))).Float64())]
-	switch {
-	case !clients.Failover:
-		return client.Route{NodeIndexes: []int{home}}
-	case !clients.LatencyRouting || clients.EntrySkew > 0:
-		return client.Route{NodeIndexes: group, PreferredIndex: &home}
-	}
-	return client.Route{NodeIndexes: group}
-}
-
 // submitTransaction sends transaction and stores the outcome in sample. It gives up if ctx ends, if the
 // transaction is invalid by design, or if no validator has accepted it and its nonce can be used again.
 func (g *generator) submitTransaction(ctx context.Context, r *request, transaction *types.Transaction, sample *Sample) error {
@@ -46,7 +32,7 @@ func (g *generator) submitTransaction(ctx context.Context, r *request, transacti
 	}
 	clients, wasAccepted := r.stage.Clients, false
 	options := client.SendOptions{
-		Route: g.getRoute(r.arrival), DisableHedgeBudget: !clients.Hedging, IsDuplicated: r.random.Float64() < clients.DuplicateShare,
+		DisableHedgeBudget: !clients.Hedging, IsDuplicated: r.random.Float64() < clients.DuplicateShare,
 		ObserveAttempt: func(nodeIndex int, receipt *types.Receipt, err error) {
 			g.countError(r, err)
 			g.Recorder.Write(&record.Submission{
@@ -75,9 +61,13 @@ func (g *generator) submitTransaction(ctx context.Context, r *request, transacti
 		options.Sender = r.plan.dataset.Addresses[r.sender]
 	}
 	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
-	receipt, err := g.nodes.SendTransactionVerified(ctx, transaction, options)
+	send := g.sendOnRoute
+	if sample.Cohort == Stock {
+		send = g.sendToHome
+	}
+	receipt, err := send(ctx, r.arrival, transaction, options)
 	for err != nil && !sample.IsAbandoned && concurrency.Sleep(ctx, rejectionDelay) {
-		receipt, err = g.nodes.SendTransactionVerified(ctx, transaction, options)
+		receipt, err = send(ctx, r.arrival, transaction, options)
 	}
 	if receipt != nil {
 		sample.AnsweredAt, sample.Outcome = g.Clock.GetOffset(), Reverted

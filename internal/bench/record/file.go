@@ -21,7 +21,7 @@ import (
 //	| signature | frame | frame | ... | end frame |
 //	frame: | kind, 1 | length, 4 big-endian | RLP of the entry |
 const (
-	signature        = "pinbench record, format 1\n"
+	signature        = "pinbench record, format 2\n"
 	frameHeaderBytes = 5
 	// kindEnd marks the empty last frame, so that a truncated file cannot hide an acknowledgement.
 	kindEnd kind = 0

@@ -69,6 +69,8 @@ type Network struct {
 // every loan was made. A record has one.
 type LoanBook struct {
 	Lend, Token, Probe common.Address
+	// Watchlist is zero unless PlainWatchlist is deployed.
+	Watchlist common.Address
 	// Operator is the only holder of the price feed role.
 	Operator common.Address
 	// CustodianKey is the compressed public key of version 0, the only version.
@@ -90,6 +92,8 @@ type Account struct {
 	Principal   uint64
 	// Deposits are the credited outputs, in the order of their claims.
 	Deposits []pinapi.Outpoint
+	// WatchedOutputs is the account's list in LoanBook.Watchlist.
+	WatchedOutputs []pinapi.Outpoint
 }
 
 // Effect states how a fault changes what the promises require. The values are part of the format.

@@ -69,6 +69,18 @@ func TestReadsHaveTheirOwnFigures(t *testing.T) {
 	require.Equal(t, []Figure{8, 50}, []Figure{window.TransactionsPerSecond, window.P99Ms})
 }
 
+func TestRegionsAndCohortsHaveTheirOwnFiguresAndBounds(t *testing.T) {
+	in := newInput(t, "groups={a={to=1}, b={from=1, to=4}}", `regions=["a", "b"]`, "window.0.max={priority_p99_ms=100, max_region_p99_ms=100}")
+	in.Samples[0].RegionIndex, in.Samples[0].Cohort, in.Samples[0].AnsweredAt = 1, load.Priority, 300*time.Millisecond
+	result := Build(in)
+	window := result.Windows[0]
+	require.Equal(t, []Figure{50, 50, 300, 50}, []Figure{window.P99Ms, window.Regions["a"].P99Ms, window.Regions["b"].P99Ms, window.Cohorts["ordinary"].MaxMs})
+	require.Equal(t, []string{
+		"window w-1: max_region_p99_ms is 300, expected at most 100", "window w-1: priority_p99_ms is 300, expected at most 100",
+		"window w-2: priority_p99_ms is bounded, but its cohort sent nothing",
+	}, result.Failures)
+}
+
 func TestBlockGapIncludesStallsAtTheWindowBounds(t *testing.T) {
 	in := newInput(t, "window.0.every=5s")
 	in.Check.Blocks = []check.BlockMetrics{
@@ -118,7 +130,7 @@ func TestSummaryOfTenWindowsIsShort(t *testing.T) {
 	result := Build(newInput(t, "window.0.every=2s", "window.0.name=leaders-adjacent"))
 	result.Failures = slices.Repeat([]string{strings.Repeat("x", 1000)}, 20)
 	for index := range result.Windows {
-		result.Windows[index].Figures = Figures{P50Ms: 10_000, P99Ms: 10_000, MaxMs: 10_000, MaxBlockGapMs: 10_000, PinDelayP99Ms: 10_000, MaxValidatorMemoryMiB: 10_000}
+		result.Windows[index].Figures = Figures{Latency: Latency{P50Ms: 10_000, P99Ms: 10_000, MaxMs: 10_000}, MaxBlockGapMs: 10_000, PinDelayP99Ms: 10_000, MaxValidatorMemoryMiB: 10_000}
 	}
 	var summary strings.Builder
 	require.NoError(t, result.WriteSummary(&summary))

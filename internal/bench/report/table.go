@@ -26,6 +26,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 			w.MaxBlockGapMs, w.PinDelayP99Ms, w.SuperfinalP99Blocks, w.SendLagP99Ms, w.MaxValidatorCores, w.MaxValidatorMemoryMiB)
 	}
 	for _, w := range r.Windows {
+		writeBreakdown(table, w.Name, w.Regions)
+		writeBreakdown(table, w.Name, w.Cohorts)
 		if w.OfferedReadsPerSecond > 0 {
 			fmt.Fprintf(table, "%s: %s of %s reads/s, p50 %.2f, p99 %.1f\n", w.Name, w.ReadsPerSecond, w.OfferedReadsPerSecond, w.ReadP50Ms, w.ReadP99Ms)
 		}
@@ -48,4 +50,14 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		fmt.Fprintln(table, "PASSED")
 	}
 	return table.Flush()
+}
+
+func writeBreakdown(output io.Writer, windowName string, parts map[string]Latency) {
+	var texts []string
+	for _, name := range slices.Sorted(maps.Keys(parts)) {
+		texts = append(texts, fmt.Sprintf("%s %s/%s", name, parts[name].P50Ms, parts[name].P99Ms))
+	}
+	if len(texts) > 1 {
+		fmt.Fprintf(output, "%s, p50/p99: %s\n", windowName, strings.Join(texts, ", "))
+	}
 }

@@ -16,6 +16,8 @@ import (
 type Window struct {
 	Name string `json:"name"`
 	Figures
+	Regions map[string]Latency `json:"regions,omitempty"`
+	Cohorts map[string]Latency `json:"cohorts"`
 }
 
 // Figures are the values that a scenario can bound.
@@ -23,13 +25,8 @@ type Figures struct {
 	FromSeconds Figure `json:"from_s"`
 	ToSeconds   Figure `json:"to_s"`
 
-	P50Ms                 Figure `json:"p50_ms"`
-	P99Ms                 Figure `json:"p99_ms"`
-	MaxMs                 Figure `json:"max_ms"`
-	OfferedPerSecond      Figure `json:"offered_tx_per_s"`
-	TransactionsPerSecond Figure `json:"tx_per_s"`
-	Outcomes
-	SendLagP99Ms Figure `json:"send_lag_p99_ms"`
+	Latency
+	MaxRegionP99Ms Figure `json:"max_region_p99_ms"`
 
 	OfferedReadsPerSecond Figure `json:"offered_reads_per_s"`
 	ReadsPerSecond        Figure `json:"reads_per_s"`
@@ -66,7 +63,8 @@ func (i interval) computeRate(count uint64) Figure {
 func (in *Input) computeWindow(source scenario.Window) Window {
 	span := interval{source.From.Duration, source.To.Duration}
 	figures := Figures{FromSeconds: Figure(span.from.Seconds()), ToSeconds: Figure(span.to.Seconds())}
-	in.addRequestFigures(span, &figures)
+	figures.Latency = in.summarizeTransactions(span, func(*load.Sample) bool { return true })
+	in.addReadFigures(span, &figures)
 	in.addBlockFigures(span, &figures)
 	in.addExternalFigures(span, &figures)
 	figures.UnreadyCount = len(selectValues(in.Check.UnreadyPolls, in.Start, span, convertCount))
@@ -76,44 +74,9 @@ func (in *Input) computeWindow(source scenario.Window) Window {
 			figures.MaxValidatorMemoryMiB = max(figures.MaxValidatorMemoryMiB, usage.PeakMemoryMiB)
 		}
 	}
-	return Window{source.Name, figures}
-}
-
-// computeLatency is infinite for a refused or unanswered request.
-func computeLatency(sample *load.Sample) Figure {
-	if sample.IsRefused || !sample.IsAnswered() {
-		return infinity
-	}
-	return convertToMilliseconds(sample.AnsweredAt - sample.ScheduledAt)
-}
-
-func (in *Input) addRequestFigures(span interval, figures *Figures) {
-	var latencies, readLatencies, sendLags []Figure
-	var receiptCount, answeredReadCount uint64
-	for index := range in.Samples {
-		sample := &in.Samples[index]
-		switch {
-		case !sample.IsAnswered() || !span.contains(sample.AnsweredAt):
-		case sample.Operation.IsTransaction():
-			receiptCount++
-		case sample.Operation == load.Read:
-			answeredReadCount++
-		}
-		switch {
-		case !span.contains(sample.ScheduledAt) || sample.Operation == load.Invalid:
-		case sample.Operation == load.Read:
-			readLatencies = append(readLatencies, computeLatency(sample))
-		default:
-			latencies = append(latencies, computeLatency(sample))
-			sendLags = append(sendLags, convertToMilliseconds(sample.SentAt-sample.ScheduledAt))
-			figures.addSample(sample)
-		}
-	}
-	figures.P50Ms, figures.P99Ms, figures.MaxMs = computePercentile(latencies, 50), computePercentile(latencies, 99), computePercentile(latencies, 100)
-	figures.OfferedPerSecond, figures.TransactionsPerSecond = span.computeRate(uint64(len(latencies))), span.computeRate(receiptCount)
-	figures.SendLagP99Ms = computePercentile(sendLags, 99)
-	figures.OfferedReadsPerSecond, figures.ReadsPerSecond = span.computeRate(uint64(len(readLatencies))), span.computeRate(answeredReadCount)
-	figures.ReadP50Ms, figures.ReadP99Ms = computePercentile(readLatencies, 50), computePercentile(readLatencies, 99)
+	window := Window{Name: source.Name, Figures: figures}
+	in.addBreakdowns(span, &window)
+	return window
 }
 
 // addBlockFigures counts the whole of each block gap that overlaps span.
@@ -152,9 +115,19 @@ func selectValues[Value any](samples []check.Sample[Value], start time.Time, spa
 	return values
 }
 
-// listByName returns f under its JSON keys.
-func (f Figures) listByName() (values map[string]Figure) {
-	encoded, err := json.Marshal(f)
+// listByName returns the figures of w under their JSON keys. Those of a cohort have its name as a prefix.
+func (w Window) listByName() map[string]Figure {
+	values := convertToMap(w.Figures)
+	for cohort, figures := range w.Cohorts {
+		for name, value := range convertToMap(figures) {
+			values[cohort+"_"+name] = value
+		}
+	}
+	return values
+}
+
+func convertToMap(figures any) (values map[string]Figure) {
+	encoded, err := json.Marshal(figures)
 	if err == nil {
 		err = json.Unmarshal(encoded, &values)
 	}
@@ -164,11 +137,21 @@ func (f Figures) listByName() (values map[string]Figure) {
 	return values
 }
 
+func listBoundNames(window scenario.Window) []string {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(window.Min)), maps.Keys(window.Max))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // CheckBoundNames returns an error if a window of s bounds an unknown figure.
 func CheckBoundNames(s *scenario.Scenario) error {
-	names := slices.Sorted(maps.Keys(Figures{}.listByName()))
+	complete := Window{Cohorts: make(map[string]Latency)}
+	for cohort := range load.CohortCount {
+		complete.Cohorts[cohort.String()] = Latency{}
+	}
+	names := slices.Sorted(maps.Keys(complete.listByName()))
 	for _, window := range s.Windows {
-		for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(window.Min)), maps.Keys(window.Max)) {
+		for _, name := range listBoundNames(window) {
 			if !slices.Contains(names, name) {
 				return fmt.Errorf("window %q bounds the unknown figure %q, expected one of %v", window.Name, name, names)
 			}
@@ -180,12 +163,16 @@ func CheckBoundNames(s *scenario.Scenario) error {
 // listMisses describes each figure of w that is outside the bounds of source.
 func (w Window) listMisses(source scenario.Window) (misses []string) {
 	values := w.listByName()
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		if bound, exists := source.Min[name]; exists && values[name] < Figure(bound) {
-			misses = append(misses, fmt.Sprintf("window %s: %s is %s, expected at least %v", w.Name, name, values[name], bound))
+	for _, name := range listBoundNames(source) {
+		value, isMeasured := values[name]
+		if !isMeasured {
+			misses = append(misses, fmt.Sprintf("window %s: %s is bounded, but its cohort sent nothing", w.Name, name))
 		}
-		if bound, exists := source.Max[name]; exists && values[name] > Figure(bound) {
-			misses = append(misses, fmt.Sprintf("window %s: %s is %s, expected at most %v", w.Name, name, values[name], bound))
+		if bound, exists := source.Min[name]; exists && value < Figure(bound) {
+			misses = append(misses, fmt.Sprintf("window %s: %s is %s, expected at least %v", w.Name, name, value, bound))
+		}
+		if bound, exists := source.Max[name]; exists && value > Figure(bound) {
+			misses = append(misses, fmt.Sprintf("window %s: %s is %s, expected at most %v", w.Name, name, value, bound))
 		}
 	}
 	return misses

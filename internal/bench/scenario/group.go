@@ -8,8 +8,14 @@ import (
 	"slices"
 )
 
-// AllGroup is the predefined group of every validator.
-const AllGroup = "all"
+// The predefined groups. A scenario's own group can replace any but AllGroup.
+const (
+	// AllGroup has every validator.
+	AllGroup      = "all"
+	followerGroup = "followers"
+	// nodeGroup has every validator and follower.
+	nodeGroup = "nodes"
+)
 
 // Group is a range of the validators of the scenario file. It scales with the validator count.
 type Group struct {
@@ -22,13 +28,13 @@ type Group struct {
 	Shuffled bool `toml:"shuffled"`
 }
 
-// ListMembers returns the indices of the validators in the named group, in ascending order.
+// ListMembers returns the indices of the nodes in the named group, in ascending order.
 func (s *Scenario) ListMembers(groupName string) ([]int, error) {
 	group, exists := s.Groups[groupName]
 	if groupName == AllGroup {
 		group = Group{To: s.groupScale}
 	} else if !exists {
-		return nil, fmt.Errorf("unknown group %q, expected one of %q", groupName, append(slices.Sorted(maps.Keys(s.Groups)), AllGroup))
+		return s.listPredefinedMembers(groupName)
 	}
 	scale := func(value int) int { return value * s.ValidatorCount / s.groupScale }
 	order := rand.New(rand.NewPCG(s.Seed, 0)).Perm(s.ValidatorCount)
@@ -41,6 +47,45 @@ func (s *Scenario) ListMembers(groupName string) ([]int, error) {
 	}
 	slices.Sort(members)
 	return members, nil
+}
+
+func (s *Scenario) listPredefinedMembers(groupName string) (members []int, err error) {
+	for index := range s.CountNodes() {
+		if groupName == nodeGroup || groupName == followerGroup && index >= s.ValidatorCount {
+			members = append(members, index)
+		}
+	}
+	switch {
+	case members != nil:
+		return members, nil
+	case groupName == followerGroup:
+		return nil, fmt.Errorf("group %q is empty: followers is 0", groupName)
+	}
+	return nil, fmt.Errorf("unknown group %q, expected one of %q", groupName, append(slices.Sorted(maps.Keys(s.Groups)), AllGroup, followerGroup, nodeGroup))
+}
+
+// CountNodes returns the number of validators and followers.
+func (s *Scenario) CountNodes() int { return s.ValidatorCount + s.FollowerCount }
+
+// ListRegionMembers returns the validators of each of Regions.
+func (s *Scenario) ListRegionMembers() (regions [][]int, err error) {
+	regionCounts := make([]int, s.CountNodes())
+	for _, name := range s.Regions {
+		members, err := s.ListMembers(name)
+		if err != nil {
+			return nil, fmt.Errorf("regions: %w", err)
+		}
+		for _, index := range members {
+			regionCounts[index]++
+		}
+		regions = append(regions, members)
+	}
+	for index, count := range regionCounts[:s.ValidatorCount] {
+		if count != 1 && regions != nil {
+			return nil, fmt.Errorf("validator %d is in %d regions, expected 1", index, count)
+		}
+	}
+	return regions, nil
 }
 
 // GetReplayValidator returns the index of the validator that replays the chain, if one does.

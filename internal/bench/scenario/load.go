@@ -17,6 +17,7 @@ type Load struct {
 
 	Mix        Mix        `toml:"mix"`
 	Clients    Clients    `toml:"clients"`
+	Fees       Fees       `toml:"fees"`
 	Operations Operations `toml:"operations"`
 	Queries    Queries    `toml:"queries"`
 	Reads      Reads      `toml:"reads"`
@@ -32,11 +33,14 @@ type Mix struct {
 	Audit           float64 `toml:"audit"`
 	Liquidate       float64 `toml:"liquidate"`
 	SetPrice        float64 `toml:"set_price"`
+	Release         float64 `toml:"release"`
+	// Plain calls PlainWatchlist, which makes one query for each key in a mapping.
+	Plain float64 `toml:"plain"`
 }
 
 // ListWeights returns the fields of m in order.
 func (m Mix) ListWeights() []float64 {
-	return []float64{m.CheckCollateral, m.Borrow, m.Repay, m.Claim, m.Transfer, m.Audit, m.Liquidate, m.SetPrice}
+	return []float64{m.CheckCollateral, m.Borrow, m.Repay, m.Claim, m.Transfer, m.Audit, m.Liquidate, m.SetPrice, m.Release, m.Plain}
 }
 
 // Clients describes who sends, to which validator, and how. A skew is a Zipf exponent; 0 is uniform.
@@ -54,12 +58,24 @@ type Clients struct {
 	LatencyRouting bool `toml:"latency_routing"`
 	// Hedging also sends a late transaction to a second validator, within the client's budget.
 	Hedging bool `toml:"hedging"`
+	// StockShare is the fraction of accounts that use a client.Client with one HTTP endpoint.
+	StockShare float64 `toml:"stock_share"`
 	// DuplicateShare is the fraction of transactions that are also sent to a second validator.
 	DuplicateShare float64 `toml:"duplicate_share"`
 	// InvalidShare is the number of invalid submissions for each transaction.
 	InvalidShare float64 `toml:"invalid_share"`
 	// ReadRate is the mean number of read-only requests a second.
 	ReadRate float64 `toml:"read_rate"`
+}
+
+// Fees describes what a transaction offers. Its tip is the one that a node suggests when it is signed.
+type Fees struct {
+	// CapFactor, unless 0, makes the fee cap this multiple of the suggested gas price, plus the tip.
+	// Otherwise the cap is so high that it never applies.
+	CapFactor float64 `toml:"cap_factor"`
+	// PriorityShare is the fraction of accounts that tip PriorityFactor times the suggestion.
+	PriorityShare  float64 `toml:"priority_share"`
+	PriorityFactor float64 `toml:"priority_factor"`
 }
 
 // Operations varies claims and liquidations.
@@ -74,6 +90,9 @@ type Operations struct {
 	PriceFactor float64 `toml:"price_factor"`
 	// LiquidatorCount accounts try to seize each deposit at the same time.
 	LiquidatorCount int `toml:"liquidators"`
+	// HotLiquidatorCount, unless 0, is the number of accounts that send all liquidations. They tip
+	// Fees.PriorityFactor times the suggestion.
+	HotLiquidatorCount int `toml:"hot_liquidators"`
 }
 
 // Queries describes the external queries of contracts.
@@ -195,6 +214,7 @@ func newDefaultLoad() Load {
 		Clients: Clients{
 			AccountSkew: 1, EntryGroup: AllGroup, Failover: true, LatencyRouting: true, Hedging: true,
 		},
+		Fees:       Fees{PriorityFactor: 100},
 		Operations: Operations{LiveClaimShare: 0.3, PriceFactor: 1, LiquidatorCount: 1},
 		Queries: Queries{
 			PerTransaction: 21, CalldataShare: 0.1, SingleShare: 0.055, ConfirmationShare: 0.3, MinAge: -3, MaxAge: 12,

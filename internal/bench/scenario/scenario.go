@@ -20,6 +20,10 @@ type Scenario struct {
 	// Seed determines the load, the shuffled groups and the simulator's random choices.
 	Seed           uint64 `toml:"seed"`
 	ValidatorCount int    `toml:"validators"`
+	// The coordinator runs FollowerCount followers, whose node indexes follow those of the validators,
+	// and with Custodian also `pinchain custodian`.
+	FollowerCount int  `toml:"followers"`
+	Custodian     bool `toml:"custodian"`
 	// The load runs during WarmUp and Duration. Its transactions may complete during Drain.
 	WarmUp   Duration `toml:"warm_up"`
 	Duration Duration `toml:"duration"`
@@ -36,6 +40,8 @@ type Scenario struct {
 	Phases  []Phase          `toml:"phase"`
 	Groups  map[string]Group `toml:"groups"`
 	Windows []Window         `toml:"window"`
+	// Regions names groups that partition the validators. Each account then stays in one region.
+	Regions []string `toml:"regions"`
 	// Package fault decodes and validates Faults and Links.
 	Faults []map[string]any `toml:"fault"`
 	Links  []Link           `toml:"link"`
@@ -63,6 +69,8 @@ type Dataset struct {
 	ClaimableDepositCount int `toml:"claimable_deposits"`
 	// LiquidatableShare is the fraction of positions with a debt near or above the liquidation threshold.
 	LiquidatableShare float64 `toml:"liquidatable_share"`
+	// WatchlistCount accounts have a list of outputs in PlainWatchlist.
+	WatchlistCount int `toml:"watchlists"`
 }
 
 // External holds the simulator's settings at the start.

@@ -15,8 +15,11 @@ import (
 const (
 	// minValidatorCount keeps a single validator from finalizing blocks while a template is built.
 	minValidatorCount = 2
-	maxDuration       = 24 * time.Hour
-	maxAccountCount   = 20_000_000
+	// maxFollowerCount is the number that one validator serves.
+	maxFollowerCount = 16
+	maxRegionCount   = 16
+	maxDuration      = 24 * time.Hour
+	maxAccountCount  = 20_000_000
 	// maxDepositCount leaves room for the anchor wallets among the 2 million payments of a history.
 	maxDepositCount = 1_990_000
 	// minPositionCount ensures both a healthy and a liquidatable position.
@@ -52,6 +55,8 @@ func (s *Scenario) validate() error {
 	if err := cmp.Or(
 		CheckRange("validators", s.groupScale, minValidatorCount, quorum.MaxValidators),
 		CheckRange("--validators", s.ValidatorCount, minValidatorCount, quorum.MaxValidators),
+		CheckRange("followers", s.FollowerCount, 0, maxFollowerCount),
+		CheckRange("the length of regions", len(s.Regions), 0, maxRegionCount),
 		CheckRange("warm_up", s.WarmUp.Duration, 0, maxDuration),
 		CheckRange("duration", s.Duration.Duration, time.Second, maxDuration),
 		CheckRange("drain", s.Drain.Duration, time.Second, maxDuration),
@@ -70,10 +75,13 @@ func (s *Scenario) validate() error {
 			return fmt.Errorf("groups.%s: %w", name, err)
 		}
 	}
-	if _, err := s.ListMembers(s.ReplayGroup); err != nil {
+	if members, err := s.ListMembers(s.ReplayGroup); err != nil {
 		return fmt.Errorf("replay_group: %w", err)
+	} else if members[0] >= s.ValidatorCount {
+		return fmt.Errorf("replay_group %q has no validator", s.ReplayGroup)
 	}
-	return s.validateLoad(&s.Load)
+	_, err := s.ListRegionMembers()
+	return cmp.Or(err, s.validateLoad(&s.Load))
 }
 
 func (d Dataset) validate() error {
@@ -82,6 +90,7 @@ func (d Dataset) validate() error {
 		CheckRange("dataset.max_position_deposits", d.MaxPositionDeposits, 1, lend.MaxPositionDeposits),
 		CheckRange("dataset.deposits", d.DepositCount, minPositionCount*d.MaxPositionDeposits, maxDepositCount-1),
 		CheckRange("dataset.claimable_deposits", d.ClaimableDepositCount, 1, maxDepositCount-d.DepositCount),
+		CheckRange("dataset.watchlists", d.WatchlistCount, 0, d.AccountCount),
 		CheckRange("dataset.liquidatable_share", d.LiquidatableShare, 0, 0.5),
 	)
 }
@@ -90,6 +99,9 @@ func (s *Scenario) validateLoad(load *Load) error {
 	clients, operations, queries := load.Clients, load.Operations, load.Queries
 	if _, err := s.ListMembers(clients.EntryGroup); err != nil {
 		return fmt.Errorf("load.clients.entry_group: %w", err)
+	}
+	if load.Mix.Plain > 0 && s.Dataset.WatchlistCount == 0 {
+		return fmt.Errorf("load.mix.plain is %v, but dataset.watchlists is 0", load.Mix.Plain)
 	}
 	var minOn, minBurstInterval time.Duration
 	if load.Off.Duration > 0 {
@@ -107,6 +119,10 @@ func (s *Scenario) validateLoad(load *Load) error {
 		checkWeights("load.mix", load.Mix.ListWeights()),
 		CheckRange("load.clients.account_skew", clients.AccountSkew, 0, maxSkew),
 		CheckRange("load.clients.entry_skew", clients.EntrySkew, 0, maxSkew),
+		CheckRange("load.fees.cap_factor", cmp.Or(load.Fees.CapFactor, 1), 1, maxWeight),
+		CheckRange("load.fees.priority_share", load.Fees.PriorityShare, 0, 1),
+		CheckRange("load.fees.priority_factor", load.Fees.PriorityFactor, 1, maxWeight),
+		CheckRange("load.clients.stock_share", clients.StockShare, 0, 1-load.Fees.PriorityShare),
 		CheckRange("load.clients.duplicate_share", clients.DuplicateShare, 0, 1),
 		CheckRange("load.clients.invalid_share", clients.InvalidShare, 0, 1),
 		CheckRange("load.clients.read_rate", clients.ReadRate, 0, maxRate),
@@ -115,6 +131,7 @@ func (s *Scenario) validateLoad(load *Load) error {
 		CheckRange("load.operations.duplicate_claim_share", operations.DuplicateClaimShare, 0, 1-operations.EarlyClaimShare),
 		CheckRange("load.operations.price_factor", operations.PriceFactor, 0.001, 1000),
 		CheckRange("load.operations.liquidators", operations.LiquidatorCount, 1, 1000),
+		CheckRange("load.operations.hot_liquidators", operations.HotLiquidatorCount, 0, 1000),
 		CheckRange("load.queries.per_transaction", queries.PerTransaction, 0, 10_000),
 		CheckRange("load.queries.calldata_share", queries.CalldataShare, 0, 1),
 		CheckRange("load.queries.single_share", queries.SingleShare, 0, queries.CalldataShare),

@@ -45,13 +45,15 @@ var (
 		function{"claimDeposit(address,uint8,bytes32,uint32)", decodeClaimDeposit},
 		function{"liquidate(bytes32,uint256,bytes)", decodeLiquidate},
 		function{"repay(address,uint256)", decodeRepay},
+		function{"requestRelease(bytes32,bytes)", decodeRequestRelease},
 		function{"setPrice(uint256)", decodeSetPrice},
 	)
 	tokenFunctions = newFunctionTable(
 		function{"approve(address,uint256)", decodeApprove},
 		function{"transfer(address,uint256)", decodeTransfer},
 	)
-	probeFunctions = newFunctionTable(function{"runQueries(address,address[],bytes,uint32,bytes32[],uint32)", decodeRunQueries})
+	watchlistFunctions = newFunctionTable(function{"sumUnspentValue(address)", decodeSumUnspentValue})
+	probeFunctions     = newFunctionTable(function{"runQueries(address,address[],bytes,uint32,bytes32[],uint32)", decodeRunQueries})
 )
 
 func newFunctionTable(functions ...function) functionTable {
@@ -67,7 +69,7 @@ func newFunctionTable(functions ...function) functionTable {
 func DecodeCall(book *record.LoanBook, transaction *types.Transaction) (*Call, error) {
 	var functions functionTable
 	switch recipient := transaction.To(); {
-	case recipient == nil:
+	case recipient == nil || *recipient == common.Address{}:
 		return nil, nil
 	case *recipient == book.Lend:
 		functions = lendFunctions
@@ -75,6 +77,8 @@ func DecodeCall(book *record.LoanBook, transaction *types.Transaction) (*Call, e
 		functions = tokenFunctions
 	case *recipient == book.Probe:
 		functions = probeFunctions
+	case *recipient == book.Watchlist:
+		functions = watchlistFunctions
 	default:
 		return nil, nil
 	}

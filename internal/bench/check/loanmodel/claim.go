@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/check/chainmodel"
+	"github.com/pinchain/pinchain/internal/bench/record"
 )
 
 const maxPositionDeposits = 32
@@ -42,7 +43,7 @@ func (m *Model) claimDeposit(sender, account common.Address, keyVersion uint64, 
 		return errors.New("AlreadyCredited")
 	case keyVersion != 0:
 		return errors.New("UnknownKeyVersion")
-	case answer.ScriptHash != m.hashDepositScript(account):
+	case answer.ScriptHash != sha256.Sum256(BuildDepositScript(m.book, m.chainID, account)):
 		return errors.New("ScriptMismatch")
 	case answer.Status != chainmodel.StatusUnspent:
 		return errors.New("OutputSpent")
@@ -71,17 +72,19 @@ func (m *Model) evictSmallerDeposit(account common.Address, value uint64) bool {
 		return false
 	}
 	m.emitEvent(m.book.Lend, eventDepositEvicted, encodeAddress(account), smallest.id)
+	setEntry(m, m.evicted, smallest.id, smallest.output)
 	m.removeDeposit(account, slices.Index(deposits, smallest))
 	return true
 }
 
-func (m *Model) hashDepositScript(account common.Address) common.Hash {
+// BuildDepositScript returns the output script of the deposits of account.
+func BuildDepositScript(book *record.LoanBook, chainID uint64, account common.Address) []byte {
 	const keyVersion = 0
-	commitment := crypto.Keccak256(encodeUint(m.chainID).Bytes(), encodeAddress(m.book.Lend).Bytes(), encodeAddress(account).Bytes(), encodeUint(keyVersion).Bytes())
+	commitment := crypto.Keccak256(encodeUint(chainID).Bytes(), encodeAddress(book.Lend).Bytes(), encodeAddress(account).Bytes(), encodeUint(keyVersion).Bytes())
 	witnessHash := sha256.Sum256(slices.Concat(
-		[]byte{txscript.OP_DATA_32}, commitment, []byte{txscript.OP_DROP, txscript.OP_DATA_33}, m.book.CustodianKey, []byte{txscript.OP_CHECKSIG},
+		[]byte{txscript.OP_DATA_32}, commitment, []byte{txscript.OP_DROP, txscript.OP_DATA_33}, book.CustodianKey, []byte{txscript.OP_CHECKSIG},
 	))
-	return sha256.Sum256(append([]byte{txscript.OP_0, txscript.OP_DATA_32}, witnessHash[:]...))
+	return append([]byte{txscript.OP_0, txscript.OP_DATA_32}, witnessHash[:]...)
 }
 
 func (m *Model) checkPinAge() error {

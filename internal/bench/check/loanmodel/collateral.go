@@ -85,6 +85,11 @@ func (m *Model) recheckCollateral(account common.Address) (collateral uint64) {
 	return collateral
 }
 
+// findCreditedDeposit returns -1 if the deposit with id is absent or impaired.
+func findCreditedDeposit(deposits []deposit, id common.Hash) int {
+	return slices.IndexFunc(deposits, func(held deposit) bool { return held.id == id && !held.isImpaired })
+}
+
 // removeDeposit moves the last deposit of account to index.
 func (m *Model) removeDeposit(account common.Address, index int) {
 	current := m.positions[account]

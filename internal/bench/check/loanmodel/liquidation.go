@@ -2,16 +2,10 @@ package loanmodel
 
 import (
 	"errors"
-	"slices"
 
-	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 )
-
-var payeeScriptClasses = []txscript.ScriptClass{
-	txscript.PubKeyHashTy, txscript.ScriptHashTy, txscript.WitnessV0PubKeyHashTy, txscript.WitnessV0ScriptHashTy, txscript.WitnessV1TaprootTy,
-}
 
 func decodeLiquidate(arguments *decoder) *Call {
 	id, maxRepayment, payeeScript := arguments.readWord(), arguments.readAmount(), arguments.readArray(1)
@@ -27,7 +21,7 @@ func (m *Model) seizeDeposit(liquidator common.Address, id common.Hash, maxRepay
 	account := m.owners[id]
 	collateral := m.recheckCollateral(account)
 	deposits, debt := m.positions[account].deposits, m.getDebt(account)
-	index := slices.IndexFunc(deposits, func(held deposit) bool { return held.id == id && !held.isImpaired })
+	index := findCreditedDeposit(deposits, id)
 	if index < 0 {
 		return errors.New("UnknownDeposit or UnexpectedDepositState")
 	}
@@ -38,16 +32,15 @@ func (m *Model) seizeDeposit(liquidator common.Address, id common.Hash, maxRepay
 		return errors.New("PositionHealthy")
 	case repayment.Gt(&maxRepayment):
 		return errors.New("RepaymentAboveMaximum")
-	case !slices.Contains(payeeScriptClasses, txscript.GetScriptClass(payeeScript)):
-		return errors.New("InvalidPayeeScript")
 	}
 	m.removeDeposit(account, index)
 	m.setDebt(account, *debt.Sub(&debt, &repayment))
 	collateral -= value
 	m.emitEvent(m.book.Lend, eventDepositSeized,
 		encodeAddress(account), id, encodeAddress(liquidator), encodeAmount(repayment), encodeUint(collateral), encodeAmount(debt))
-	m.queryOutput(deposits[index].output) // The payout records the block that contains the output.
-	m.emitPayoutCreated(id, payeeScript, payeeValue, value-payeeValue)
+	if err := m.createPayout(deposits[index].output, Payout{id, payeeScript, payeeValue, value - payeeValue}); err != nil {
+		return err
+	}
 	m.reportBadDebt(account, collateral)
 	if err := m.transferToPool(liquidator, repayment); err != nil {
 		return err
@@ -63,15 +56,4 @@ func (m *Model) quoteSeizure(debt uint256.Int, value uint64) (repayment uint256.
 	}
 	product := multiplyAmount(&debt, divisor)
 	return debt, product.Div(product, &m.price).Uint64()
-}
-
-func (m *Model) emitPayoutCreated(id common.Hash, payeeScript []byte, payeeValue, surplusValue uint64) {
-	const scriptOffset = 4 * wordBytes
-	words := []common.Hash{
-		id, encodeUint(m.payoutCount), encodeUint(scriptOffset), encodeUint(payeeValue), encodeUint(surplusValue), encodeUint(uint64(len(payeeScript))),
-	}
-	for chunk := range slices.Chunk(payeeScript, wordBytes) {
-		words = append(words, common.Hash(common.RightPadBytes(chunk, wordBytes)))
-	}
-	m.emitEvent(m.book.Lend, eventPayoutCreated, words...)
 }

@@ -1,5 +1,5 @@
-// Package loanmodel predicts the outcome of each call to Dolmen Lend, its token and QueryProbe: success
-// or revert, every log byte for byte, and the number of external queries.
+// Package loanmodel predicts the outcome of each call to Dolmen Lend, its token and the benchmark's contracts:
+// success or revert, every log byte for byte, and the number of external queries.
 //
 // It runs no EVM and uses no contract binding. It implements the functions that the benchmark calls,
 // and assumes that gas limits suffice.
@@ -40,6 +40,9 @@ type Model struct {
 	positions  map[common.Address]position
 	// owners has the account of every output ID that was ever credited.
 	owners map[common.Hash]common.Address
+	// evicted has the deposits that have left a position without a payout.
+	evicted    map[common.Hash]*chainmodel.Output
+	watchlists map[common.Address][]*chainmodel.Output
 
 	// outcome and undoLog belong to the current call.
 	outcome Outcome
@@ -55,11 +58,16 @@ func New(book *record.LoanBook, chainID, genesisTime uint64, external *chainmode
 		allowances: make(map[common.Address]uint256.Int),
 		positions:  make(map[common.Address]position),
 		owners:     make(map[common.Hash]common.Address),
+		evicted:    make(map[common.Hash]*chainmodel.Output),
+		watchlists: make(map[common.Address][]*chainmodel.Output),
 	}
 	for _, account := range book.Accounts {
 		m.balances[account.Address] = *uint256.NewInt(account.TokenBalance)
 		if account.HasApproved {
 			m.allowances[account.Address] = maxAmount
+		}
+		for _, outpoint := range account.WatchedOutputs {
+			m.watchlists[account.Address] = append(m.watchlists[account.Address], external.FindOutput(outpoint))
 		}
 		opened := position{principal: *uint256.NewInt(account.Principal), debtChangedAt: genesisTime}
 		for _, outpoint := range account.Deposits {

@@ -33,6 +33,20 @@ func decodeRunQueries(arguments *decoder) *Call {
 	}}
 }
 
+func decodeSumUnspentValue(arguments *decoder) *Call {
+	account := arguments.readAddress()
+	return &Call{execute: func(m *Model, _ common.Address) error {
+		var value uint64
+		for _, output := range m.watchlists[account] {
+			if answer := m.queryOutput(output); answer.Status == chainmodel.StatusUnspent {
+				value += answer.Value
+			}
+		}
+		m.emitEvent(m.book.Watchlist, eventUnspentValueSummed, encodeAddress(account), encodeUint(value))
+		return nil
+	}}
+}
+
 func hashAnswers(external *chainmodel.Model, outpoints []pinapi.Outpoint, txids []common.Hash) common.Hash {
 	answers := make([]byte, 0, (2*len(outpoints)+len(txids))*wordBytes)
 	for _, outpoint := range outpoints {

@@ -1,0 +1,56 @@
+package load
+
+import (
+	"context"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/client"
+)
+
+// maxFeeCap, in wei, is a billion times the lowest base fee. An account's balance covers it for
+// every transaction that the account can have pooled.
+const maxFeeCap = params.Ether
+
+// initialSuggestion applies until a node has answered.
+var initialSuggestion = Suggestion{Tip: params.GWei / 1000, GasPrice: maxFeeCap}
+
+// Suggestion holds the results of eth_maxPriorityFeePerGas and eth_gasPrice, in wei.
+type Suggestion struct{ Tip, GasPrice float64 }
+
+// Fees is what a transaction offers for each gas, in wei.
+type Fees struct{ Tip, Cap *big.Int }
+
+// FetchSuggestion returns the current suggestion of node.
+func FetchSuggestion(ctx context.Context, node *client.Client) (suggestion Suggestion, err error) {
+	tip, err := node.SuggestGasTipCap(ctx)
+	if err != nil {
+		return suggestion, err
+	}
+	gasPrice, err := node.SuggestGasPrice(ctx)
+	if err != nil {
+		return suggestion, err
+	}
+	suggestion.Tip, _ = tip.Float64()
+	suggestion.GasPrice, _ = gasPrice.Float64()
+	return suggestion, nil
+}
+
+// ComputeFees multiplies the suggested tip by tipFactor. capFactor is scenario.Fees.CapFactor.
+func (s Suggestion) ComputeFees(tipFactor, capFactor float64) Fees {
+	tip, feeCap := min(s.Tip*tipFactor, maxFeeCap), float64(maxFeeCap)
+	if capFactor > 0 {
+		feeCap = min(feeCap, s.GasPrice*capFactor+tip)
+	}
+	return Fees{big.NewInt(int64(tip)), big.NewInt(int64(feeCap))}
+}
+
+// selectFees returns what the sender of a offers now.
+func (g *generator) selectFees(a arrival) Fees {
+	tipFactor := 1.0
+	if cohort := g.Plan.getCohort(a); cohort == Priority || cohort == Liquidator {
+		tipFactor = a.stage.Fees.PriorityFactor
+	}
+	return g.suggestion.Load().ComputeFees(tipFactor, a.stage.Fees.CapFactor)
+}
