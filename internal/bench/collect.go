@@ -11,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/hosts"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/report"
+	"github.com/pinchain/pinchain/internal/bench/supervisor"
 )
 
 const (
@@ -25,10 +26,17 @@ func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	defer r.simulator.Stop()
+	if err := r.addFollowers(r.role.Address.GetListenAddress().ListFollowerAddresses(r.scenario.FollowerCount), r.role.Address.Host); err != nil {
+		return nil, err
+	}
 	if err := r.startInjector(); err != nil {
 		return nil, err
 	}
 	defer r.injector.Close()
+	defer supervisor.Stop(r.validators...)
+	if err := r.forEachValidator(ctx, r.startFromTemplate); err != nil {
+		return nil, err
+	}
 	if err := r.waitUntilRolesAreReady(ctx); err != nil {
 		return nil, fmt.Errorf("roles were not ready at --start (404 means another scenario, dataset, hosts file or start time):\n%w", err)
 	}
@@ -42,6 +50,7 @@ func (r *roleHost) runCoordinator(ctx context.Context) (*report.Report, error) {
 	}); err != nil {
 		return nil, err
 	}
+	r.reportExits()
 	r.Logger.Info("downloading the results of the other roles")
 	recordPaths, err := r.downloadAllResults(ctx)
 	if err != nil {

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/big"
+	"slices"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/check"
@@ -27,12 +28,14 @@ func (h *host) startSimulator(ctx context.Context, peerAddresses []string) (err 
 func (h *host) observeRun(ctx context.Context, runLoad func(context.Context) error) error {
 	observer, err := monitor.New(monitor.Config{
 		GenesisPath: h.dataset.Directory().GenesisPath(), URLs: h.listURLs("http"), GetSimulatorStatus: h.getSimulatorStatus, Writer: h.record,
+		FollowerCount: h.scenario.FollowerCount, HasCustodian: h.scenario.Custodian,
+		ChecksReceiptProofs: slices.Contains(h.scenario.RequiredChecks, check.ReceiptProofs),
 	})
 	if err != nil {
 		return err
 	}
 	defer observer.Close()
-	if err := runWithBackgroundTask(ctx, runLoad, observer.Run); err != nil {
+	if err := runWithBackgroundTask(ctx, func(ctx context.Context) error { return h.runWithCustodian(ctx, runLoad) }, observer.Run); err != nil {
 		return err
 	}
 	h.Logger.Info("collecting the finalized blocks")

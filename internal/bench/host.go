@@ -1,12 +1,14 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -43,18 +45,20 @@ type host struct {
 	datasetComplete chan struct{}
 
 	// name identifies this process in the report.
-	name         string
-	runDirectory layout.Directory
-	topology     devnet.Topology
-	clock        load.Clock
-	record       *record.Writer
-	feed         load.Feed
+	name              string
+	runDirectory      layout.Directory
+	topology          devnet.Topology
+	followerAddresses []string
+	clock             load.Clock
+	record            *record.Writer
+	feed              load.Feed
 	// finalHeight is the last block of the record, once observeRun has returned.
 	finalHeight uint64
 	// lostValidators are those whose host stopped answering the coordinator.
 	lostValidators []uint
 
-	// validators lists the local validators. simulator is nil except on the coordinator.
+	// validators lists the local validators and followers. simulator and custodian are nil except on the coordinator.
+	custodian  *supervisor.Custodian
 	validators []*supervisor.Validator
 	simulator  *powsim.Cluster
 	// generatorCount is 0 unless this host is the generator at generatorIndex.
@@ -88,7 +92,7 @@ func (h *host) resetRunDirectory() error {
 }
 
 func (h *host) listURLs(scheme string) (urls []string) {
-	for _, address := range h.topology.RPCAddresses {
+	for _, address := range slices.Concat(h.topology.RPCAddresses, h.followerAddresses) {
 		urls = append(urls, scheme+"://"+address)
 	}
 	return urls
@@ -98,6 +102,9 @@ func (h *host) listURLs(scheme string) (urls []string) {
 func (h *host) addValidator(index int) (*supervisor.Validator, error) {
 	validator := supervisor.NewValidator(h.Node, h.dataset, h.runDirectory, h.topology, index)
 	validator.Overrides = h.scenario.Node
+	for offset := range h.scenario.FollowerCount {
+		validator.AllowFollower(h.dataset, h.scenario.ValidatorCount+offset)
+	}
 	h.validators = append(h.validators, validator)
 	if h.Profile && index == 0 {
 		addresses, err := process.ReserveAddresses(1)
@@ -116,6 +123,13 @@ func (h *host) startInjector() (err error) {
 	}
 	if h.simulator != nil {
 		config.Simulator = h.simulator.Controller()
+	}
+	if h.simulator != nil && h.scenario.Custodian {
+		h.custodian, err = supervisor.NewCustodian(h.Node, h.dataset, h.runDirectory, config.URLs, h.topology.ExternalPeers)
+		if err := cmp.Or(err, h.dataset.CheckServiceAccounts()); err != nil {
+			return err
+		}
+		config.Custodian = h.custodian
 	}
 	h.injector, err = fault.NewInjector(config)
 	return err
@@ -183,8 +197,8 @@ func (h *host) generateLoad(ctx context.Context) error {
 // reportExits fails the run for each local validator whose process has ended.
 func (h *host) reportExits() {
 	for _, validator := range h.validators {
-		if !validator.IsRunning() {
-			h.addFailure(validator.Process().ExitError())
+		if err := validator.CheckRunning(); err != nil {
+			h.addFailure(err)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/process"
 )
 
 const (
@@ -113,7 +114,10 @@ func (h *host) addLocalValidators(cores corePartition) (err error) {
 			validator.Spec.Environment = append(validator.Spec.Environment, "GOMAXPROCS=2")
 		}
 	}
-	return nil
+	if h.followerAddresses, err = process.ReserveAddresses(h.scenario.FollowerCount); err != nil {
+		return err
+	}
+	return h.addFollowers(h.followerAddresses)
 }
 
 func (h *host) startLocalValidators(ctx context.Context) error {

@@ -103,11 +103,12 @@ func newRoleHost(ctx context.Context, s *scenario.Scenario, options Options, rol
 		return nil, err
 	}
 	r.name, r.topology = r.role.Name, r.Hosts.BuildTopology(r.role)
+	r.followerAddresses = r.Hosts.Coordinator.ListFollowerAddresses(s.FollowerCount)
 	// Adding to time.Now keeps the monotonic reading, so a step of the wall clock does not move the schedule.
 	r.clock.Start = time.Now().Add(time.Until(r.StartTime) + s.WarmUp.Duration)
 	identity, err := json.Marshal([]any{s, r.Hosts, r.StartTime.UnixMilli(), r.verifier.GenesisHash()})
 	r.runID = fmt.Sprintf("%.8x", sha256.Sum256(identity))
-	if err == nil && r.role.Kind == hosts.Validator && !r.isResumed() {
+	if err == nil && (r.role.Kind == hosts.Validator && !r.isResumed() || r.role.Kind == hosts.Coordinator && s.FollowerCount > 0) {
 		err = r.openTemplate(ctx)
 	}
 	return r, err

@@ -28,7 +28,7 @@ func getPollTime(height uint64) record.Time {
 	return record.NewTime(time.Unix(1_800_000_000, 0)).Add(time.Duration(height) * blockInterval)
 }
 
-// history is a record in memory. Blocks, Statuses and SimulatorStatuses are indexed by height.
+// history is a record in memory. Blocks, Statuses, Probes and SimulatorStatuses are indexed by height.
 type history struct {
 	Network           *record.Network
 	Book              *record.LoanBook
@@ -40,6 +40,9 @@ type history struct {
 	Submissions       []*record.Submission
 	Reads             []*record.Read
 	Faults            []*record.Fault
+	Probes            []*record.Probe
+	ReceiptProofs     []*record.ReceiptProof
+	InjectedSpends    []*record.InjectedSpend
 }
 
 // buildHistory returns the record of a healthy run that produced the chain of n.
@@ -94,6 +97,10 @@ func (h *history) addBlock(block *record.Block, tip pinapi.ExternalBlock) {
 		})
 	}
 	h.Statuses = append(h.Statuses, statuses)
+	h.Probes = append(h.Probes, &record.Probe{RequestedAt: now, AnsweredAt: now, FinalizedHeight: height, FinalizedHash: block.Hash})
+	if count := len(block.Transactions); count > 0 {
+		h.ReceiptProofs = append(h.ReceiptProofs, &record.ReceiptProof{Height: height, Receipt: block.GetReceipt(count - 1)})
+	}
 	for index, transaction := range block.Transactions {
 		h.Submissions = append(h.Submissions, &record.Submission{
 			Transaction: transaction.Encoding, Sender: transaction.Sender, ScheduledAt: now, AnsweredAt: now, Receipt: block.GetReceipt(index),
@@ -137,6 +144,9 @@ func (n *network) checkHistory(t testing.TB, h *history) (*check.Result, map[str
 	writeEntries(monitor, slices.Concat(h.Statuses...)...)
 	writeEntries(monitor, h.SimulatorStatuses...)
 	writeEntries(monitor, h.Faults...)
+	writeEntries(monitor, h.Probes...)
+	writeEntries(monitor, h.ReceiptProofs...)
+	writeEntries(monitor, h.InjectedSpends...)
 	writeEntries(monitor, h.Blocks...)
 	require.NoError(t, monitor.Close())
 

@@ -110,6 +110,7 @@ func TestCorrectRunPassesAndExercisesEveryCheck(t *testing.T) {
 	s := runScript(t)
 	result, verdicts := s.requirePass(t, s.history)
 	require.Len(t, result.Promises, 9)
+	delete(verdicts, check.PayoutOnce) // TestPayoutOnce has a run with a custodian.
 	for name, verdict := range verdicts {
 		require.Positive(t, verdict.CheckedCount, name)
 	}

@@ -63,6 +63,7 @@ func TestAgreement(t *testing.T) {
 	forgeHash := func(h *history) { h.Statuses[s.loan][2].CertifiedHash[0]++ }
 	restartExecution := func(h *history) { h.Statuses[s.loan][2].ExecutedHeight = 0 }
 	s.requireViolation(t, "different block hash", check.Agreement, "validator 2 reported block", forgeHash)
+	s.requireViolation(t, "different finalized block", check.Agreement, "returned the finalized block", func(h *history) { h.Probes[s.loan].FinalizedHash[0]++ })
 	s.requireViolation(t, "different pin", check.Agreement, "validator 1 reported block", func(h *history) { h.Statuses[s.loan][1].Pin.Height++ })
 	s.requireViolation(t, "resynchronization", check.Agreement, "without an injected fault", restartExecution)
 	s.requireViolation(t, "different state root", check.Agreement, "contradicts", func(h *history) { h.Blocks[s.loan].Header.Root[0]++ })
@@ -117,6 +118,7 @@ func TestNoLoss(t *testing.T) {
 	} {
 		s.requireViolation(t, name, check.NoLoss, "acknowledged transaction", corrupt)
 	}
+	s.requireViolation(t, "null receipt in a served block", check.NoLoss, "null receipt", func(h *history) { h.Probes[s.loan].DeniedHeight = s.loan })
 	s.requireViolation(t, "missing first nonce", check.NoLoss, "has nonce 1", func(h *history) {
 		h.Blocks[s.earlyClaim].Transactions, h.Submissions = nil, nil
 	})
@@ -313,12 +315,21 @@ func TestReadFreshness(t *testing.T) {
 	s.requireViolation(t, "lookup at an old block", check.ReadFreshness, "returned a lookup without block", func(h *history) {
 		h.Reads[0].ScheduledAt = h.Reads[0].ScheduledAt.Add(11 * time.Second)
 	})
+	for _, answer := range []string{"a finalized block", "a null receipt"} {
+		s.requireViolation(t, "paused follower returns "+answer, check.ReadFreshness, "node 4 returned "+answer, func(h *history) {
+			probe := h.Probes[s.claim]
+			probe.Validator, probe.DeniedHeight, probe.RequestedAt = 4, s.loan, probe.RequestedAt.Add(23*time.Second)
+			h.addFault(record.EffectUnreachable, s.claim, time.Minute, 4)
+		})
+	}
+	s.requireTolerated(t, "null receipt of a new block", func(h *history) { h.Probes[s.loan-1].DeniedHeight = s.loan })
 	s.requireTolerated(t, "cut-off validator refuses", func(h *history) { repeatPollLater(h, true) })
 }
 
 func TestConvergence(t *testing.T) {
 	s := runScript(t)
 	stopValidator := func(h *history) { h.Statuses[len(h.Statuses)-1][1].Error = "connection refused" }
+	s.requireViolation(t, "silent follower", check.Convergence, "node 4 ended", func(h *history) { h.Network.FollowerCount = 1 })
 	s.requireViolation(t, "crashed validator", check.Convergence, "connection refused", stopValidator)
 	s.requireViolation(t, "syncing validator", check.Convergence, "syncing=true", func(h *history) { h.Statuses[len(h.Statuses)-1][1].Syncing = true })
 	s.requireViolation(t, "fault with a repair after the last poll", check.Convergence, "connection refused", func(h *history) {
@@ -329,4 +340,12 @@ func TestConvergence(t *testing.T) {
 		stopValidator(h)
 		h.addFault(record.EffectUnavailable, s.recovery, 0, 1)
 	})
+}
+
+func TestReceiptProofs(t *testing.T) {
+	s := runScript(t)
+	s.requireViolation(t, "lost certificate", check.ReceiptProofs, "cannot prove", func(h *history) {
+		h.ReceiptProofs[0].Receipt, h.ReceiptProofs[0].Error = nil, "retry"
+	})
+	s.requireViolation(t, "different receipt", check.ReceiptProofs, "is not the last", func(h *history) { h.ReceiptProofs[0].Receipt.GasUsed++ })
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/check/chainmodel"
+	"github.com/pinchain/pinchain/internal/bench/check/loanmodel"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/errkind"
 )
@@ -29,6 +30,7 @@ type localBlock struct {
 	systemEvents
 	// fingerprints has the result of computeFingerprint for each transaction.
 	fingerprints []uint64
+	lastReceipt  *record.Receipt
 
 	// pin is set by loadExternalChain, and the two heights by checkAnchors.
 	pin                              *chainmodel.Block
@@ -56,6 +58,9 @@ type checker struct {
 	filter   *chainmodel.Filter
 	tree     *chainmodel.Tree
 	external *chainmodel.Model
+	// model and payouts are set by checkContracts.
+	model   *loanmodel.Model
+	payouts []*payout
 }
 
 // Run checks the record in the files at paths. source must serve the blocks of the run's simulator.
@@ -74,6 +79,9 @@ func Run(ctx context.Context, paths []string, source chainmodel.Source) (*Result
 	}
 	t := c.buildTimeline()
 	if err := t.checkClients(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.checkPayouts(ctx); err != nil {
 		return nil, err
 	}
 	c.checkPins()

@@ -33,7 +33,24 @@ func (t *timeline) checkClients(ctx context.Context) error {
 			}
 			return ctx.Err()
 		}),
+		record.Visit(func(probe *record.Probe) error {
+			t.checkProbe(probe)
+			return ctx.Err()
+		}),
+		record.Visit(func(proof *record.ReceiptProof) error {
+			t.checkReceiptProof(proof)
+			return ctx.Err()
+		}),
 	)
+}
+
+func (c *checker) checkReceiptProof(proof *record.ReceiptProof) {
+	c.addChecked(ReceiptProofs, 1)
+	if proof.Receipt == nil {
+		c.addViolation(ReceiptProofs, "after the run node %d cannot prove a receipt of block %d: %s", proof.Validator, proof.Height, proof.Error)
+	} else if block := c.getBlock(proof.Height); block == nil || block.lastReceipt == nil || *block.lastReceipt != *proof.Receipt {
+		c.addViolation(ReceiptProofs, "node %d proved the receipt %+v, which is not the last of block %d", proof.Validator, *proof.Receipt, proof.Height)
+	}
 }
 
 // computeFingerprint hashes everything that an acknowledgement states. The seed is random, so no

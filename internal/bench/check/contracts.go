@@ -17,16 +17,15 @@ import (
 // contractChecker follows the finalized transactions in order.
 type contractChecker struct {
 	*checker
-	model *loanmodel.Model
 	// isCredited follows the chain's events, so that credit_once does not rest on the model's state.
 	isCredited map[pinapi.Outpoint]bool
 	nextNonces map[common.Address]uint64
 }
 
 func (c *checker) checkContracts(ctx context.Context) error {
+	c.model = loanmodel.New(c.book, c.network.ChainID, c.blocks[0].timestampMs/1000, c.external)
 	follower := contractChecker{
-		checker: c, model: loanmodel.New(c.book, c.network.ChainID, c.blocks[0].timestampMs/1000, c.external),
-		isCredited: make(map[pinapi.Outpoint]bool), nextNonces: make(map[common.Address]uint64),
+		checker: c, isCredited: make(map[pinapi.Outpoint]bool), nextNonces: make(map[common.Address]uint64),
 	}
 	for _, account := range c.book.Accounts {
 		for _, outpoint := range account.Deposits {
@@ -54,6 +53,7 @@ func (c *contractChecker) checkBlock(block *record.Block) error {
 	for _, transaction := range transactions {
 		c.checkNonce(transaction)
 		c.checkCredits(transaction)
+		c.addPayouts(transaction)
 		queryCount += c.checkOutcome(transaction)
 	}
 	c.addChecked(QueryAnswers, int(queryCount))

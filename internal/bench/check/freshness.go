@@ -44,6 +44,23 @@ func (t *timeline) checkServedHeight(node uint, answer string, height uint64, re
 	}
 }
 
+func (t *timeline) checkProbe(probe *record.Probe) {
+	if t.isLying(probe.Validator, interval{probe.RequestedAt, probe.AnsweredAt}) {
+		return
+	}
+	if block := t.getBlock(probe.FinalizedHeight); block == nil || block.hash != probe.FinalizedHash {
+		t.addViolation(Agreement, "at %s node %d returned the finalized block %d with hash %s, which the finalized chain does not contain",
+			probe.AnsweredAt, probe.Validator, probe.FinalizedHeight, probe.FinalizedHash)
+	}
+	t.checkServedHeight(probe.Validator, "a finalized block", probe.FinalizedHeight, probe.RequestedAt)
+	if probe.DeniedHeight > probe.FinalizedHeight {
+		t.checkServedHeight(probe.Validator, "a null receipt", probe.DeniedHeight-1, probe.RequestedAt)
+	} else if probe.DeniedHeight > 0 {
+		t.addViolation(NoLoss, "at %s node %d returned a null receipt for a transaction of block %d, after it had served block %d",
+			probe.AnsweredAt, probe.Validator, probe.DeniedHeight, probe.FinalizedHeight)
+	}
+}
+
 // listUnreadyPolls omits the polls of a node from the start of the run or of its fault until it serves.
 func (t *timeline) listUnreadyPolls() (samples []Sample[int]) {
 	servedAt := make(map[uint]record.Time)

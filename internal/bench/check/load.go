@@ -78,7 +78,8 @@ func (c *checker) addBlock(block *record.Block) error {
 		hash:         block.Hash, timestampMs: block.TimestampMs, reportedPin: block.Pin, fingerprints: make([]uint64, len(block.Transactions)),
 	}
 	for index, transaction := range block.Transactions {
-		local.fingerprints[index] = c.computeFingerprint(transaction.Encoding, transaction.Sender, *block.GetReceipt(index))
+		local.lastReceipt = block.GetReceipt(index)
+		local.fingerprints[index] = c.computeFingerprint(transaction.Encoding, transaction.Sender, *local.lastReceipt)
 		if isSystemTransaction(index, transaction) {
 			if local.systemEvents, err = parseSystemEvents(transaction.Logs); err != nil {
 				return fmt.Errorf("block %d: %w", height, err)

@@ -49,7 +49,7 @@ func hasSeveralBranches(tips []*chainmodel.Block) bool {
 	return false
 }
 
-// checkConvergence requires that the last poll of each validator without a lasting fault shows it
+// checkConvergence requires that the last poll of each node without a lasting fault shows it
 // serving the last block of the run.
 func (t *timeline) checkConvergence() {
 	lastStatuses := make(map[uint]record.ValidatorStatus)
@@ -60,13 +60,13 @@ func (t *timeline) checkConvergence() {
 			finalHeight = max(finalHeight, status.CertifiedHeight)
 		}
 	}
-	for validator := range t.network.ValidatorCount {
+	for validator := range t.network.ValidatorCount + t.network.FollowerCount {
 		if t.isFaulty(validator, interval{endOfTime, endOfTime}) {
 			continue
 		}
 		t.addChecked(Convergence, 1)
 		if last := lastStatuses[validator]; !last.IsServing() || last.CertifiedHeight < finalHeight {
-			t.addViolation(Convergence, "validator %d ended at height %d with syncing=%t and error %q, expected it to serve height %d",
+			t.addViolation(Convergence, "node %d ended at height %d with syncing=%t and error %q, expected it to serve height %d",
 				validator, last.CertifiedHeight, last.Syncing, last.Error, finalHeight)
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	PinFreshness     = "pin_freshness"
 	ReadFreshness    = "read_freshness"
 	Convergence      = "convergence"
+	ReceiptProofs    = "receipt_proofs"
+	PayoutOnce       = "payout_once"
 )
 
 // maxListedViolations bounds Verdict.Violations.
@@ -79,7 +81,7 @@ type verdictTable map[string]*Verdict
 
 var (
 	promiseNames = []string{Agreement, Replay, NoLoss, PinMonotonic, CreditOnce, ReorgVisible, Superfinal, BlocksContinue, PinRecovery}
-	checkNames   = []string{QueryAnswers, ContractOutcomes, PinFreshness, ReadFreshness, Convergence}
+	checkNames   = []string{QueryAnswers, ContractOutcomes, PinFreshness, ReadFreshness, Convergence, ReceiptProofs, PayoutOnce}
 )
 
 func newVerdictTable() verdictTable {

@@ -20,7 +20,7 @@ func (*withhold) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	return nil
 }
 
-func (*withhold) applyToChain(ctx context.Context, run *faultRun) (err error) {
+func (*withhold) applyOnCoordinator(ctx context.Context, run *faultRun) (err error) {
 	if err := run.Simulator.Withhold(ctx); err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (a *defectiveBranch) prepareFault(_ *scenario.Scenario, fault *Fault) error
 	return a.Validate()
 }
 
-func (a *defectiveBranch) applyToChain(ctx context.Context, run *faultRun) error {
+func (a *defectiveBranch) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	tip, err := run.Simulator.AnnounceDefectiveBranch(ctx, a.DefectRequest)
 	if err := cmp.Or(err, run.waitForEnd(ctx)); err != nil {
 		return err
@@ -93,7 +93,7 @@ func (a *externalSettings) prepareFault(s *scenario.Scenario, fault *Fault) erro
 	return nil
 }
 
-func (a *externalSettings) applyToChain(ctx context.Context, run *faultRun) error {
+func (a *externalSettings) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	before, err := run.Simulator.GetStatus(ctx)
 	if err := cmp.Or(err, run.Simulator.Configure(ctx, a.settings), run.waitForEnd(ctx)); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/powsim/ledger"
@@ -33,7 +34,7 @@ func (a *spendDeposits) prepareFault(s *scenario.Scenario, fault *Fault) error {
 		scenario.CheckRange("count", a.Count, 1, min(maxSpentDeposits, s.Dataset.DepositCount)))
 }
 
-func (a *spendDeposits) applyToChain(ctx context.Context, run *faultRun) error {
+func (a *spendDeposits) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	var deposits []dataset.Deposit
 	for _, position := range run.Dataset.Positions {
 		deposits = append(deposits, position.Deposits...)
@@ -46,6 +47,7 @@ func (a *spendDeposits) applyToChain(ctx context.Context, run *faultRun) error {
 		if err != nil {
 			return err
 		}
+		run.Record.Write(&record.InjectedSpend{Txid: external.ToDisplayOrder(transaction.TxHash())})
 		if err := run.Simulator.SubmitTransaction(ctx, transaction); err != nil {
 			return err
 		}

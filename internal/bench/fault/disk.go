@@ -16,10 +16,17 @@ import (
 
 const backupSuffix = ".backup"
 
-// restoreBackup replaces the stores of a stopped validator with their backups. A store without a
+func (r *faultRun) killAndRestore(ctx context.Context, validator *supervisor.Validator) error {
+	if err := r.killValidator(ctx, validator); err != nil {
+		return err
+	}
+	return r.restoreBackups(validator.ListStoreDirectories()...)
+}
+
+// restoreBackups replaces the directories of a stopped process with their backups. One without a
 // backup becomes empty.
-func (r *faultRun) restoreBackup(validator *supervisor.Validator) error {
-	for _, directory := range validator.ListStoreDirectories() {
+func (r *faultRun) restoreBackups(directories ...string) error {
+	for _, directory := range directories {
 		backup := directory + backupSuffix
 		byteCount, err := countMissingBytes(directory, backup)
 		if err := errors.Join(err, os.MkdirAll(backup, 0o700), os.RemoveAll(directory), os.Rename(backup, directory)); err != nil {
@@ -55,10 +62,7 @@ func (*emptyDisk) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 }
 
 func (*emptyDisk) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
-	if err := run.killValidator(ctx, validator); err != nil {
-		return err
-	}
-	if err := run.restoreBackup(validator); err != nil {
+	if err := run.killAndRestore(ctx, validator); err != nil {
 		return err
 	}
 	return run.startAtEnd(ctx, validator)
@@ -73,10 +77,7 @@ func (*oldDisk) applyToProcess(ctx context.Context, run *faultRun, validator *su
 		return err
 	}
 	defer run.writeRecord(record.EffectUnavailable, record.Now(), validator.Index)
-	if err := run.killValidator(ctx, validator); err != nil {
-		return err
-	}
-	if err := run.restoreBackup(validator); err != nil {
+	if err := run.killAndRestore(ctx, validator); err != nil {
 		return err
 	}
 	return validator.Start()
@@ -97,7 +98,7 @@ func (r *faultRun) createBackup(ctx context.Context, validator *supervisor.Valid
 type fullDisk struct{ manual }
 
 func (*fullDisk) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
-	if err := checkRunning(validator); err != nil {
+	if err := validator.CheckRunning(); err != nil {
 		return err
 	}
 	if err := forbidFileWrites(validator.Process().PID()); err != nil {

@@ -31,7 +31,7 @@ func (a *gap) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	return scenario.CheckRange("blocks", a.BlockCount, 1, maxGapBlocks)
 }
 
-func (a *gap) applyToChain(ctx context.Context, run *faultRun) error {
+func (a *gap) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	batchCount := min(a.BlockCount, int(run.Duration.Duration/gapBatchInterval))
 	var pinHeight external.Height
 	interval := run.Duration.Duration / time.Duration(batchCount)

@@ -28,7 +28,9 @@ type Config struct {
 	Validators []*supervisor.Validator
 	// Simulator is nil except on the coordinator.
 	Simulator *powsim.Controller
-	// URLs has the RPC endpoint of every validator, by index.
+	// Custodian is nil unless the coordinator runs one.
+	Custodian *supervisor.Custodian
+	// URLs has the RPC endpoint of every validator and follower, by index.
 	URLs     []string
 	Verifier *client.Verifier
 	Record   *record.Writer
@@ -116,9 +118,9 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 				return cmp.Or(err, r.observeRecovery(ctx, index))
 			})
 		}
-	case chainAction:
+	case coordinatorAction:
 		if isCoordinator {
-			r.addError(r.runExclusive(kinds[r.Kind].resource, func() error { return action.applyToChain(ctx, r) }))
+			r.addError(r.runExclusive(kinds[r.Kind].resource, func() error { return action.applyOnCoordinator(ctx, r) }))
 		}
 	}
 }
@@ -150,8 +152,10 @@ func (r *faultRun) runProcessAction(ctx context.Context, action processAction, i
 	if position < 0 {
 		return nil
 	}
-	if rolling, isRolling := action.(*rollingRestart); isRolling && !r.clock.WaitUntil(ctx, rolling.offsets[index]) {
-		return ctx.Err()
+	if rolling, isRolling := action.(rollingAction); isRolling {
+		if err := rolling.waitForTurn(ctx, r, slices.Index(r.validators, index)); err != nil {
+			return err
+		}
 	}
 	if err := r.runExclusive(layout.ValidatorName(index), func() error {
 		defer r.writeRecord(kinds[r.Kind].effect, record.Now(), index)

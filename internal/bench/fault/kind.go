@@ -17,7 +17,7 @@ import (
 )
 
 // action holds the keys that are particular to a kind. It is a processAction, a linkAction, a
-// chainAction or a *manual.
+// coordinatorAction or a *manual.
 type action interface {
 	// prepareFault validates the keys, and adds the evidence that fault requires.
 	prepareFault(s *scenario.Scenario, fault *Fault) error
@@ -28,9 +28,9 @@ type processAction interface {
 	applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error
 }
 
-// chainAction injects, observes and repairs a fault of the external chain.
-type chainAction interface {
-	applyToChain(ctx context.Context, run *faultRun) error
+// coordinatorAction injects, observes and repairs a fault of the external chain, the custodian or the clients.
+type coordinatorAction interface {
+	applyOnCoordinator(ctx context.Context, run *faultRun) error
 }
 
 type kind struct {
@@ -38,7 +38,7 @@ type kind struct {
 	// effect is recorded for the whole duration of a processAction. An action that leaves the validator
 	// working for a part of that time has none, and records the other parts itself.
 	effect record.Effect
-	// resource names the part of the simulator to which a chainAction needs exclusive access.
+	// resource names that to which a coordinatorAction needs exclusive access.
 	resource string
 	// isDurationOptional marks a kind that can be instantaneous.
 	isDurationOptional bool
@@ -48,16 +48,17 @@ type kind struct {
 const randomKind = "random"
 
 var kinds = map[string]kind{
-	"kill":            {newAction: func() action { return &kill{} }, effect: record.EffectUnavailable},
-	"pause":           {newAction: func() action { return &pause{} }, effect: record.EffectUnreachable},
-	"rolling_restart": {newAction: func() action { return &rollingRestart{} }},
-	"clock_skew":      {newAction: func() action { return &clockSkew{} }},
-	"lie":             {newAction: func() action { return &lie{} }, effect: record.EffectLying},
-	"manual":          {newAction: func() action { return &manual{} }, effect: record.EffectUnavailable},
-	"empty_disk":      {newAction: func() action { return &emptyDisk{} }, effect: record.EffectUnavailable},
-	"old_disk":        {newAction: func() action { return &oldDisk{} }},
-	"full_disk":       {newAction: func() action { return &fullDisk{} }, effect: record.EffectUnavailable},
-	"rejoin":          {newAction: func() action { return &rejoin{} }},
+	"kill":               {newAction: func() action { return &kill{} }, effect: record.EffectUnavailable},
+	"pause":              {newAction: func() action { return &pause{} }, effect: record.EffectUnreachable},
+	"rolling_restart":    {newAction: func() action { return &rollingRestart{} }},
+	"clock_skew":         {newAction: func() action { return &clockSkew{} }},
+	"lie":                {newAction: func() action { return &lie{} }, effect: record.EffectLying},
+	"manual":             {newAction: func() action { return &manual{} }, effect: record.EffectUnavailable},
+	"empty_disk":         {newAction: func() action { return &emptyDisk{} }, effect: record.EffectUnavailable},
+	"rolling_empty_disk": {newAction: func() action { return &rollingEmptyDisk{} }, effect: record.EffectUnavailable},
+	"old_disk":           {newAction: func() action { return &oldDisk{} }},
+	"full_disk":          {newAction: func() action { return &fullDisk{} }, effect: record.EffectUnavailable},
+	"rejoin":             {newAction: func() action { return &rejoin{} }},
 
 	"cut":         {newAction: func() action { return &cut{} }},
 	"lossy_link":  {newAction: func() action { return &lossyLink{} }},
@@ -71,4 +72,6 @@ var kinds = map[string]kind{
 	"defective_branch":  {newAction: func() action { return &defectiveBranch{} }, resource: "the defective branch"},
 	"external_settings": {newAction: func() action { return &externalSettings{} }, resource: "the settings"},
 	"spend_deposits":    {newAction: func() action { return &spendDeposits{} }, isDurationOptional: true},
+
+	"kill_custodian": {newAction: func() action { return &killCustodian{} }, resource: "the custodian"},
 }

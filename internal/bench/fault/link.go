@@ -171,7 +171,7 @@ func (a *slowFeed) prepareFault(s *scenario.Scenario, fault *Fault) error {
 // regions apply only to a network on one host: separate hosts have delays of their own.
 func (i *Injector) routeLinks() error {
 	var regionRules []linkRule
-	if len(i.Validators) == i.Schedule.scenario.ValidatorCount {
+	if len(i.Validators) == i.Schedule.scenario.CountNodes() {
 		regionRules = i.Schedule.links
 	}
 	rules := slices.Clone(regionRules)

@@ -19,14 +19,6 @@ const (
 	maxClockOffset = 365 * 24 * time.Hour
 )
 
-// checkRunning keeps a restart from hiding a crash.
-func checkRunning(validator *supervisor.Validator) error {
-	if validator.IsRunning() {
-		return nil
-	}
-	return validator.Process().ExitError()
-}
-
 func (r *faultRun) isReachable(ctx context.Context, validator *supervisor.Validator) bool {
 	_, err := r.getStatus(ctx, validator.Index)
 	return err == nil
@@ -45,7 +37,7 @@ func (r *faultRun) suspendValidator(ctx context.Context, validator *supervisor.V
 }
 
 func (r *faultRun) killValidator(ctx context.Context, validator *supervisor.Validator) error {
-	if err := checkRunning(validator); err != nil {
+	if err := validator.CheckRunning(); err != nil {
 		return err
 	}
 	validator.Process().Kill()
@@ -55,7 +47,7 @@ func (r *faultRun) killValidator(ctx context.Context, validator *supervisor.Vali
 
 // restartValidator stops validator with SIGTERM, and starts it with its current fields.
 func restartValidator(validator *supervisor.Validator) error {
-	if err := checkRunning(validator); err != nil {
+	if err := validator.CheckRunning(); err != nil {
 		return err
 	}
 	supervisor.Stop(validator)
@@ -100,29 +92,7 @@ type pause struct{ kill }
 func (*pause) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
 	defer validator.Process().Signal(syscall.SIGCONT)
 	run.countIf(unreachableCount, run.suspendValidator(ctx, validator))
-	return cmp.Or(run.waitForEnd(ctx), checkRunning(validator))
-}
-
-// rollingRestart restarts the validators in turn, evenly spaced over the duration.
-type rollingRestart struct {
-	// offsets has the time of each restart, by validator index.
-	offsets map[int]time.Duration
-}
-
-func (a *rollingRestart) prepareFault(_ *scenario.Scenario, fault *Fault) error {
-	a.offsets = make(map[int]time.Duration)
-	for position, index := range fault.validators {
-		a.offsets[index] = fault.At.Duration + fault.Duration.Duration*time.Duration(position)/time.Duration(len(fault.validators))
-	}
-	fault.requireOfEachValidator(restartedCount)
-	return nil
-}
-
-func (*rollingRestart) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
-	previousPID := validator.Process().PID()
-	err := run.restartAndWait(ctx, validator)
-	run.countIf(restartedCount, err == nil && validator.Process().PID() != previousPID)
-	return err
+	return cmp.Or(run.waitForEnd(ctx), validator.CheckRunning())
 }
 
 // clockSkew restarts the validator with an offset on its clock, and without it at the end. It counts

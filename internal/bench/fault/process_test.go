@@ -44,7 +44,8 @@ func injectFaults(t *testing.T, faults string, status pinapi.NodeStatus) (result
 	require.NoError(t, err)
 	for index := range config.URLs {
 		path := filepath.Join(t.TempDir(), "node")
-		validator := &supervisor.Validator{Index: index, ConfigPath: path + ".toml", Spec: process.Spec{Command: []string{"sleep", "600"}, LogPath: path + ".log"}}
+		validator := &supervisor.Validator{Index: index, ConfigPath: path + ".toml"}
+		validator.Spec = process.Spec{Command: []string{"sleep", "600"}, LogPath: path + ".log"}
 		require.NoError(t, validator.Start())
 		defer supervisor.Stop(validator)
 		config.Validators = append(config.Validators, validator)

@@ -39,7 +39,7 @@ func (s *Schedule) addRandomFaults(tableIndex int, parent *Fault, kindKeys map[s
 	drawDuration := func(low, high time.Duration) time.Duration {
 		return low + time.Duration(random.Int64N(int64(high-low)+1)).Truncate(time.Millisecond)
 	}
-	recoveryEnds := make([]time.Duration, s.scenario.ValidatorCount)
+	recoveryEnds := make([]time.Duration, s.scenario.CountNodes())
 	var pendingChoices []int
 	serial := 0
 	for at := parent.At.Duration; at+keys.MinDuration.Duration <= parent.getEnd(); at += drawDuration(0, 2*keys.MeanGap.Duration) {

@@ -101,7 +101,7 @@ func (a *rejoin) stopValidator(ctx context.Context, run *faultRun, validator *su
 	}
 	switch a.Disk {
 	case diskEmpty, diskOld:
-		err = run.restoreBackup(validator)
+		err = run.restoreBackups(validator.ListStoreDirectories()...)
 	case diskCorruptIndex:
 		err = run.corruptIndex(validator)
 	case diskIntact:

@@ -78,7 +78,7 @@ func (o *rejoinObserver) observeCatchUp(ctx context.Context) (err error) {
 	o.addEvidence(missedBlockCount, o.figures.MissedExternalBlocks)
 	defer o.updateObservation(func(observation *Observation) { observation.Rejoins = append(observation.Rejoins, o.figures) })
 	for (o.figures.VoteMs == 0 || o.figures.AnswerMs == 0) && concurrency.Sleep(ctx, pollInterval) {
-		if err := cmp.Or(checkRunning(o.validator), o.pollOnce(ctx)); err != nil {
+		if err := cmp.Or(o.validator.CheckRunning(), o.pollOnce(ctx)); err != nil {
 			return err
 		}
 	}

@@ -69,7 +69,7 @@ func checkOrphanPolicy(key string, value orphanPolicy, allowed ...orphanPolicy) 
 	return fmt.Errorf("%s is %q, expected one of %q", key, value, allowed)
 }
 
-func (a *reorg) applyToChain(ctx context.Context, run *faultRun) error {
+func (a *reorg) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	request := powsim.ReorgRequest{Depth: a.Depth, ReplacementLength: a.Length}
 	if a.Payments == dropped || a.Payments == replaced {
 		request.DropOrphaned |= ledger.Payments

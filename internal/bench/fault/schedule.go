@@ -34,7 +34,7 @@ type Fault struct {
 	Min Evidence `toml:"min"`
 	Max Evidence `toml:"max"`
 
-	// validators is sorted, and empty for a chainAction.
+	// validators is sorted, and empty for a coordinatorAction.
 	validators []int
 	action     action
 }
@@ -88,7 +88,9 @@ func (s *Schedule) addTable(index int, table map[string]any) error {
 	}
 	if fault.InLeaderOrder && s.leaderOrder != nil {
 		for member, position := range fault.validators {
-			fault.validators[member] = int(s.leaderOrder[position])
+			if position < len(s.leaderOrder) {
+				fault.validators[member] = int(s.leaderOrder[position])
+			}
 		}
 	}
 	if fault.Kind == randomKind {
@@ -120,15 +122,21 @@ func (s *Schedule) completeFault(fault *Fault, kindKeys map[string]any) error {
 		return fmt.Errorf("kind is %q, expected %q or one of %q", fault.Kind, randomKind, slices.Sorted(maps.Keys(kinds)))
 	}
 	fault.action = kind.newAction()
-	if _, isChainAction := fault.action.(chainAction); isChainAction && len(fault.validators) > 0 {
-		return fmt.Errorf("kind %q applies to the external chain, and not to a group", fault.Kind)
-	} else if !isChainAction && len(fault.validators) == 0 {
+	if _, isCoordinatorAction := fault.action.(coordinatorAction); isCoordinatorAction && len(fault.validators) > 0 {
+		return fmt.Errorf("kind %q applies to the whole run, and not to a group", fault.Kind)
+	} else if !isCoordinatorAction && len(fault.validators) == 0 {
 		return errors.New("group is missing")
 	}
 	if fault.MaxValidatorCount > 0 {
 		fault.validators = fault.validators[:min(len(fault.validators), fault.MaxValidatorCount)]
 	}
 	slices.Sort(fault.validators)
+	switch fault.action.(type) {
+	case linkAction, *lie, *rejoin:
+		if slices.Max(fault.validators) >= s.scenario.ValidatorCount {
+			return fmt.Errorf("kind %q does not apply to followers", fault.Kind)
+		}
+	}
 	if err := cmp.Or(s.checkInterval(fault), scenario.DecodeTable(kindKeys, fault.action)); err != nil {
 		return err
 	}

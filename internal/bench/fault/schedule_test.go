@@ -113,7 +113,7 @@ func TestHostProxiesOnlyTheAffectedLinksThatItsValidatorDials(t *testing.T) {
 
 func TestLinkFaultExcusesOnlyTheValidatorsThatItCutsOff(t *testing.T) {
 	for keys, expected := range map[string][]int{
-		`kind="cut"`:                                 {0, 1},
+		`kind="cut", direction="inbound"`:            {0, 1},
 		`kind="cut", peers="last"`:                   {6},
 		`kind="lossy_link", delay="50ms", loss=0.01`: nil,
 		`kind="lossy_link", delay="5s"`:              {0, 1},

@@ -50,7 +50,7 @@ func (a *split) prepareFault(s *scenario.Scenario, fault *Fault) error {
 		scenario.CheckRange("depth", a.Depth, 1, maxReorgDepth))
 }
 
-func (a *split) applyToChain(ctx context.Context, run *faultRun) error {
+func (a *split) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	tips, err := run.Simulator.Split(ctx, a.observerNames, a.Depth)
 	if err != nil {
 		return err

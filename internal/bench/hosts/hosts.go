@@ -50,6 +50,11 @@ func (a Address) ListServiceAddresses(count int) (addresses []string) {
 	return addresses
 }
 
+// ListFollowerAddresses returns the RPC addresses of count followers on the coordinator at a. They follow the simulator's.
+func (a Address) ListFollowerAddresses(count int) []string {
+	return a.ListServiceAddresses(SimulatorNodeCount + count)[SimulatorNodeCount:]
+}
+
 // GetListenAddress returns a on every interface, unless a is a loopback address.
 func (a Address) GetListenAddress() Address {
 	if parsed, _ := netip.ParseAddr(a.Host); parsed.IsLoopback() || a.Host == "localhost" {

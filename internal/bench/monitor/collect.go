@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client"
@@ -37,10 +38,22 @@ func (m *Monitor) CollectBlocks(ctx context.Context, excluded []uint) (uint64, e
 	if len(sources) == 0 {
 		return 0, cmp.Or(ctx.Err(), fmt.Errorf("no validator answered reads within %s of the end of the run", convergenceTimeout))
 	}
+	var lastTransactions []finalTransaction
 	for firstHeight := uint64(0); firstHeight <= lastHeight; firstHeight += fetchBatchLength {
-		if err := m.collectBatch(ctx, sources, firstHeight, min(fetchBatchLength, lastHeight-firstHeight+1)); err != nil {
+		blocks, err := m.fetchBatch(ctx, sources, firstHeight, min(fetchBatchLength, lastHeight-firstHeight+1))
+		if err != nil {
 			return 0, err
 		}
+		for _, block := range blocks {
+			m.config.Writer.Write(block)
+			if count := len(block.Transactions); count > 0 {
+				hash := crypto.Keccak256Hash(block.Transactions[count-1].Encoding)
+				lastTransactions = append(lastTransactions, finalTransaction{height: block.Header.Number.Uint64(), hash: hash})
+			}
+		}
+	}
+	if m.config.ChecksReceiptProofs {
+		m.collectProofs(ctx, sources, lastTransactions)
 	}
 	return lastHeight, m.callWithFailover(ctx, sources, 0, func(ctx context.Context, node *client.Client) error {
 		list, err := fetchReorgs(ctx, node, lastHeight)
@@ -86,8 +99,8 @@ func (m *Monitor) pollValidators(ctx context.Context, excluded []uint) (statuses
 	return statuses
 }
 
-// collectBatch takes each block from another validator, so the chain samples all their disks.
-func (m *Monitor) collectBatch(ctx context.Context, sources []record.ValidatorStatus, firstHeight, count uint64) error {
+// fetchBatch takes each block from another validator, so the chain samples all their disks.
+func (m *Monitor) fetchBatch(ctx context.Context, sources []record.ValidatorStatus, firstHeight, count uint64) ([]*record.Block, error) {
 	blocks := make([]*record.Block, count)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchConcurrency)
@@ -106,13 +119,7 @@ func (m *Monitor) collectBatch(ctx context.Context, sources []record.ValidatorSt
 			})
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for _, block := range blocks {
-		m.config.Writer.Write(block)
-	}
-	return nil
+	return blocks, group.Wait()
 }
 
 // callWithFailover tries request on sources in turn, from firstIndex on. It does not retry
@@ -122,7 +129,7 @@ func (m *Monitor) callWithFailover(ctx context.Context, sources []record.Validat
 	for attempt := 1; ; attempt++ {
 		validator := sources[(firstIndex+attempt)%len(sources)].Validator
 		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		err := request(requestContext, m.clients[validator])
+		err := request(requestContext, m.clients[validator].Load())
 		cancel()
 		if err == nil {
 			return nil

@@ -1,6 +1,6 @@
 // Package monitor records what the validators and the simulator report.
 //
-// During a run it polls only statuses, at a bounded total rate. It fetches the blocks afterwards:
+// During a run it polls only statuses and probes, at a bounded rate. It fetches the blocks afterwards:
 // that keeps the transfer out of the measurement, and it makes the checker compare each receipt with
 // the chain that the validators hold after the last fault.
 package monitor
@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/client"
@@ -26,6 +27,7 @@ const (
 	pollSpacing = 10 * time.Millisecond
 	// minValidatorPollInterval bounds the load on each validator of a small network.
 	minValidatorPollInterval = 100 * time.Millisecond
+	pollsPerValidatorProbe   = 10
 	simulatorPollInterval    = 25 * time.Millisecond
 	pollTimeout              = 2 * time.Second
 )
@@ -33,8 +35,12 @@ const (
 // Config describes the network to monitor.
 type Config struct {
 	GenesisPath string
-	// URLs has the RPC endpoint of each validator, by index.
-	URLs []string
+	// URLs has the RPC endpoint of each validator, by index, and then of FollowerCount followers.
+	URLs          []string
+	FollowerCount int
+	HasCustodian  bool
+	// ChecksReceiptProofs makes CollectBlocks request receipt proofs from every node.
+	ChecksReceiptProofs bool
 	// GetSimulatorStatus polls the simulator. The monitor sets the result's Time.
 	GetSimulatorStatus func(context.Context) (record.SimulatorStatus, error)
 	Writer             *record.Writer
@@ -45,10 +51,12 @@ type Monitor struct {
 	config   Config
 	verifier *client.Verifier
 	// clients[i] is nil until validator i first answers. Only its poller writes it.
-	clients []*client.Client
+	clients []atomic.Pointer[client.Client]
 
 	mutex    sync.Mutex
 	statuses []record.ValidatorStatus
+	// finalTransactions has transactions that probes have seen, in the order of their seenAt.
+	finalTransactions []finalTransaction
 }
 
 // New returns a monitor, and writes the record.Network entry. It connects to no validator yet.
@@ -57,22 +65,26 @@ func New(config Config) (*Monitor, error) {
 	if err != nil {
 		return nil, err
 	}
-	count := len(network.Validators)
+	count := len(network.Validators) + config.FollowerCount
 	if len(config.URLs) != count {
-		return nil, fmt.Errorf("there are %d URLs for the %d validators of %s", len(config.URLs), count, config.GenesisPath)
+		return nil, fmt.Errorf("there are %d URLs for the %d nodes of %s", len(config.URLs), count, config.GenesisPath)
 	}
 	rules := network.External
 	config.Writer.Write(&record.Network{
-		GenesisHash: network.GenesisHash, ChainID: network.ChainID, ValidatorCount: uint(count),
+		GenesisHash: network.GenesisHash, ChainID: network.ChainID, ValidatorCount: uint(len(network.Validators)),
+		FollowerCount: uint(config.FollowerCount), HasCustodian: config.HasCustodian,
 		PinLag: rules.PinLag, ConfirmationDepth: rules.ConfirmationDepth, SpentWindow: rules.SpentWindow,
 	})
-	return &Monitor{config: config, verifier: client.NewVerifier(network), clients: make([]*client.Client, count), statuses: make([]record.ValidatorStatus, count)}, nil
+	return &Monitor{
+		config: config, verifier: client.NewVerifier(network),
+		clients: make([]atomic.Pointer[client.Client], count), statuses: make([]record.ValidatorStatus, count),
+	}, nil
 }
 
 // Close releases the connections.
 func (m *Monitor) Close() {
-	for _, node := range m.clients {
-		if node != nil {
+	for index := range m.clients {
+		if node := m.clients[index].Load(); node != nil {
 			node.Close()
 		}
 	}
@@ -86,6 +98,13 @@ func (m *Monitor) Run(ctx context.Context) error {
 	for index := range m.clients {
 		offset := interval * time.Duration(index) / count
 		group.Go(func() { runPeriodically(ctx, offset, interval, func() { m.pollValidator(ctx, index) }) })
+		probeInterval := pollsPerValidatorProbe * interval
+		if index >= len(m.clients)-m.config.FollowerCount {
+			probeInterval = minValidatorPollInterval
+		}
+		group.Go(func() {
+			runPeriodically(ctx, pollsPerValidatorProbe*offset, probeInterval, func() { m.probeNode(ctx, index) })
+		})
 	}
 	runPeriodically(ctx, 0, simulatorPollInterval, func() { m.pollSimulator(ctx) })
 	group.Wait()
@@ -147,10 +166,12 @@ func (m *Monitor) pollValidator(ctx context.Context, index int) {
 func (m *Monitor) requestStatus(ctx context.Context, index int) (status pinapi.NodeStatus, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if m.clients[index] == nil {
-		if m.clients[index], err = client.DialWithVerifier(ctx, m.config.URLs[index], m.verifier); err != nil {
+	node := m.clients[index].Load()
+	if node == nil {
+		if node, err = client.DialWithVerifier(ctx, m.config.URLs[index], m.verifier); err != nil {
 			return status, err
 		}
+		m.clients[index].Store(node)
 	}
-	return m.clients[index].GetStatus(ctx)
+	return node.GetStatus(ctx)
 }

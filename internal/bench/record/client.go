@@ -78,3 +78,22 @@ type Read struct {
 	Confirmations []uint32
 	Error         string
 }
+
+// Probe is a node's `finalized` block, and then its answer to eth_getTransactionReceipt for a final transaction.
+type Probe struct {
+	Validator               uint
+	RequestedAt, AnsweredAt Time
+	FinalizedHeight         uint64
+	FinalizedHash           common.Hash
+	// DeniedHeight is the height of the transaction if its receipt was null, and otherwise 0.
+	DeniedHeight uint64
+}
+
+// ReceiptProof is a node's answer, after the run, to a request for the proof of the last receipt of a block.
+type ReceiptProof struct {
+	Validator uint
+	Height    uint64
+	// Receipt is nil if the request ended with Error.
+	Receipt *Receipt `rlp:"nil"`
+	Error   string
+}

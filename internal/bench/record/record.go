@@ -35,6 +35,9 @@ func (*Fault) getKind() kind           { return 7 }
 func (*Block) getKind() kind           { return 8 }
 func (*ReorgList) getKind() kind       { return 9 }
 func (*Replay) getKind() kind          { return 10 }
+func (*Probe) getKind() kind           { return 11 }
+func (*ReceiptProof) getKind() kind    { return 12 }
+func (*InjectedSpend) getKind() kind   { return 13 }
 
 // Time is a wall-clock time in nanoseconds since the Unix epoch.
 type Time uint64
@@ -59,9 +62,11 @@ func (t Time) Sub(other Time) time.Duration { return time.Duration(t - other) }
 
 // Network holds the genesis parameters on which the promises depend. A record has one.
 type Network struct {
-	GenesisHash                            common.Hash
-	ChainID                                uint64
-	ValidatorCount                         uint
+	GenesisHash common.Hash
+	ChainID     uint64
+	// Followers have the indexes from ValidatorCount on, wherever an entry names a validator.
+	ValidatorCount, FollowerCount          uint
+	HasCustodian                           bool
 	PinLag, ConfirmationDepth, SpentWindow uint32
 }
 
@@ -124,6 +129,11 @@ type Fault struct {
 	Validators []uint
 	// Start precedes the injection and End follows the repair. End is 0 if there was no repair.
 	Start, End Time
+}
+
+// InjectedSpend is an external transaction with which a fault spent a deposit.
+type InjectedSpend struct {
+	Txid common.Hash
 }
 
 // Replay is the result of re-executing the chain from genesis with a fresh index.

@@ -3,12 +3,12 @@ package supervisor
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
-	"sync/atomic"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // Program is a binary with a node command.
@@ -29,8 +30,7 @@ type Program struct {
 	UsesCometBFT bool
 }
 
-// Validator is a validator that can be started repeatedly. A change of its fields takes effect at
-// the next Start. Process and IsRunning are safe for concurrent use.
+// Validator is the Service of a validator or follower.
 type Validator struct {
 	Index  int
 	Config node.Config
@@ -40,11 +40,7 @@ type Validator struct {
 	CometBFT *node.PeerConfig
 	// ConfigPath is the file that Spec.Command names.
 	ConfigPath string
-	Spec       process.Spec
-	// Cores, unless empty, confines the process.
-	Cores CoreSet
-
-	child atomic.Pointer[process.Child]
+	Service
 }
 
 // NewValidator returns the validator at index of data, with its files under directory.
@@ -60,43 +56,48 @@ func NewValidator(program Program, data *dataset.Dataset, directory layout.Direc
 	return v
 }
 
+// upstreamCount is the number of validators that a follower follows.
+const upstreamCount = 3
+
+// NewFollower returns the follower with the node index, which is at least the validator count.
+func NewFollower(program Program, data *dataset.Dataset, directory layout.Directory, topology devnet.Topology, index int, rpcAddress string) (*Validator, error) {
+	validatorCount := len(topology.MeshAddresses)
+	name := fmt.Sprintf("follower-%d", index-validatorCount)
+	home := filepath.Join(string(directory), name)
+	v := &Validator{Index: index, Config: node.DefaultConfig(), ConfigPath: filepath.Join(home, "node.toml")}
+	v.Spec = process.Spec{Name: name, Command: []string{program.Path, "node", "--config", v.ConfigPath}, LogPath: filepath.Join(home, "node.log")}
+	v.Config.Name, v.Config.GenesisFile, v.Config.RPC.ListenAddress = name, data.Directory().GenesisPath(), rpcAddress
+	v.Config.Validators.PeerAddresses, v.Config.External.Peers = topology.MeshAddresses, topology.ExternalPeers
+	for _, path := range []*string{&v.Config.KeyFile, &v.Config.DataDirectory, &v.Config.DerivedDirectory} {
+		*path = filepath.Join(home, *path)
+	}
+	for offset := range min(upstreamCount, validatorCount) {
+		v.Config.Follower.Upstream = append(v.Config.Follower.Upstream, layout.ValidatorName((index*upstreamCount+offset)%validatorCount))
+	}
+	if err := os.MkdirAll(home, 0o700); err != nil {
+		return nil, err
+	}
+	_, err := node.WriteKeyFile(v.Config.KeyFile, data.DeriveFollowerSeed(index))
+	return v, err
+}
+
+// AllowFollower makes v serve the follower with the node index.
+func (v *Validator) AllowFollower(data *dataset.Dataset, index int) {
+	key := protocol.DeriveValidatorKeys(data.DeriveFollowerSeed(index)).Identity.Public().(ed25519.PublicKey)
+	v.Config.Follower.AllowedKeys = append(v.Config.Follower.AllowedKeys, []byte(key))
+}
+
 // Start writes the configuration file and launches the process.
 func (v *Validator) Start() error {
-	if v.IsRunning() {
-		return fmt.Errorf("%s is already running", v.Spec.Name)
-	}
 	if err := v.writeConfig(); err != nil {
 		return err
 	}
-	spec := v.Spec
-	spec.Command = v.Cores.confineCommand(spec.Command)
-	child, err := process.Start(spec)
-	if err == nil {
-		v.child.Store(child)
-	}
-	return err
+	return v.Service.Start()
 }
 
 // ListStoreDirectories returns the data directory and the derived directory.
 func (v *Validator) ListStoreDirectories() []string {
 	return []string{v.Config.DataDirectory, v.Config.DerivedDirectory}
-}
-
-// Process returns the process of the last Start, which may have exited, or nil before the first.
-func (v *Validator) Process() *process.Child { return v.child.Load() }
-
-// IsRunning reports whether the validator has a process that has not exited.
-func (v *Validator) IsRunning() bool {
-	child := v.Process()
-	if child == nil {
-		return false
-	}
-	select {
-	case <-child.Exited():
-		return false
-	default:
-		return true
-	}
 }
 
 // WaitForStatus polls the validator until checkStatus succeeds, its process exits or ctx ends.

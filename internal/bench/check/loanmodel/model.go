@@ -82,6 +82,11 @@ func New(book *record.LoanBook, chainID, genesisTime uint64, external *chainmode
 	return m
 }
 
+// GetOwner returns the account to which the output with id was credited, if it ever was.
+func (m *Model) GetOwner(id common.Hash) (account common.Address, isCredited bool) {
+	return m.owners[id], m.owners[id] != common.Address{}
+}
+
 // StartBlock sets the time of the following calls.
 func (m *Model) StartBlock(timestamp uint64, hasPinMoved bool) {
 	m.now = timestamp

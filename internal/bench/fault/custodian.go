@@ -1,0 +1,46 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pinchain/pinchain/internal/bench/scenario"
+)
+
+// killCustodian sends SIGKILL to the custodian, and starts it again at the end.
+type killCustodian struct {
+	Disk diskState `toml:"disk"`
+}
+
+func (a *killCustodian) prepareFault(s *scenario.Scenario, fault *Fault) error {
+	fault.requireEvidence(restartedCount, 1)
+	switch {
+	case !s.Custodian:
+		return errors.New("custodian is false")
+	case a.Disk == diskEmpty:
+		fault.requireEvidence(lostByteCount, 1)
+	case a.Disk != "" && a.Disk != diskIntact:
+		return fmt.Errorf("disk is %q, expected %q or %q", a.Disk, diskIntact, diskEmpty)
+	}
+	return nil
+}
+
+func (a *killCustodian) applyOnCoordinator(ctx context.Context, run *faultRun) error {
+	if err := run.Custodian.CheckRunning(); err != nil {
+		return err
+	}
+	killed := run.Custodian.Process()
+	killed.Kill()
+	if a.Disk == diskEmpty {
+		if err := run.restoreBackups(run.Custodian.DataDirectory); err != nil {
+			return err
+		}
+	}
+	if err := run.waitForEnd(ctx); err != nil {
+		return err
+	}
+	err := run.Custodian.Start()
+	run.countIf(restartedCount, run.Custodian.Process().PID() != killed.PID())
+	return err
+}

@@ -1,0 +1,104 @@
+package checker
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/bench/check"
+	"github.com/pinchain/pinchain/internal/bench/check/loanmodel"
+	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/externaltest"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+)
+
+// custody is a network with one released, one seized and one credited deposit.
+type custody struct {
+	*network
+	// payments has the right transactions for the release and the seizure. They are not mined yet.
+	payments       []*wire.MsgTx
+	credited       wire.OutPoint
+	isAnchored     bool
+	injectedSpends []*record.InjectedSpend
+}
+
+func newCustody(t *testing.T) *custody {
+	const borrowerIndex, otherIndex, fee = 1, 2, 350
+	c, payeeScript := &custody{network: newNetwork(t), isAnchored: true}, lendtest.ListPayeeScripts()[0]
+	funding := c.External.NewPayment(c.Pin, c.newDeposit(borrowerIndex, depositValue), c.newDeposit(borrowerIndex, depositValue), c.newDeposit(otherIndex, depositValue))
+	released, seized := externaltest.GetOutpoint(funding, 0), externaltest.GetOutpoint(funding, 1)
+	c.credited = externaltest.GetOutpoint(funding, 2)
+	c.MineBlocks(lend.MinConfirmations, funding)
+	c.callLend(borrowerIndex, c.packClaim(borrowerIndex, released), c.packClaim(borrowerIndex, seized), c.packClaim(otherIndex, c.credited),
+		lendBinding.PackBorrow(lend.NewAmount(1000)))
+	c.ExecuteCalls(borrowerIndex, &c.book.Token, tokenBinding.PackApprove(c.book.Lend, math.MaxBig256))
+	c.callLend(otherIndex, lendBinding.PackBorrow(lend.NewAmount(10)))
+	c.ExecuteCalls(otherIndex, &c.book.Token, tokenBinding.PackTransfer(c.Accounts[borrowerIndex].Address, lend.NewAmount(10)))
+	orderPayout := func(outpoint wire.OutPoint, input []byte) {
+		payout, isPayout := loanmodel.ParsePayout(c.convertBlock(c.callLend(borrowerIndex, input)).Transactions[0].Logs[1])
+		require.True(t, isPayout)
+		payment := externaltest.NewTransaction([]wire.OutPoint{outpoint}, wire.NewTxOut(int64(payout.PayeeValue-fee), payeeScript))
+		if payout.SurplusValue > 0 {
+			payment.AddTxOut(c.newDeposit(borrowerIndex, int64(payout.SurplusValue)))
+		}
+		c.payments = append(c.payments, payment)
+	}
+	orderPayout(released, lendBinding.PackRequestRelease(external.NewOutputID(released), payeeScript))
+	c.setPrice(lend.NewAmount(1200))
+	orderPayout(seized, lendBinding.PackLiquidate(external.NewOutputID(seized), math.MaxBig256, payeeScript))
+	return c
+}
+
+func (c *custody) checkPayments() check.Verdict {
+	if c.isAnchored {
+		c.AnchorHead()
+	}
+	c.MineBlocks(1, c.payments...)
+	h := c.buildHistory()
+	h.Network.HasCustodian, h.InjectedSpends = true, c.injectedSpends
+	_, verdicts := c.checkHistory(c.t, h)
+	return verdicts[check.PayoutOnce]
+}
+
+func TestPayoutOnce(t *testing.T) {
+	payAgain := func(c *custody) {
+		c.payments = append(c.payments, externaltest.NewTransaction([]wire.OutPoint{c.credited}, c.payments[0].TxOut...))
+	}
+	for _, test := range []struct {
+		name, expected string
+		change         func(*custody)
+	}{
+		{"right payments", "", func(*custody) {}},
+		{"spend by a fault", "", func(c *custody) {
+			payAgain(c)
+			c.injectedSpends = []*record.InjectedSpend{{Txid: external.ToDisplayOrder(c.payments[2].TxHash())}}
+		}},
+		{"second payment", "which has no payout", payAgain},
+		{"no payment", "was never paid", func(c *custody) { c.payments = c.payments[:1] }},
+		{"payment on an orphaned branch", "was never paid", func(c *custody) {
+			c.AnchorHead()
+			forkPoint := c.Pin
+			c.MineBlocks(1, c.payments...)
+			c.MineBranch(forkPoint, 2)
+			c.payments = nil
+		}},
+		{"before superfinality", "was superfinal", func(c *custody) { c.isAnchored = false }},
+		{"other payee", "gives 0 satoshis to the payee", func(c *custody) { c.payments[0].TxOut[0].PkScript = lendtest.ListPayeeScripts()[1] }},
+		{"excessive fee", "less the fee", func(c *custody) { c.payments[0].TxOut[0].Value -= 60_000 }},
+		{"fee from the surplus", "less the fee", func(c *custody) { c.payments[1].TxOut[1].Value-- }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCustody(t)
+			test.change(c)
+			verdict := c.checkPayments()
+			require.Contains(t, strings.Join(verdict.Violations, "\n"), test.expected)
+			require.Equal(t, test.expected == "", verdict.Passed, verdict.Violations)
+			require.EqualValues(t, 2, verdict.CheckedCount)
+		})
+	}
+}
