@@ -3,6 +3,9 @@ package p2p
 import (
 	"errors"
 	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/quorum"
@@ -25,6 +28,7 @@ const (
 	ChannelHeightProbe           ChannelID = 10
 	ChannelCheckpointSignature   ChannelID = 11
 	ChannelPruneLimit            ChannelID = 12
+	ChannelClock                 ChannelID = 15
 	ChannelConsensusVote         ChannelID = 16
 	ChannelConsensusBlock        ChannelID = 17
 	ChannelConsensusSync         ChannelID = 18
@@ -60,6 +64,7 @@ type Channel struct {
 	send   SendFunc
 	// receiveQueues is indexed by validator. Only a bulk channel has them.
 	receiveQueues []*frameQueue
+	oversizeLog   rate.Sometimes
 }
 
 // OpenChannel registers a channel. It panics if config.ID is already a channel.
@@ -67,7 +72,7 @@ func (m *Mesh) OpenChannel(config ChannelConfig) *Channel {
 	if m.channels[config.ID] != nil {
 		panic(fmt.Sprintf("channel %d is already open", config.ID))
 	}
-	channel := &Channel{mesh: m, config: config, lane: lanePriority}
+	channel := &Channel{mesh: m, config: config, lane: lanePriority, oversizeLog: rate.Sometimes{Interval: time.Minute}}
 	channel.send = channel.queueMessage
 	if wrap := m.config.Hooks.WrapChannel; wrap != nil {
 		channel.send = wrap(&channel.config, channel.send)
@@ -88,13 +93,16 @@ func (m *Mesh) OpenChannel(config ChannelConfig) *Channel {
 }
 
 // Send queues message without blocking or copying, so the caller must not modify it afterward.
-// It returns false if to is this validator or is not connected, or if its queue is full.
-// It panics if message exceeds MaxMessageBytes.
+// It returns false if to is this validator or is not connected, if its queue is full, or if message
+// exceeds MaxMessageBytes. The last is a bug, but no panic: the size may depend on a peer's input.
 func (c *Channel) Send(to quorum.ValidatorIndex, message []byte) bool { return c.send(to, message) }
 
 func (c *Channel) queueMessage(to quorum.ValidatorIndex, message []byte) bool {
 	if len(message) > c.config.MaxMessageBytes {
-		panic(fmt.Sprintf("message on channel %d has %d bytes, expected at most %d", c.config.ID, len(message), c.config.MaxMessageBytes))
+		c.oversizeLog.Do(func() {
+			c.mesh.config.Logger.Error("dropped an oversized outgoing message", "channel", c.config.ID, "bytes", len(message), "limit", c.config.MaxMessageBytes)
+		})
+		return false
 	}
 	link := c.mesh.getLink(to, c.lane)
 	if link == nil {
@@ -128,6 +136,9 @@ func (l *link) receiveMessage(header frameHeader) error {
 	}
 	if channel.lane != l.lane {
 		return errkind.Invalidf("message of channel %d in the %s lane", header.channel, l.lane)
+	}
+	if channel.config.Bulk && channel.receiveQueues[l.peer.index].isFull() {
+		return header.skipBody(l.stream)
 	}
 	message, err := header.readBody(l.stream, channel.config.MaxMessageBytes)
 	if err != nil {

@@ -57,7 +57,7 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 			index, lane, err := m.authenticateInbound(handshakeCtx, connection)
 			cancel()
 			if err != nil {
-				m.config.Logger.Debug("refused a connection", "address", socket.RemoteAddr(), "error", err)
+				m.config.Logger.Debug("refused a connection", "address", socket.RemoteAddr(), "error", truncateError(err))
 				return
 			}
 			m.runLink(ctx, m.peers[index], lane, connection)
@@ -69,7 +69,11 @@ func (m *Mesh) authenticateInbound(ctx context.Context, connection *tls.Conn) (q
 	if err := connection.HandshakeContext(ctx); err != nil {
 		return 0, 0, err
 	}
-	return m.authenticator.identifyPeer(connection.ConnectionState())
+	index, lane, err := m.authenticator.identifyPeer(connection.ConnectionState())
+	if err == nil && !m.peers[index].limits.inboundLinks.Allow() {
+		err = fmt.Errorf("peer %d opens more than %d links a second", index, inboundLinksPerSecond)
+	}
+	return index, lane, err
 }
 
 // maintainLink dials peer whenever lane has no link, with exponential backoff.
@@ -90,7 +94,7 @@ func (m *Mesh) maintainLink(ctx context.Context, peer *peer, lane lane) {
 			if errors.Is(err, errHandshake) && !hasWarned {
 				level, hasWarned = slog.LevelWarn, true
 			}
-			m.config.Logger.Log(ctx, level, "cannot connect to a validator", "peer", peer.index, "lane", lane, "error", err)
+			m.config.Logger.Log(ctx, level, "cannot connect to a validator", "peer", peer.index, "lane", lane, "error", truncateError(err))
 		}
 		waitWithJitter(ctx, retryDelay)
 		retryDelay = min(2*retryDelay, maxRetryDelay)

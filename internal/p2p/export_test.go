@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	MaxInboundHandshakes = maxInboundHandshakes
-	MaxRequestsPerPeer   = maxRequestsPerPeer
-	MaxSendQueueBytes    = maxSendQueueBytes
+	InboundLinkBurst      = inboundLinkBurst
+	InboundLinksPerSecond = inboundLinksPerSecond
+	MaxInboundHandshakes  = maxInboundHandshakes
+	MaxRequestsPerPeer    = maxRequestsPerPeer
+	MaxSendQueueBytes     = maxSendQueueBytes
 )
 
 func (m *Mesh) SetLinkTimeout(timeout time.Duration) { m.linkTimeout = timeout }

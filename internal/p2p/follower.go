@@ -71,9 +71,7 @@ func (l *link) limitReceivedFrame(header frameHeader) {
 // limitFollower waits for byteCount tokens if the peer is a follower. It takes them in small parts, so
 // that followers alternate, and returns early if the link ends.
 func (l *link) limitFollower(limiter *rate.Limiter, byteCount int) {
-	for ; l.mesh.config.isFollower(l.peer.index) && byteCount > 0; byteCount -= writeBufferBytes {
-		if limiter.WaitN(l.ctx, min(byteCount, writeBufferBytes)) != nil {
-			return
-		}
+	if l.mesh.config.isFollower(l.peer.index) {
+		l.waitForTokens(limiter, byteCount, writeBufferBytes)
 	}
 }

@@ -13,6 +13,9 @@ const (
 	// MaxFrameBytes bounds every body, including one that is skipped. It exceeds the largest payload,
 	// and the largest block of the default genesis.
 	MaxFrameBytes = 256 << 20
+	// A body's buffer starts with at most maxInitialBodyBytes, and grows by bodyGrowthFactor each time it is full.
+	maxInitialBodyBytes = 128 << 10
+	bodyGrowthFactor    = 4
 )
 
 type frameKind uint8
@@ -82,13 +85,24 @@ func (h frameHeader) checkLength(maxBytes int) error {
 	return nil
 }
 
-// readBody checks the length before it allocates.
+// readBody allocates in proportion to the bytes that arrive, not to the declared length.
 func (h frameHeader) readBody(reader io.Reader, maxBytes int) ([]byte, error) {
 	if err := h.checkLength(maxBytes); err != nil {
 		return nil, err
 	}
-	body := make([]byte, h.bodyBytes)
-	_, err := io.ReadFull(reader, body)
+	return readBytes(reader, int(h.bodyBytes))
+}
+
+// readBytes receives a prefix before it allocates byteCount bytes. It copies at most a third of them.
+func readBytes(reader io.Reader, byteCount int) (body []byte, err error) {
+	var prefix []byte
+	if byteCount > maxInitialBodyBytes {
+		if prefix, err = readBytes(reader, byteCount/bodyGrowthFactor); err != nil {
+			return nil, err
+		}
+	}
+	body = make([]byte, byteCount)
+	_, err = io.ReadFull(reader, body[copy(body, prefix):])
 	return body, err
 }
 

@@ -57,12 +57,17 @@ func (m *Mesh) runLink(ctx context.Context, peer *peer, lane lane, connection *t
 		}
 	}
 	l.close(l.readFrames())
+	if lane == lanePriority && !m.config.isFollower(peer.index) {
+		for _, handle := range m.disconnectHandlers {
+			handle(peer.index)
+		}
+	}
 	peer.detachLink(l)
 	l.sendQueue.close()
 
 	level, cause := slog.LevelDebug, context.Cause(l.ctx)
 	if errors.Is(cause, errkind.ErrInvalid) {
-		level = slog.LevelWarn
+		peer.limits.warnings.Do(func() { level = slog.LevelWarn })
 	}
 	m.config.Logger.Log(ctx, level, "validator link closed", "peer", peer.index, "lane", lane, "error", cause)
 }
@@ -110,6 +115,7 @@ func (l *link) readFrames() error {
 		if err != nil {
 			return err
 		}
+		l.chargeFrame(header)
 	}
 	return l.ctx.Err()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/costtest"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/quorum"
@@ -26,14 +27,31 @@ func encodeFrames(t testing.TB, frames ...frame) []byte {
 	return stream.Bytes()
 }
 
-// readStream feeds stream to a link, and returns the priority messages and the error that ended it.
-func readStream(t *testing.T, fixture *protocoltest.Fixture, lane lane, stream []byte) (messages []string, err error) {
+func newTestMesh(t *testing.T, fixture *protocoltest.Fixture) *Mesh {
 	const unusedAddress = "127.0.0.1:0"
 	mesh, err := New(Config{
 		Network: fixture.Network, Identity: fixture.Keys[0].Identity, ListenAddress: unusedAddress,
 		PeerAddresses: []string{"", unusedAddress}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
+	return mesh
+}
+
+// newTestLink returns a link to validator 1.
+func newTestLink(t *testing.T, mesh *Mesh, lane lane, reader io.Reader, writer io.Writer) *link {
+	return mesh.newLink(t.Context(), mesh.peers[1], lane, struct {
+		io.Reader
+		io.Writer
+	}{reader, writer})
+}
+
+// frameCostLimit allows for the goroutine and the response that a request of 10 bytes causes.
+var frameCostLimit = costtest.Limit{BaseBytes: 256 << 10, BytesPerInputByte: 128}
+
+// readStream feeds stream to a link, and returns the priority messages and the error that ended it.
+func readStream(t *testing.T, fixture *protocoltest.Fixture, lane lane, stream []byte) (messages []string, err error) {
+	mesh := newTestMesh(t, fixture)
+	mesh.OpenChannel(ChannelConfig{ID: ChannelConsensusVote, MaxMessageBytes: MaxFrameBytes, Handle: func(quorum.ValidatorIndex, []byte) {}})
 	mesh.OpenChannel(ChannelConfig{ID: ChannelCheckpointVote, MaxMessageBytes: testMaxBytes, Handle: func(_ quorum.ValidatorIndex, message []byte) {
 		messages = append(messages, string(message))
 	}})
@@ -43,12 +61,9 @@ func readStream(t *testing.T, fixture *protocoltest.Fixture, lane lane, stream [
 		return nil, nil
 	}})
 	defer mesh.goroutines.Wait()
-	link := mesh.newLink(t.Context(), mesh.peers[1], lane, struct {
-		io.Reader
-		io.Writer
-	}{bytes.NewReader(stream), io.Discard})
+	link := newTestLink(t, mesh, lane, bytes.NewReader(stream), io.Discard)
 	link.requests.addRequest(&openRequest{maxReplyBytes: testMaxBytes, response: make(chan frame, 1)})
-	err = link.readFrames()
+	err = frameCostLimit.Check(t, len(stream), link.readFrames)
 	return messages, err
 }
 
@@ -89,6 +104,7 @@ func FuzzReadFrames(f *testing.F) {
 	fixture := protocoltest.NewFixture(f, 2)
 	f.Add(encodeToleratedFrames(f))
 	f.Add(encodeFrames(f, newFrame(frameRequest, ChannelExternalBlock, 1, nil), newFrame(frameMessage, ChannelTransactions, 0, []byte{1})))
+	f.Add(encodeFrames(f, frame{frameHeader: frameHeader{kind: frameMessage, channel: ChannelConsensusVote, bodyBytes: MaxFrameBytes}}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		for lane := range laneCount {
 			messages, err := readStream(t, fixture, lane, stream)

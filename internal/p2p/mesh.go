@@ -10,6 +10,7 @@
 //   - The messages of one channel and sender arrive in order and at most once. A message in the
 //     priority lane is lost only with its link, so resending from OnConnect repairs every loss.
 //     A bulk message is also dropped when a queue is full.
+//   - Each peer has its own limits on frames, bytes, invalid messages, new links and warnings.
 package p2p
 
 import (
@@ -20,6 +21,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -74,8 +76,8 @@ func (c Config) isDialer(index, validator quorum.ValidatorIndex) bool {
 	return index < validator || c.isFollower(index)
 }
 
-// Mesh maintains the links of one validator. OpenChannel, OpenService and OnConnect must be called
-// before Run; all other methods are safe for concurrent use.
+// Mesh maintains the links of one validator. OpenChannel, OpenService, OnConnect and OnDisconnect
+// must be called before Run; all other methods are safe for concurrent use.
 type Mesh struct {
 	config        Config
 	authenticator *authenticator
@@ -86,10 +88,12 @@ type Mesh struct {
 	// writeBuffers holds *bufio.Writer values, so that an idle link owns none.
 	writeBuffers sync.Pool
 	goroutines   sync.WaitGroup
+	// runContext is nil before Run.
+	runContext atomic.Pointer[context.Context]
 
-	channels        map[ChannelID]*Channel
-	services        map[ChannelID]*Service
-	connectHandlers []func(quorum.ValidatorIndex)
+	channels                            map[ChannelID]*Channel
+	services                            map[ChannelID]*Service
+	connectHandlers, disconnectHandlers []func(quorum.ValidatorIndex)
 }
 
 // New returns a mesh that opens no socket until Run.
@@ -126,6 +130,12 @@ func (m *Mesh) OnConnect(handle func(peer quorum.ValidatorIndex)) {
 	m.connectHandlers = append(m.connectHandlers, handle)
 }
 
+// OnDisconnect registers a handler that runs after the last priority message of a validator's link, and before
+// the first one of its next link. The handler may run concurrently and must not block.
+func (m *Mesh) OnDisconnect(handle func(peer quorum.ValidatorIndex)) {
+	m.disconnectHandlers = append(m.disconnectHandlers, handle)
+}
+
 // ListConnectedPeers returns the validators that have a link in both lanes, in ascending order.
 func (m *Mesh) ListConnectedPeers() []quorum.ValidatorIndex {
 	var connected []quorum.ValidatorIndex
@@ -139,6 +149,7 @@ func (m *Mesh) ListConnectedPeers() []quorum.ValidatorIndex {
 
 // Run listens and dials until ctx ends. It returns after the last handler has returned.
 func (m *Mesh) Run(ctx context.Context) error {
+	m.runContext.Store(&ctx)
 	closeListener := func() error { return nil }
 	if !m.config.isFollower(m.config.Self) {
 		listener, err := net.Listen("tcp", m.config.ListenAddress)
@@ -164,10 +175,18 @@ func (m *Mesh) Run(ctx context.Context) error {
 	return err
 }
 
-// getLink returns the current link to validator index, or nil.
-func (m *Mesh) getLink(index quorum.ValidatorIndex, lane lane) *link {
-	if int(index) >= len(m.peers) || m.peers[index] == nil {
+// getPeer returns nil if index is this node or unknown.
+func (m *Mesh) getPeer(index quorum.ValidatorIndex) *peer {
+	if int(index) >= len(m.peers) {
 		return nil
 	}
-	return m.peers[index].links[lane].Load()
+	return m.peers[index]
+}
+
+// getLink returns the current link to validator index, or nil.
+func (m *Mesh) getLink(index quorum.ValidatorIndex, lane lane) *link {
+	if peer := m.getPeer(index); peer != nil {
+		return peer.links[lane].Load()
+	}
+	return nil
 }

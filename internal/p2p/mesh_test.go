@@ -306,3 +306,15 @@ func TestAbandonedRequestsAreBoundedAndOpenOnesEndWithTheLink(t *testing.T) {
 	cluster.StopMesh(1)
 	require.ErrorContains(t, receiveValue(t, result), "link closed")
 }
+
+func TestReconnectsOfOnePeerAreRateLimited(t *testing.T) {
+	cluster := newCluster(t, 2)
+	cluster.StartMesh(1)
+	startTime, linkCount := time.Now(), 0
+	for range 4 * p2p.InboundLinkBurst {
+		connections, _ := cluster.Meshes[0].DialLanes(t.Context(), 1)
+		linkCount += len(connections)
+	}
+	require.GreaterOrEqual(t, linkCount, p2p.InboundLinkBurst)
+	require.LessOrEqual(t, float64(linkCount), p2p.InboundLinkBurst+p2p.InboundLinksPerSecond*time.Since(startTime).Seconds())
+}

@@ -32,11 +32,13 @@ type peer struct {
 	attachMutex sync.Mutex
 	// requestSlots and serveSlots bound the open requests to and from the peer.
 	requestSlots, serveSlots *semaphore.Weighted
+	limits                   *peerLimits
 }
 
 func newPeer(index quorum.ValidatorIndex) *peer {
 	return &peer{
 		index:        index,
+		limits:       newPeerLimits(),
 		requestSlots: semaphore.NewWeighted(maxRequestsPerPeer),
 		serveSlots:   semaphore.NewWeighted(maxRequestsPerPeer),
 	}

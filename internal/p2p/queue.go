@@ -37,6 +37,13 @@ func (q *frameQueue) push(f frame) bool {
 	return true
 }
 
+// isFull reports whether push would refuse a frame with a body for lack of capacity.
+func (q *frameQueue) isFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.frameCount >= maxQueuedFrames || q.byteCount >= q.maxBytes
+}
+
 func (q *frameQueue) drain() {
 	for batch := q.swapBatch(nil); len(batch) > 0; batch = q.swapBatch(batch) {
 		q.consume(batch)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -17,7 +16,7 @@ import (
 const (
 	// maxRequestsPerPeer bounds the open requests in each direction between two validators.
 	maxRequestsPerPeer = 4
-	// maxConcurrentServes bounds the Serve calls of one service. Further requests wait in arrival order.
+	// maxConcurrentServes bounds the Serve calls of one service. Further requests wait in fairSlots.
 	maxConcurrentServes = 16
 	// requestTimeout frees the slot of a request that the peer never answers.
 	requestTimeout = 30 * time.Second
@@ -42,7 +41,7 @@ type ServiceConfig struct {
 type Service struct {
 	mesh          *Mesh
 	config        ServiceConfig
-	serveSlots    *semaphore.Weighted
+	serveSlots    *fairSlots
 	corruptionLog rate.Sometimes
 }
 
@@ -55,7 +54,7 @@ func (m *Mesh) OpenService(config ServiceConfig) *Service {
 		wrap(&config)
 	}
 	m.services[config.ID] = &Service{
-		mesh: m, config: config, serveSlots: semaphore.NewWeighted(maxConcurrentServes), corruptionLog: rate.Sometimes{Interval: time.Minute},
+		mesh: m, config: config, serveSlots: newFairSlots(maxConcurrentServes), corruptionLog: rate.Sometimes{Interval: time.Minute},
 	}
 	return m.services[config.ID]
 }
@@ -108,10 +107,11 @@ func (s *Service) exchangeFrames(ctx context.Context, link *link, request []byte
 
 // serveRequest returns the kind and body of the response.
 func (s *Service) serveRequest(link *link, request []byte) (frameKind, []byte) {
-	if s.serveSlots.Acquire(link.ctx, 1) != nil {
+	// A peer that does not read its replies must not make this node compute more of them.
+	if link.sendQueue.isFull() || !s.serveSlots.acquireSlot(link.ctx, link.peer.index) {
 		return frameBusy, nil
 	}
-	defer s.serveSlots.Release(1)
+	defer s.serveSlots.releaseSlot()
 	reply, err := s.config.Serve(link.peer.index, request)
 	if err == nil && len(reply) > s.config.MaxReplyBytes {
 		err = fmt.Errorf("reply has %d bytes, expected at most %d", len(reply), s.config.MaxReplyBytes)
