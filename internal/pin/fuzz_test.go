@@ -1,12 +1,15 @@
 package pin
 
 import (
+	"math/big"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/costtest"
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
@@ -23,17 +26,20 @@ func FuzzVotes(f *testing.F) {
 	fixture := protocoltest.NewFixture(f, 4)
 	seed := newClusterWithSuccessors(f, fixture)
 	for _, attester := range seed.attesters[2:] {
-		f.Add(protocol.MustEncodeRLP(attester.Attest(seed.finalized.PayloadHeader, seed.tips[0])))
+		costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(attester.Attest(seed.finalized.PayloadHeader, seed.tips[0])))
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
-		var votes []Vote
-		if rlp.DecodeBytes(message, &votes) != nil {
-			return
-		}
 		c := newClusterWithSuccessors(t, fixture)
-		for _, vote := range votes {
-			c.attesters[0].AddVote(3, vote)
-		}
+		_ = costtest.Check(t, len(message), func() error {
+			var votes []Vote
+			if err := rlp.DecodeBytes(message, &votes); err != nil {
+				return err
+			}
+			for _, vote := range votes {
+				c.attesters[0].AddVote(3, vote)
+			}
+			return nil
+		})
 		require.EqualValues(t, 2, c.finalizeBlock(0).Height)
 	})
 }
@@ -43,11 +49,48 @@ func FuzzVerify(f *testing.F) {
 	c := newClusterWithSuccessors(f, protocoltest.NewFixture(f, 4))
 	c.exchangeVotes()
 	certified := c.proposePayload(0, time.Second).Seal()
-	f.Add(certified.Encoding)
-	f.Fuzz(func(t *testing.T, encoding []byte) {
-		payload, err := protocol.DecodePayload(encoding)
-		if err == nil && Verify(c.Network, headertree.New(c.Network.ExternalParams), c.finalized.PayloadHeader, &payload.Payload) == nil {
+	costtest.AddRLPSeeds(f, certified.Encoding[1:])
+	c.Network.Limits.TransactionCount = 1
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var payload *protocol.SealedPayload
+		if costtest.Check(t, len(body), func() (err error) {
+			if payload, err = c.Network.DecodePayload(append([]byte{certified.Encoding[0]}, body...)); err != nil {
+				return err
+			}
+			return Verify(c.Network, headertree.New(c.Network.ExternalParams), c.finalized.PayloadHeader, &payload.Payload)
+		}) == nil {
 			require.True(t, payload.Pin.Equal(certified.Pin) || payload.Pin.Equal(c.finalized.Pin))
 		}
 	})
+}
+
+func TestGenuineCertificateDoesNotMakeAForgedPinCostly(t *testing.T) {
+	const chainLength = 2048
+	c := newCluster(t, protocoltest.NewFixture(t, 1))
+	tip := c.mineBlocks(c.tree.Genesis(), chainLength)
+	c.finalized.Pin = getLaggedPin(tip.Parent(), 0)
+	c.setTips(0, tip)
+	c.exchangeVotes()
+	prependHeaders := func(last *headertree.Node) func(*protocol.Payload) {
+		return func(p *protocol.Payload) {
+			var padding protocol.PinProof
+			for _, node := range headertree.ListPath(c.tree.Genesis(), last.Ancestor(c.finalized.Pin.Height)) {
+				padding.AppendHeader(node.Header())
+			}
+			p.PinProof.Headers = append(padding.Headers, p.PinProof.Headers...)
+		}
+	}
+	for name, edit := range map[string]func(*protocol.Payload){
+		"huge work":                func(p *protocol.Payload) { p.Pin.Work = new(big.Int).Lsh(p.Pin.Work, 1<<20) },
+		"headers below the fork":   prependHeaders(tip),
+		"headers of a rival chain": prependHeaders(c.mineBlocks(c.tree.Genesis(), chainLength)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			payload := c.proposePayload(0, time.Second)
+			require.NoError(t, c.verifyPayload(payload))
+			edit(payload)
+			err := costtest.Check(t, 0, func() error { return c.verifyPayload(payload) })
+			require.ErrorIs(t, err, errkind.ErrInvalid)
+		})
+	}
 }

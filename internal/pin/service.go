@@ -110,7 +110,7 @@ func (s *Service) ListAttestedHeaders() []chainhash.Hash {
 func (s *Service) receiveVotes(signer quorum.ValidatorIndex, message []byte) {
 	var votes []Vote
 	if err := rlp.DecodeBytes(message, &votes); err != nil {
-		s.config.Logger.Debug("dropped malformed pin attestations", "peer", signer, "error", err)
+		s.channel.ReportInvalid(signer, err)
 		return
 	}
 	var prefetchHash *chainhash.Hash

@@ -6,6 +6,10 @@
 package pin
 
 import (
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -42,8 +46,9 @@ func Verify(network *protocol.Network, tree *headertree.Tree, parent protocol.Pa
 		return err
 	}
 	if expected := MovePin(parent.Pin, fork, pinned); !payload.Pin.Equal(expected) {
-		return errkind.Invalidf("pin is %s with work %s and reorg count %d, but its headers give %s with work %s and reorg count %d",
-			payload.Pin, payload.Pin.Work, payload.Pin.ReorgCount, expected, expected.Work, expected.ReorgCount)
+		// The claimed work is not formatted: that takes more than linear time in its length.
+		return errkind.Invalidf("pin %s with reorg count %d does not match its headers, which give %s with work %s and reorg count %d",
+			payload.Pin, payload.Pin.ReorgCount, expected, expected.Work, expected.ReorgCount)
 	}
 	return nil
 }
@@ -58,16 +63,33 @@ func verifyHeaders(tree *headertree.Tree, parentPin *headertree.Node, payload *p
 	if forkHeight > parentPin.Height() {
 		return nil, nil, errkind.Invalidf("the %d headers of the pin proof do not start on the chain of the parent's pin", headerCount)
 	}
+	if err := checkAncestry(tree, parentPin, payload.Pin.Hash, payload.PinProof.Headers[:headerCount-int(pinLag)]); err != nil {
+		return nil, nil, err
+	}
 	fork = parentPin.Ancestor(forkHeight)
 	nodes, err := tree.VerifyHeaders(fork, payload.PinProof.DecodeHeaders())
 	if err != nil {
 		return nil, nil, err
 	}
-	// Execution takes the reorg depth from the header count, so the fork point must be exact.
-	if fork != parentPin && nodes[0].Hash() == parentPin.Ancestor(forkHeight+1).Hash() {
-		return nil, nil, errkind.Invalidf("pin proof starts at height %d, below the fork point", forkHeight+1)
-	}
 	return fork, nodes[headerCount-1-int(pinLag)], nil
+}
+
+// checkAncestry checks that headers are a chain that ends at the certified pinHash, and shares no header with that of
+// parentPin: execution takes the reorg depth from their count. It starts at the end, so a forged proof costs
+// no more than the genuine one.
+func checkAncestry(tree *headertree.Tree, parentPin *headertree.Node, pinHash chainhash.Hash, headers []protocol.RawHeader) error {
+	expectedHash := pinHash
+	for index := range slices.Backward(headers) {
+		header := protocol.DecodeHeaders(headers[index : index+1])[0]
+		if hash := header.BlockHash(); hash != expectedHash {
+			return errkind.Invalidf("header %d of the pin proof has hash %s, expected %s", index, hash, expectedHash)
+		}
+		if node := tree.Get(expectedHash); node != nil && node.Height() <= parentPin.Height() && parentPin.Ancestor(node.Height()).Hash() == expectedHash {
+			return errkind.Invalidf("pin proof includes height %d, at or below the fork point", node.Height())
+		}
+		expectedHash = header.PrevBlock
+	}
+	return nil
 }
 
 // MovePin returns the pin at pinned, whose branch leaves that of previous at fork.

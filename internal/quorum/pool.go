@@ -46,6 +46,9 @@ func NewPool[S Subject](set *Set, votesPerValidator int) *Pool[S] {
 // AddVote records the first vote of signer for subject, and reports whether it did. The transport
 // must have authenticated signer.
 func (p *Pool[S]) AddVote(subject S, signer ValidatorIndex, signature Signature) bool {
+	if int(signer) >= len(p.latestVotes) {
+		return false
+	}
 	entry := p.entries[subject]
 	if entry == nil {
 		entry = &poolEntry{hasVoted: make(map[ValidatorIndex]bool)}
@@ -91,8 +94,12 @@ func (p *Pool[S]) VoteCount(subject S) int {
 }
 
 // Certify returns a verified certificate for subject with at least threshold signers, if any.
+// It ignores the unverified votes of a validator on probation, so that one bisection serves all subjects.
 func (p *Pool[S]) Certify(subject S, threshold int) (Certificate, bool) {
 	if entry := p.entries[subject]; entry != nil && entry.tally != nil {
+		if entry.tally.certifiedCount < threshold && entry.tally.VoteCount() >= threshold {
+			entry.tally.discardSuspectVotes()
+		}
 		return entry.tally.Certify(threshold)
 	}
 	return Certificate{}, false

@@ -179,3 +179,25 @@ func TestProbationEndsAndGrowsWithEachBisection(t *testing.T) {
 		require.True(t, isForgeryRecorded(probationVotes))
 	}
 }
+
+func TestPoolBisectsOnceForAllEarlierVotesOfAForger(t *testing.T) {
+	const subjectCount = 64
+	scheme := new(countingScheme)
+	set, signers := quorum.NewSetWithScheme(150, scheme, scheme.Sign)
+	pool := quorum.NewPool[protocol.Checkpoint](set, subjectCount)
+	for height := range protocol.Height(subjectCount) {
+		subject := protocol.Checkpoint{Height: height}
+		for index, signer := range signers[:140] {
+			signature := signer.Sign(subject.Statement())
+			if index%3 == 0 {
+				signature[7]++
+			}
+			pool.AddVote(subject, signer.Index(), signature)
+		}
+	}
+	for height := range protocol.Height(subjectCount) {
+		_, isCertified := pool.Certify(protocol.Checkpoint{Height: height}, set.Quorum())
+		require.False(t, isCertified)
+	}
+	require.Less(t, scheme.verifyCount, 2*set.Size())
+}

@@ -102,9 +102,9 @@ func (s *Set) encodeMessage(statement Statement) []byte {
 	return append(message, statement.Body...)
 }
 
-// VerifyVote reports whether signer, a member of s, signed statement. It costs one pairing check.
+// VerifyVote reports whether signer is a member of s and signed statement. It costs one pairing check.
 func (s *Set) VerifyVote(statement Statement, signer ValidatorIndex, signature Signature) bool {
-	return s.scheme.IsWellFormed(&signature) && s.verifySignature(s.encodeMessage(statement), signer, &signature)
+	return int(signer) < s.Size() && s.scheme.IsWellFormed(&signature) && s.verifySignature(s.encodeMessage(statement), signer, &signature)
 }
 
 func (s *Set) verifySignature(message []byte, signer ValidatorIndex, signature *Signature) bool {

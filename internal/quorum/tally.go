@@ -43,6 +43,8 @@ type Tally struct {
 	aggregator *Aggregator
 	message    []byte
 	votes      map[ValidatorIndex]*Signature
+	// verifiedSigners lists those whose votes were verified on arrival.
+	verifiedSigners []ValidatorIndex
 
 	certificate    Certificate
 	certifiedCount int
@@ -69,9 +71,17 @@ func (t *Tally) AddVote(signer ValidatorIndex, signature Signature) bool {
 			return false
 		}
 		s.remainingVotes--
+		t.verifiedSigners = append(t.verifiedSigners, signer)
 	}
 	t.votes[signer] = &signature
 	return true
+}
+
+// discardSuspectVotes discards the votes that arrived before the current probation of their signers began.
+func (t *Tally) discardSuspectVotes() {
+	maps.DeleteFunc(t.votes, func(signer ValidatorIndex, _ *Signature) bool {
+		return t.aggregator.suspicions[signer].remainingVotes > 0 && !slices.Contains(t.verifiedSigners, signer)
+	})
 }
 
 // VoteCount returns the number of recorded votes, which may include unverified ones.
