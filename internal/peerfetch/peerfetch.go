@@ -19,11 +19,14 @@ const (
 	// exceeds a round trip between regions.
 	minHedgeDelay = 300 * time.Millisecond
 	// The delay is hedgeLatencyFactor times the median of the last latencySampleCount valid replies,
-	// so that duplicate requests do not congest a slow link.
+	// so that duplicate requests do not congest a slow link. The median over all connected validators
+	// caps that latency, so that a slow minority cannot raise the delay.
 	hedgeLatencyFactor = 3
 	latencySampleCount = 9
 	// maxAttempts bounds the validators that one fetch asks. The next fetch starts with others.
 	maxAttempts = 8
+	// maxFailureLength bounds the quoted text of a failure, which may depend on a reply.
+	maxFailureLength = 512
 
 	// MaxPollWait is the longest time for which a service holds a follower's request until its data exists.
 	MaxPollWait = time.Second
@@ -50,6 +53,9 @@ type Fetcher struct {
 	unansweredCounts, openCounts map[quorum.ValidatorIndex]int
 	// latencies is oldest first.
 	latencies [latencySampleCount]time.Duration
+	// peerLatencies holds the latency of each validator's last valid reply, or the longest time for
+	// which a later request was open when it was canceled.
+	peerLatencies map[quorum.ValidatorIndex]time.Duration
 }
 
 type response struct {
@@ -63,6 +69,7 @@ type response struct {
 func New(mesh Mesh, service Service) *Fetcher {
 	return &Fetcher{
 		mesh: mesh, service: service, unansweredCounts: make(map[quorum.ValidatorIndex]int), openCounts: make(map[quorum.ValidatorIndex]int),
+		peerLatencies: make(map[quorum.ValidatorIndex]time.Duration),
 	}
 }
 
@@ -90,7 +97,7 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 			openCount, lastFailure = openCount-1, received.err.Error()
 		}
 	}
-	return nil, errkind.Unavailablef("no validator sent a valid reply: %s", lastFailure)
+	return nil, errkind.Unavailablef("no validator sent a valid reply: %.*s", maxFailureLength, lastFailure)
 }
 
 // rankPeers returns the validators to ask, fewest unanswered requests first, in random order among equals.
@@ -114,6 +121,9 @@ func (f *Fetcher) startRequest(ctx context.Context, peer quorum.ValidatorIndex, 
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.openCounts[peer]--
+		if ctx.Err() != nil {
+			f.peerLatencies[peer] = max(f.peerLatencies[peer], time.Since(startTime))
+		}
 		responses <- response{peer, reply, err, time.Since(startTime)}
 	}()
 }
@@ -122,13 +132,24 @@ func (f *Fetcher) recordValidReply(received response) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.unansweredCounts[received.peer] = f.openCounts[received.peer]
+	f.peerLatencies[received.peer] = received.latency
 	f.latencies = [latencySampleCount]time.Duration(append(f.latencies[1:], received.latency))
 }
 
 func (f *Fetcher) getHedgeDelay() time.Duration {
+	peers := f.mesh.ListConnectedPeers()
+	peerLatencies := make([]time.Duration, max(len(peers), 1))
 	f.mutex.Lock()
 	latencies := f.latencies
+	for index, peer := range peers {
+		peerLatencies[index] = f.peerLatencies[peer]
+	}
 	f.mutex.Unlock()
-	slices.Sort(latencies[:])
-	return max(minHedgeDelay, hedgeLatencyFactor*latencies[latencySampleCount/2])
+	return max(minHedgeDelay, hedgeLatencyFactor*min(findMedian(latencies[:]), findMedian(peerLatencies)))
+}
+
+// findMedian sorts durations. Of two middle values it returns the lower.
+func findMedian(durations []time.Duration) time.Duration {
+	slices.Sort(durations)
+	return durations[(len(durations)-1)/2]
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/costtest"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -113,5 +114,41 @@ func TestSlowLinkCausesNoDuplicateRequestsInSteadyState(t *testing.T) {
 			synctest.Wait()
 		}
 		require.EqualValues(t, latencySampleCount, link.requestCount.Load())
+	})
+}
+
+// escalatingPeers has a validator 0 that sends each valid reply just before the next validator would be asked.
+type escalatingPeers struct {
+	splitPeers
+	getDelay func() time.Duration
+}
+
+func (p *escalatingPeers) Request(_ context.Context, to quorum.ValidatorIndex, _ []byte) ([]byte, error) {
+	if to != 0 {
+		return nil, errkind.Unavailablef("not held")
+	}
+	time.Sleep(p.getDelay() - time.Millisecond)
+	return []byte("valid"), nil
+}
+
+func TestOnePeerCannotRaiseTheHedgeDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers := &escalatingPeers{splitPeers: splitPeers{peerCount: 3}}
+		fetcher := New(peers, peers)
+		peers.getDelay = fetcher.getHedgeDelay
+		for range 3 * latencySampleCount {
+			require.NoError(t, fetchValidReply(t, fetcher))
+		}
+		require.Equal(t, minHedgeDelay, fetcher.getHedgeDelay())
+	})
+}
+
+func TestErrorQuotesABoundedPartOfTheLastFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, cause := &slowLink{splitPeers{peerCount: 1}}, errkind.Invalidf("%x", make([]byte, 1<<20))
+		require.ErrorIs(t, costtest.Check(t, 0, func() error {
+			_, err := New(link, link).FetchReply(t.Context(), nil, func([]byte) error { return cause })
+			return err
+		}), errkind.ErrUnavailable)
 	})
 }
