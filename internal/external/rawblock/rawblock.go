@@ -107,8 +107,9 @@ func Parse(raw []byte) (*Block, error) {
 	p := parser{block: block, offset: wire.MaxBlockHeaderPayload}
 	count := p.readCount(minTransactionBytes)
 	// Transactions average a little more than two of each.
-	block.Transactions, block.Inputs, block.Outputs = make([]Transaction, count), make([]Input, 0, count*9/4), make([]Output, 0, count*9/4)
-	for index := range block.Transactions {
+	capacity := min(count*9/4, len(raw)/(minInputBytes+minOutputBytes))
+	block.Transactions, block.Inputs, block.Outputs = make([]Transaction, count), make([]Input, 0, capacity), make([]Output, 0, capacity)
+	for index := 0; index < count && !p.isMalformed; index++ {
 		p.readTransaction(&block.Transactions[index])
 	}
 	if p.isMalformed || p.offset != len(raw) {
