@@ -61,7 +61,7 @@ func (o PinOptions) fetchPin(ctx context.Context, rules protocol.ExternalRules, 
 	defer chain.Stop()
 	tip, err := chain.WaitForHeaders(ctx)
 	if err != nil {
-		return pin, fmt.Errorf("--external-peer must be a running node of the %s network: %w", rules.Network, err)
+		return pin, fmt.Errorf("--external-peer must be a running, synced node of the %s network: %w", rules.Network, err)
 	}
 	// No validator can start from a pin that is orphaned before it has fetched the header, so the
 	// default is as deep as a credited deposit.

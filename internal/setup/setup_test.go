@@ -9,9 +9,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/external/peers/peerstest"
@@ -174,4 +176,13 @@ func TestCreateNetworkNamesTheCauseAndWritesNothing(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.NoDirExists(t, options.Directory)
 	}
+}
+
+func TestGenesisRefusesAMainnetPeerThatIsStillSyncing(t *testing.T) {
+	chain := externaltest.NewChain(1024)
+	chain.Params = &chaincfg.MainNetParams
+	options := PinOptions{ExternalPeers: []string{peerstest.StartPeer(t, chain, chain.Genesis).Address()}}
+	_, err := options.ResolvePin(t.Context(), protocol.ExternalRules{Network: external.Mainnet}, slog.New(slog.DiscardHandler))
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
+	require.ErrorContains(t, err, "still syncing")
 }

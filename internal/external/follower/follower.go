@@ -7,9 +7,13 @@ package follower
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,9 +30,9 @@ import (
 )
 
 const (
-	// headerTimeout is the time without new headers after which WaitForHeaders stops waiting.
+	// headerTimeout is the time without a transfer after which WaitForHeaders stops waiting.
 	headerTimeout = 10 * time.Second
-	// blockTimeout is the time in which a peer must deliver a body, before the next one is asked.
+	// blockTimeout is the time without a transfer from a peer after which the next one is asked.
 	blockTimeout = 10 * time.Second
 )
 
@@ -37,6 +41,8 @@ type Config struct {
 	Params *chaincfg.Params
 	// Peers has the host:port of each external peer. The follower dials no other address.
 	Peers []string
+	// Dial is peers.Config.Dial.
+	Dial peers.DialFunc
 	// Name is the comment in the BIP 14 user agent.
 	Name   string
 	Logger *slog.Logger
@@ -77,7 +83,7 @@ func Start(config Config) (_ *Follower, err error) {
 	f := &Follower{addresses: config.Peers, headers: headertree.New(config.Params)}
 	f.peerStates = slices.Repeat([]peerState{{tip: f.headers.Genesis()}}, len(config.Peers))
 	f.Set, err = peers.NewSet(peers.Config{
-		Params: config.Params, Addresses: config.Peers, Name: config.Name, Handler: peerHandler{f}, Logger: config.Logger,
+		Params: config.Params, Addresses: config.Peers, Dial: config.Dial, Name: config.Name, Handler: peerHandler{f}, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -93,34 +99,55 @@ func Start(config Config) (_ *Follower, err error) {
 func (f *Follower) Stop() { f.stop() }
 
 // WaitForHeaders returns the header with the most work, once every peer has delivered its header
-// chain. It stops waiting for silent peers after headerTimeout, and fails if all are silent.
+// chain. It stops waiting for silent peers after headerTimeout, and fails if all are silent or still syncing.
 func (f *Follower) WaitForHeaders(ctx context.Context) (*headertree.Node, error) {
 	for hasTimedOut := false; ; {
 		_, changed := f.progress.Watch()
+		waiting := f.listUnfinishedPeers()
 		tips, err := f.listSyncedTips()
-		if hasTimedOut || len(tips) == len(f.addresses) {
+		if hasTimedOut || len(waiting) == 0 {
 			return selectMostWork(tips), err
 		}
 		select {
 		case <-changed:
 		case <-time.After(headerTimeout):
-			hasTimedOut = true
+			hasTimedOut = !slices.ContainsFunc(waiting, func(peer peers.ID) bool { return time.Since(f.GetStatus(peer).TransferTime) < headerTimeout })
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
 }
 
+// listUnfinishedPeers returns the peers that have not delivered their whole header chain.
+func (f *Follower) listUnfinishedPeers() (unfinished []peers.ID) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, state := range f.peerStates {
+		if !state.isSynced {
+			unfinished = append(unfinished, peers.ID(index))
+		}
+	}
+	return unfinished
+}
+
+// listSyncedTips returns the tips of the peers that are synced with their network, and the follower with them.
 func (f *Follower) listSyncedTips() (tips []*headertree.Node, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, state := range f.peerStates {
+	var causes []string
+	for index, state := range f.peerStates {
+		cause := cmp.Or(f.GetStatus(peers.ID(index)).ConnectionError, f.CheckSynced(peers.ID(index), nil), errors.New("it has not delivered its headers"))
 		if state.isSynced {
+			cause = f.CheckSynced(peers.ID(index), state.tip)
+		}
+		if cause == nil {
 			tips = append(tips, state.tip)
+		} else {
+			causes = append(causes, fmt.Sprintf("%s: %v", f.addresses[index], cause))
 		}
 	}
 	if len(tips) == 0 {
-		return nil, errkind.Unavailablef("none of the external peers %v has delivered its headers", f.addresses)
+		return nil, errkind.Unavailablef("none of the external peers has delivered the current headers (%s)", strings.Join(causes, "; "))
 	}
 	return tips, nil
 }
@@ -140,15 +167,19 @@ func (f *Follower) FetchBlock(ctx context.Context, node *headertree.Node) (*btcu
 	f.mutex.Lock()
 	first, peerCount := f.preferredPeer, peers.ID(len(f.addresses))
 	f.mutex.Unlock()
+	var causes []string
 	for offset := range peerCount {
-		if block := f.fetchFromPeer(ctx, (first+offset)%peerCount, node.Hash()); block != nil {
+		peer := (first + offset) % peerCount
+		if !f.GetStatus(peer).ServesBlock(node.Height(), peerHandler{f}.GetLocatorStart(peer)) {
+			causes = append(causes, fmt.Sprintf("; %s: %s", f.addresses[peer], peers.DescribePruning(node)))
+		} else if block := f.fetchFromPeer(ctx, peer, node.Hash()); block != nil {
 			return block, nil
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 	}
-	return nil, errkind.Unavailablef("no external peer delivered block %s", node.Ref())
+	return nil, errkind.Unavailablef("no external peer delivered block %s%s", node.Ref(), strings.Join(causes, ""))
 }
 
 func (f *Follower) fetchFromPeer(ctx context.Context, peer peers.ID, hash chainhash.Hash) *btcutil.Block {
@@ -157,12 +188,19 @@ func (f *Follower) fetchFromPeer(ctx context.Context, peer peers.ID, hash chainh
 	f.requests = append(f.requests, request)
 	f.mutex.Unlock()
 	defer f.completeRequests(nil, func(other *blockRequest) bool { return other == request })
-	if f.RequestBlock(peer, hash) {
+	if !f.RequestBlock(peer, hash) {
+		return nil
+	}
+	// The reply may queue behind the other bodies of a scan.
+	ctx, cancel := context.WithTimeout(ctx, scanBatchBlocks*peers.MaxMessageDuration)
+	defer cancel()
+	for timeout := blockTimeout; timeout > 0; timeout = time.Until(f.GetStatus(peer).TransferTime.Add(blockTimeout)) {
 		select {
 		case block := <-request.reply:
 			return block
-		case <-time.After(blockTimeout):
+		case <-time.After(timeout):
 		case <-ctx.Done():
+			return nil
 		}
 	}
 	return nil
@@ -218,6 +256,12 @@ func (h peerHandler) HandleHeaders(peer peers.ID, headers []wire.BlockHeader) er
 		h.progress.Store(struct{}{})
 	}
 	return nil
+}
+
+func (h peerHandler) ConfirmTip(peer peers.ID, tip *headertree.Node) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.peerStates[peer].tip = tip
 }
 
 // HandleBlock leaves the request for a malformed block to its timeout.

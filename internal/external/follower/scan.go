@@ -50,6 +50,9 @@ func (f *Follower) Scan(ctx context.Context, cursor *Cursor, scanner Scanner) (t
 	if tip, err = f.resolveCursor(*cursor, selectMostWork(candidates)); err != nil {
 		return nil, err
 	}
+	if best := selectMostWork(candidates); tip.HasMoreWork(best) {
+		return nil, errkind.Unavailablef("the external peers are at block %s: they lag behind block %s, or have invalidated it", best.Ref(), tip.Ref())
+	}
 	if tip.Hash() != *cursor.Locator[0] {
 		scanner.DisconnectBlocks(tip.Height())
 	}

@@ -20,6 +20,8 @@ const (
 	validatorFetcherCount = 8
 	// maxQueuedValidatorRequests bounds the requests that wait for a fetcher. Further ones fail.
 	maxQueuedValidatorRequests = 64
+	// droppedBodyLogInterval is the least time between two warnings about dropped bodies.
+	droppedBodyLogInterval = 10 * time.Second
 	// maxIndexedBlocks bounds the parsed blocks, of about 1.5 MB each, that are kept after their indexing.
 	maxIndexedBlocks = 32
 )
@@ -38,6 +40,7 @@ func (o *Observer) runScheduler(ctx context.Context) error {
 	for {
 		_, changed := o.events.Watch()
 		o.mutex.Lock()
+		o.refreshPeerStatuses()
 		step := o.scheduler.planStep(time.Now())
 		o.mutex.Unlock()
 		if err := o.applyEffects(step); err != nil {
@@ -158,5 +161,5 @@ func (o *Observer) logDroppedBody(source sourceID, cause error) {
 	if source != validatorSource {
 		name = o.config.Peers[source]
 	}
-	o.config.Logger.Warn("dropped an external body", "source", name, "error", cause)
+	o.droppedBodyLog.Do(func() { o.config.Logger.Warn("dropped an external body", "source", name, "error", cause) })
 }

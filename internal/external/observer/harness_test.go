@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -38,6 +39,21 @@ type harness struct {
 
 func newHarness(t *testing.T, peerCount int) *harness {
 	t.Parallel()
+	return buildHarness(t, peerCount, peerstest.StartPeer)
+}
+
+// runOnLink calls test under a fake clock, with peers that share a link of bitsPerSecond.
+func runOnLink(t *testing.T, peerCount, bitsPerSecond int, test func(*harness, *peerstest.Link)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		link := peerstest.NewLink(bitsPerSecond)
+		h := buildHarness(t, peerCount, link.StartPeer)
+		h.nextConfig.Dial = link.Dial
+		test(h, link)
+	})
+}
+
+func buildHarness(t *testing.T, peerCount int, startPeer func(testing.TB, *externaltest.Chain, *externaltest.Block) *peerstest.Peer) *harness {
 	chain := externaltest.NewChain(testSpentWindow)
 	h := &harness{t: t, chain: chain, base: chain.MineEmptyBlocks(chain.Genesis, 110), filesystem: vfs.NewCrashableMem()}
 	h.nextConfig = Config{
@@ -53,7 +69,7 @@ func newHarness(t *testing.T, peerCount int) *harness {
 		},
 	}
 	for range peerCount {
-		peer := peerstest.StartPeer(t, chain, h.base)
+		peer := startPeer(t, chain, h.base)
 		h.fakePeers = append(h.fakePeers, peer)
 		h.nextConfig.Peers = append(h.nextConfig.Peers, peer.Address())
 	}

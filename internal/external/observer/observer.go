@@ -26,7 +26,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
@@ -52,6 +54,8 @@ type Config struct {
 	IndexDirectory string
 	// Peers has the host:port of each external peer. The observer dials no other address.
 	Peers []string
+	// Dial is peers.Config.Dial.
+	Dial peers.DialFunc
 	// Name is the comment in the BIP 14 user agent.
 	Name        string
 	SpentWindow uint32
@@ -70,7 +74,8 @@ type Status struct {
 	HeaderHeight external.Height
 	Tip          external.BlockRef
 	// PeerCount is the number of connected external peers.
-	PeerCount int
+	PeerCount    int
+	PeerProblems []pinapi.PeerProblem
 }
 
 // Observer is one validator's view of the external chain. It is safe for concurrent use.
@@ -92,6 +97,7 @@ type Observer struct {
 	events            watch.Value[struct{}]
 	deliveries        chan delivery
 	validatorRequests chan chainhash.Hash
+	droppedBodyLog    rate.Sometimes
 }
 
 // Open loads the observer's data from disk. It makes no connection.
@@ -105,10 +111,11 @@ func Open(config Config) (*Observer, error) {
 		indexedBlocks:     lru.NewCache[chainhash.Hash, *rawblock.Block](maxIndexedBlocks),
 		deliveries:        make(chan delivery),
 		validatorRequests: make(chan chainhash.Hash, maxQueuedValidatorRequests),
+		droppedBodyLog:    rate.Sometimes{Interval: droppedBodyLogInterval},
 	}
 	var err error
 	o.peers, err = peers.NewSet(peers.Config{
-		Params: config.Params, Addresses: config.Peers, Name: config.Name, Handler: peerHandler{o}, Logger: config.Logger,
+		Params: config.Params, Addresses: config.Peers, Dial: config.Dial, Name: config.Name, Handler: peerHandler{o}, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -157,6 +164,7 @@ func (o *Observer) Run(ctx context.Context) error {
 	group.Go(func() error { return o.runScheduler(ctx) })
 	group.Go(func() error { return newIndexer(o).run(ctx) })
 	group.Go(func() error { return o.peers.Run(ctx) })
+	group.Go(func() error { return o.logPeerProblems(ctx) })
 	for range bodyWorkerCount {
 		group.Go(func() error { return concurrency.ConsumeQueue(ctx, o.deliveries, o.acceptDelivery) })
 	}
@@ -175,13 +183,13 @@ func (o *Observer) Close() error {
 func (o *Observer) Headers() *headertree.Tree { return o.headers.tree }
 
 // Tip holds the end of the most-work valid chain that the observer's own peers announced, with
-// all bodies validated, indexed and durable. Its work only rises. After Open it is the external
-// genesis block, until a peer announces a chain. It waits maxLookaheadBlocks above the pin of execution.
+// all bodies validated, indexed and durable. Its work falls only after a peer's rollback. After Open it is
+// the external genesis block, until a peer announces a chain. It waits maxLookaheadBlocks above the pin of execution.
 func (o *Observer) Tip() *watch.Value[*headertree.Node] { return &o.tip }
 
 // GetStatus returns the observer's progress.
 func (o *Observer) GetStatus() Status {
-	return Status{HeaderHeight: o.headers.getHeight(), Tip: o.tip.Load().Ref(), PeerCount: o.peers.CountConnected()}
+	return Status{HeaderHeight: o.headers.getHeight(), Tip: o.tip.Load().Ref(), PeerCount: o.peers.CountConnected(), PeerProblems: o.listPeerProblems()}
 }
 
 // updateScheduler applies one input to the scheduler and wakes all that depend on it.

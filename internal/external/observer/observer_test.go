@@ -129,6 +129,7 @@ func TestHeavierBranchWithoutBodiesIsNotFollowed(t *testing.T) {
 	h.waitUntil("a withheld body is requested", func() bool { return peer.CountRequests(blocks[0]) > 0 })
 	h.advanceTip(h.minePaymentBlocks(h.base, 40))
 
+	peer.SetTipSilently(withheld)
 	for _, block := range blocks {
 		peer.SetBodyReply(block, block.MsgBlock)
 	}

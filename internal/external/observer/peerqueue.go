@@ -18,6 +18,8 @@ type peerQueue struct {
 	requests []queuedRequest
 	// progressTime is the time of the first request after being idle, or of the last answer.
 	progressTime time.Time
+	// answerDuration is a decaying maximum of the time that the peer took for one answer.
+	answerDuration time.Duration
 }
 
 type queuedRequest struct {
@@ -55,8 +57,25 @@ func (s *scheduler) recordArrival(peer sourceID, hash chainhash.Hash, now time.T
 			p.progressTime = now
 		}
 	}
+	queue.answerDuration = max(now.Sub(queue.progressTime), queue.answerDuration/2)
 	// The peer has ignored the earlier requests.
 	queue.requests, queue.progressTime = slices.Delete(queue.requests, 0, index+1), now
+}
+
+// computeStallTimeout returns the time without a delivery after which other sources are asked as well.
+// If even the fastest peer is slow, the cause is the shared link, and a second request only adds load.
+func (s *scheduler) computeStallTimeout() time.Duration {
+	var durations []time.Duration
+	for _, peer := range s.peers {
+		// A peer that was never asked may be fast, unless it cannot be asked.
+		if peer.queue.answerDuration > 0 || peer.hasAnnounced(s.tip) && !peer.status.IsPruned && len(peer.queue.requests) == 0 {
+			durations = append(durations, peer.queue.answerDuration)
+		}
+	}
+	if len(durations) == 0 {
+		return stallTimeout
+	}
+	return max(stallTimeout, 2*slices.Min(durations))
 }
 
 // finishArrival follows the storing or dropping of the body.

@@ -19,6 +19,9 @@ func (o *Observer) BroadcastTransaction(transaction *wire.MsgTx) error {
 	return o.peers.BroadcastTransaction(transaction)
 }
 
+// GetMinFeeRate is peers.Set.GetMinFeeRate for the observer's external peers.
+func (o *Observer) GetMinFeeRate() int64 { return o.peers.GetMinFeeRate() }
+
 // Rejections is peers.Set.Rejections for the observer's external peers.
 func (o *Observer) Rejections() <-chan Rejection { return o.peers.Rejections() }
 
@@ -46,6 +49,10 @@ func (h peerHandler) HandleHeaders(peer peers.ID, headers []wire.BlockHeader) er
 		}
 	})
 	return nil
+}
+
+func (h peerHandler) ConfirmTip(peer peers.ID, tip *headertree.Node) {
+	h.updateScheduler(func(s *scheduler) { s.confirmPeerTip(peer, tip) })
 }
 
 func (h peerHandler) HandleBlock(ctx context.Context, peer peers.ID, raw []byte) {

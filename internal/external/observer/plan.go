@@ -64,7 +64,7 @@ func (s *scheduler) planStep(now time.Time) effects {
 	if allHeadersKnown {
 		clear(s.detachedHeaders)
 	}
-	result.requests = round.requests
+	result.requests, s.unservedBlock = round.requests, round.unservedBlock
 	return result
 }
 

@@ -7,15 +7,16 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/peers"
 )
 
 const (
 	// maxRequestsPerPipeline bounds the unanswered requests of one branch to one source.
 	maxRequestsPerPipeline = 16
-	// stallTimeout is the time without a delivery after which other sources are asked as well.
+	// stallTimeout is the least result of computeStallTimeout.
 	stallTimeout = time.Second
-	// requestTimeout is the time without a delivery after which the requests have failed.
+	// requestTimeout is the time without a delivery, or a part of one, after which the requests have failed.
 	requestTimeout = 5 * time.Second
 	// A pipeline's backoff doubles with each consecutive failure, between these bounds.
 	minRequestBackoff = 100 * time.Millisecond
@@ -51,10 +52,6 @@ type pipeline struct {
 
 func (p *pipeline) hasExceeded(timeout time.Duration, now time.Time) bool {
 	return len(p.pending) > 0 && now.Sub(p.progressTime) >= timeout
-}
-
-func (p *pipeline) isHealthy(now time.Time) bool {
-	return p.exclusive && !p.hasExceeded(stallTimeout, now)
 }
 
 // iteratePipelines is an iter.Seq over the pipelines of all branches.
@@ -96,7 +93,7 @@ func (s *scheduler) recordBody(source sourceID, header wire.BlockHeader, now tim
 		}
 		if p.source == source {
 			p.progressTime, p.backoff = now, 0
-		} else if p.hasExceeded(stallTimeout, now) {
+		} else if p.hasExceeded(s.computeStallTimeout(), now) {
 			// Without this, a silent source whose requests others complete would never fail.
 			p.backoff = max(p.backoff, minRequestBackoff)
 		}
@@ -118,13 +115,13 @@ func (s *scheduler) recordFailure(failed request, now time.Time) {
 }
 
 func (s *scheduler) expireRequests(now time.Time) {
-	for peer := range s.peers {
-		if queue := &s.peers[peer].queue; now.Sub(queue.progressTime) >= requestTimeout {
-			queue.requests = nil
+	for index := range s.peers {
+		if peer := &s.peers[index]; now.Sub(peer.queue.progressTime) >= requestTimeout && now.Sub(peer.status.TransferTime) >= requestTimeout {
+			peer.queue.requests = nil
 		}
 	}
 	for p := range s.iteratePipelines {
-		if p.hasExceeded(requestTimeout, now) {
+		if p.hasExceeded(requestTimeout, now) && (p.source == validatorSource || s.peers[p.source].queue.findRequest(p.pending[0]) < 0) {
 			s.recordFailure(request{p.source, p.pending[0]}, now)
 		}
 	}
@@ -132,17 +129,20 @@ func (s *scheduler) expireRequests(now time.Time) {
 
 // requestRound collects the new requests of one scheduler step.
 type requestRound struct {
-	scheduler *scheduler
-	now       time.Time
+	scheduler    *scheduler
+	now          time.Time
+	stallTimeout time.Duration
 	// claimed holds the bodies that have arrived, or that a healthy source is expected to deliver.
 	claimed map[chainhash.Hash]bool
 	// sent holds the unanswered requests. Branches that overlap share one request to a source.
 	sent     map[request]bool
 	requests []request
+	// unservedBlock is the next value of scheduler.unservedBlock.
+	unservedBlock *headertree.Node
 }
 
 func (s *scheduler) newRequestRound(now time.Time) *requestRound {
-	round := &requestRound{scheduler: s, now: now, claimed: make(map[chainhash.Hash]bool), sent: make(map[request]bool)}
+	round := &requestRound{scheduler: s, now: now, stallTimeout: s.computeStallTimeout(), claimed: make(map[chainhash.Hash]bool), sent: make(map[request]bool)}
 	for p := range s.iteratePipelines {
 		for _, hash := range p.pending {
 			round.markPending(p, hash)
@@ -152,7 +152,7 @@ func (s *scheduler) newRequestRound(now time.Time) *requestRound {
 		queue := &s.peers[peer].queue
 		for _, queued := range queue.requests {
 			round.sent[request{sourceID(peer), queued.hash}] = true
-			if queued.exclusive && now.Sub(queue.progressTime) < stallTimeout {
+			if queued.exclusive && now.Sub(queue.progressTime) < round.stallTimeout {
 				round.claimed[queued.hash] = true
 			}
 		}
@@ -163,9 +163,13 @@ func (s *scheduler) newRequestRound(now time.Time) *requestRound {
 	return round
 }
 
+func (r *requestRound) isHealthy(p *pipeline) bool {
+	return p.exclusive && !p.hasExceeded(r.stallTimeout, r.now)
+}
+
 func (r *requestRound) markPending(p *pipeline, hash chainhash.Hash) {
 	r.sent[request{p.source, hash}] = true
-	if p.isHealthy(r.now) {
+	if r.isHealthy(p) {
 		r.claimed[hash] = true
 	}
 }
@@ -177,27 +181,40 @@ func (r *requestRound) assignBodies(b *branch, missing []chainhash.Hash) {
 		return
 	}
 	first := r.scheduler.headers.Get(missing[0])
+	if r.unservedBlock == nil && r.scheduler.isPrunedByAllPeers(first) {
+		r.unservedBlock = first
+	}
 	hasHealthyPeer := false
 	for _, p := range b.pipelines {
 		usable, holdsBodies := !hasHealthyPeer, true
 		if p.source != validatorSource {
 			peer := r.scheduler.peers[p.source]
-			usable, holdsBodies = peer.connected, first != nil && peer.lastHeader != nil && peer.lastHeader.Contains(first)
+			usable, holdsBodies = peer.connected, peer.hasAnnounced(first)
 		}
 		if !usable || r.now.Before(p.retryTime) {
 			continue
 		}
 		p.exclusive = p.backoff == 0 && (holdsBodies || b.kind == announced)
 		r.fillPipeline(p, missing)
-		hasHealthyPeer = hasHealthyPeer || p.isHealthy(r.now)
+		hasHealthyPeer = hasHealthyPeer || r.isHealthy(p) && r.servesBlock(p.source, missing[0])
 	}
+}
+
+// isPrunedByAllPeers reports whether peers have announced node, and none of them serves it.
+func (s *scheduler) isPrunedByAllPeers(node *headertree.Node) bool {
+	return slices.ContainsFunc(s.peers, func(peer peerState) bool { return !peer.servesBlock(node) && peer.hasAnnounced(node) }) &&
+		!slices.ContainsFunc(s.peers, func(peer peerState) bool { return peer.servesBlock(node) && peer.hasAnnounced(node) })
+}
+
+func (r *requestRound) servesBlock(source sourceID, hash chainhash.Hash) bool {
+	return source == validatorSource || r.scheduler.peers[source].servesBlock(r.scheduler.headers.Get(hash))
 }
 
 func (r *requestRound) isFull(p *pipeline) bool {
 	switch {
 	case len(p.pending) == 0:
 		return false
-	case len(p.pending) >= maxRequestsPerPipeline || !p.isHealthy(r.now):
+	case len(p.pending) >= maxRequestsPerPipeline || !r.isHealthy(p):
 		return true
 	case p.source == validatorSource:
 		return false
@@ -212,7 +229,7 @@ func (r *requestRound) fillPipeline(p *pipeline, missing []chainhash.Hash) {
 		if r.isFull(p) {
 			return
 		}
-		if r.claimed[hash] || slices.Contains(p.pending, hash) {
+		if r.claimed[hash] || slices.Contains(p.pending, hash) || !r.servesBlock(p.source, hash) {
 			continue
 		}
 		if len(p.pending) == 0 {

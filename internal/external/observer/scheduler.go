@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/external/peers"
 )
 
 const (
@@ -80,17 +81,33 @@ type scheduler struct {
 	tip             *headertree.Node
 	genesisPin      external.BlockRef
 	executedPinHash chainhash.Hash
+	// unservedBlock is a needed block that only pruned peers have announced, as of the last step, or nil.
+	unservedBlock *headertree.Node
 	// requestedPinHash is the last pin whose view execution requested, or zero.
 	requestedPinHash chainhash.Hash
 }
 
 type peerState struct {
+	peerHistory
 	connected bool
+	status    peers.Status
+	// confirmedTip is the end of the peer's best chain at the last poll of this connection, or nil.
+	confirmedTip *headertree.Node
 	// lastHeader is the last header that the peer sent on this connection, or nil.
 	lastHeader *headertree.Node
 	// hasMoreHeaders is set if the peer's last headers message was full.
 	hasMoreHeaders bool
 	queue          peerQueue
+}
+
+func (p *peerState) hasAnnounced(node *headertree.Node) bool {
+	return node != nil && p.lastHeader != nil && p.lastHeader.Contains(node)
+}
+
+// servesBlock reports whether the peer's services cover node. A block without a header, for which
+// node is nil, was recently attested.
+func (p *peerState) servesBlock(node *headertree.Node) bool {
+	return node == nil || p.status.ServesBlock(node.Height(), p.lastHeader)
 }
 
 func newScheduler(headers *headertree.Tree, bodies bodySet, index connectedSet, peerCount int, genesisPin external.BlockRef) *scheduler {
@@ -125,7 +142,7 @@ func (s *scheduler) isBelowExecutedPin(hash chainhash.Hash) bool {
 
 // setPeerConnected forgets the requests and failures of the peer's previous connection.
 func (s *scheduler) setPeerConnected(peer sourceID, connected bool) {
-	s.peers[peer] = peerState{connected: connected}
+	s.peers[peer] = peerState{peerHistory: s.peers[peer].peerHistory, connected: connected}
 	for p := range s.iteratePipelines {
 		if p.source == peer {
 			*p = pipeline{source: peer}
@@ -133,14 +150,9 @@ func (s *scheduler) setPeerConnected(peer sourceID, connected bool) {
 	}
 }
 
-// getLocatorStart returns the header after which peer should continue. On a new connection that
-// is below the executed pin, so that the peer announces its tip even if the header is known.
+// getLocatorStart returns the last header of peer, or the executed pin on a new connection.
 func (s *scheduler) getLocatorStart(peer sourceID) *headertree.Node {
-	start := s.peers[peer].lastHeader
-	if pin := s.headers.Get(s.executedPinHash); start == nil && pin != nil {
-		start = pin.Parent()
-	}
-	return cmp.Or(start, s.headers.Genesis())
+	return cmp.Or(s.peers[peer].lastHeader, s.headers.Get(s.executedPinHash), s.headers.Genesis())
 }
 
 // recordAnnouncement enters the valid prefix of the chain that ends at tip into the fork choice.
@@ -266,8 +278,12 @@ func (s *scheduler) updateTip() {
 		if b.kind != announced {
 			continue
 		}
-		if connected := s.index.FindConnectedAncestor(s.headers.Get(b.tipHash)); connected.HasMoreWork(s.tip) {
+		connected := s.index.FindConnectedAncestor(s.headers.Get(b.tipHash))
+		if connected.HasMoreWork(s.tip) {
 			s.tip = connected
+		}
+		if peer := &s.peers[b.pipelines[0].source]; peer.heaviestBlock == nil || connected.HasMoreWork(peer.heaviestBlock) {
+			peer.heaviestBlock = connected
 		}
 	}
 }

@@ -2,14 +2,12 @@ package peers
 
 import (
 	"bufio"
-	"bytes"
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -20,9 +18,13 @@ import (
 const (
 	// handshakeTimeout covers the dial and the exchange of version messages.
 	handshakeTimeout = 10 * time.Second
-	// messageTimeout bounds the wait for one read or write. A live peer answers a ping every
-	// pollInterval.
-	messageTimeout = 30 * time.Second
+	// idleTimeout bounds the wait for the next byte, and for one write. A live peer answers a ping
+	// every pollInterval, or is sending what was requested before it.
+	idleTimeout = 30 * time.Second
+	// MaxMessageDuration bounds the transfer of one message. It admits a full block at 14 kbit/s.
+	MaxMessageDuration = 10 * time.Minute
+	// minHeaderTransferBytes is the size from which a headers message delays the replies behind it.
+	minHeaderTransferBytes = 4096
 	// maxQueuedMessages bounds the unsent messages of one connection. Further ones are refused.
 	maxQueuedMessages = 1024
 )
@@ -32,20 +34,29 @@ type connection struct {
 	socket   net.Conn
 	reader   *bufio.Reader
 	network  wire.BitcoinNet
+	peer     *peer
 	outgoing chan wire.Message
+	// version is the peer's version message.
+	version *wire.MsgVersion
+	// blockRequestCount is the number of unanswered requests. Further answers are dropped.
+	blockRequestCount atomic.Int64
+
+	// These describe the message that is being read.
+	messageDeadline time.Time
+	isTransfer      bool
 }
 
-// dialPeer connects to address and completes the version handshake.
-func dialPeer(ctx context.Context, address, userAgent string, network wire.BitcoinNet) (*connection, error) {
+// dialPeer connects to p and completes the version handshake.
+func dialPeer(ctx context.Context, dial DialFunc, p *peer, network wire.BitcoinNet) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := dial(ctx, "tcp", p.address)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: socket, reader: bufio.NewReader(socket), network: network, outgoing: make(chan wire.Message, maxQueuedMessages)}
+	c := newConnection(socket, p, network)
 	cancelClose := context.AfterFunc(ctx, c.close)
-	err = c.exchangeVersions(userAgent)
+	err = c.exchangeVersions()
 	if !cancelClose() {
 		err = ctx.Err()
 	}
@@ -56,15 +67,21 @@ func dialPeer(ctx context.Context, address, userAgent string, network wire.Bitco
 	return c, nil
 }
 
-func (c *connection) exchangeVersions(userAgent string) error {
+func newConnection(socket net.Conn, p *peer, network wire.BitcoinNet) *connection {
+	c := &connection{socket: socket, network: network, peer: p, outgoing: make(chan wire.Message, maxQueuedMessages)}
+	c.reader = bufio.NewReader(c)
+	return c
+}
+
+func (c *connection) exchangeVersions() error {
 	version := wire.NewMsgVersion(&wire.NetAddress{}, &wire.NetAddress{}, rand.Uint64(), 0)
-	version.UserAgent, version.DisableRelayTx = userAgent, true
+	version.UserAgent, version.DisableRelayTx = c.peer.userAgent, true
 	// Without this service bit, btcd cannot decode a transaction with a witness (BIP 144).
 	version.Services = wire.SFNodeWitness
 	if err := c.writeMessage(version); err != nil {
 		return err
 	}
-	for hasVersion, hasVerAck := false, false; !hasVersion || !hasVerAck; {
+	for hasVerAck := false; c.version == nil || !hasVerAck; {
 		message, err := c.readMessage()
 		if err != nil {
 			return err
@@ -77,7 +94,7 @@ func (c *connection) exchangeVersions(userAgent string) error {
 			if err := c.writeMessage(wire.NewMsgVerAck()); err != nil {
 				return err
 			}
-			hasVersion = true
+			c.version = message
 		case *wire.MsgVerAck:
 			hasVerAck = true
 		}
@@ -85,35 +102,48 @@ func (c *connection) exchangeVersions(userAgent string) error {
 	return c.writeMessage(wire.NewMsgSendHeaders())
 }
 
-// encodedBlock is the payload of a block message.
-type encodedBlock []byte
-
-// readMessage returns the next message of a known type: an encodedBlock or a wire.Message.
-func (c *connection) readMessage() (any, error) {
-	if err := c.socket.SetReadDeadline(time.Now().Add(messageTimeout)); err != nil {
-		return nil, err
+// Read reads from the socket. It times out on silence, not on a slow link.
+func (c *connection) Read(buffer []byte) (int, error) {
+	if err := c.socket.SetReadDeadline(time.Now().Add(min(idleTimeout, time.Until(c.messageDeadline)))); err != nil {
+		return 0, err
 	}
-	for {
-		// | network, 4 | command, 12 | payload length, 4 | checksum, 4 |
-		header, err := c.reader.Peek(wire.MessageHeaderSize)
-		if err != nil {
-			return nil, err
-		}
-		network, command, length := binary.LittleEndian.Uint32(header), bytes.TrimRight(header[4:16], "\x00"), binary.LittleEndian.Uint32(header[16:])
-		if network == uint32(c.network) && string(command) == wire.CmdBlock && length <= wire.MaxBlockPayload {
-			// The checksum is not verified: the block's hash and Merkle root cover every byte.
-			message := make([]byte, wire.MessageHeaderSize+length)
-			_, err := io.ReadFull(c.reader, message)
-			return encodedBlock(message[wire.MessageHeaderSize:]), err
-		}
-		if message, _, err := wire.ReadMessage(c.reader, wire.ProtocolVersion, c.network); !errors.Is(err, wire.ErrUnknownMessage) {
-			return message, err
-		}
+	byteCount, err := c.socket.Read(buffer)
+	c.recordTransfer()
+	return byteCount, err
+}
+
+func (c *connection) recordTransfer() {
+	if c.isTransfer {
+		c.peer.updateStatus(func(status *Status) { status.TransferTime = time.Now() })
 	}
 }
 
+// readMessage returns an encodedBlock, a wire.Message, or nil for a message that it skipped.
+func (c *connection) readMessage() (any, error) {
+	c.messageDeadline, c.isTransfer = time.Now().Add(MaxMessageDuration), false
+	header, err := readMessageHeader(c.reader, c.network)
+	if err != nil {
+		return nil, err
+	}
+	isBlock := header.command == wire.CmdBlock && c.takeBlockRequest()
+	c.isTransfer = isBlock || header.command == wire.CmdHeaders && header.length >= minHeaderTransferBytes
+	c.recordTransfer()
+	if !isBlock {
+		return readPayload(c.reader, header)
+	}
+	// The checksum is not verified: the block's hash and Merkle root cover every byte.
+	block := make(encodedBlock, header.length)
+	_, err = io.ReadFull(c.reader, block)
+	return block, err
+}
+
+// takeBlockRequest counts one answer, and returns false if no request is unanswered. Only the reader calls it.
+func (c *connection) takeBlockRequest() bool {
+	return c.blockRequestCount.Load() > 0 && c.blockRequestCount.Add(-1) >= 0
+}
+
 func (c *connection) writeMessage(message wire.Message) error {
-	if err := c.socket.SetWriteDeadline(time.Now().Add(messageTimeout)); err != nil {
+	if err := c.socket.SetWriteDeadline(time.Now().Add(idleTimeout)); err != nil {
 		return err
 	}
 	_, err := wire.WriteMessageWithEncodingN(c.socket, message, wire.ProtocolVersion, c.network, wire.WitnessEncoding)

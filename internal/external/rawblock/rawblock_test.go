@@ -2,6 +2,7 @@ package rawblock_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/costtest"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/external/rawblock"
@@ -73,7 +75,19 @@ func TestParseAgreesWithBtcdOnEveryTruncationAndCountPrefix(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add(externaltest.EncodeBlock(buildBlock(3)))
-	f.Fuzz(requireSameAsBtcd)
+	f.Add(externaltest.EncodeBlock(&wire.MsgBlock{Transactions: slices.Repeat([]*wire.MsgTx{{}}, 20_000)}))
+	f.Add(externaltest.EncodeBlock(&wire.MsgBlock{Transactions: []*wire.MsgTx{{TxOut: slices.Repeat([]*wire.TxOut{{}}, 20_000)}}}))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		// Appending allocates up to 6 times the final size of Outputs, which has 16 bytes for 9 of input.
+		_ = costtest.Limit{BaseBytes: 64 << 10, BytesPerInputByte: 14}.Check(t, len(raw), func() error {
+			block, err := rawblock.Parse(raw)
+			if err != nil {
+				return err
+			}
+			return errors.Join(block.CheckCommitment(), block.CheckStructure())
+		})
+		requireSameAsBtcd(t, raw)
+	})
 }
 
 func TestCheckStructureAgreesWithBtcd(t *testing.T) {
