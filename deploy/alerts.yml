@@ -96,6 +96,16 @@ groups:
           summary: A validator has signed conflicting votes.
           runbook: docs/operations.md#equivocation
 
+      - alert: PinchainDiskAlmostFull
+        expr: >-
+          pinchain_disk_free_bytes < 5 * 2^30 or pinchain_disk_free_bytes < pinchain_disk_size_bytes / 20
+          or (pinchain_disk_free_bytes and predict_linear(pinchain_disk_free_bytes[3h], 24 * 3600) < 0)
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.directory }} has {{ $value | humanize1024 }}B free: it is almost full, or will be within a day."
+          runbook: docs/operations.md#low-disk-space
+
       - alert: PinchainSlowReceipts
         expr: histogram_quantile(0.99, rate(pinchain_receipt_latency_seconds_bucket[5m])) > 1
         for: 5m

@@ -22,6 +22,21 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 14m, exp_samples: [] }
 
+  - name: a disk fires if it is almost full or fills within a day
+    interval: 15s
+    input_series:
+      - { series: 'pinchain_disk_free_bytes{directory="healthy"}', values: 500e9-1e6x60 }
+      - { series: 'pinchain_disk_size_bytes{directory="healthy"}', values: 1000e9x60 }
+      - { series: 'pinchain_disk_free_bytes{directory="filling"}', values: 500e9-100e6x60 }
+      - { series: 'pinchain_disk_free_bytes{directory="low"}', values: 40e9x60 }
+      - { series: 'pinchain_disk_size_bytes{directory="low"}', values: 1000e9x60 }
+    promql_expr_test:
+      - expr: count by (directory) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - { labels: '{directory="filling"}', value: 1 }
+          - { labels: '{directory="low"}', value: 1 }
+
   - name: a deep reorg, a stalled pin, a lost validator and an empty wallet each fire
     interval: 15s
     input_series:

@@ -75,6 +75,11 @@ func (c *Chain) GetBlock(height protocol.Height) (*Block, error) {
 	return c.stores.blocks.GetBlock(height)
 }
 
+// GetCachedBlock returns the block at height if that needs no disk read.
+func (c *Chain) GetCachedBlock(height protocol.Height) (*Block, bool) {
+	return c.recentBlocks.getValue(height)
+}
+
 // GetHeader returns the header at height, or errkind.ErrUnavailable above the head or in a gap.
 func (c *Chain) GetHeader(height protocol.Height) (*Header, error) {
 	if err := c.checkExecuted(height); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -122,7 +123,9 @@ func TestOnlyReceiptsEnterTheLatencyHistogram(t *testing.T) {
 }
 
 func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
-	text := scrapeMetrics(t, NewHandler(NewRecorder(time.Now), &fakeNode{}, 3, "test"))
+	recorder := NewRecorder(time.Now)
+	recorder.NewResourceMonitor(newTestResources(slog.Default()))
+	text := scrapeMetrics(t, NewHandler(recorder, &fakeNode{}, 3, "test"))
 	problems, err := promlint.New(strings.NewReader(text)).Lint()
 	require.NoError(t, err)
 	require.Empty(t, problems)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/dashboard"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
@@ -50,6 +52,13 @@ func (v *validator) serveReadiness(writer http.ResponseWriter, _ *http.Request) 
 func (v *validator) measureStages(ctx context.Context) error {
 	v.metrics.FollowBlocks(ctx, v.payloads.Last(), v.checkpoints.Certified())
 	return nil
+}
+
+func (v *validator) monitorResources(ctx context.Context) error {
+	return v.metrics.NewResourceMonitor(metrics.Resources{
+		DirectoryByKey: map[string]string{"data_directory": v.config.DataDirectory, "derived_directory": v.config.DerivedDirectory},
+		GetDiskUsage:   vfs.Default.GetDiskUsage, GetRPCMemory: v.server.GetMemoryUsage, Logger: v.logger,
+	}).Run(ctx)
 }
 
 // measuredExecutor records the time at which each proposal was built or verified.

@@ -34,6 +34,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		"checkpoint": v.checkpoints.Run,
 		"rpc":        v.server.Run,
 		"progress":   v.logProgress,
+		"resources":  v.monitorResources,
 		"stages":     v.measureStages,
 		"metrics":    newHTTPService(v.config.MetricsAddress, &v.metricsPages),
 		"profiler":   newHTTPService(v.config.ProfileAddress, http.DefaultServeMux),

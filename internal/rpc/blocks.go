@@ -15,13 +15,13 @@ import (
 )
 
 // serveBlock replies with the result of format for a block, or with null if it is unknown.
-func (s *Server) serveBlock(ctx context.Context, limiter *limiter, id pinapi.BlockID, format func(*execution.Block) (any, error)) (json.RawMessage, error) {
-	return s.serveRead(ctx, limiter, func(_ context.Context, chain snapshot) (any, error) {
+func (s *Server) serveBlock(ctx context.Context, id pinapi.BlockID, format func(context.Context, *execution.Block) (any, error)) (json.RawMessage, error) {
+	return s.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
 		block, err := chain.getBlock(id)
 		if err != nil {
 			return nil, err
 		}
-		return format(block)
+		return format(ctx, block)
 	})
 }
 
@@ -32,11 +32,12 @@ func (api ethAPI) BlockNumber(ctx context.Context) (json.RawMessage, error) {
 
 // GetBlockByNumber implements eth_getBlockByNumber.
 func (api ethAPI) GetBlockByNumber(ctx context.Context, id pinapi.BlockID, hasFullTransactions bool) (json.RawMessage, error) {
-	limiter := api.server.lookups
-	if hasFullTransactions {
-		limiter = api.server.scans
-	}
-	return api.server.serveBlock(ctx, limiter, id, func(block *execution.Block) (any, error) {
+	return api.server.serveBlock(ctx, id, func(ctx context.Context, block *execution.Block) (any, error) {
+		if hasFullTransactions {
+			if err := reserveResult(ctx, 2*int(block.Size())+transactionJSONBytes*len(block.Receipts)); err != nil {
+				return nil, err
+			}
+		}
 		return newBlockJSON(block, hasFullTransactions)
 	})
 }
@@ -64,7 +65,7 @@ func (api ethAPI) GetBlockTransactionCountByHash(ctx context.Context, hash commo
 
 // GetBlockReceipts implements eth_getBlockReceipts.
 func (api ethAPI) GetBlockReceipts(ctx context.Context, id pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveBlock(ctx, api.server.scans, id, func(block *execution.Block) (any, error) {
+	return api.server.serveBlock(ctx, id, func(_ context.Context, block *execution.Block) (any, error) {
 		receipts := make([]*receiptJSON, len(block.Receipts))
 		for index := range receipts {
 			receipts[index] = newReceiptJSON(block.ExtractTransaction(uint(index)))

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"time"
 
@@ -15,6 +17,8 @@ type cursor struct {
 	// listChanges returns what the reader receives for one visible block.
 	listChanges func(snapshot, protocol.Height) ([]any, error)
 	nextHeight  protocol.Height
+	// nextIndex counts the changes of block nextHeight that were delivered.
+	nextIndex int
 	// lastBlock is a height, or a tag that the cursor follows.
 	lastBlock pinapi.BlockID
 }
@@ -58,26 +62,29 @@ func (c *cursor) skipExistingBlocks(chain snapshot) error {
 }
 
 // readChanges returns the changes of whole blocks, and stops early once they reach maxBytes or
-// maxCursorReadTime. After an error c has not advanced.
-func (c *cursor) readChanges(chain snapshot, maxBytes int) ([]json.RawMessage, error) {
+// maxCursorReadTime. It stops within a block only at twice maxBytes. After an error c has not advanced.
+func (c *cursor) readChanges(ctx context.Context, chain snapshot, maxBytes int) ([]json.RawMessage, error) {
 	lastHeight, err := c.resolveLastHeight(chain)
 	if err != nil {
 		return nil, err
 	}
-	encodings, byteCount, height := []json.RawMessage{}, 0, c.nextHeight
-	for startTime := time.Now(); height <= lastHeight && byteCount < maxBytes && time.Since(startTime) < maxCursorReadTime; height++ {
+	encodings, byteCount, height, index := []json.RawMessage{}, 0, c.nextHeight, c.nextIndex
+	for startTime := time.Now(); height <= lastHeight && byteCount < maxBytes && time.Since(startTime) < maxCursorReadTime; {
 		changes, err := c.listChanges(chain, height)
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		for _, change := range changes {
-			encoding, err := json.Marshal(change)
-			if err != nil {
+		for ; index < len(changes) && byteCount < 2*maxBytes; index++ {
+			encoding, err := json.Marshal(changes[index])
+			encodings, byteCount = append(encodings, encoding), byteCount+len(encoding)
+			if err := cmp.Or(err, ctx.Err(), reserveResult(ctx, byteCount+len(encodings)+len("[]"))); err != nil {
 				return nil, err
 			}
-			encodings, byteCount = append(encodings, encoding), byteCount+len(encoding)
+		}
+		if index == len(changes) {
+			height, index = height+1, 0
 		}
 	}
-	c.nextHeight = height
+	c.nextHeight, c.nextIndex = height, index
 	return encodings, nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/execution"
 )
 
@@ -123,20 +122,6 @@ func decodeKnownMembers(data []byte, target any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	return decoder.Decode(target)
-}
-
-// deferredArgument is a parameter that can be large. Its handler decodes it in a limiter's worker.
-type deferredArgument[Value any] struct{ json.RawMessage }
-
-// decodeValue returns the zero value for a nil a, which is an omitted parameter.
-func (a *deferredArgument[Value]) decodeValue(position int, decode func([]byte, any) error) (value Value, err error) {
-	if a == nil {
-		return value, nil
-	}
-	if err := decode(a.RawMessage, &value); err != nil {
-		return value, newError(pinapi.CodeInvalidParams, "invalid argument %d: %v", position, err)
-	}
-	return value, nil
 }
 
 // ensureArray makes a nil slice encode as [] instead of null.

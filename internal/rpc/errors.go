@@ -11,12 +11,14 @@ import (
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/mempool"
+	"github.com/pinchain/pinchain/internal/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/rpc/jsonrpc"
 )
 
 // codeRefused is go-ethereum's code for a request that fails for a reason of its own.
 const codeRefused = -32000
 
-// errNullResult reports an unknown block or transaction. serveRequest turns it into a null result.
+// errNullResult reports an unknown block or transaction. admitRequest turns it into a null result.
 var errNullResult = errors.New("not found")
 
 // rpcError is a JSON-RPC error object. It implements go-ethereum's rpc.Error and rpc.DataError.
@@ -72,7 +74,9 @@ func (s *Server) convertError(err error) *rpcError {
 		return converted
 	case isRevert:
 		return &rpcError{code: pinapi.CodeReverted, message: revert.Error(), data: hexutil.Bytes(revert.Data)}
-	case errors.Is(err, mempool.ErrOverloaded):
+	case errors.Is(err, fairshare.ErrQueueTimeout):
+		return newError(pinapi.CodeOverloaded, "node is overloaded: %v", err)
+	case errors.Is(err, mempool.ErrOverloaded), errors.Is(err, jsonrpc.ErrOutOfMemory):
 		return newError(pinapi.CodeOverloaded, "%v", err)
 	case errors.Is(err, errkind.ErrUnavailable):
 		return convertUnavailable(err, s.config.GetSyncStatus())

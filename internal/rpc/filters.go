@@ -3,14 +3,15 @@ package rpc
 import (
 	"context"
 	"encoding/json"
-	"maps"
 	"sync"
-	"time"
 
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/rpc/jsonrpc"
 )
 
 // errFilterNotFound has go-ethereum's code and text, on which clients install a new filter.
@@ -43,7 +44,7 @@ func (s *Server) installFilter(ctx context.Context, filter *pollingFilter) (json
 		if err := filter.cursor.skipExistingBlocks(chain); err != nil {
 			return nil, err
 		}
-		return s.filters.addFilter(filter)
+		return s.filters.addFilter(jsonrpc.GetClient(ctx), filter)
 	})
 }
 
@@ -53,10 +54,13 @@ func (api ethAPI) GetFilterChanges(ctx context.Context, id ethrpc.ID) (json.RawM
 	if filter == nil {
 		return nil, errFilterNotFound
 	}
-	return api.server.serveScan(ctx, func(_ context.Context, chain snapshot) (any, error) {
-		filter.cursorMutex.Lock()
-		defer filter.cursorMutex.Unlock()
-		return filter.cursor.readChanges(chain, maxFilterChangesBytes)
+	// A second poll of the same filter must not hold a worker while it waits.
+	if filter.cursorLock.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer filter.cursorLock.Release(1)
+	return api.server.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+		return filter.cursor.readChanges(ctx, chain, maxFilterChangesBytes)
 	})
 }
 
@@ -75,55 +79,51 @@ func (api ethAPI) UninstallFilter(id ethrpc.ID) bool { return api.server.filters
 type pollingFilter struct {
 	// logArguments is nil in a block filter.
 	logArguments *filterArguments
-	// expiryTime is guarded by filterTable.mutex.
-	expiryTime time.Time
+	lease        *fairshare.Lease
 
-	cursorMutex sync.Mutex
-	cursor      cursor
+	cursorLock *semaphore.Weighted
+	cursor     cursor
 }
 
 // filterTable holds the polling filters of all clients. It is safe for concurrent use.
 type filterTable struct {
-	readClock  func() time.Time
-	mutex      sync.Mutex
-	filterByID map[ethrpc.ID]*pollingFilter
+	quota *fairshare.Quota
+	// filterByID maps each ethrpc.ID to its *pollingFilter.
+	filterByID sync.Map
 }
 
-func newFilterTable(readClock func() time.Time) *filterTable {
-	return &filterTable{readClock: readClock, filterByID: make(map[ethrpc.ID]*pollingFilter)}
+func newFilterTable() *filterTable {
+	return &filterTable{quota: fairshare.NewQuota(maxFilters, filterTimeout)}
 }
 
-// addFilter removes expired filters only from a full table, because an idle filter costs no work.
-func (t *filterTable) addFilter(filter *pollingFilter) (ethrpc.ID, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := t.readClock()
-	if len(t.filterByID) == maxFilters {
-		maps.DeleteFunc(t.filterByID, func(_ ethrpc.ID, installed *pollingFilter) bool { return now.After(installed.expiryTime) })
-	}
-	if len(t.filterByID) == maxFilters {
+// addFilter removes other filters only from a full table, because an idle filter costs no work.
+func (t *filterTable) addFilter(client *fairshare.Client, filter *pollingFilter) (ethrpc.ID, error) {
+	id := ethrpc.NewID()
+	filter.cursorLock, filter.lease = semaphore.NewWeighted(1), t.quota.NewLease(client, func() { t.removeFilter(id) })
+	t.filterByID.Store(id, filter)
+	if !filter.lease.Resize(filter.logArguments.computeWeight()) {
+		t.removeFilter(id)
 		return "", newError(pinapi.CodeOverloaded, "node is overloaded: %d filters are installed", maxFilters)
 	}
-	id := ethrpc.NewID()
-	filter.expiryTime, t.filterByID[id] = now.Add(filterTimeout), filter
+	filter.lease.SetIdle(true)
 	return id, nil
 }
 
 // renewFilter restarts the timeout of a filter and returns it, or returns nil if id is unknown.
 func (t *filterTable) renewFilter(id ethrpc.ID) *pollingFilter {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	filter := t.filterByID[id]
-	if filter != nil {
-		filter.expiryTime = t.readClock().Add(filterTimeout)
+	value, found := t.filterByID.Load(id)
+	if !found {
+		return nil
 	}
+	filter := value.(*pollingFilter)
+	filter.lease.SetIdle(true)
 	return filter
 }
 
-func (t *filterTable) removeFilter(id ethrpc.ID) (found bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	_, found = t.filterByID[id]
-	delete(t.filterByID, id)
+func (t *filterTable) removeFilter(id ethrpc.ID) bool {
+	filter, found := t.filterByID.LoadAndDelete(id)
+	if found {
+		filter.(*pollingFilter).lease.Release()
+	}
 	return found
 }

@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -72,25 +74,27 @@ func TestCursorResumesAfterItsByteLimitAndAfterAnError(t *testing.T) {
 		return []any{height, height}, nil
 	}}
 	chain := snapshot{latest: 3}
-	requireEqualJSON(t, json.RawMessage("[1,1]"), mustSucceed(position.readChanges(chain, 1))(t))
-	require.ErrorIs(t, getError(position.readChanges(chain, 100)), readErr)
-	readErr = nil
-	requireEqualJSON(t, json.RawMessage("[2,2,3]"), mustSucceed(position.readChanges(chain, 100))(t))
+	requireEqualJSON(t, json.RawMessage("[1,1]"), mustSucceed(position.readChanges(t.Context(), chain, 1))(t))
+	require.ErrorIs(t, getError(position.readChanges(t.Context(), chain, 100)), readErr)
+	position.listChanges = func(_ snapshot, height protocol.Height) ([]any, error) { return []any{height, 8, 9}, nil }
+	requireEqualJSON(t, json.RawMessage("[2,8]"), mustSucceed(position.readChanges(t.Context(), chain, 1))(t))
+	requireEqualJSON(t, json.RawMessage("[9,3,8,9]"), mustSucceed(position.readChanges(t.Context(), chain, 100))(t))
 }
 
 func TestFullFilterTableRemovesOnlyExpiredFilters(t *testing.T) {
-	var now time.Time
-	table := newFilterTable(func() time.Time { return now })
-	polledID := mustSucceed(table.addFilter(&pollingFilter{}))(t)
-	for range maxFilters - 1 {
-		mustSucceed(table.addFilter(&pollingFilter{}))(t)
-	}
-	now = now.Add(filterTimeout)
-	table.renewFilter(polledID)
-	requireCode(t, pinapi.CodeOverloaded, "filters are installed", getError(table.addFilter(&pollingFilter{})))
+	synctest.Test(t, func(t *testing.T) {
+		table, owner := newFilterTable(), newTestClient()
+		ids := make([]ethrpc.ID, maxFilters)
+		for index := range ids {
+			ids[index] = mustSucceed(table.addFilter(owner, &pollingFilter{}))(t)
+		}
+		time.Sleep(filterTimeout - time.Second)
+		table.renewFilter(ids[0])
+		requireCode(t, pinapi.CodeOverloaded, "filters are installed", getError(table.addFilter(owner, &pollingFilter{})))
 
-	now = now.Add(time.Second)
-	mustSucceed(table.addFilter(&pollingFilter{}))(t)
-	require.Len(t, table.filterByID, 2)
-	require.NotNil(t, table.renewFilter(polledID))
+		time.Sleep(time.Second)
+		mustSucceed(table.addFilter(owner, &pollingFilter{}))(t)
+		require.NotNil(t, table.renewFilter(ids[0]))
+		require.Nil(t, table.renewFilter(ids[1]))
+	})
 }

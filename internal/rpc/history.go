@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
@@ -58,11 +59,11 @@ func (s *Server) serveHeaders(ctx context.Context, firstHeight, count uint64, co
 	if err := checkLimit("count", count, pinapi.MaxPageLength); err != nil {
 		return nil, err
 	}
-	return s.serveScan(ctx, func(_ context.Context, chain snapshot) (any, error) {
+	return s.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
 		page := []any{}
 		for height := firstHeight; height <= uint64(chain.latest) && height-firstHeight < count; height++ {
 			header, err := chain.getHeader(pinapi.AtHeight(height))
-			if err != nil {
+			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return nil, err
 			}
 			page = append(page, convert(header))

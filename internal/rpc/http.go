@@ -1,10 +1,7 @@
 package rpc
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -13,7 +10,8 @@ import (
 
 	"github.com/gorilla/websocket"
 	"github.com/rs/cors"
-	"golang.org/x/sync/semaphore"
+
+	"github.com/pinchain/pinchain/internal/rpc/jsonrpc"
 )
 
 // wildcard in Config.AllowedHosts or Config.AllowedOrigins allows every value.
@@ -41,48 +39,22 @@ func (s *Server) newHandler() http.Handler {
 	isOriginAllowed := func(origin string) bool { return isListed(s.config.AllowedOrigins, origin) }
 	httpHandler := cors.New(cors.Options{
 		AllowOriginFunc: isOriginAllowed, AllowedMethods: []string{http.MethodPost}, AllowedHeaders: []string{wildcard},
-	}).Handler(limitRequestMemory(s.methods))
-	webSocketHandler := s.methods.WebsocketHandler([]string{wildcard}) // the origin is checked below
+	}).Handler(s.transport)
+	pages := jsonrpc.LimitHandler(s.config.Pages)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		host, origin := (&url.URL{Host: request.Host}).Hostname(), request.Header.Get("Origin")
 		switch {
 		case !s.isHostAllowed(host):
 			http.Error(writer, fmt.Sprintf("host %q is not among the node's allowed RPC hosts", host), http.StatusForbidden)
 		case (request.Method == http.MethodGet || request.Method == http.MethodHead) && !websocket.IsWebSocketUpgrade(request):
-			s.config.Pages.ServeHTTP(writer, request) // Without CORS headers, no other origin can read the reply.
+			pages.ServeHTTP(writer, request) // Without CORS headers, no other origin can read the reply.
 		case origin != "" && !isOriginAllowed(origin):
 			http.Error(writer, fmt.Sprintf("origin %q is not among the node's allowed RPC origins", origin), http.StatusForbidden)
 		case websocket.IsWebSocketUpgrade(request):
-			window := newReadWindow()
-			s.readWindows.Store(request.RemoteAddr, window)
-			defer s.readWindows.CompareAndDelete(request.RemoteAddr, window)
-			webSocketHandler.ServeHTTP(coalescingHijacker{writer, window}, request)
+			s.transport.ServeWebSocket(writer, request)
 		default:
 			httpHandler.ServeHTTP(writer, request)
 		}
-	})
-}
-
-// limitRequestMemory refuses a request past maxLargeRequestBytes before it reads the body.
-func limitRequestMemory(next http.Handler) http.Handler {
-	budget := semaphore.NewWeighted(maxLargeRequestBytes)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		byteCount := min(request.ContentLength, maxRequestBytes)
-		if byteCount < 0 { // A chunked body has no declared length: it is small, or counts as the largest.
-			body := bufio.NewReaderSize(request.Body, smallRequestBytes)
-			if _, err := body.Peek(smallRequestBytes); !errors.Is(err, io.EOF) {
-				byteCount = maxRequestBytes
-			}
-			request.Body = io.NopCloser(body)
-		}
-		if byteCount > smallRequestBytes {
-			if !budget.TryAcquire(byteCount) {
-				http.Error(writer, fmt.Sprintf("node is overloaded: requests in progress hold %d bytes", maxLargeRequestBytes), http.StatusServiceUnavailable)
-				return
-			}
-			defer budget.Release(byteCount)
-		}
-		next.ServeHTTP(writer, request)
 	})
 }
 

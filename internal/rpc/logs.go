@@ -55,6 +55,15 @@ func (a *filterArguments) buildFilter() (execution.LogFilter, error) {
 	return filter, nil
 }
 
+// computeWeight returns the part of maxSubscriptions or maxFilters that a takes. a may be nil.
+func (a *filterArguments) computeWeight() int64 {
+	valueCount := len(getOrZero(a).Addresses)
+	for _, topics := range getOrZero(a).Topics {
+		valueCount += len(topics)
+	}
+	return int64(1 + valueCount/filterValuesPerWeight)
+}
+
 // resolveRange refuses a range that passes the latest block: a shortened result would look like
 // the absence of logs.
 func (a *filterArguments) resolveRange(chain snapshot) (from, to protocol.Height, err error) {

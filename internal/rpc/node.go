@@ -67,7 +67,7 @@ func (api ethAPI) Syncing() any {
 
 // GetStatus implements pin_getStatus.
 func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
-	return api.server.serveRequest(ctx, api.server.lookups, func(context.Context) (any, error) {
+	return api.server.serveRequest(ctx, func(context.Context) (any, error) {
 		config := &api.server.config
 		isSyncing := config.Checkpoints.CheckCurrent() != nil
 		chain := api.server.takeSnapshot()
@@ -121,12 +121,12 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 
 // GetValidators implements pin_getValidators.
 func (api pinAPI) GetValidators(ctx context.Context) (json.RawMessage, error) {
-	return api.server.serveRequest(ctx, api.server.lookups, func(context.Context) (any, error) { return api.server.config.ListValidators(), nil })
+	return api.server.serveRequest(ctx, func(context.Context) (any, error) { return api.server.config.ListValidators(), nil })
 }
 
 // GetEquivocations implements pin_getEquivocations.
 func (api pinAPI) GetEquivocations(ctx context.Context) (json.RawMessage, error) {
-	return api.server.serveRequest(ctx, api.server.lookups, func(context.Context) (any, error) {
+	return api.server.serveRequest(ctx, func(context.Context) (any, error) {
 		listed, err := api.server.config.ListEvidence()
 		if err != nil {
 			return nil, err

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 
@@ -33,9 +32,16 @@ type outpointArgument struct {
 	Vout *uint32      `json:"vout"`
 }
 
+// outpointArguments refuses unknown members.
+type outpointArguments []outpointArgument
+
+func (a *outpointArguments) UnmarshalJSON(data []byte) error {
+	return decodeKnownMembers(data, (*[]outpointArgument)(a))
+}
+
 // GetOutputs implements pin_getOutputs.
-func (api pinAPI) GetOutputs(ctx context.Context, keys deferredArgument[[]outpointArgument], id *pinapi.BlockID) (json.RawMessage, error) {
-	return serveQueries(ctx, api.server, keys, getOrZero(id), func(arguments []outpointArgument, block protocol.PayloadHeader, view external.View) (any, error) {
+func (api pinAPI) GetOutputs(ctx context.Context, arguments outpointArguments, id *pinapi.BlockID) (json.RawMessage, error) {
+	return api.server.serveQueries(ctx, len(arguments), getOrZero(id), func(block protocol.PayloadHeader, view external.View) (any, error) {
 		outpoints, answers := make([]wire.OutPoint, len(arguments)), make([]external.Output, len(arguments))
 		for index, argument := range arguments {
 			if argument.Txid == nil || argument.Vout == nil {
@@ -55,8 +61,8 @@ func (api pinAPI) GetOutputs(ctx context.Context, keys deferredArgument[[]outpoi
 }
 
 // GetConfirmations implements pin_getConfirmations.
-func (api pinAPI) GetConfirmations(ctx context.Context, keys deferredArgument[[]common.Hash], id *pinapi.BlockID) (json.RawMessage, error) {
-	return serveQueries(ctx, api.server, keys, getOrZero(id), func(txids []common.Hash, block protocol.PayloadHeader, view external.View) (result any, err error) {
+func (api pinAPI) GetConfirmations(ctx context.Context, txids []common.Hash, id *pinapi.BlockID) (json.RawMessage, error) {
+	return api.server.serveQueries(ctx, len(txids), getOrZero(id), func(block protocol.PayloadHeader, view external.View) (result any, err error) {
 		confirmations := make([]uint32, len(txids))
 		for index, txid := range txids {
 			if confirmations[index], err = view.GetConfirmations(external.FromDisplayOrder(txid)); err != nil {
@@ -67,21 +73,18 @@ func (api pinAPI) GetConfirmations(ctx context.Context, keys deferredArgument[[]
 	})
 }
 
+type viewReader func(protocol.PayloadHeader, external.View) (any, error)
+
 // serveQueries is serveView for a list of keys.
-func serveQueries[Key any](ctx context.Context, s *Server, keys deferredArgument[[]Key], id pinapi.BlockID,
-	read func([]Key, protocol.PayloadHeader, external.View) (any, error),
-) (json.RawMessage, error) {
-	return s.serveView(ctx, id, func(block protocol.PayloadHeader, view external.View) (any, error) {
-		decoded, err := keys.decodeValue(0, decodeKnownMembers)
-		if err := cmp.Or(err, checkLimit("the number of queries", len(decoded), pinapi.MaxQueries)); err != nil {
-			return nil, err
-		}
-		return read(decoded, block, view)
-	})
+func (s *Server) serveQueries(ctx context.Context, keyCount int, id pinapi.BlockID, read viewReader) (json.RawMessage, error) {
+	if err := checkLimit("the number of queries", keyCount, pinapi.MaxQueries); err != nil {
+		return nil, err
+	}
+	return s.serveView(ctx, id, read)
 }
 
 // serveView replies with the result of read on the view at the pin of a block.
-func (s *Server) serveView(ctx context.Context, id pinapi.BlockID, read func(protocol.PayloadHeader, external.View) (any, error)) (json.RawMessage, error) {
+func (s *Server) serveView(ctx context.Context, id pinapi.BlockID, read viewReader) (json.RawMessage, error) {
 	return s.serveScan(ctx, func(_ context.Context, chain snapshot) (any, error) {
 		header, err := chain.getHeader(id)
 		if err != nil {

@@ -1,18 +1,22 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/mempool"
+	"github.com/pinchain/pinchain/internal/rpc/jsonrpc"
 )
 
 // SendRawTransaction implements eth_sendRawTransaction. The returned hash promises nothing.
@@ -51,8 +55,8 @@ func parseReceiptTimeout(parameter *json.RawMessage) time.Duration {
 // CodeOverloaded carry the transaction's hash once the mempool has accepted it, because it may then execute.
 func (s *Server) serveSend(ctx context.Context, raw []byte, getResult func(context.Context, *mempool.Submission) (any, error)) (json.RawMessage, error) {
 	var accepted *mempool.Submission
-	result, err := s.serveRequest(ctx, s.sends, func(ctx context.Context) (any, error) {
-		if err := s.config.Checkpoints.CheckCurrent(); err != nil {
+	result, err := s.admitRequest(ctx, func(ctx context.Context) (any, error) {
+		if err := cmp.Or(s.config.Checkpoints.CheckCurrent(), jsonrpc.BeginWait(ctx)); err != nil {
 			return nil, err
 		}
 		submission, err := s.config.Pool.SubmitTracked(raw)
@@ -98,14 +102,26 @@ func (s *Server) followSubmission(ctx context.Context, submission *mempool.Submi
 	if err != nil {
 		return nil, err
 	}
-	// Resubmitting an old transaction loads its whole block, so it is limited like any other scan.
-	if location.Height+proofCacheBlocks <= s.config.Checkpoints.Certified().Load().Height {
-		if err := s.scans.acquireSlot(ctx); err != nil {
-			return nil, err
-		}
-		defer s.scans.releaseSlot()
+	if s.isReplyCheap(location) {
+		return waitForResult(ctx, location)
 	}
-	return waitForResult(ctx, location)
+	if err := s.certifiedWaiters.waitForHeight(ctx, location.Height); err != nil {
+		return nil, err
+	}
+	return s.runOnWorker(ctx, func(ctx context.Context) (any, error) { return waitForResult(ctx, location) })
+}
+
+// isReplyCheap reports whether the receipt or proof at location is small and its block is in memory. Any
+// other reply needs a worker, because a client can resubmit a transaction any number of times.
+func (s *Server) isReplyCheap(location execution.TransactionLocation) bool {
+	block, isCached := s.config.Chain.GetCachedBlock(location.Height)
+	if !isCached || location.Height+proofCacheBlocks <= s.config.Checkpoints.Certified().Load().Height {
+		return false
+	}
+	// A proof has the preceding receipt too.
+	return !slices.ContainsFunc(block.Receipts[max(location.Index, 1)-1:location.Index+1], func(receipt *types.Receipt) bool {
+		return estimateListBytes(receipt.Logs) > maxInlineLogBytes
+	})
 }
 
 // waitForExecution returns the location of a submitted transaction, which may not be certified yet.

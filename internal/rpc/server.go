@@ -5,14 +5,13 @@
 //   - Every read goes through a snapshot, which hides the blocks above the certified height.
 //   - While the node is not current, only the methods that report its status answer. The others
 //     return a retryable error, never old state or "not found".
-//   - Every request that uses a store holds a slot of a limiter. That bounds the cores that reads
-//     take from execution, and lets Run return only after the last use of a store.
+//   - Every read runs on a worker of one pool, which bounds the cores that reads take from execution.
+//   - A large result is encoded only after its memory is reserved in the budget of package jsonrpc.
 package rpc
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -23,7 +22,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/ethereum/go-ethereum/params"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
-	"golang.org/x/net/netutil"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/consensus"
@@ -33,6 +31,8 @@ import (
 	"github.com/pinchain/pinchain/internal/mempool"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/rpc/receiptproof"
 	"github.com/pinchain/pinchain/internal/watch"
 )
@@ -101,18 +101,19 @@ type Config struct {
 type Server struct {
 	config      Config
 	chainConfig *params.ChainConfig
-	listener    net.Listener
-	methods     *ethrpc.Server
+	listener    *net.TCPListener
+	transport   *jsonrpc.Server
 	// startingHeight is the executed height at the start of the node.
 	startingHeight protocol.Height
 
-	lookups, scans, sends, subscriptions *limiter
-	filters                              *filterTable
-	certifiedWaiters                     *heightWaiters
-	provers                              *heightCache[*receiptproof.Prover]
-	blockProofs                          *heightCache[receiptproof.BlockProof]
-	// readWindows maps the remote address of each WebSocket to its *readWindow.
-	readWindows sync.Map
+	workers          *fairshare.Pool
+	subscriptions    *fairshare.Quota
+	filters          *filterTable
+	certifiedWaiters *heightWaiters
+	provers          *heightCache[*receiptproof.Prover]
+	blockProofs      *heightCache[receiptproof.BlockProof]
+	// storeUse is read-locked by each request that may use a store. Run locks it permanently.
+	storeUse sync.RWMutex
 
 	// lifetime ends when the server begins to stop, and cancels every request.
 	lifetime    context.Context
@@ -129,20 +130,15 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		config:           config,
 		chainConfig:      execution.NewChainConfig(config.Network),
-		methods:          ethrpc.NewServer(),
 		startingHeight:   config.Chain.Head().Load().Height(),
-		lookups:          newLimiter("lookups", countReadWorkers(), maxAdmittedLookups),
-		scans:            newLimiter("calls and scans", countReadWorkers(), maxAdmittedScans),
-		sends:            newLimiter("transaction submissions", maxWaitingSends, maxWaitingSends),
-		subscriptions:    newLimiter("subscriptions", maxSubscriptions, maxSubscriptions),
-		filters:          newFilterTable(config.Now),
+		workers:          fairshare.NewPool(countReadWorkers()),
+		subscriptions:    fairshare.NewQuota(maxSubscriptions, 0),
+		filters:          newFilterTable(),
 		certifiedWaiters: newHeightWaiters(),
 		failure:          make(chan error, 1),
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
-	s.methods.SetHTTPBodyLimit(maxRequestBytes)
-	s.methods.SetWebsocketReadLimit(maxRequestBytes)
-	s.methods.SetBatchLimits(maxBatchLength, maxBatchReplyBytes)
+	s.transport = jsonrpc.NewServer(s.workers, config.Logger)
 	for namespace, api := range map[string]any{"eth": ethAPI{s}, "pin": pinAPI{s}, "net": netAPI{s}, "web3": web3API{s}} {
 		if err := s.RegisterAPI(namespace, api); err != nil {
 			return nil, err
@@ -152,18 +148,21 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("RPC listen address: %w", err)
 	}
-	s.listener = netutil.LimitListener(listener, maxConnections)
+	s.listener = listener.(*net.TCPListener)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	return s, nil
 }
 
 // RegisterAPI serves the exported methods of api in namespace, in place of any with the same names.
 func (s *Server) RegisterAPI(namespace string, api any) error {
-	return s.methods.RegisterName(namespace, api)
+	return s.transport.RegisterAPI(namespace, api)
 }
 
 // DialInProcess returns a connection without a socket, under the same limits as any other.
-func (s *Server) DialInProcess() *ethrpc.Client { return ethrpc.DialInProc(s.methods) }
+func (s *Server) DialInProcess() *ethrpc.Client { return s.transport.DialInProcess() }
+
+// GetMemoryUsage returns the bytes that connections, requests and replies hold of their budget.
+func (s *Server) GetMemoryUsage() int64 { return s.transport.GetMemoryUsage() }
 
 // Address returns the bound host and port.
 func (s *Server) Address() string { return s.listener.Addr().String() }
@@ -171,34 +170,14 @@ func (s *Server) Address() string { return s.listener.Addr().String() }
 // Run serves requests until ctx ends, the listener fails, or a request reads corrupt data.
 // No request uses a store after it returns.
 func (s *Server) Run(ctx context.Context) error {
-	httpServer := &http.Server{
-		Handler:        s.newHandler(),
-		ReadTimeout:    httpReadTimeout,
-		WriteTimeout:   httpWriteTimeout,
-		IdleTimeout:    httpIdleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
-	}
-	served := make(chan struct{})
-	go func() {
-		defer close(served)
-		s.reportFailure(httpServer.Serve(s.listener))
-	}()
+	transportCtx, stopTransport := context.WithCancel(context.WithoutCancel(ctx))
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer stopTransport()
+	group.Go(func() { s.reportFailure(s.transport.Serve(transportCtx, s.listener, s.newHandler())) })
 	err := s.followCertified(ctx)
-
 	s.endLifetime()
-	for _, limiter := range []*limiter{s.sends, s.scans, s.lookups} {
-		limiter.drainRequests()
-	}
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	if httpServer.Shutdown(shutdownCtx) != nil {
-		err = errors.Join(err, httpServer.Close())
-	}
-	// Closing the WebSocket connections ends the writes in which subscriptions may be blocked.
-	s.methods.Stop()
-	s.subscriptions.drainRequests()
-	<-served
+	s.storeUse.Lock()
 	return err
 }
 

@@ -1,26 +1,19 @@
 package rpc
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"github.com/ethereum/go-ethereum"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/rpc/jsonrpc"
 )
 
 const chainIDRequest = `{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}`
@@ -90,61 +83,13 @@ func TestNewRefusesAccessListEntriesThatCannotMatch(t *testing.T) {
 
 func TestRequestAndBatchLimits(t *testing.T) {
 	node := startNode(t)
-	oversized := node.postRequest(http.Header{"Expect": {"100-continue"}}, chainIDRequest+strings.Repeat(" ", maxRequestBytes))
+	oversized := node.postRequest(http.Header{"Expect": {"100-continue"}}, chainIDRequest+strings.Repeat(" ", jsonrpc.MaxRequestBytes))
 	require.Equal(t, http.StatusRequestEntityTooLarge, oversized.statusCode)
 	postBatch := func(length int) string {
 		return node.postRequest(http.Header{}, "["+strings.Repeat(chainIDRequest+",", length-1)+chainIDRequest+"]").body
 	}
-	require.Equal(t, maxBatchLength, strings.Count(postBatch(maxBatchLength), `"result"`))
-	require.Contains(t, postBatch(maxBatchLength+1), "batch too large")
-}
-
-func TestWebSocketIsNotReadWhileItsWindowIsFull(t *testing.T) {
-	node, ctx := startNode(t), t.Context()
-	workers, flooding := node.server.scans.workers, node.dial("ws")
-	for range cap(workers) {
-		workers <- struct{}{}
-	}
-	var calls errgroup.Group
-	for range maxWebSocketReads {
-		calls.Go(func() error { return getError(flooding.CallContract(ctx, ethereum.CallMsg{}, nil)) })
-	}
-	require.Eventually(t, func() (isFull bool) {
-		for _, value := range node.server.readWindows.Range {
-			window := value.(*readWindow)
-			window.mutex.Lock()
-			isFull = isFull || window.readCount == maxWebSocketReads
-			window.mutex.Unlock()
-		}
-		return isFull
-	}, testTimeout, pollInterval)
-
-	// This request needs no worker, and is longer than what one pending system call receives.
-	var isAnswered atomic.Bool
-	waitForReply := startCall(func() (result any, err error) {
-		defer isAnswered.Store(true)
-		return nil, flooding.Client.Client().CallContext(ctx, &result, "eth_chainId", strings.Repeat(" ", 64<<10))
-	})
-	mustSucceed(node.dial("ws").BlockNumber(ctx))(t)
-	require.Never(t, isAnswered.Load, 100*time.Millisecond, pollInterval)
-	for range cap(workers) {
-		<-workers
-	}
-	require.NoError(t, calls.Wait())
-	requireCode(t, pinapi.CodeInvalidParams, "too many arguments", getError(waitForReply()))
-}
-
-func TestScanOverloadIsRetryableAndBlocksNoOtherClass(t *testing.T) {
-	node, ctx := startNode(t), t.Context()
-	require.True(t, node.server.scans.admitted.TryAcquire(maxAdmittedScans))
-	_, callErr := node.client.CallContract(ctx, ethereum.CallMsg{}, nil)
-	_, lookupErr := node.client.BlockNumber(ctx)
-	sendErr := node.client.SendTransaction(ctx, node.signTransfer(0))
-	node.server.scans.admitted.Release(maxAdmittedScans)
-
-	require.True(t, client.IsOverloaded(callErr) && client.IsRetryable(callErr), "%v", callErr)
-	require.NoError(t, errors.Join(lookupErr, sendErr))
-	mustSucceed(node.client.CallContract(ctx, ethereum.CallMsg{}, nil))(t)
+	require.Equal(t, jsonrpc.MaxBatchLength, strings.Count(postBatch(jsonrpc.MaxBatchLength), `"result"`))
+	require.Contains(t, postBatch(jsonrpc.MaxBatchLength+1), "batch too large")
 }
 
 func TestSendIsOverloadedWhileExecutionIsBehind(t *testing.T) {
@@ -157,36 +102,6 @@ func TestSendIsOverloadedWhileExecutionIsBehind(t *testing.T) {
 	requireCode(t, pinapi.CodeOverloaded, "overloaded", getError(node.client.SendTransactionVerified(t.Context(), node.signTransfer(0))))
 }
 
-func TestLimiterQueuesThenRefuses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := newLimiter("scans", 1, 2)
-		results := make(chan error, 1)
-		queueRequest := func() {
-			go func() { results <- limiter.acquireSlot(t.Context()) }()
-			synctest.Wait()
-			require.Empty(t, results)
-		}
-		require.NoError(t, limiter.acquireSlot(t.Context()))
-		queueRequest()
-		requireCode(t, pinapi.CodeOverloaded, "2 scans are in progress", limiter.acquireSlot(t.Context()))
-		requireCode(t, pinapi.CodeOverloaded, "waited 5s", <-results)
-		queueRequest()
-		limiter.releaseSlot()
-		require.NoError(t, <-results)
-	})
-}
-
-func TestScanEndsAtTheReadTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		server := &Server{config: Config{Checkpoints: &testNode{}}, scans: newLimiter("scans", 1, 1), lifetime: t.Context()}
-		_, err := server.serveScan(t.Context(), func(ctx context.Context, _ snapshot) (any, error) {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		})
-		requireCode(t, codeRefused, "timeout = 5s", err)
-	})
-}
-
 func TestStoppingEndsWaitingRequestsWithRetryableErrors(t *testing.T) {
 	node := startNode(t)
 	overHTTP, overWebSocket := node.signTransfer(0), node.signTransfer(1)
@@ -194,7 +109,7 @@ func TestStoppingEndsWaitingRequestsWithRetryableErrors(t *testing.T) {
 	node.waitUntilPooled(overHTTP, overWebSocket)
 	node.stopServer()
 	require.NoError(t, node.waitForServer())
-	require.Empty(t, node.server.sends.workers)
+	require.Eventually(t, func() bool { return node.server.GetMemoryUsage() == 0 }, testTimeout, pollInterval)
 	for _, err := range []error{getError(waitForHTTP()), getError(waitForWebSocket())} {
 		require.True(t, client.IsRetryable(err), "%v", err)
 		require.False(t, client.IsSyncing(err), "an accepted transaction is reported as refused: %v", err)
@@ -214,27 +129,4 @@ func TestFailedReadIsNoAnswerAndCorruptionStopsTheServer(t *testing.T) {
 	node.viewError.Store(errkind.Corruptf("checksum mismatch"))
 	require.True(t, client.IsRetryable(getError(node.client.GetOutputs(ctx, queries, pinapi.AtLatest()))))
 	require.ErrorIs(t, node.waitForServer(), errkind.ErrCorrupt)
-}
-
-func TestLargeRequestsInProgressAreBoundedAndExcludeNoSmallOne(t *testing.T) {
-	var handler http.Handler
-	postChunked := func(byteCount int) int {
-		recorder := httptest.NewRecorder()
-		handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/", io.MultiReader(bytes.NewReader(make([]byte, byteCount)))))
-		return recorder.Code
-	}
-	largeCount := 0
-	// Each large request stays in progress while it posts the next.
-	handler = limitRequestMemory(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if len(mustSucceed(io.ReadAll(request.Body))(t)) > smallRequestBytes {
-			largeCount++
-			if postChunked(2*smallRequestBytes) == http.StatusServiceUnavailable {
-				require.Equal(t, http.StatusOK, postChunked(100))
-			}
-		}
-	}))
-	for round := 1; round <= 2; round++ {
-		require.Equal(t, http.StatusOK, postChunked(2*smallRequestBytes))
-		require.Equal(t, round*(maxLargeRequestBytes/maxRequestBytes), largeCount)
-	}
 }

@@ -19,8 +19,8 @@ import (
 )
 
 // serveState replies with the result of read on the state after a block, by default the latest.
-func (s *Server) serveState(ctx context.Context, limiter *limiter, id *pinapi.BlockID, read func(context.Context, *execution.State) (any, error)) (json.RawMessage, error) {
-	return s.serveRead(ctx, limiter, func(ctx context.Context, chain snapshot) (any, error) {
+func (s *Server) serveState(ctx context.Context, id *pinapi.BlockID, read func(context.Context, *execution.State) (any, error)) (json.RawMessage, error) {
+	return s.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
 		height, err := chain.resolveHeight(getOrZero(id))
 		if err != nil {
 			return nil, requireBlock(getOrZero(id), err)
@@ -36,7 +36,7 @@ func (s *Server) serveState(ctx context.Context, limiter *limiter, id *pinapi.Bl
 
 // GetBalance implements eth_getBalance.
 func (api ethAPI) GetBalance(ctx context.Context, address common.Address, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveState(ctx, api.server.lookups, id, func(_ context.Context, state *execution.State) (any, error) {
+	return api.server.serveState(ctx, id, func(_ context.Context, state *execution.State) (any, error) {
 		balance, err := state.GetBalance(address)
 		return (*hexutil.U256)(balance), err
 	})
@@ -44,7 +44,7 @@ func (api ethAPI) GetBalance(ctx context.Context, address common.Address, id *pi
 
 // GetCode implements eth_getCode.
 func (api ethAPI) GetCode(ctx context.Context, address common.Address, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveState(ctx, api.server.lookups, id, func(_ context.Context, state *execution.State) (any, error) {
+	return api.server.serveState(ctx, id, func(_ context.Context, state *execution.State) (any, error) {
 		code, err := state.GetCode(address)
 		return hexutil.Bytes(code), err
 	})
@@ -64,7 +64,7 @@ func (k *storageKey) UnmarshalText(text []byte) error {
 
 // GetStorageAt implements eth_getStorageAt.
 func (api ethAPI) GetStorageAt(ctx context.Context, address common.Address, key storageKey, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveState(ctx, api.server.lookups, id, func(_ context.Context, state *execution.State) (any, error) {
+	return api.server.serveState(ctx, id, func(_ context.Context, state *execution.State) (any, error) {
 		return state.GetStorage(address, common.Hash(key))
 	})
 }
@@ -72,7 +72,7 @@ func (api ethAPI) GetStorageAt(ctx context.Context, address common.Address, key 
 // GetTransactionCount implements eth_getTransactionCount. With the tag "pending" it returns the
 // nonce that follows the sender's transactions that this node knows, certified or not.
 func (api ethAPI) GetTransactionCount(ctx context.Context, address common.Address, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveState(ctx, api.server.lookups, id, func(_ context.Context, state *execution.State) (any, error) {
+	return api.server.serveState(ctx, id, func(_ context.Context, state *execution.State) (any, error) {
 		getNonce := state.GetNonce
 		if getOrZero(id).IsPending() {
 			getNonce = api.server.config.Pool.GetPendingNonce
@@ -135,24 +135,19 @@ func (a *overrideArgument) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-type (
-	deferredCall      = deferredArgument[callArguments]
-	deferredOverrides = deferredArgument[map[common.Address]overrideArgument]
-)
+type stateOverrides map[common.Address]overrideArgument
 
 // serveSimulation replies with the result of simulate on the state after a block, with overrides.
-func serveSimulation[Result any](ctx context.Context, s *Server, arguments deferredCall, id *pinapi.BlockID, overrides *deferredOverrides,
+func serveSimulation[Result any](ctx context.Context, s *Server, arguments callArguments, id *pinapi.BlockID, overrides *stateOverrides,
 	simulate func(*execution.State, context.Context, ethereum.CallMsg) (Result, error), formatResult func(Result) any,
 ) (json.RawMessage, error) {
-	return s.serveState(ctx, s.scans, id, func(ctx context.Context, state *execution.State) (any, error) {
-		call, callErr := arguments.decodeValue(0, json.Unmarshal)
-		decodedOverrides, overridesErr := overrides.decodeValue(2, json.Unmarshal)
-		message, messageErr := call.buildMessage(s.config.Network.ChainID)
-		if err := cmp.Or(callErr, overridesErr, messageErr); err != nil {
+	return s.serveState(ctx, id, func(ctx context.Context, state *execution.State) (any, error) {
+		message, err := arguments.buildMessage(s.config.Network.ChainID)
+		if err != nil {
 			return nil, err
 		}
 		overrideByAddress := make(map[common.Address]execution.AccountOverride)
-		for address, override := range decodedOverrides {
+		for address, override := range getOrZero(overrides) {
 			overrideByAddress[address] = execution.AccountOverride(override)
 		}
 		overridden, err := state.OverrideAccounts(overrideByAddress)
@@ -165,12 +160,12 @@ func serveSimulation[Result any](ctx context.Context, s *Server, arguments defer
 }
 
 // Call implements eth_call.
-func (api ethAPI) Call(ctx context.Context, arguments deferredCall, id *pinapi.BlockID, overrides *deferredOverrides) (json.RawMessage, error) {
+func (api ethAPI) Call(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *stateOverrides) (json.RawMessage, error) {
 	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).Call, func(output []byte) any { return hexutil.Bytes(output) })
 }
 
 // EstimateGas implements eth_estimateGas.
-func (api ethAPI) EstimateGas(ctx context.Context, arguments deferredCall, id *pinapi.BlockID, overrides *deferredOverrides) (json.RawMessage, error) {
+func (api ethAPI) EstimateGas(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *stateOverrides) (json.RawMessage, error) {
 	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).EstimateGas, func(gas uint64) any { return hexutil.Uint64(gas) })
 }
 
@@ -181,7 +176,7 @@ type accessListJSON struct {
 }
 
 // CreateAccessList implements eth_createAccessList.
-func (api ethAPI) CreateAccessList(ctx context.Context, arguments deferredCall, id *pinapi.BlockID, overrides *deferredOverrides) (json.RawMessage, error) {
+func (api ethAPI) CreateAccessList(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *stateOverrides) (json.RawMessage, error) {
 	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).CreateAccessList, func(result execution.AccessListResult) any {
 		return accessListJSON{AccessList: result.AccessList, GasUsed: hexutil.Uint64(result.GasUsed), Error: result.Failure}
 	})

@@ -6,12 +6,30 @@ import (
 
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/rpc/jsonrpc"
 )
 
-// NewHeads implements eth_subscribe("newHeads").
-func (api ethAPI) NewHeads(ctx context.Context) (*ethrpc.Subscription, error) {
-	return api.server.startSubscription(ctx, cursor{listChanges: listHeader})
+// Subscribe implements eth_subscribe.
+func (api ethAPI) Subscribe(ctx context.Context, kind string, arguments *filterArguments) (ethrpc.ID, error) {
+	switch kind {
+	case "newHeads":
+		return api.server.startSubscription(ctx, cursor{listChanges: listHeader}, 1)
+	case "logs":
+		logCursor, err := newLogCursor(getOrZero(arguments))
+		if err != nil {
+			return "", err
+		}
+		return api.server.startSubscription(ctx, logCursor, arguments.computeWeight())
+	default:
+		return "", newError(jsonrpc.CodeMethodNotFound, "no %.100q subscription in eth namespace", kind)
+	}
+}
+
+// Unsubscribe implements eth_unsubscribe.
+func (ethAPI) Unsubscribe(ctx context.Context, id ethrpc.ID) (bool, error) {
+	return true, jsonrpc.Unsubscribe(ctx, id)
 }
 
 func listHeader(chain snapshot, height protocol.Height) ([]any, error) {
@@ -23,87 +41,43 @@ func listHeader(chain snapshot, height protocol.Height) ([]any, error) {
 	return []any{notification}, err
 }
 
-// Logs implements eth_subscribe("logs").
-func (api ethAPI) Logs(ctx context.Context, arguments *filterArguments) (*ethrpc.Subscription, error) {
-	logCursor, err := newLogCursor(getOrZero(arguments))
+func (s *Server) startSubscription(ctx context.Context, position cursor, weight int64) (ethrpc.ID, error) {
+	subscription, err := jsonrpc.NewSubscription(ctx)
 	if err != nil {
-		return nil, err
-	}
-	return api.server.startSubscription(ctx, logCursor)
-}
-
-// subscription writes the changes of a cursor to a WebSocket.
-type subscription struct {
-	id           ethrpc.ID
-	unsubscribed <-chan error
-	server       *Server
-	notifier     *ethrpc.Notifier
-	cursor       cursor
-}
-
-func (s *Server) startSubscription(ctx context.Context, position cursor) (*ethrpc.Subscription, error) {
-	notifier, isSupported := ethrpc.NotifierFromContext(ctx)
-	if !isSupported {
-		return nil, ethrpc.ErrNotificationsUnsupported
+		return "", err
 	}
 	if _, err := s.serveLookup(ctx, func(chain snapshot) (any, error) { return nil, position.skipExistingBlocks(chain) }); err != nil {
-		return nil, err
+		return "", err
 	}
-	if err := s.subscriptions.acquireSlot(ctx); err != nil {
-		return nil, s.convertError(err)
+	lease := s.subscriptions.NewLease(jsonrpc.GetClient(ctx), subscription.Disconnect)
+	if !lease.Resize(weight) {
+		return "", newError(pinapi.CodeOverloaded, "node is overloaded: this client holds its share of %d subscriptions", maxSubscriptions)
 	}
-	handle := notifier.CreateSubscription()
-	started := &subscription{id: handle.ID, unsubscribed: handle.Err(), server: s, notifier: notifier, cursor: position}
-	go func() {
-		defer s.subscriptions.releaseSlot()
-		started.followChain()
-	}()
-	return handle, nil
+	subscription.Start(ctx, func(ctx context.Context) {
+		defer lease.Release()
+		s.followChain(ctx, subscription, &position)
+	})
+	return subscription.ID, nil
 }
 
-// followChain returns when the subscriber leaves, its connection fails or the server stops.
-func (s *subscription) followChain() {
-	for {
-		_, changed := s.server.config.Checkpoints.Certified().Watch()
-		if !s.writeNotifications() {
-			return
-		}
-		select {
-		case <-changed:
-		case <-s.unsubscribed: //nolint:errcheck // the cause of a disconnect needs no handling
-			return
-		case <-s.server.lifetime.Done():
-			return
-		}
+// followChain publishes the changes of position until ctx ends. They are written after the worker is
+// released, so a slow subscriber delays no other request.
+func (s *Server) followChain(ctx context.Context, subscription *jsonrpc.Subscription, position *cursor) {
+	readNotifications := func(ctx context.Context) (encodings []json.RawMessage) {
+		// After an error, the next certificate continues at the cursor.
+		_, _ = s.serveScan(ctx, func(ctx context.Context, chain snapshot) (_ any, err error) {
+			encodings, err = position.readChanges(ctx, chain, maxNotificationBytes)
+			return nil, err
+		})
+		return encodings
 	}
-}
-
-// writeNotifications advances the cursor, and reports whether the subscription is still active.
-func (s *subscription) writeNotifications() bool {
-	for {
-		select {
-		case <-s.unsubscribed: //nolint:errcheck // the cause of a disconnect needs no handling
-			return false
-		default:
-		}
-		notifications, err := s.readNotifications()
-		if err != nil || len(notifications) == 0 {
-			return true // the next certificate continues at the cursor
-		}
-		for _, notification := range notifications {
-			if s.notifier.Notify(s.id, notification) != nil {
-				return false
+	for ctx.Err() == nil {
+		certified, changed := s.config.Checkpoints.Certified().Watch()
+		if subscription.Publish(ctx, readNotifications) == 0 || position.nextHeight > certified.Height {
+			select {
+			case <-changed:
+			case <-ctx.Done():
 			}
 		}
 	}
-}
-
-// readNotifications encodes, as a scan, the notifications of the next block that has any. The caller
-// writes them after the worker is released, so a slow subscriber delays no other request.
-func (s *subscription) readNotifications() (encodings []json.RawMessage, err error) {
-	_, err = s.server.serveScan(s.server.lifetime, func(_ context.Context, chain snapshot) (_ any, err error) {
-		encodings, err = s.cursor.readChanges(chain, 1)
-		return nil, err
-	})
-	return encodings, err
 }

@@ -164,7 +164,7 @@ func TestSubscriptionsDeliverEveryCertifiedBlockInOrder(t *testing.T) {
 	}
 
 	headSubscription.Unsubscribe()
-	require.Eventually(t, func() bool { return len(node.server.subscriptions.workers) == 1 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return node.server.subscriptions.GetUsage() == 1 }, testTimeout, pollInterval)
 	c.Close()
-	require.Eventually(t, func() bool { return len(node.server.subscriptions.workers) == 0 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return node.server.subscriptions.GetUsage() == 0 }, testTimeout, pollInterval)
 }

@@ -1,0 +1,104 @@
+package fairshare
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// TimeSlice is the running time after which a task is long. An ordinary read takes under a millisecond.
+	TimeSlice = 20 * time.Millisecond
+	// QueueTimeout bounds each wait for a worker.
+	QueueTimeout = 5 * time.Second
+)
+
+var (
+	// ErrQueueTimeout reports a task that got no worker.
+	ErrQueueTimeout = fmt.Errorf("the request waited %v for a worker", QueueTimeout)
+
+	errPreempted = errors.New("the task exceeded its time slice")
+)
+
+// Pool runs tasks on a fixed number of workers, of which long tasks get at most half. So a short task
+// never waits for a long one to end, however many connections submit long ones. It is safe for concurrent use.
+type Pool struct {
+	workers, longPermits *scheduler
+}
+
+// NewPool returns a Pool with workerCount workers, which must be at least 2.
+func NewPool(workerCount int) *Pool {
+	return &Pool{workers: &scheduler{freeCount: workerCount}, longPermits: &scheduler{freeCount: workerCount / 2}}
+}
+
+// attempt is the first run of a task.
+type attempt struct {
+	pool   *Pool
+	client *Client
+	cancel context.CancelCauseFunc
+	// once guards permit, which is nil unless the attempt became a long task.
+	once   sync.Once
+	permit *worker
+}
+
+type attemptKey struct{}
+
+// RunTask runs task on a worker. If it becomes long while no permit is free, its context is canceled, and
+// if it then fails, it runs again as with RunLongTask. So a failed run must have no effects.
+func (p *Pool) RunTask(ctx context.Context, client *Client, task func(context.Context) error) error {
+	first := &attempt{pool: p, client: client}
+	attemptCtx, cancel := context.WithCancelCause(context.WithValue(ctx, attemptKey{}, first))
+	defer cancel(nil)
+	first.cancel = cancel
+	err := p.workers.runTask(ctx, client, func() error {
+		defer first.releasePermit()
+		defer time.AfterFunc(TimeSlice, first.promoteOrCancel).Stop()
+		return task(attemptCtx)
+	})
+	if err != nil && errors.Is(context.Cause(attemptCtx), errPreempted) {
+		return p.RunLongTask(ctx, client, task)
+	}
+	return err
+}
+
+// RunLongTask runs task once, on a worker and with a permit.
+func (p *Pool) RunLongTask(ctx context.Context, client *Client, task func(context.Context) error) error {
+	return p.longPermits.runTask(ctx, client, func() error {
+		return p.workers.runTask(ctx, client, func() error { return task(ctx) })
+	})
+}
+
+// DeclareLong ends the time slice of the task whose context is ctx. A task calls it before long work that
+// cannot be canceled, and must return its error.
+func DeclareLong(ctx context.Context) error {
+	if first, isFirst := ctx.Value(attemptKey{}).(*attempt); isFirst {
+		first.promoteOrCancel()
+	}
+	return ctx.Err()
+}
+
+func (a *attempt) promoteOrCancel() {
+	a.once.Do(func() {
+		if a.permit = a.pool.longPermits.tryAcquireWorker(a.client); a.permit == nil {
+			a.cancel(errPreempted)
+		}
+	})
+}
+
+func (a *attempt) releasePermit() {
+	if a.once.Do(func() {}); a.permit != nil {
+		a.permit.endRequest()
+	}
+}
+
+func (s *scheduler) runTask(ctx context.Context, client *Client, task func() error) error {
+	acquired := s.acquireWorker(ctx, client)
+	if acquired == nil {
+		return cmp.Or(context.Cause(ctx), ErrQueueTimeout)
+	}
+	defer acquired.endRequest()
+	return task()
+}

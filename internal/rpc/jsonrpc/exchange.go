@@ -1,0 +1,106 @@
+package jsonrpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+)
+
+// initialReadBytes holds an ordinary transaction.
+const initialReadBytes = 1024
+
+// receiveText reads one message. The lease grows with the bytes that have arrived, so a declared length reserves nothing.
+func (m *message) receiveText(reader io.Reader) ([]byte, error) {
+	text := make([]byte, 0, initialReadBytes)
+	for {
+		count, err := reader.Read(text[len(text):cap(text)])
+		switch text = text[:len(text)+count]; {
+		case len(text) > MaxRequestBytes:
+			return nil, errRequestTooLarge
+		case errors.Is(err, io.EOF):
+			m.setTransferring(false)
+			return text, nil
+		case err != nil:
+			return nil, err
+		case len(text) == cap(text):
+			capacity := min(4*len(text), MaxRequestBytes+1)
+			if !m.holdOrCancel(capacity) && capacity > smallMessageBytes {
+				return nil, ErrOutOfMemory
+			}
+			m.setTransferring(true)
+			text = append(make([]byte, 0, capacity), text...)
+		}
+	}
+}
+
+// decodeText returns an error if the message was refused before its ids were known.
+func (m *message) decodeText(text []byte) (request, error) {
+	valueCount := countValues(text)
+	if valueCount > maxRequestValues {
+		return newInvalidRequest(codeInvalidRequest, "request has %d values, and the limit is %d", valueCount, maxRequestValues), nil
+	}
+	if !m.holdOrCancel(decodingCopyCount*len(text)+valueCount*valueOverheadBytes) && len(text) > smallMessageBytes {
+		return request{}, ErrOutOfMemory
+	}
+	defer m.holdOrCancel(len(text) + valueCount*valueOverheadBytes)
+	if len(text) <= maxInlineDecodingBytes {
+		return m.server.decodeRequest(text), nil
+	}
+	var decoded request
+	err := m.server.workers.RunLongTask(m.ctx, m.client, func(context.Context) error {
+		decoded = m.server.decodeRequest(text)
+		return nil
+	})
+	return decoded, err
+}
+
+// runCalls runs the calls in order, and returns the parts of the reply. There are none if all calls are notifications.
+func (m *message) runCalls(decoded request) (reply net.Buffers) {
+	separator, terminator, replyBytes := "", "}\n", 0
+	if decoded.isBatch {
+		separator, terminator = "[", "}]\n"
+	}
+	for _, next := range decoded.calls {
+		if replyBytes > maxBatchReplyBytes {
+			next.err = errResponseTooLarge
+		}
+		member, value := m.runCall(next)
+		if next.id == nil {
+			continue
+		}
+		prefix := slices.Concat([]byte(separator), []byte(`{"jsonrpc":"2.0","id":`), next.id, []byte(member))
+		reply, separator = append(reply, prefix, value), "},"
+		replyBytes += len(value)
+		m.holdOrCancel(m.committedBytes + len(prefix) + len(value))
+	}
+	if reply == nil {
+		return nil
+	}
+	return append(reply, []byte(terminator))
+}
+
+func (m *message) runCall(next call) (member string, value []byte) {
+	const resultMember, errorMember = `,"result":`, `,"error":`
+	err := cmp.Or(next.err, context.Cause(m.ctx))
+	if err == nil {
+		value, err = m.server.invokeMethod(m.ctx, next.method, next.arguments)
+	}
+	if member = resultMember; err != nil {
+		member, value = errorMember, encodeError(err)
+	}
+	// A small value is never replaced, because it may report that a transaction was accepted.
+	if len(value) > smallMessageBytes && ReserveResult(m.ctx, len(value)) != nil {
+		return errorMember, encodeError(ErrOutOfMemory)
+	}
+	return member, value
+}
+
+func countBytes(parts net.Buffers) (byteCount int) {
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	return byteCount
+}

@@ -1,0 +1,79 @@
+package jsonrpc
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+)
+
+// These have go-ethereum's codes and texts, on which clients match.
+var (
+	errNotificationsUnsupported = newError(CodeMethodNotFound, "notifications not supported")
+	errSubscriptionNotFound     = newError(codeDefault, "subscription not found")
+)
+
+var notificationSuffix = []byte("}}\n")
+
+// Subscription sends eth_subscription notifications to one WebSocket.
+type Subscription struct {
+	ID     ethrpc.ID
+	socket *webSocket
+	prefix []byte
+}
+
+// NewSubscription returns a subscription for the caller of the method whose context is ctx. It needs no release.
+func NewSubscription(ctx context.Context) (*Subscription, error) {
+	socket, id := getMessage(ctx).socket, ethrpc.NewID()
+	if socket == nil {
+		return nil, errNotificationsUnsupported
+	}
+	prefix := fmt.Appendf(nil, `{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":%q,"result":`, id)
+	return &Subscription{ID: id, socket: socket, prefix: prefix}, nil
+}
+
+// Start calls run in a goroutine, after the reply of the method whose context is ctx. The context of run
+// ends when the client unsubscribes or disconnects.
+func (s *Subscription) Start(ctx context.Context, run func(context.Context)) {
+	runCtx, cancel := context.WithCancel(s.socket.ctx)
+	s.socket.subscriptions.Store(s.ID, cancel)
+	m := getMessage(ctx)
+	m.subscriptions = append(m.subscriptions, func() {
+		defer cancel()
+		defer s.socket.subscriptions.Delete(s.ID)
+		run(runCtx)
+	})
+}
+
+// Publish sends a notification for each result of readResults, whose context is like that of a method. It
+// returns their number once they are written or the connection is closed.
+func (s *Subscription) Publish(ctx context.Context, readResults func(context.Context) []json.RawMessage) int {
+	m := s.socket.newMessage(ctx)
+	reply := queuedReply{owner: m, written: make(chan struct{})}
+	for _, result := range readResults(m.ctx) {
+		reply.texts = append(reply.texts, net.Buffers{s.prefix, result, notificationSuffix})
+	}
+	if len(reply.texts) == 0 {
+		m.releaseResources()
+		return 0
+	}
+	s.socket.queueReply(reply)
+	<-reply.written
+	return len(reply.texts)
+}
+
+// Disconnect closes the subscriber's connection. The protocol has no other way to end a subscription visibly.
+func (s *Subscription) Disconnect() { s.socket.abortTransfers() }
+
+// Unsubscribe ends a subscription of the connection that called the method whose context is ctx.
+func Unsubscribe(ctx context.Context, id ethrpc.ID) error {
+	if socket := getMessage(ctx).socket; socket != nil {
+		if cancel, exists := socket.subscriptions.LoadAndDelete(id); exists {
+			cancel.(context.CancelFunc)()
+			return nil
+		}
+	}
+	return errSubscriptionNotFound
+}
