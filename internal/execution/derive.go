@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
@@ -90,8 +91,11 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 	if err := builder.applySystemStep(parent.Payload.Pin, payload); err != nil {
 		return nil, err
 	}
+	startTime := time.Now()
 	if err := builder.applyTransactions(ctx, payload.Transactions); err != nil {
 		return nil, err
 	}
-	return builder.sealBlock(), nil
+	block := builder.sealBlock()
+	block.ExecutionTime = time.Since(startTime)
+	return block, nil
 }

@@ -3,12 +3,15 @@ package mempool
 import (
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/execution"
 )
 
 const (
@@ -16,97 +19,127 @@ const (
 	maxTransactionBytes = 128 << 10
 	// replacementBumpPercent is the least rise of both fee caps that replaces a transaction.
 	replacementBumpPercent = 10
+	// maxSenderNonces bounds how far a client's nonces run ahead of execution. It covers two seconds
+	// of a key that sends 2,000 transactions a second.
+	maxSenderNonces = 4096
+
+	submissionLifetime = 2 * time.Minute
 
 	acceptedTypes = 1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType
 )
 
-// newCandidate applies the checks that need no account state. It may recover the sender.
-func (p *Pool) newCandidate(raw []byte, waitingSince time.Time, head *chainHead) (*entry, error) {
-	transaction, err := p.config.Transactions.Decode(raw)
-	if err != nil {
+// newCandidate applies the checks that need no account state.
+func (m *Machine) newCandidate(transaction *execution.Transaction) (*entry, error) {
+	options := &txpool.ValidationOptions{Config: m.chainConfig, Accept: acceptedTypes, MaxSize: maxTransactionBytes, MinTip: common.Big0}
+	if err := txpool.ValidateTransaction(transaction.Transaction, m.head.Load().header, m.signer, options); err != nil {
 		return nil, err
 	}
-	options := &txpool.ValidationOptions{Config: p.chainConfig, Accept: acceptedTypes, MaxSize: maxTransactionBytes, MinTip: common.Big0}
-	if err := txpool.ValidateTransaction(transaction.Transaction, head.header, p.signer, options); err != nil {
-		return nil, err
+	candidate := &entry{Transaction: transaction, offer: newOffer(transaction.Transaction), nonce: transaction.Nonce()}
+	if hasOverflowed := candidate.cost.SetFromBig(transaction.Cost()); hasOverflowed {
+		return nil, fmt.Errorf("%w: transaction cost exceeds 256 bits", core.ErrInsufficientFunds)
 	}
-	return &entry{
-		Transaction: transaction, hash: transaction.Hash(), cost: transaction.Cost(),
-		fingerprint: p.payloads.computeFingerprint(transaction.Raw), waitingSince: waitingSince,
-	}, nil
+	return candidate, nil
 }
 
-// admitCandidate adds candidate on behalf of origin, or renews the entry that equals it.
-func (p *Pool) admitCandidate(candidate *entry, origin *origin, sender senderState) (*entry, error) {
-	if known := p.table.entryByHash[candidate.hash]; known != nil {
-		return known, p.renewEntry(known, origin)
+// checkSender applies the checks of account state that hold for every origin.
+func checkSender(candidate *entry, sender senderState) error {
+	if candidate.nonce < sender.nonce {
+		return fmt.Errorf("%w: next nonce %d, transaction nonce %d", core.ErrNonceTooLow, sender.nonce, candidate.nonce)
 	}
-	return candidate, p.insertEntry(candidate, origin, sender)
-}
-
-// renewEntry restarts the lifetime of known if it came from origin before. A client's submission
-// takes over a forwarded copy, whose entry node may stop retrying.
-func (p *Pool) renewEntry(known *entry, origin *origin) error {
-	if known.origin != origin {
-		if !origin.isLocal {
-			return nil
-		}
-		if err := p.reserveCapacity(origin, known.measureUsage(), true); err != nil {
-			return err
-		}
+	if candidate.cost.Gt(&sender.balance) {
+		return fmt.Errorf("%w: balance %s, transaction cost %s", core.ErrInsufficientFunds, sender.balance.Dec(), candidate.cost.Dec())
 	}
-	p.table.setOrigin(known, origin, p.getTime())
 	return nil
 }
 
-func (p *Pool) insertEntry(candidate *entry, origin *origin, sender senderState) error {
-	if candidate.Nonce() < sender.nonce {
-		return fmt.Errorf("%w: next nonce %d, transaction nonce %d", core.ErrNonceTooLow, sender.nonce, candidate.Nonce())
+// admitLocal adds a client's transaction, or takes over the pooled copy, whose entry node may stop retrying.
+func (m *Machine) admitLocal(candidate *entry, sender senderState) (*Submission, error) {
+	now, local := m.config.Now(), &m.quotas.local
+	if known := m.table.entryByHash[candidate.Hash()]; known == nil {
+		if err := m.insertLocal(candidate, sender, now); err != nil {
+			return nil, err
+		}
+	} else if candidate = known; known.submission == nil {
+		if err := m.reserveCapacity(local, known); err != nil {
+			return nil, err
+		}
+		known.setQuota(local)
 	}
-	if baseFee := p.head.Load().nextBaseFee; candidate.GasFeeCapIntCmp(baseFee) < 0 {
-		return fmt.Errorf("%w: maxFeePerGas %s, base fee %s", core.ErrFeeCapTooLow, candidate.GasFeeCap(), baseFee)
-	}
-	replaced := p.table.getEntry(candidate.Sender, candidate.Nonce())
-	otherCost, otherBytes := p.table.sumOtherEntries(candidate.Sender, replaced)
-	if err := p.checkReplacement(replaced, candidate); err != nil {
-		return err
-	}
-	if new(big.Int).Add(otherCost, candidate.cost).Cmp(sender.balance) > 0 {
-		return fmt.Errorf("%w: balance %s, transaction cost %s, cost of pooled transactions %s", core.ErrInsufficientFunds, sender.balance, candidate.cost, otherCost)
-	}
-	nonceOffset := candidate.Nonce() - sender.nonce
-	if !origin.isLocal && p.payloads.isExecutionBehind {
-		nonceOffset = min(nonceOffset, maxSenderNonces-1) // sender.nonce is outdated.
-	}
-	if err := checkSenderLimits(nonceOffset, otherBytes+len(candidate.Raw)); err != nil {
-		return err
-	}
-	hasPriority := nonceOffset < priorityNonceCount
-	if origin.isLocal {
-		if err := p.reserveBacklog(hasPriority); err != nil {
-			return err
+	candidate.expiresAt = now.Add(submissionLifetime)
+	if candidate.submission == nil {
+		candidate.submission = newSubmission(candidate.Hash())
+		candidate.submission.admittedAt = now
+		if m.forwarder.queueEntry(candidate) {
+			m.environment.RequestTick()
 		}
 	}
-	if err := p.reserveCapacity(origin, candidate.measureUsage(), hasPriority); err != nil {
+	return candidate.submission, nil
+}
+
+func (m *Machine) insertLocal(candidate *entry, sender senderState, now time.Time) error {
+	if err := m.checkClientRules(candidate, sender); err != nil {
 		return err
 	}
-	// reserveCapacity may have evicted it.
-	if replaced = p.table.getEntry(candidate.Sender, candidate.Nonce()); replaced != nil {
-		p.table.removeEntry(replaced, fmt.Errorf("%w by %s", ErrReplaced, candidate.hash))
+	candidate.rank = m.rankCandidate(candidate, sender)
+	// Another entry node may hold the nonces of a gap, so a blocked candidate is judged by its own offer.
+	judged := candidate.rank
+	if judged.tip == blockedTip {
+		judged = m.rankOffer(&candidate.offer)
+		judged.senderDuration *= time.Duration(candidate.nonce - sender.nonce + 1)
 	}
-	p.table.addEntry(candidate, sender.nonce, origin, p.getTime())
+	if err := m.checkBacklog(judged); err != nil {
+		return err
+	}
+	if err := m.reserveCapacity(&m.quotas.local, candidate); err != nil {
+		return err
+	}
+	for _, replaced := range slices.Clone(m.table.listVariants(candidate.Sender, candidate.nonce)) {
+		m.table.removeEntry(replaced, fmt.Errorf("%w by %s", ErrReplaced, candidate.Hash()))
+	}
+	m.table.addEntry(candidate, sender, &m.quotas.local, now)
+	if candidate.rank.tip != blockedTip {
+		m.backlog.addEntry(rankedEntry{candidate, candidate.rank, m.estimateDuration(&candidate.offer)})
+	}
 	return nil
 }
 
-func (p *Pool) checkReplacement(replaced, candidate *entry) error {
-	switch {
-	case replaced == nil:
+func (m *Machine) checkClientRules(candidate *entry, sender senderState) error {
+	if err := checkSender(candidate, sender); err != nil {
+		return err
+	}
+	if baseFee := m.head.Load().nextBaseFee; candidate.feeCap < baseFee {
+		return fmt.Errorf("%w: maxFeePerGas %d, base fee %d", core.ErrFeeCapTooLow, candidate.feeCap, baseFee)
+	}
+	if offset := candidate.nonce - sender.nonce; offset >= maxSenderNonces {
+		return fmt.Errorf("%w: %w: it is %d above the sender's next nonce, the limit is %d", ErrOverloaded, core.ErrNonceTooHigh, offset, maxSenderNonces-1)
+	}
+	a := m.table.accountByAddress[candidate.Sender]
+	if a == nil {
 		return nil
-	case p.payloads.containsTransaction(replaced.fingerprint):
-		return fmt.Errorf("%w: transaction %s with nonce %d is already in a block", core.ErrNonceTooLow, replaced.hash, replaced.Nonce())
-	case !isFeeBumped(replaced.GasFeeCap(), candidate.GasFeeCap()) || !isFeeBumped(replaced.GasTipCap(), candidate.GasTipCap()):
+	}
+	totalCost := candidate.cost
+	for _, pooled := range a.entries {
+		if pooled.nonce == candidate.nonce {
+			if err := m.checkReplacement(pooled, candidate); err != nil {
+				return err
+			}
+		} else if pooled.submission != nil {
+			totalCost.Add(&totalCost, &pooled.cost)
+		}
+	}
+	if totalCost.Gt(&sender.balance) {
+		return fmt.Errorf("%w: balance %s, cost including pooled transactions %s", core.ErrInsufficientFunds, sender.balance.Dec(), totalCost.Dec())
+	}
+	return nil
+}
+
+func (m *Machine) checkReplacement(replaced, candidate *entry) error {
+	if m.isOrdered(replaced) {
+		return fmt.Errorf("%w: transaction %s with nonce %d is already in a block", core.ErrNonceTooLow, replaced.Hash(), replaced.nonce)
+	}
+	if !isFeeBumped(replaced.GasFeeCap(), candidate.GasFeeCap()) || !isFeeBumped(replaced.GasTipCap(), candidate.GasTipCap()) {
 		return fmt.Errorf("%w: maxFeePerGas and maxPriorityFeePerGas must both exceed those of %s by %d%%",
-			txpool.ErrReplaceUnderpriced, replaced.hash, replacementBumpPercent)
+			txpool.ErrReplaceUnderpriced, replaced.Hash(), replacementBumpPercent)
 	}
 	return nil
 }

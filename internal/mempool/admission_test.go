@@ -3,6 +3,7 @@ package mempool
 import (
 	"math/big"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/executiontest"
 )
 
@@ -21,20 +23,28 @@ func TestInvalidSubmissionsGetGoEthereumErrors(t *testing.T) {
 	node.ExecuteBlock(nil, node.signTransfer(0, 0))
 	node.submitTransaction(node.signTransfer(0, 1, spendMostFunds))
 	for expected, raw := range map[error][]byte{
-		errkind.ErrInvalid:           {0x02, 0xff},
-		txpool.ErrOversizedData:      node.signTransfer(1, 0, setDataBytes(maxTransactionBytes)),
-		txpool.ErrReplaceUnderpriced: node.signTransfer(0, 1, raiseFees(replacementBumpPercent-1)),
-		core.ErrNonceTooLow:          node.signTransfer(0, 0, raiseFees(50)),
-		core.ErrNonceTooHigh:         node.signTransfer(1, maxSenderNonces),
-		core.ErrInsufficientFunds:    node.signTransfer(0, 2, spendMostFunds),
-		core.ErrIntrinsicGas:         node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.Gas-- }),
-		core.ErrGasLimitTooHigh:      node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.Gas = params.MaxTxGas + 1 }),
-		core.ErrFeeCapTooLow:         node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.GasFeeCap = big.NewInt(100) }),
+		errkind.ErrInvalid:        {0x02, 0xff},
+		txpool.ErrOversizedData:   node.signTransfer(1, 0, setDataBytes(maxTransactionBytes)),
+		core.ErrNonceTooLow:       node.signTransfer(0, 0, raiseFees(50)),
+		core.ErrInsufficientFunds: node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.Value = new(big.Int).Lsh(big.NewInt(1), 200) }),
+		core.ErrIntrinsicGas:      node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.Gas-- }),
+		core.ErrGasLimitTooHigh:   node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.Gas = params.MaxTxGas + 1 }),
 	} {
 		node.requireRefusal(raw, expected)
 		node.forwardTransactions(1, raw)
 		require.Nil(t, node.pool.GetPendingTransaction(crypto.Keccak256Hash(raw)))
 	}
+	// A peer's copy of these is kept, because it may become executable.
+	for expected, raw := range map[error][]byte{
+		txpool.ErrReplaceUnderpriced: node.signTransfer(0, 1, raiseFees(replacementBumpPercent-1)),
+		core.ErrNonceTooHigh:         node.signTransfer(1, maxSenderNonces),
+		core.ErrInsufficientFunds:    node.signTransfer(0, 2, spendMostFunds),
+		core.ErrFeeCapTooLow:         node.signTransfer(1, 0, func(data *types.DynamicFeeTx) { data.GasFeeCap = big.NewInt(100) }),
+	} {
+		node.requireRefusal(raw, expected)
+		node.forwardTransactions(1, raw)
+	}
+	require.Empty(t, node.commitPayload(node.proposePayload(node.GetHeadPayload())).Skipped)
 }
 
 func TestResubmissionSucceedsBeforeAndAfterExecution(t *testing.T) {
@@ -43,7 +53,7 @@ func TestResubmissionSucceedsBeforeAndAfterExecution(t *testing.T) {
 	node.forwardTransactions(1, raw)
 	submission := node.submitTransaction(raw)
 	require.Same(t, submission, node.submitTransaction(raw))
-	node.advanceTime(forwardedLifetime)
+	node.advanceTime(peerLifetime)
 	require.Equal(t, raw, node.pool.GetPendingTransaction(submission.Hash()).Raw)
 
 	node.ExecuteBlock(nil, raw)
@@ -83,7 +93,6 @@ func TestAuthorizationThatAdvancesANonceClosesTheGap(t *testing.T) {
 	node := newTestNode(t)
 	local, forwarded := node.signTransfer(0, 1), node.signTransfer(1, 1)
 	node.submitTransaction(local)
-	node.pool.takeUnsent()
 	node.forwardTransactions(1, forwarded)
 	var authorizations []types.SetCodeAuthorization
 	for _, account := range node.Accounts[:2] {
@@ -94,9 +103,9 @@ func TestAuthorizationThatAdvancesANonceClosesTheGap(t *testing.T) {
 	node.ExecuteBlock(nil, node.SignTransaction(node.Accounts[2], &types.SetCodeTx{
 		Gas: 100_000, GasFeeCap: uint256.NewInt(executiontest.GasFeeCap), AuthList: authorizations,
 	}))
-	node.advanceTime(retryTimeout)
+	node.advanceTime(retryInterval)
 	node.forwardTransactions(1, forwarded)
-	require.Equal(t, [][]byte{local, forwarded}, node.pool.SelectTransactions(node.GetHeadPayload()))
+	require.Equal(t, [][]byte{local, forwarded}, node.selectTransactions(node.GetHeadPayload()))
 }
 
 func TestOnlyUnorderedTransactionsExpire(t *testing.T) {
@@ -106,9 +115,9 @@ func TestOnlyUnorderedTransactionsExpire(t *testing.T) {
 	gapped := node.submitTransaction(node.signTransfer(1, 1))
 	abandoned, retried := node.signTransfer(2, 1), node.signTransfer(3, 1)
 	node.forwardTransactions(1, abandoned, retried)
-	node.advanceTime(forwardedLifetime / 2)
+	node.advanceTime(peerLifetime / 2)
 	node.forwardTransactions(1, retried)
-	node.advanceTime(forwardedLifetime / 2)
+	node.advanceTime(peerLifetime / 2)
 	require.Nil(t, node.pool.GetPendingTransaction(crypto.Keccak256Hash(abandoned)))
 	require.NotNil(t, node.pool.GetPendingTransaction(crypto.Keccak256Hash(retried)))
 	require.False(t, isDone(gapped))
@@ -119,57 +128,61 @@ func TestOnlyUnorderedTransactionsExpire(t *testing.T) {
 	requireOutcome(t, ordered, nil)
 }
 
-func TestHotSenderLeavesCapacityForOthers(t *testing.T) {
-	const capacity = 4 * priorityNonceCount
+func TestFullPoolEvictsBlockedThenHotSendersThenLowerTips(t *testing.T) {
 	node := newTestNode(t)
-	node.pool.table.originLimit.entryCount = capacity
-	oldest := node.submitTransaction(node.signTransfer(0, 1))
-	for nonce := uint64(2); nonce <= capacity/2; nonce++ {
-		node.submitTransaction(node.signTransfer(0, nonce))
-	}
-	node.requireRefusal(node.signTransfer(0, capacity/2+1), ErrOverloaded)
-	node.submitTransaction(node.signTransfer(0, 0))
-	for index := range capacity/2 - 1 {
-		node.submitTransaction(node.signTransfer(1+index/priorityNonceCount, uint64(index%priorityNonceCount)))
-	}
+	node.pool.quotas.local.limit = 3
+	first, second := node.submitTransaction(node.signTransfer(0, 0)), node.submitTransaction(node.signTransfer(0, 1))
+	gapped := node.submitTransaction(node.signTransfer(1, 1, raiseFees(100)))
 
-	node.requireRefusal(node.signTransfer(9, 0), ErrOverloaded)
-	node.advanceTime(minEvictionAge)
-	node.submitTransaction(node.signTransfer(9, 0))
-	requireOutcome(t, oldest, ErrOverloaded)
-}
-
-func TestEvictionSparesASenderWhoseNonceAdvances(t *testing.T) {
-	node := newTestNode(t)
-	node.pool.table.originLimit.entryCount = 2
-	advancing, stalled := node.submitTransaction(node.signTransfer(0, 5)), node.submitTransaction(node.signTransfer(1, 5))
-	node.ExecuteBlock(nil, node.signTransfer(0, 0))
-	node.advanceTime(minEvictionAge)
 	node.submitTransaction(node.signTransfer(2, 0))
-	requireOutcome(t, stalled, ErrOverloaded)
-	require.False(t, isDone(advancing))
+	requireOutcome(t, gapped, errEvicted)
+	node.requireRefusal(node.signTransfer(0, 2), errPoolFull)
+	newest := node.submitTransaction(node.signTransfer(3, 0))
+	requireOutcome(t, second, errEvicted)
+
+	node.advanceTime(sweepInterval)
+	node.requireRefusal(node.signTransfer(4, 0), errPoolFull)
+	node.submitTransaction(node.signTransfer(4, 0, raiseFees(1)))
+	requireOutcome(t, newest, errEvicted)
+	require.False(t, isDone(first))
 }
 
-func TestSenderBytesAreLimited(t *testing.T) {
-	const dataBytes = 120 << 10
+func TestLargeTransactionsUseMoreOfAQuota(t *testing.T) {
 	node := newTestNode(t)
-	for nonce := range uint64(maxSenderBytes / dataBytes) {
-		node.submitTransaction(node.signTransfer(0, nonce, setDataBytes(dataBytes)))
-	}
-	node.requireRefusal(node.signTransfer(0, maxSenderBytes/dataBytes, setDataBytes(dataBytes)), txpool.ErrAccountLimitExceeded)
+	node.pool.quotas.local.limit = 200
+	node.submitTransaction(node.signTransfer(0, 0, setDataBytes(120<<10)))
+	node.requireRefusal(node.signTransfer(0, 1, setDataBytes(120<<10)), errPoolFull)
+	node.submitTransaction(node.signTransfer(0, 1))
 }
 
 func TestFloodingPeerExcludesNeitherPeersNorClients(t *testing.T) {
-	const sharedCount = 2 * executiontest.ValidatorCount
+	const limit = 8
 	node := newTestNode(t)
-	node.pool.table.sharedLimit.entryCount = sharedCount
-	for nonce := range uint64(priorityNonceCount - 1) {
-		node.forwardTransactions(1, node.signTransfer(1, nonce+1))
+	node.pool.quotas.peers[1].forwarded.limit = limit
+	for nonce := range uint64(2 * limit) {
+		node.forwardTransactions(1, node.signTransfer(1, nonce+1, raiseFees(100)))
 	}
-	require.Equal(t, sharedCount, node.pool.table.usage.entryCount)
+	require.Len(t, node.pool.table.entryByHash, limit)
 	for nonce := range uint64(5) {
 		node.forwardTransactions(2, node.signTransfer(2, nonce))
 		node.submitTransaction(node.signTransfer(0, nonce))
 	}
-	require.Len(t, node.pool.SelectTransactions(node.GetHeadPayload()), 2+5)
+	require.Len(t, node.selectTransactions(node.GetHeadPayload()), 10)
+}
+
+func TestFullRecoveryQueueRefusesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release := make(chan struct{})
+		defer close(release)
+		decode := limitRecoveries(func([]byte) (*execution.Transaction, error) {
+			<-release
+			return nil, errkind.ErrInvalid
+		})
+		for range maxQueuedRecoveries {
+			go func() { _, _ = decode(nil) }()
+		}
+		synctest.Wait()
+		_, err := decode(nil)
+		require.ErrorIs(t, err, ErrOverloaded)
+	})
 }

@@ -1,146 +1,123 @@
 package mempool
 
 import (
-	"cmp"
-	"context"
-	"errors"
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
+	"github.com/pinchain/pinchain/internal/quorum"
 )
 
 const (
-	// leaderFanout covers a leader that builds before the batch arrives, and one more that fails.
+	// leaderFanout is the number of validators, the leader included, that get each submission.
 	leaderFanout = 3
-	// retryFanout gives a leader four views to validate a backlog, part of which its predecessors order meanwhile.
-	retryFanout = 5
-	// leaderLookahead bounds the search for connected leaders.
-	leaderLookahead = 16
-	// minBatchInterval is the most that batching delays a transaction.
-	minBatchInterval = 5 * time.Millisecond
-
-	// A transaction is forwarded again when only the last of its leaders has yet to propose, after
-	// a failed view, or after retryTimeout.
-	retryHeightCount = leaderFanout - 1
-	retryTimeout     = time.Second
-	// retryBytesPerSecond bounds the traffic, before fanout, of transactions that wait for long.
-	retryBytesPerSecond = 2 << 20
-	// A gap at the entry node may be closed by other nodes' submissions. Retries cover gapWindow of a
-	// sender's nonces while they have advanced in the last gapTimeout, and otherwise priorityNonceCount.
-	gapWindow  = 1024
-	gapTimeout = 3 * time.Second
+	// A leader gets at most maxLeaderMessageRate batches a second from all entry nodes, and one in
+	// minBatchInterval from each. A submission that follows a longer pause leaves at once.
+	maxLeaderMessageRate = 6000
+	minBatchInterval     = 5 * time.Millisecond
+	// retryInterval separates the retries of a submission that no payload holds, and its late batches.
+	retryInterval = time.Second
+	// gapTimeout ends the retries of blocked entries after their sender's last progress. Until then, other
+	// entry nodes may hold the missing nonces.
+	gapTimeout = 10 * time.Second
 )
 
-// forwardSubmissions sends new submissions until ctx ends.
-func (p *Pool) forwardSubmissions(ctx context.Context) {
-	for {
-		select {
-		case <-p.hasUnsent:
-			p.sendToLeaders(p.takeUnsent(), leaderFanout)
-			time.Sleep(minBatchInterval)
-		case <-ctx.Done():
-			return
+// recipient is the leader or one of its successors.
+type recipient struct {
+	index  quorum.ValidatorIndex
+	queue  []*entry
+	sentAt time.Time
+}
+
+type forwarder struct {
+	// recipients starts with the leader.
+	recipients []*recipient
+	retriedAt  time.Time
+}
+
+func (f *forwarder) isLeader(index quorum.ValidatorIndex) bool {
+	return len(f.recipients) > 0 && f.recipients[0].index == index
+}
+
+// queueEntry reports whether a queue was empty, so that no tick is scheduled for it.
+func (f *forwarder) queueEntry(e *entry) (needsTick bool) {
+	for _, r := range f.recipients {
+		needsTick, r.queue = needsTick || len(r.queue) == 0, append(r.queue, e)
+	}
+	return needsTick
+}
+
+// updateLeaders queues the whole backlog for a new recipient, and for all of them if proposals may be discarded.
+func (m *Machine) updateLeaders(now time.Time, leaders []quorum.ValidatorIndex, mayDiscardProposals bool) {
+	f := &m.forwarder
+	if !mayDiscardProposals && slices.EqualFunc(f.recipients, leaders, func(r *recipient, leader quorum.ValidatorIndex) bool { return r.index == leader }) {
+		return
+	}
+	if len(leaders) > 0 && !f.isLeader(leaders[0]) {
+		m.resetWaits()
+	}
+	for e := range m.table.iterateEntries() {
+		if mayDiscardProposals && e.orderedHeight > m.payloads.finalizedHeight {
+			e.orderedHeight = 0
 		}
+	}
+	previous, unordered := f.recipients, m.listUnordered(now, 0)
+	f.recipients = nil
+	for _, leader := range leaders {
+		next := &recipient{index: leader, queue: slices.Clip(unordered)}
+		if index := slices.IndexFunc(previous, func(r *recipient) bool { return r.index == leader }); index >= 0 && !mayDiscardProposals {
+			next = previous[index]
+		}
+		f.recipients = append(f.recipients, next)
 	}
 }
 
-func (p *Pool) takeUnsent() (items []batchItem) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := p.getTime()
-	for p.table.unsent.Len() > 0 {
-		entry := getFirstEntry(&p.table.unsent)
-		p.table.markSent(entry, now, p.payloads.proposedHeight)
-		entry.submission.forwardedAt = now
-		items = append(items, entry.newBatchItem(now))
-	}
-	return items
-}
-
-func (e *entry) newBatchItem(now time.Time) batchItem {
-	return batchItem{e.Raw, now.Sub(e.submission.admittedAt)}
-}
-
-// retrySubmissions forwards the submissions that their leaders did not order. It also reads the
-// nonce of a sender with a gap again, which an EIP-7702 authorization can advance without a transaction.
-func (p *Pool) retrySubmissions() error {
-	items, senders := p.takeOverdue()
-	p.sendToLeaders(items, retryFanout)
-	if err := p.refreshNonces(senders); !errors.Is(err, errCatchingUp) {
-		return err
-	}
-	return nil
-}
-
-// takeOverdue spends the retry budget on the lowest nonces. Among many validators a leader holds
-// nothing from its previous turn, so it cannot order a nonce without receiving all lower ones.
-func (p *Pool) takeOverdue() (items []batchItem, senders []common.Address) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.payloads.isExecutionFarBehind.Load() {
-		return nil, nil // The pool no longer knows which ones are ordered.
-	}
-	now := p.getTime()
-	overdue := p.takeUnordered(now)
-	slices.SortStableFunc(overdue, func(a, b *entry) int { return cmp.Compare(a.Nonce()-a.account.nonce, b.Nonce()-b.account.nonce) })
-	retryEnds := make(map[*account]uint64)
-	for _, entry := range overdue {
-		if _, isKnown := retryEnds[entry.account]; !isKnown {
-			retryEnds[entry.account] = entry.account.computeRetryEnd(now)
-			if entry.account.hasLeadingGap() {
-				senders = append(senders, entry.Sender)
-			}
-		}
-		if entry.Nonce() < retryEnds[entry.account] && p.retryLimiter.AllowN(now, len(entry.Raw)) {
-			items = append(items, entry.newBatchItem(now))
+// listUnordered returns the submissions of at least minAge that no payload holds, as far as a leader has room for them.
+func (m *Machine) listUnordered(now time.Time, minAge time.Duration) (unordered []*entry) {
+	for e := range m.table.iterateEntries() {
+		if e.submission != nil && !m.isOrdered(e) && now.Sub(e.submission.admittedAt) >= minAge &&
+			(e.rank.tip != blockedTip || now.Sub(e.account.advancedAt) < gapTimeout) {
+			unordered = append(unordered, e)
 		}
 	}
-	return items, senders
-}
-
-// takeUnordered restarts the retry timers that are due, and returns those entries that no payload holds.
-// A failed view used one of the leaders of every entry, and may have discarded a proposal. So all timers
-// are then due, and only finalized payloads count.
-func (p *Pool) takeUnordered(now time.Time) (unordered []*entry) {
-	hasFailedView, height := p.hasFailedView, p.payloads.proposedHeight
-	p.hasFailedView = false
-	for range p.table.sent.Len() {
-		entry := getFirstEntry(&p.table.sent)
-		if !hasFailedView && height < entry.sentHeight+retryHeightCount && now.Sub(entry.sentAt) < retryTimeout {
-			break
+	sortByRank(unordered)
+	remainingWeight := computeForwardedLimit(m.config.Network.ValidatorSet.Size())
+	for index, e := range unordered {
+		if remainingWeight -= computeWeight(e.Raw); remainingWeight < 0 {
+			return unordered[:index]
 		}
-		if count := p.payloads.occurrences[entry.fingerprint]; count.finalized == 0 && (hasFailedView || count.proposed == 0) {
-			unordered = append(unordered, entry)
-		}
-		p.table.markSent(entry, now, height)
 	}
 	return unordered
 }
 
-// computeRetryEnd returns the lowest nonce that is not worth a leader's sender recovery.
-func (a *account) computeRetryEnd(now time.Time) uint64 {
-	if a.observedNonce != a.nonce {
-		a.observedNonce, a.observedAt = a.nonce, now
+// retrySubmissions repairs lost batches and evictions, and renews the lifetime of the recipients' copies.
+func (m *Machine) retrySubmissions(now time.Time) {
+	m.forwarder.retriedAt = now
+	for _, e := range m.listUnordered(now, retryInterval/2) {
+		m.forwarder.queueEntry(e)
 	}
-	firstMissing := a.nonce
-	for a.entryByNonce[firstMissing] != nil {
-		firstMissing++
-	}
-	if now.Sub(a.observedAt) < gapTimeout {
-		return max(firstMissing, a.nonce+gapWindow)
-	}
-	return max(firstMissing, a.nonce+priorityNonceCount)
 }
 
-// sendToLeaders passes over leaders that are disconnected or congested.
-func (p *Pool) sendToLeaders(items []batchItem, fanout int) {
-	for _, message := range encodeBatches(items) {
-		recipientCount := 0
-		for _, leader := range p.config.NextLeaders(leaderLookahead) {
-			if recipientCount < fanout && (leader == p.config.Self || p.channel.Send(leader, message)) {
-				recipientCount++
+// sendQueued returns the earlier of deadline and the time at which the next batch is due.
+func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
+	interval := max(time.Duration(m.config.Network.ValidatorSet.Size())*time.Second/maxLeaderMessageRate, minBatchInterval)
+	for _, r := range m.forwarder.recipients {
+		if dueAt := r.sentAt.Add(interval); now.Before(dueAt) {
+			if len(r.queue) > 0 && dueAt.Before(deadline) {
+				deadline = dueAt
+			}
+			continue
+		}
+		var items [][]byte
+		for _, e := range r.queue {
+			if e.account == nil || m.isOrdered(e) {
+				continue
+			}
+			if items, r.sentAt = append(items, e.Raw), now; e.submission.forwardedAt.IsZero() {
+				e.submission.forwardedAt = now
 			}
 		}
+		r.queue = nil
+		m.sendItems(r.index, kindForwarded, items)
 	}
+	return deadline
 }

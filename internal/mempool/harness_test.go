@@ -19,6 +19,8 @@ import (
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
+const blockInterval = 100 * time.Millisecond
+
 // testNode is validator 0 on a real chain, with a manual clock and no running goroutine.
 type testNode struct {
 	*executiontest.Harness
@@ -26,16 +28,6 @@ type testNode struct {
 	cluster *p2ptest.Cluster
 	pool    *Pool
 	now     time.Time
-	// votedHeights replaces the executed height as the result of getVotedHeights.
-	votedHeights *[2]protocol.Height
-}
-
-func (n *testNode) getVotedHeights() (weakQuorumHeight, majorityHeight protocol.Height) {
-	if n.votedHeights != nil {
-		return n.votedHeights[0], n.votedHeights[1]
-	}
-	height := n.Chain.Head().Load().Height()
-	return height, height
 }
 
 func newTestNode(t *testing.T, edits ...func(*protocol.Genesis)) *testNode {
@@ -47,18 +39,17 @@ func newTestNode(t *testing.T, edits ...func(*protocol.Genesis)) *testNode {
 
 func (n *testNode) newPool(self int, mesh *p2p.Mesh, listNextLeaders func(int) []quorum.ValidatorIndex) *Pool {
 	return New(Config{
-		Network: n.Network, Self: quorum.ValidatorIndex(self), Mesh: mesh, Chain: n.Chain,
-		GetVotedHeights: n.getVotedHeights,
-		IsLate:          func() bool { return false },
-		Transactions:    n.Config.Transactions, NextLeaders: listNextLeaders, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
-	})
+		Network: n.Network, Self: quorum.ValidatorIndex(self), BlockInterval: blockInterval, NextLeaders: listNextLeaders,
+		GetNetworkHeight: func() protocol.Height { return n.Chain.Head().Load().Height() },
+		IsLagging:        func() bool { return false }, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+	}, mesh, n.Chain, n.Config.Transactions)
 }
 
 func (n *testNode) resetPool() {
 	mesh, err := p2p.New(n.cluster.GetConfig(0))
 	require.NoError(n.t, err)
 	n.pool = n.newPool(0, mesh, func(int) []quorum.ValidatorIndex { return nil })
-	n.pool.getTime = func() time.Time { return n.now }
+	n.pool.config.Now = func() time.Time { return n.now }
 }
 
 func (n *testNode) signTransfer(sender int, nonce uint64, edits ...func(*types.DynamicFeeTx)) []byte {
@@ -101,41 +92,17 @@ func (n *testNode) requireRefusal(raw []byte, expected error) {
 }
 
 func (n *testNode) forwardTransactions(from quorum.ValidatorIndex, transactions ...[]byte) {
-	n.forwardWithAge(from, 0, transactions...)
-}
-
-func (n *testNode) forwardWithAge(from quorum.ValidatorIndex, age time.Duration, transactions ...[]byte) {
-	n.queueWithAge(from, age, transactions...)
-	for n.pool.admitNextChunk() {
-		continue
+	for _, message := range encodeMessages(kindForwarded, transactions) {
+		_ = n.pool.ReceiveMessage(from, message)
 	}
 }
 
-// queueWithAge leaves transactions in the inbox.
-func (n *testNode) queueWithAge(from quorum.ValidatorIndex, age time.Duration, transactions ...[]byte) {
-	var items []batchItem
-	for _, raw := range transactions {
-		items = append(items, batchItem{raw, age})
-	}
-	for _, message := range encodeBatches(items) {
-		n.pool.receiveBatch(from, message)
-	}
-}
-
-func listRawTransactions(items []batchItem) (transactions [][]byte) {
-	for _, item := range items {
-		transactions = append(transactions, item.raw)
-	}
-	return transactions
-}
-
-func (n *testNode) takeOverdue() [][]byte {
-	overdue, _ := n.pool.takeOverdue()
-	return listRawTransactions(overdue)
+func (n *testNode) selectTransactions(parent *protocol.SealedPayload) [][]byte {
+	return n.pool.SelectTransactions(parent, parent.Timestamp+executiontest.BlockInterval)
 }
 
 func (n *testNode) proposePayload(parent *protocol.SealedPayload) *protocol.SealedPayload {
-	payload := n.NewPayload(parent, nil, n.pool.SelectTransactions(parent)...).Seal()
+	payload := n.NewPayload(parent, nil, n.selectTransactions(parent)...).Seal()
 	n.pool.ObservePayload(payload)
 	return payload
 }
@@ -150,13 +117,15 @@ func (n *testNode) finalizeChild(parent *protocol.SealedPayload, transactions ..
 func (n *testNode) commitPayload(payload *protocol.SealedPayload) *execution.Block {
 	n.pool.FinalizePayload(payload)
 	block := n.ExecutePayload(payload)
+	block.ExecutionTime = 0 // A busy machine must not shrink proposals.
 	n.advanceTime(0)
 	return block
 }
 
 func (n *testNode) advanceTime(duration time.Duration) {
 	n.now = n.now.Add(duration)
-	require.NoError(n.t, n.pool.maintainEntries())
+	_, err := n.pool.Tick()
+	require.NoError(n.t, err)
 }
 
 func isDone(submission *Submission) bool {

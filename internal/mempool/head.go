@@ -3,16 +3,14 @@ package mempool
 import (
 	"errors"
 	"fmt"
-	"math/big"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
-	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/execution/system"
 	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -24,82 +22,69 @@ var errCatchingUp = errkind.Unavailablef("this node is catching up: its head cha
 
 // chainHead is an immutable view of one executed block.
 type chainHead struct {
-	height      protocol.Height
-	timestamp   protocol.Timestamp
+	*execution.Block
 	header      *types.Header
-	nextBaseFee *big.Int
-	state       *execution.State
+	nextBaseFee int64
+	state       State
 }
 
 // syncHead applies the newly executed blocks to the pool. Every operation starts with it, so a
 // client that has seen a block never gets an answer from older state.
-func (p *Pool) syncHead() (*chainHead, error) {
-	chain := p.config.Chain
-	if head := p.head.Load(); head != nil && head.height == chain.Head().Load().Height() {
+func (m *Machine) syncHead() (*chainHead, error) {
+	chainHead := m.environment.Chain.Head()
+	if head := m.head.Load(); head != nil && head.Height() == chainHead.Load().Height() {
 		return head, nil
 	}
-	p.headMutex.Lock()
-	defer p.headMutex.Unlock()
+	m.headMutex.Lock()
+	defer m.headMutex.Unlock()
 	for {
 		// During catch-up, execution can prune a state before this goroutine opens it.
-		latest := chain.Head().Load()
-		if head, err := p.advanceHead(latest); !errors.Is(err, execution.ErrStatePruned) || latest == chain.Head().Load() {
+		latest := chainHead.Load()
+		if head, err := m.advanceHead(latest); !errors.Is(err, execution.ErrStatePruned) || latest == chainHead.Load() {
 			return head, err
 		}
 	}
 }
 
-func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
-	previous := p.head.Load()
-	if previous != nil && previous.height == latest.Height() {
+func (m *Machine) advanceHead(latest *execution.Block) (*chainHead, error) {
+	previous := m.head.Load()
+	if previous != nil && previous.Height() == latest.Height() {
 		return previous, nil
 	}
-	state, err := p.config.Chain.GetState(latest.Height())
+	state, err := m.environment.GetState(latest.Height())
 	if err != nil {
 		return nil, fmt.Errorf("open the state of block %d: %w", latest.Height(), err)
 	}
-	blocks, err := p.listBlocksAfter(previous, latest)
+	blocks, err := m.listBlocks(previous, latest)
 	hasSkippedBlocks := errors.Is(err, gaps.ErrMissing)
 	if err != nil && !hasSkippedBlocks {
 		return nil, err
 	}
-	header := latest.Header()
-	head := &chainHead{height: latest.Height(), timestamp: latest.Payload.Timestamp, header: header, nextBaseFee: eip1559.CalcBaseFee(p.chainConfig, header), state: state}
+	nextBaseFee := execution.ComputeNextBaseFee(protocol.GetCurrentRules(), latest.ExtractHeader())
+	head := &chainHead{Block: latest, header: latest.Header(), nextBaseFee: clampFee(nextBaseFee), state: state}
 
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if hasSkippedBlocks {
-		for _, entry := range p.table.entryByHash {
-			p.table.removeEntry(entry, fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired))
-		}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for hasSkippedBlocks && len(m.table.accounts) > 0 {
+		m.table.removeEntry(m.table.accounts[0].entries[0], fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired))
 	}
-	for index, block := range blocks {
-		p.congestion.recordExecutions(p.getTime(), p.table.applyBlock(block))
-		if isJunk(block) { // Its view took as long as a failed one, and ordered as little.
-			parentTimestamp := previous.timestamp
-			if index > 0 {
-				parentTimestamp = blocks[index-1].Payload.Timestamp
-			}
-			p.congestion.recordFailedView(p.getTime(), time.Duration(block.Payload.Timestamp-parentTimestamp)*time.Millisecond)
-		}
+	for index := 1; index < len(blocks); index++ {
+		m.recordUsage(blocks[index-1], blocks[index])
+		m.applyBlock(blocks[index])
 	}
-	p.payloads.setExecutedHeight(head.height)
-	p.head.Store(head)
+	m.head.Store(head)
+	m.payloads.setExecutedHeight(head.Height())
 	return head, nil
 }
 
-// isJunk reports whether execution stopped examining the payload of block.
-func isJunk(block *execution.Block) bool {
-	return len(block.Skipped) > 0 && errors.Is(block.Skipped[len(block.Skipped)-1].Reason, execution.ErrSkipLimitReached)
-}
-
-func (p *Pool) listBlocksAfter(previous *chainHead, latest *execution.Block) ([]*execution.Block, error) {
+// listBlocks returns the blocks from previous to latest, both included.
+func (m *Machine) listBlocks(previous *chainHead, latest *execution.Block) ([]*execution.Block, error) {
 	if previous == nil {
 		return nil, nil
 	}
-	var blocks []*execution.Block
-	for height := previous.height + 1; height < latest.Height(); height++ {
-		block, err := p.config.Chain.GetBlock(height)
+	blocks := []*execution.Block{previous.Block}
+	for height := previous.Height() + 1; height < latest.Height(); height++ {
+		block, err := m.environment.Chain.GetBlock(height)
 		if err != nil {
 			return nil, fmt.Errorf("read block %d: %w", height, err)
 		}
@@ -108,45 +93,68 @@ func (p *Pool) listBlocksAfter(previous *chainHead, latest *execution.Block) ([]
 	return append(blocks, latest), nil
 }
 
-// applyBlock removes the entries that block executed or ruled out. It reads no state, and returns
-// the local submissions that were executed.
-func (t *table) applyBlock(block *execution.Block) (submitted []*entry) {
+// recordUsage updates the estimates and the capacity model. It must precede applyBlock.
+func (m *Machine) recordUsage(parent, block *execution.Block) {
+	report, baseFee := block.GetWorkReport(), clampFee(block.BaseFee())
+	budget := m.capacity.rules.AccrueBudget(parent.GetWorkReport().Remaining, report.ElapsedMilliseconds)
+	usage := blockUsage{executedAt: m.config.Now(), measuredTime: block.ExecutionTime, accrualTime: m.capacity.computeAccrualTime(budget.Subtract(report.Remaining))}
+	var paid []*paidWork
+	for index, work := range block.Works {
+		if block.Senders[index] == system.Sender {
+			continue
+		}
+		transaction := block.Transactions()[index]
+		executed := &paidWork{offer: newOffer(transaction), work: work}
+		executed.tip, paid = executed.offer.getTip(baseFee), append(paid, executed)
+		m.estimator.addSample(&executed.offer, work)
+		if e := m.table.entryByHash[transaction.Hash()]; e != nil && e.submission != nil {
+			usage.localDuration += m.capacity.computeDuration(work.Work, 1, e.byteCount)
+		}
+	}
+	if len(paid) > 0 {
+		m.capacity.addBlock(usage, paid)
+	}
+}
+
+// applyBlock removes the entries that block executed or ruled out. It reads no state.
+func (m *Machine) applyBlock(block *execution.Block) {
+	t, now := m.table, m.config.Now()
 	for index, transaction := range block.Transactions() {
+		a := t.accountByAddress[block.Senders[index]]
+		if a == nil {
+			continue
+		}
 		if executed := t.entryByHash[transaction.Hash()]; executed != nil {
 			if executed.submission != nil {
 				executed.submission.location = &execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
-				submitted = append(submitted, executed)
 			}
 			t.removeEntry(executed, nil)
 		}
-		t.advanceNonce(block.Senders[index], transaction.Nonce()+1)
+		t.advanceNonce(a, transaction.Nonce()+1)
+		a.advancedAt = now
 	}
 	for _, skipped := range block.Skipped {
-		if entry := t.entryByHash[skipped.Hash]; entry != nil && !isTransientSkip(skipped.Reason) {
-			t.removeEntry(entry, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
+		if e := t.entryByHash[skipped.Hash]; e != nil && !skipped.IsDeferred {
+			if e.late != nil {
+				m.late.invalidateBatches()
+			}
+			e.account.isStale = true
+			t.removeEntry(e, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
 		}
 	}
-	return submitted
 }
 
-// isTransientSkip reports whether reason depends on where a leader, perhaps a lying one, ordered
-// the transaction.
-func isTransientSkip(reason error) bool {
-	return errors.Is(reason, core.ErrNonceTooHigh) || errors.Is(reason, core.ErrFeeCapTooLow) || errors.Is(reason, core.ErrGasLimitReached) ||
-		errors.Is(reason, execution.ErrSkipLimitReached)
-}
-
-// senderState is a sender's account at the pool's head.
+// senderState is a sender's account in executed state.
 type senderState struct {
 	nonce   uint64
-	balance *big.Int
+	balance uint256.Int
 }
 
-// accessSenders reads the state of addresses without the mutex, and then calls access under the
-// mutex while that state is still the head's.
-func (p *Pool) accessSenders(addresses []common.Address, access func(map[common.Address]senderState) error) error {
+// accessSenders reads the state of addresses without the mutex. It then updates their accounts and
+// calls access under the mutex, while that state is still the head's.
+func (m *Machine) accessSenders(addresses []common.Address, access func(map[common.Address]senderState) error) error {
 	for range maxStateReadAttempts {
-		head, err := p.syncHead()
+		head, err := m.syncHead()
 		if err != nil {
 			return err
 		}
@@ -156,9 +164,12 @@ func (p *Pool) accessSenders(addresses []common.Address, access func(map[common.
 		} else if err != nil {
 			return err
 		}
-		if isCurrent, err := p.runAtHead(head, func() error {
-			for address, sender := range senders {
-				p.table.advanceNonce(address, sender.nonce)
+		if isCurrent, err := m.runAtHead(head, func() error {
+			for _, address := range addresses {
+				if a := m.table.accountByAddress[address]; a != nil {
+					a.balance, a.readHeight, a.isStale = senders[address].balance, head.Height(), false
+					m.table.advanceNonce(a, senders[address].nonce)
+				}
 			}
 			return access(senders)
 		}); isCurrent {
@@ -166,14 +177,6 @@ func (p *Pool) accessSenders(addresses []common.Address, access func(map[common.
 		}
 	}
 	return errCatchingUp
-}
-
-// refreshNonces drops the entries of addresses that their nonces at the head rule out.
-func (p *Pool) refreshNonces(addresses []common.Address) error {
-	if len(addresses) == 0 {
-		return nil
-	}
-	return p.accessSenders(addresses, func(map[common.Address]senderState) error { return nil })
 }
 
 func (h *chainHead) readSenders(addresses []common.Address) (map[common.Address]senderState, error) {
@@ -187,16 +190,16 @@ func (h *chainHead) readSenders(addresses []common.Address) (map[common.Address]
 		if err := errors.Join(nonceErr, balanceErr); err != nil {
 			return nil, fmt.Errorf("read account %s: %w", address, err)
 		}
-		senders[address] = senderState{nonce: nonce, balance: balance.ToBig()}
+		senders[address] = senderState{nonce: nonce, balance: *balance}
 	}
 	return senders, nil
 }
 
 // runAtHead runs call under the mutex, unless head has been superseded.
-func (p *Pool) runAtHead(head *chainHead, call func() error) (isCurrent bool, err error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.head.Load() != head {
+func (m *Machine) runAtHead(head *chainHead, call func() error) (isCurrent bool, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.head.Load() != head {
 		return false, nil
 	}
 	return true, call()

@@ -2,123 +2,136 @@ package mempool
 
 import (
 	"cmp"
-	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
 
-	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-// receiveBatch gives no reply: the entry node retries a transaction that this pool refuses.
-func (p *Pool) receiveBatch(from quorum.ValidatorIndex, message []byte) {
-	if from >= p2p.GetFollowerSelf(p.config.Network) {
-		p.logRefusal(from, p.submitBatch(message))
-	} else {
-		p.logRefusal(from, p.queueBatch(from, message))
+const (
+	// chunkSize transactions take a few milliseconds to validate, and enter the pool together.
+	chunkSize = 32
+	// peerLifetime is that of a peer's transaction. Each batch that repeats the transaction renews it.
+	peerLifetime = 5 * time.Second
+)
+
+// ReceiveMessage handles a message of another node's Machine. It blocks for sender recovery and state reads.
+// A refusal gets no reply: the entry node retries. An error wraps errkind.ErrInvalid only if no honest node sends message.
+func (m *Machine) ReceiveMessage(from quorum.ValidatorIndex, message []byte) error {
+	kind, items, err := decodeMessage(message)
+	switch {
+	case err != nil:
+		return err
+	case !m.isValidator(from) && kind == kindForwarded:
+		return m.submitBatch(items)
+	case !m.isValidator(from):
+		return errkind.Invalidf("a follower sent a message of kind %d", kind)
 	}
+	switch quotas := &m.quotas.peers[from]; kind {
+	case kindForwarded:
+		return m.admitBatch(items, &quotas.forwarded, nil)
+	case kindLate:
+		return m.receiveLateBatch(from, message, items)
+	case kindRelayed:
+		return m.admitBatch(items, &quotas.relayed, func(e *entry) { m.markRelayed(e, from) })
+	case kindReport:
+		m.answerReport(from, items)
+	case kindRequest:
+		m.suspendBatches(from, items)
+	}
+	return nil
 }
 
-func (p *Pool) logRefusal(from quorum.ValidatorIndex, err error) {
-	if err != nil {
-		p.config.Logger.Debug("refused forwarded transactions", "peer", from, "first_error", err)
-	}
-}
-
-// submitBatch makes this validator the entry node of a follower's transactions, under the limits for clients.
-func (p *Pool) submitBatch(message []byte) error {
-	items, firstErr := decodeBatch(message)
-	for _, item := range items {
-		_, err := p.Submit(item.raw)
+// submitBatch makes this validator the entry node of a follower's transactions, under the rules for clients.
+func (m *Machine) submitBatch(items [][]byte) (firstErr error) {
+	for _, raw := range items {
+		_, err := m.Submit(raw)
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr
 }
 
-// queueBatch passes the transactions that the pool lacks to the inbox.
-func (p *Pool) queueBatch(from quorum.ValidatorIndex, message []byte) error {
-	items, err := decodeBatch(message)
-	if err != nil {
+// admitBatch charges items to charged, and returns the first refusal other than a used nonce. It stops at an invalid
+// transaction, which no honest peer sends. If markLate is not nil, it gets each pooled entry under the mutex.
+func (m *Machine) admitBatch(items [][]byte, charged *quota, markLate func(*entry)) (firstErr error) {
+	for chunk := range slices.Chunk(items, chunkSize) {
+		candidates, addresses, err := m.decodeChunk(chunk)
+		if err != nil {
+			return err
+		}
+		if err := m.accessSenders(addresses, func(senders map[common.Address]senderState) error {
+			for _, candidate := range candidates {
+				if err := m.admitReceived(candidate, senders[candidate.Sender], charged, markLate); !errors.Is(err, core.ErrNonceTooLow) {
+					firstErr = cmp.Or(firstErr, err)
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return firstErr
+}
+
+// decodeChunk recovers only the senders of transactions that the pool lacks.
+func (m *Machine) decodeChunk(chunk [][]byte) (candidates []*entry, addresses []common.Address, err error) {
+	if _, err := m.syncHead(); err != nil {
+		return nil, nil, err
+	}
+	var transactions [chunkSize]*execution.Transaction
+	m.mutex.Lock()
+	for index, raw := range chunk {
+		if known := m.table.findEncoding(raw); known != nil {
+			transactions[index] = known.Transaction
+		}
+	}
+	m.mutex.Unlock()
+	for index, transaction := range transactions[:len(chunk)] {
+		if transaction == nil {
+			if transaction, err = m.environment.DecodeReceived(chunk[index]); err != nil {
+				return nil, nil, err
+			}
+		}
+		candidate, err := m.newCandidate(transaction)
+		if err != nil {
+			return nil, nil, err
+		}
+		candidates, addresses = append(candidates, candidate), append(addresses, candidate.Sender)
+	}
+	return candidates, addresses, nil
+}
+
+// admitReceived adds candidate, or renews the entry that equals it. An entry that becomes late cannot be
+// evicted, so it moves to the quota of the peer that says so.
+func (m *Machine) admitReceived(candidate *entry, sender senderState, charged *quota, markLate func(*entry)) error {
+	if err := checkSender(candidate, sender); err != nil {
 		return err
 	}
-	unknown, gappedSenders := p.renewRetried(p.table.origins[from], items)
-	p.inbox.addItems(from, unknown, p.getTime())
-	return p.refreshNonces(gappedSenders)
-}
-
-// renewRetried renews the pooled ones among items without decoding them. It returns the
-// others, and the senders whose nonces must be read again because they appear to have a gap.
-func (p *Pool) renewRetried(origin *origin, items []batchItem) (unknown []batchItem, gappedSenders []common.Address) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := p.getTime()
-	for _, item := range items {
-		known := p.table.entryByFingerprint[p.payloads.computeFingerprint(item.raw)]
-		if known == nil {
-			unknown = append(unknown, item)
-			continue
+	e, now := m.table.entryByHash[candidate.Hash()], m.config.Now()
+	switch {
+	case e == nil:
+		e, candidate.rank = candidate, m.rankCandidate(candidate, sender)
+		if err := m.reserveCapacity(charged, e); err != nil {
+			return err
 		}
-		if known.origin == origin {
-			p.table.setOrigin(known, origin, now)
+		m.table.addEntry(e, sender, charged, now)
+	case markLate != nil && e.late == nil && e.submission == nil:
+		if !charged.hasCapacity(e) {
+			return errPoolFull
 		}
-		if known.account.hasLeadingGap() {
-			gappedSenders = append(gappedSenders, known.Sender)
-		}
+		e.setQuota(charged)
 	}
-	return unknown, gappedSenders
-}
-
-// validateForwarded is one of the workers that drain the inbox until ctx ends.
-func (p *Pool) validateForwarded(ctx context.Context) {
-	for {
-		select {
-		case <-p.inbox.hasItems:
-			p.admitNextChunk()
-		case <-ctx.Done():
-			return
-		}
+	if expiresAt := now.Add(peerLifetime); (e.quota == charged || markLate != nil) && expiresAt.After(e.expiresAt) {
+		e.expiresAt = expiresAt
 	}
-}
-
-// admitNextChunk returns false if the inbox is empty.
-func (p *Pool) admitNextChunk() (hasChunk bool) {
-	from, chunk := p.inbox.takeChunk(p.getTime())
-	if len(chunk) > 0 {
-		p.logRefusal(from, p.admitChunk(p.table.origins[from], p.dropOrdered(chunk)))
+	if markLate != nil {
+		markLate(e)
 	}
-	return len(chunk) > 0
-}
-
-// dropOrdered removes the items that a preceding leader has ordered while they were queued. An item that
-// arrived after the last proposal stays, because its entry node may know that this proposal has failed.
-func (p *Pool) dropOrdered(chunk []inboxItem) []inboxItem {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return slices.DeleteFunc(chunk, func(item inboxItem) bool {
-		return item.receivedAt.Before(p.proposalSeenAt) && p.payloads.containsTransaction(p.payloads.computeFingerprint(item.raw))
-	})
-}
-
-// admitChunk returns the first refusal.
-func (p *Pool) admitChunk(origin *origin, chunk []inboxItem) (firstErr error) {
-	head, err := p.syncHead()
-	if err != nil {
-		return err
-	}
-	var candidates []*entry
-	var addresses []common.Address
-	for _, item := range chunk {
-		candidate, err := p.newCandidate(item.raw, item.waitingSince, head)
-		if firstErr = cmp.Or(firstErr, err); err == nil {
-			candidates, addresses = append(candidates, candidate), append(addresses, candidate.Sender)
-		}
-	}
-	return p.accessSenders(addresses, func(senders map[common.Address]senderState) error {
-		for _, candidate := range candidates {
-			_, err := p.admitCandidate(candidate, origin, senders[candidate.Sender])
-			firstErr = cmp.Or(firstErr, err)
-		}
-		return firstErr
-	})
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -17,7 +18,7 @@ import (
 
 var (
 	errExecutionBehind = fmt.Errorf("%w: execution is behind ordering", ErrOverloaded)
-	errLate            = errkind.Unavailablef("this node executes blocks later than most validators: submit to another one")
+	errLagging         = errkind.Unavailablef("this node executes blocks later than most validators: submit to another one")
 )
 
 // Submission reports the outcome of a transaction that this validator accepted from a client.
@@ -28,6 +29,9 @@ type Submission struct {
 	location *execution.TransactionLocation
 
 	admittedAt, forwardedAt time.Time
+	// wait is the time for which the current leader has had no excuse. broadcastAt is the time of the last late batch.
+	wait        time.Duration
+	broadcastAt time.Time
 }
 
 func newSubmission(hash common.Hash) *Submission {
@@ -49,7 +53,7 @@ func (s *Submission) Err() error { return s.err }
 func (s *Submission) Location() *execution.TransactionLocation { return s.location }
 
 // Times may be called once Done is closed. It returns when the pool admitted the transaction and
-// first sent it to leaders. A step that did not happen has the zero time.
+// first sent it to the leader. A step that did not happen has the zero time.
 func (s *Submission) Times() (admittedAt, forwardedAt time.Time) { return s.admittedAt, s.forwardedAt }
 
 func (s *Submission) complete(err error) {
@@ -58,8 +62,8 @@ func (s *Submission) complete(err error) {
 }
 
 // Submit is SubmitTracked for a caller that does not wait for the outcome.
-func (p *Pool) Submit(raw []byte) (common.Hash, error) {
-	submission, err := p.SubmitTracked(raw)
+func (m *Machine) Submit(raw []byte) (common.Hash, error) {
+	submission, err := m.SubmitTracked(raw)
 	if err != nil {
 		return common.Hash{}, err
 	}
@@ -69,17 +73,17 @@ func (p *Pool) Submit(raw []byte) (common.Hash, error) {
 // SubmitTracked validates and retains the signed transaction raw, and forwards it until it leaves
 // the pool. It also succeeds for a transaction that is already pooled or executed. A refusal wraps
 // ErrOverloaded, errkind.ErrUnavailable or one of go-ethereum's error values.
-func (p *Pool) SubmitTracked(raw []byte) (*Submission, error) {
+func (m *Machine) SubmitTracked(raw []byte) (*Submission, error) {
 	if len(raw) > maxTransactionBytes {
 		return nil, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
 	}
-	submission, err := p.admitSubmission(raw)
-	isRetryable := errors.Is(err, ErrOverloaded) || errors.Is(err, errLate)
+	submission, err := m.admitSubmission(raw)
+	isRetryable := errors.Is(err, ErrOverloaded) || errors.Is(err, errLagging)
 	if !errors.Is(err, core.ErrNonceTooLow) && !isRetryable {
 		return submission, err
 	}
 	submission = newSubmission(crypto.Keccak256Hash(raw))
-	switch _, isExecuted, lookupErr := p.config.Chain.GetTransactionLocation(submission.hash); {
+	switch _, isExecuted, lookupErr := m.environment.Chain.GetTransactionLocation(submission.hash); {
 	case errors.Is(lookupErr, gaps.ErrMissing) && isRetryable:
 		return nil, err
 	case lookupErr != nil:
@@ -91,58 +95,45 @@ func (p *Pool) SubmitTracked(raw []byte) (*Submission, error) {
 	return submission, nil
 }
 
-func (p *Pool) admitSubmission(raw []byte) (submission *Submission, err error) {
-	head, err := p.syncHead()
+func (m *Machine) admitSubmission(raw []byte) (submission *Submission, err error) {
+	if _, err := m.syncHead(); err != nil {
+		return nil, err
+	}
+	if err := m.checkLoad(raw); err != nil {
+		return nil, err
+	}
+	transaction, err := m.environment.DecodeSubmitted(raw)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.checkLoad(raw); err != nil {
-		return nil, err
-	}
-	if !p.admissionQueue.TryAcquire(1) {
-		return nil, errAdmissionQueueFull
-	}
-	defer p.admissionQueue.Release(1)
-	p.admissionSlots <- struct{}{}
-	defer func() { <-p.admissionSlots }()
-	if err := p.checkLoad(raw); err != nil { // The submissions ahead may have reached the limit.
-		return nil, err
-	}
-	candidate, err := p.newCandidate(raw, p.getTime(), head)
+	candidate, err := m.newCandidate(transaction)
 	if err != nil {
 		return nil, err
 	}
-	err = p.accessSenders([]common.Address{candidate.Sender}, func(senders map[common.Address]senderState) error {
-		entry, err := p.admitCandidate(candidate, p.table.origins[p.config.Self], senders[candidate.Sender])
-		if err == nil {
-			submission = p.trackSubmission(entry)
-		}
+	err = m.accessSenders([]common.Address{candidate.Sender}, func(senders map[common.Address]senderState) (err error) {
+		submission, err = m.admitLocal(candidate, senders[candidate.Sender])
 		return err
 	})
 	return submission, err
 }
 
-// checkLoad refuses a new transaction before it is decoded, so that overload takes little CPU time
-// from execution.
-func (p *Pool) checkLoad(raw []byte) error {
-	err := p.congestion.checkOpen()
-	if p.config.IsLate() {
-		err = errLate
-	} else if p.payloads.isExecutionFarBehind.Load() {
-		err = errExecutionBehind
-	}
-	if err != nil && p.GetPendingTransaction(crypto.Keccak256Hash(raw)) != nil {
+// checkLoad refuses a new transaction before its sender is recovered, so that an overload takes little CPU
+// time from execution.
+func (m *Machine) checkLoad(raw []byte) error {
+	var unsigned types.Transaction
+	isWellFormed, isLagging := unsigned.UnmarshalBinary(raw) == nil, m.config.IsLagging()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case !isWellFormed || m.table.findEncoding(raw) != nil:
 		return nil
+	case isLagging:
+		return errLagging
+	case m.isExecutionFarBehind():
+		return errExecutionBehind
 	}
-	return err
-}
-
-func (p *Pool) trackSubmission(entry *entry) *Submission {
-	if entry.submission == nil {
-		entry.submission, entry.submittedHeight = newSubmission(entry.hash), p.payloads.finalizedHeight
-		entry.submission.admittedAt = p.getTime()
-		entry.forwardElement = p.table.unsent.PushBack(entry)
-		signalEvent(p.hasUnsent)
+	if ranked := m.rankOffer(new(newOffer(&unsigned))); ranked.tip >= 0 {
+		return m.checkBacklog(ranked)
 	}
-	return entry.submission
+	return nil // It is refused for its fee cap.
 }

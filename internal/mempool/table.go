@@ -1,205 +1,165 @@
 package mempool
 
 import (
-	"container/list"
+	"cmp"
 	"fmt"
-	"math"
-	"math/big"
+	"hash/maphash"
+	"iter"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/quorum"
 )
 
 // entry is a pooled transaction.
 type entry struct {
 	*execution.Transaction
-	hash        common.Hash
-	cost        *big.Int
-	fingerprint fingerprint
-	// waitingSince is the time of the submission. For a forwarded entry it relies on the entry node's claim.
-	waitingSince time.Time
+	offer
+	nonce uint64
+	cost  uint256.Int
+	// sequence numbers the entries in order of arrival.
+	sequence uint64
 
-	account       *account
-	origin        *origin
-	originElement *list.Element
-	renewedAt     time.Time
-	// renewedNonce is account.nonce at renewedAt.
-	renewedNonce uint64
+	// account is nil unless the entry is in the table.
+	account   *account
+	quota     *quota
+	expiresAt time.Time
+	// rank dates from the last sweep, or from admission.
+	rank rank
+	// orderedHeight is that of the last payload that holds the entry. Once the head reaches it, the entry is queued again.
+	orderedHeight protocol.Height
 
-	// The remaining fields are set only if origin is local.
+	// submission is nil unless this node is the entry node.
 	submission *Submission
-	// submittedHeight is the finalized height at the admission of submission.
-	submittedHeight protocol.Height
-	// forwardElement is in table.unsent or table.sent.
-	forwardElement *list.Element
-	sentAt         time.Time
-	// sentHeight is the highest proposed height at sentAt.
-	sentHeight protocol.Height
-}
-
-func (e *entry) measureUsage() usage { return usage{entryCount: 1, byteCount: len(e.Raw)} }
-
-// getFirstEntry returns nil if entries is empty.
-func getFirstEntry(entries *list.List) *entry {
-	if element := entries.Front(); element != nil {
-		return element.Value.(*entry)
-	}
-	return nil
+	// late is nil unless a validator has declared the entry late.
+	late *lateState
 }
 
 // account exists while its sender has an entry.
 type account struct {
 	address common.Address
-	// nonce is the sender's next nonce in executed state. It can lag after an EIP-7702
-	// authorization, until a retry reads the state again.
-	nonce        uint64
-	entryByNonce map[uint64]*entry
-	totalCost    big.Int
-	totalBytes   int
-	queueElement *list.Element
-	// observedNonce is the value of nonce that retries have seen since observedAt.
-	observedNonce uint64
-	observedAt    time.Time
+	// nonce follows executed transactions. It can lag after an EIP-7702 authorization, and balance
+	// after any block, until the next state read.
+	senderState
+	// readHeight is that of the last state read. isStale means that execution has rejected an entry since.
+	readHeight protocol.Height
+	isStale    bool
+	// entries is sorted by nonce and sequence. Peers can add several variants for one nonce: if the leader kept
+	// only one, a sender could show the voters another that the leader has no excuse to omit.
+	entries []*entry
+	// advancedAt is the time of the first entry, or of the last executed transaction.
+	advancedAt time.Time
+	// index is the account's index in table.accounts.
+	index int
 }
 
-// findNonceFrom returns the lowest pooled nonce that is at least first, or math.MaxUint64.
-func (a *account) findNonceFrom(first uint64) uint64 {
-	lowest := uint64(math.MaxUint64)
-	for nonce := range a.entryByNonce {
-		if nonce >= first {
-			lowest = min(lowest, nonce)
-		}
-	}
-	return lowest
+// findNonce returns the index of the first entry with at least nonce.
+func (a *account) findNonce(nonce uint64) int {
+	return sort.Search(len(a.entries), func(index int) bool { return a.entries[index].nonce >= nonce })
 }
 
-func (a *account) hasLeadingGap() bool { return a.entryByNonce[a.nonce] == nil }
-
-// origin is a source that is charged for entries: the local clients, or one forwarding peer.
-type origin struct {
-	isLocal bool
-	usage   usage
-	// entries is ordered by renewedAt.
-	entries list.List
-}
-
-// table indexes the entries. Each update takes constant time per entry that it changes.
+// table indexes the entries.
 type table struct {
-	entryByHash        map[common.Hash]*entry
-	entryByFingerprint map[fingerprint]*entry
-	accounts           map[common.Address]*account
-	// accountQueue holds the accounts in the order in which a proposal serves them.
-	accountQueue list.List
-	// origins is indexed by validator, and never resized.
-	origins []*origin
-	// unsent and sent partition the local entries. sent is ordered by sentAt.
-	unsent, sent list.List
-
-	usage, originLimit, sharedLimit usage
+	entryByHash map[common.Hash]*entry
+	// entryByFingerprint is keyed by a hash of the encoding that is much faster than Keccak. Its seed
+	// is secret, and a collision would only delay a transaction.
+	entryByFingerprint map[uint64]*entry
+	seed               maphash.Seed
+	accountByAddress   map[common.Address]*account
+	accounts           []*account
+	lastSequence       uint64
 }
 
-func newTable(validatorCount int, self quorum.ValidatorIndex) *table {
-	t := &table{
+func newTable() *table {
+	return &table{
 		entryByHash:        make(map[common.Hash]*entry),
-		entryByFingerprint: make(map[fingerprint]*entry),
-		accounts:           make(map[common.Address]*account),
-		originLimit:        usage{maxOriginEntries, maxOriginBytes},
-		sharedLimit:        usage{sharedEntries, sharedBytes},
+		entryByFingerprint: make(map[uint64]*entry),
+		seed:               maphash.MakeSeed(),
+		accountByAddress:   make(map[common.Address]*account),
 	}
-	for index := range validatorCount {
-		t.origins = append(t.origins, &origin{isLocal: index == int(self)})
-	}
-	return t
 }
 
-func (t *table) getEntry(sender common.Address, nonce uint64) *entry {
-	if account := t.accounts[sender]; account != nil {
-		return account.entryByNonce[nonce]
+// findEncoding returns nil unless raw is pooled.
+func (t *table) findEncoding(raw []byte) *entry {
+	return t.entryByFingerprint[maphash.Bytes(t.seed, raw)]
+}
+
+// listVariants returns the entries of sender with nonce. A change of the table invalidates the result.
+func (t *table) listVariants(sender common.Address, nonce uint64) []*entry {
+	if a := t.accountByAddress[sender]; a != nil {
+		return a.entries[a.findNonce(nonce):a.findNonce(nonce+1)]
 	}
 	return nil
 }
 
-// sumOtherEntries returns the cost and size of the entries of sender except excluded, which may be nil.
-func (t *table) sumOtherEntries(sender common.Address, excluded *entry) (cost *big.Int, byteCount int) {
-	cost = new(big.Int)
-	if account := t.accounts[sender]; account != nil {
-		cost, byteCount = cost.Set(&account.totalCost), account.totalBytes
-	}
-	if excluded != nil {
-		return cost.Sub(cost, excluded.cost), byteCount - len(excluded.Raw)
-	}
-	return cost, byteCount
-}
-
-// addEntry requires that the sender and nonce of e are vacant.
-func (t *table) addEntry(e *entry, senderNonce uint64, origin *origin, now time.Time) {
-	if e.account = t.accounts[e.Sender]; e.account == nil {
-		e.account = &account{address: e.Sender, nonce: senderNonce, observedNonce: senderNonce, observedAt: now, entryByNonce: make(map[uint64]*entry)}
-		e.account.queueElement = t.accountQueue.PushBack(e.account)
-		t.accounts[e.Sender] = e.account
-	}
-	e.account.entryByNonce[e.Nonce()] = e
-	e.account.totalCost.Add(&e.account.totalCost, e.cost)
-	e.account.totalBytes += len(e.Raw)
-	t.entryByHash[e.hash], t.entryByFingerprint[e.fingerprint] = e, e
-	t.setOrigin(e, origin, now)
-}
-
-// setOrigin charges e to origin and restarts its lifetime.
-func (t *table) setOrigin(e *entry, origin *origin, now time.Time) {
-	if e.origin != nil {
-		t.releaseCapacity(e)
-	}
-	e.origin, e.originElement, e.renewedAt, e.renewedNonce = origin, origin.entries.PushBack(e), now, e.account.nonce
-	origin.usage, t.usage = origin.usage.add(e.measureUsage()), t.usage.add(e.measureUsage())
-}
-
-func (t *table) releaseCapacity(e *entry) {
-	e.origin.entries.Remove(e.originElement)
-	e.origin.usage, t.usage = e.origin.usage.subtract(e.measureUsage()), t.usage.subtract(e.measureUsage())
-}
-
-// removeEntry completes the submission of e, if it has one, with outcome.
-func (t *table) removeEntry(e *entry, outcome error) {
-	t.releaseCapacity(e)
-	delete(t.entryByHash, e.hash)
-	delete(t.entryByFingerprint, e.fingerprint)
-	delete(e.account.entryByNonce, e.Nonce())
-	e.account.totalCost.Sub(&e.account.totalCost, e.cost)
-	e.account.totalBytes -= len(e.Raw)
-	if len(e.account.entryByNonce) == 0 {
-		delete(t.accounts, e.Sender)
-		t.accountQueue.Remove(e.account.queueElement)
-	}
-	if e.submission != nil {
-		t.unlinkForwardElement(e)
-		e.submission.complete(outcome)
-	}
-}
-
-// advanceNonce records that every nonce of sender below nonce is used, and drops their entries.
-func (t *table) advanceNonce(sender common.Address, nonce uint64) {
-	account := t.accounts[sender]
-	for ; account != nil && account.nonce < nonce; account.nonce++ {
-		if e := account.entryByNonce[account.nonce]; e != nil {
-			t.removeEntry(e, fmt.Errorf("%w: another transaction used nonce %d", core.ErrNonceTooLow, account.nonce))
+// iterateEntries requires that the table does not change meanwhile.
+func (t *table) iterateEntries() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for _, a := range t.accounts {
+			for _, e := range a.entries {
+				if !yield(e) {
+					return
+				}
+			}
 		}
 	}
 }
 
-// markSent moves the local entry e to the back of sent.
-func (t *table) markSent(e *entry, now time.Time, proposedHeight protocol.Height) {
-	t.unlinkForwardElement(e)
-	e.forwardElement, e.sentAt, e.sentHeight = t.sent.PushBack(e), now, proposedHeight
+func (t *table) addEntry(e *entry, sender senderState, charged *quota, now time.Time) {
+	a := t.accountByAddress[e.Sender]
+	if a == nil {
+		a = &account{address: e.Sender, senderState: sender, advancedAt: now, index: len(t.accounts)}
+		t.accountByAddress[e.Sender], t.accounts = a, append(t.accounts, a)
+	}
+	t.lastSequence++
+	e.account, e.sequence = a, t.lastSequence
+	e.rank.sequence = e.sequence
+	e.setQuota(charged)
+	a.entries = slices.Insert(a.entries, a.findNonce(e.nonce+1), e)
+	t.entryByHash[e.Hash()], t.entryByFingerprint[maphash.Bytes(t.seed, e.Raw)] = e, e
 }
 
-func (t *table) unlinkForwardElement(e *entry) {
-	// Remove ignores an element of another list.
-	t.unsent.Remove(e.forwardElement)
-	t.sent.Remove(e.forwardElement)
+// removeEntry completes the submission of e, if it has one, with outcome.
+func (t *table) removeEntry(e *entry, outcome error) {
+	a := e.account
+	index, _ := slices.BinarySearchFunc(a.entries, e, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.nonce, b.nonce), cmp.Compare(a.sequence, b.sequence))
+	})
+	if index == 0 {
+		a.entries[0], a.entries = nil, a.entries[1:]
+	} else {
+		a.entries = slices.Delete(a.entries, index, index+1)
+	}
+	if len(a.entries) == 0 {
+		lastIndex := len(t.accounts) - 1
+		last := t.accounts[lastIndex]
+		t.accounts[a.index], last.index = last, a.index
+		t.accounts = slices.Delete(t.accounts, lastIndex, lastIndex+1)
+		delete(t.accountByAddress, a.address)
+	}
+	delete(t.entryByHash, e.Hash())
+	delete(t.entryByFingerprint, maphash.Bytes(t.seed, e.Raw))
+	e.account = nil
+	e.setQuota(nil)
+	if e.submission != nil {
+		e.submission.complete(outcome)
+	}
+}
+
+// advanceNonce records that every nonce of a below nonce is used, and drops their entries.
+func (t *table) advanceNonce(a *account, nonce uint64) {
+	a.nonce = max(a.nonce, nonce)
+	conflicting := slices.Clone(a.entries[:a.findNonce(nonce)])
+	for _, e := range conflicting {
+		t.removeEntry(e, fmt.Errorf("%w: another transaction used nonce %d", core.ErrNonceTooLow, e.nonce))
+	}
+	if len(conflicting) > 0 {
+		a.resetLateWaits() // The leader may hold other variants, which the sender can afford only one at a time.
+	}
 }

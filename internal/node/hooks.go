@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,7 +54,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	config := simplex.Config{
 		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh, BlockInterval: parts.Config.Consensus.BlockInterval.Duration,
 		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
-		Application: parts.Application, ObserveFailedView: parts.Pool.ObserveFailedView, Logger: parts.Logger.With("component", "consensus"),
+		Application: parts.Application, ObserveFailedView: func(time.Duration) { parts.Pool.ObserveLeaderChange() }, Logger: parts.Logger.With("component", "consensus"),
 	}
 	if parts.Config.isFollower() {
 		return simplex.NewFollower(config), nil

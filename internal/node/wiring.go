@@ -162,10 +162,10 @@ func (v *validator) wireServices() (err error) {
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Observer: v.observer, Finalized: v.payloads.Last(), Logger: v.getLogger("pin"),
 	})
 	v.pool = mempool.New(mempool.Config{
-		Network: v.network, Self: v.self, Mesh: v.mesh, Chain: v.chain, Transactions: v.transactions, Logger: v.getLogger("mempool"),
-		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }, Now: time.Now, IsLate: v.readiness.IsLagging,
-		GetVotedHeights: v.checkpoints.GetVotedHeights,
-	})
+		Network: v.network, Self: v.self, BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: time.Now, Logger: v.getLogger("mempool"),
+		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }, IsLagging: v.readiness.IsLagging,
+		GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
+	}, v.mesh, v.chain, v.transactions)
 	getPublisherStatus, err := v.wireAnchoring()
 	if err != nil {
 		return err

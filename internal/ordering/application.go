@@ -33,7 +33,7 @@ type Anchors interface {
 
 // Mempool selects the transactions of a proposal, and learns which ones are already ordered.
 type Mempool interface {
-	SelectTransactions(parent *protocol.SealedPayload) [][]byte
+	SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp) [][]byte
 	ObservePayload(payload *protocol.SealedPayload)
 	FinalizePayload(payload *protocol.SealedPayload)
 }
@@ -66,7 +66,7 @@ func (a *Application) BuildPayload(_ context.Context, parentEncoding []byte) ([]
 	payload := parent.NewChild(max(a.getTimestamp(), parent.Timestamp+1))
 	payload.Pin, payload.PinProof = a.Pins.SelectPin(parent.PayloadHeader)
 	payload.AnchorClaim = a.Anchors.SelectClaim(parent, payload.Pin.BlockRef)
-	payload.Transactions = a.Mempool.SelectTransactions(parent)
+	payload.Transactions = a.Mempool.SelectTransactions(parent, payload.Timestamp)
 	sealed := payload.Seal()
 	a.announceProposal(sealed)
 	return sealed.Encoding, nil

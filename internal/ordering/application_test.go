@@ -38,8 +38,10 @@ func (*fakeServices) SelectClaim(*protocol.SealedPayload, external.BlockRef) *pr
 	return nil
 }
 
-func (f *fakeServices) SelectTransactions(*protocol.SealedPayload) [][]byte { return f.transactions }
-func (*fakeServices) ObservePayload(*protocol.SealedPayload)                {}
+func (f *fakeServices) SelectTransactions(*protocol.SealedPayload, protocol.Timestamp) [][]byte {
+	return f.transactions
+}
+func (*fakeServices) ObservePayload(*protocol.SealedPayload) {}
 func (f *fakeServices) FinalizePayload(payload *protocol.SealedPayload) {
 	f.finalized = append(f.finalized, payload.Height)
 }

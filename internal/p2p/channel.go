@@ -28,6 +28,7 @@ const (
 	ChannelHeightProbe           ChannelID = 10
 	ChannelCheckpointSignature   ChannelID = 11
 	ChannelPruneLimit            ChannelID = 12
+	ChannelLateDigests           ChannelID = 13
 	ChannelClock                 ChannelID = 15
 	ChannelConsensusVote         ChannelID = 16
 	ChannelConsensusBlock        ChannelID = 17

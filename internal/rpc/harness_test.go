@@ -88,12 +88,12 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	mesh := p2ptest.NewCluster(t, node.Fixture).Meshes[1]
 	node.pool = mempool.New(mempool.Config{
-		Network: node.Network, Self: 1, Mesh: mesh, Chain: node.Chain, Transactions: node.Config.Transactions, Logger: logger,
-		GetVotedHeights: func() (_, _ protocol.Height) { return math.MaxUint64, 0 },
-		IsLate:          node.IsLagging,
-		NextLeaders:     func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
-		Now:             sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
-	})
+		Network: node.Network, Self: 1, BlockInterval: 200 * time.Millisecond, Logger: logger,
+		GetNetworkHeight: func() protocol.Height { return math.MaxUint64 },
+		IsLagging:        node.IsLagging,
+		NextLeaders:      func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
+		Now:              sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
+	}, mesh, node.Chain, node.Config.Transactions)
 	config := Config{
 		Now:     func() time.Time { return time.UnixMilli(1234) },
 		Network: node.Network, Self: 1, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,
@@ -145,7 +145,7 @@ func (n *testNode) executePayload(payload *protocol.Payload) *execution.Block {
 // executeBlock executes the mempool's transactions and then extra, without certifying the block.
 func (n *testNode) executeBlock(extra ...*types.Transaction) *execution.Block {
 	parent := n.GetHeadPayload()
-	encodings := n.pool.SelectTransactions(parent)
+	encodings := n.pool.SelectTransactions(parent, parent.Timestamp+executiontest.BlockInterval)
 	for _, transaction := range extra {
 		encodings = append(encodings, mustSucceed(transaction.MarshalBinary())(n.t))
 	}

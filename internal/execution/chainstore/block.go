@@ -1,6 +1,8 @@
 package chainstore
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -20,6 +22,8 @@ type Block struct {
 	Skipped []SkippedTransaction
 	// Works has one entry for each transaction, which is zero under rules version 1. It is not stored.
 	Works []protocol.TransactionWork
+	// ExecutionTime is how long this node took to derive the block. It is not stored.
+	ExecutionTime time.Duration
 	// QueryCount is the number of output and confirmation lookups, reverted calls included.
 	QueryCount uint64
 	// TransactionTrie and ReceiptTrie save hashing the block again for proofs. They are not stored either.

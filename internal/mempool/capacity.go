@@ -1,0 +1,162 @@
+package mempool
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	// usageWindow is the time over which the use of the network's capacity is measured. It exceeds the inclusion
+	// deadline, so a leader cannot make a light load look like saturation by ordering it in bursts.
+	usageWindow = time.Second
+	// fullBlockPercent is the share of the block interval from which a block counts as full.
+	fullBlockPercent = 80
+	// blockOverhead is the execution time of a block that its transactions do not explain.
+	blockOverhead = 5 * time.Millisecond
+	// slowdownPrior is added to both terms of the slowdown, so that small blocks hardly change it.
+	slowdownPrior = 10 * time.Millisecond
+)
+
+var meteredRules, _ = protocol.GetRules(2)
+
+// load sums the entries of a payload.
+type load struct {
+	tally                 *protocol.WorkTally
+	entryCount, byteCount int
+}
+
+func (l *load) addEntry(o *offer, work protocol.TransactionWork) {
+	l.tally.AddEntry(o.gasLimit, work)
+	l.entryCount++
+	l.byteCount += o.byteCount
+}
+
+// paidWork is an executed transaction.
+type paidWork struct {
+	offer offer
+	tip   int64
+	work  protocol.TransactionWork
+}
+
+// tipLevel has the duration of a block's transactions that paid at least tip.
+type tipLevel struct {
+	tip      int64
+	duration time.Duration
+}
+
+// blockUsage describes a block that has transactions.
+type blockUsage struct {
+	executedAt time.Time
+	// measuredTime is this node's execution time, and accrualTime the chain time for the same work, paid or not.
+	measuredTime, accrualTime time.Duration
+	// localDuration sums the transactions of this node's clients.
+	localDuration time.Duration
+	// levels is in descending order of tip.
+	levels []tipLevel
+}
+
+// getDuration returns the duration of the transactions that paid at least tip.
+func (u *blockUsage) getDuration(tip int64) time.Duration {
+	if count := sort.Search(len(u.levels), func(index int) bool { return u.levels[index].tip < tip }); count > 0 {
+		return u.levels[count-1].duration
+	}
+	return 0
+}
+
+// capacityModel expresses load as the time for which it occupies the network, whichever resource is the scarcest.
+type capacityModel struct {
+	rules                 *protocol.Rules
+	limits                protocol.BlockLimits
+	blockInterval, window time.Duration
+	// slowdownPercent exceeds 100 if this machine is slower than the work budget assumes.
+	slowdownPercent int64
+	blocks          []blockUsage
+}
+
+func newCapacityModel(config Config) *capacityModel {
+	return &capacityModel{
+		rules: meteredRules, limits: config.Network.Limits, blockInterval: config.BlockInterval,
+		window: max(usageWindow, 2*config.BlockInterval), slowdownPercent: 100,
+	}
+}
+
+func (c *capacityModel) newLoad() *load { return &load{tally: c.rules.NewWorkTally()} }
+
+func (c *capacityModel) computeAccrualTime(work protocol.Work) time.Duration {
+	return time.Duration(c.rules.ComputeAccrualMicroseconds(work)) * time.Microsecond
+}
+
+func (c *capacityModel) computeExecutionTime(work protocol.Work) time.Duration {
+	return c.computeAccrualTime(work) * time.Duration(c.slowdownPercent) / 100
+}
+
+// computeDuration returns the larger of the execution time and the share of a block's limits times the block interval.
+func (c *capacityModel) computeDuration(work protocol.Work, entryCount, byteCount int) time.Duration {
+	interval, budget := c.blockInterval.Microseconds(), c.rules.MaxBudget
+	microseconds := max(interval*work.Total/budget.Total, interval*work.Serial/budget.Serial, interval*work.Bytes/budget.Bytes,
+		interval*int64(entryCount)/int64(c.limits.TransactionCount), interval*int64(byteCount)/int64(c.limits.TransactionBytes))
+	return max(c.computeExecutionTime(work), time.Duration(microseconds)*time.Microsecond)
+}
+
+// addBlock completes usage with the levels of paid, which it reorders.
+func (c *capacityModel) addBlock(usage blockUsage, paid []*paidWork) {
+	c.blocks = append(c.blocks, usage)
+	c.updateSlowdown()
+	slices.SortStableFunc(paid, func(a, b *paidWork) int { return cmp.Compare(b.tip, a.tip) })
+	sum, levels := c.newLoad(), &c.blocks[len(c.blocks)-1].levels
+	for index, next := range paid {
+		sum.addEntry(&next.offer, next.work)
+		if index+1 == len(paid) || paid[index+1].tip != next.tip {
+			*levels = append(*levels, tipLevel{next.tip, c.computeDuration(sum.tally.Sum, sum.entryCount, sum.byteCount)})
+		}
+	}
+}
+
+// moveWindow forgets the blocks that were executed over usageWindow before end.
+func (c *capacityModel) moveWindow(end time.Time) {
+	c.blocks = slices.DeleteFunc(c.blocks, func(usage blockUsage) bool { return end.Sub(usage.executedAt) >= c.window })
+	c.updateSlowdown()
+}
+
+func (c *capacityModel) updateSlowdown() {
+	measuredTime, accrualTime := slowdownPrior, slowdownPrior
+	for _, usage := range c.blocks {
+		measuredTime, accrualTime = measuredTime+max(usage.measuredTime-blockOverhead, 0), accrualTime+usage.accrualTime
+	}
+	c.slowdownPercent = max(int64(100*measuredTime/accrualTime), 100)
+}
+
+// computeSparePercent rates the capacity that executed, paid work with at least tip has left in the window. It is 100
+// up to a third of the window, 0 at two thirds, and -100 when that work fills it.
+func (c *capacityModel) computeSparePercent(tip int64) int64 {
+	var used time.Duration
+	for index := range c.blocks {
+		used += c.blocks[index].getDuration(tip)
+	}
+	return min(max(200-int64(300*used/c.window), -100), 100)
+}
+
+// isOccupied reports whether now is within the duration of a block that paid work with at least tip has filled.
+// It covers the start of a burst, which the window shows only later.
+func (c *capacityModel) isOccupied(tip int64, now time.Time) bool {
+	for index := range c.blocks {
+		usage := &c.blocks[index]
+		if duration := usage.getDuration(tip); duration >= c.blockInterval*fullBlockPercent/100 && now.Sub(usage.executedAt) < duration {
+			return true
+		}
+	}
+	return false
+}
+
+// computeLocalShare returns the part of duration that the transactions of this node's clients have used in the window.
+func (c *capacityModel) computeLocalShare(duration time.Duration) time.Duration {
+	var used time.Duration
+	for _, usage := range c.blocks {
+		used += usage.localDuration
+	}
+	return used * time.Duration(duration.Milliseconds()) / time.Duration(c.window.Milliseconds())
+}

@@ -1,0 +1,136 @@
+package mempool
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// offer is what a transaction bids and asks for. It needs no sender recovery.
+type offer struct {
+	// feeCap and tipCap are in wei, limited to math.MaxInt64.
+	feeCap, tipCap int64
+	gasLimit       uint64
+	byteCount      int
+	class          callClass
+}
+
+func newOffer(transaction *types.Transaction) offer {
+	return offer{
+		feeCap: clampFee(transaction.GasFeeCap()), tipCap: clampFee(transaction.GasTipCap()),
+		gasLimit: transaction.Gas(), byteCount: int(transaction.Size()), class: classifyCall(transaction),
+	}
+}
+
+func clampFee(fee *big.Int) int64 {
+	if !fee.IsInt64() {
+		return math.MaxInt64
+	}
+	return fee.Int64()
+}
+
+// getTip returns the effective tip, which is negative if the fee cap is below baseFee.
+func (o *offer) getTip(baseFee int64) int64 { return min(o.tipCap, o.feeCap-baseFee) }
+
+// rank is the order of selection, admission, forwarding and eviction. It never improves along a sender's nonces.
+type rank struct {
+	// tip is the lowest effective tip of the entry and its queued predecessors, or blockedTip.
+	tip int64
+	// senderDuration is their estimated duration, so that senders with equal tips get equal shares of a block.
+	senderDuration time.Duration
+	sequence       uint64
+}
+
+// blockedTip ranks an entry that follows a nonce gap, is underpriced or is not affordable.
+const blockedTip = -1
+
+// compareRanks returns a negative number if a is served before b.
+func compareRanks(a, b rank) int {
+	return cmp.Or(cmp.Compare(b.tip, a.tip), cmp.Compare(a.senderDuration, b.senderDuration), cmp.Compare(a.sequence, b.sequence))
+}
+
+func sortByRank(entries []*entry) {
+	slices.SortFunc(entries, func(a, b *entry) int { return compareRanks(a.rank, b.rank) })
+}
+
+// rankBlocked orders blocked entries by their distance from the sender's nonce.
+func rankBlocked(e *entry, senderNonce uint64) rank {
+	return rank{tip: blockedTip, senderDuration: time.Duration(min(e.nonce-senderNonce, math.MaxInt64)), sequence: e.sequence}
+}
+
+// iterateExecutable yields the entries of a that can execute in turn from nonce on, each with the lowest
+// effective tip so far. Of several eligible and affordable variants it takes the one with the highest tip.
+func (a *account) iterateExecutable(nonce uint64, baseFee int64, isEligible func(*entry) bool) iter.Seq2[*entry, int64] {
+	return func(yield func(*entry, int64) bool) {
+		balance, tip := a.balance, int64(math.MaxInt64)
+		for entries := a.entries[a.findNonce(nonce):]; ; nonce++ {
+			var best *entry
+			for ; len(entries) > 0 && entries[0].nonce == nonce; entries = entries[1:] {
+				if e := entries[0]; isEligible(e) && !e.cost.Gt(&balance) && (best == nil || e.getTip(baseFee) > best.getTip(baseFee)) {
+					best = e
+				}
+			}
+			if best == nil || best.getTip(baseFee) < 0 {
+				return
+			}
+			balance.Sub(&balance, &best.cost)
+			if tip = min(tip, best.getTip(baseFee)); !yield(best, tip) {
+				return
+			}
+		}
+	}
+}
+
+// rankedEntry is an executable entry with its estimated duration.
+type rankedEntry struct {
+	entry    *entry
+	rank     rank
+	duration time.Duration
+}
+
+// appendRanked appends the executable entries of a from nonce on.
+func (m *Machine) appendRanked(ranked []rankedEntry, a *account, nonce uint64) []rankedEntry {
+	var senderDuration time.Duration
+	for e, tip := range a.iterateExecutable(nonce, m.head.Load().nextBaseFee, func(*entry) bool { return true }) {
+		duration := m.estimateDuration(&e.offer)
+		senderDuration += duration
+		ranked = append(ranked, rankedEntry{e, rank{tip, senderDuration, e.sequence}, duration})
+	}
+	return ranked
+}
+
+func sortRanked(ranked []rankedEntry) {
+	slices.SortFunc(ranked, func(a, b rankedEntry) int { return compareRanks(a.rank, b.rank) })
+}
+
+// rankOffer returns the rank of a new transaction that has no queued predecessor.
+func (m *Machine) rankOffer(o *offer) rank {
+	return rank{tip: o.getTip(m.head.Load().nextBaseFee), senderDuration: m.estimateDuration(o), sequence: math.MaxUint64}
+}
+
+// rankCandidate derives the rank of a new entry from that of its predecessor.
+func (m *Machine) rankCandidate(candidate *entry, sender senderState) rank {
+	own := m.rankOffer(&candidate.offer)
+	if candidate.nonce > sender.nonce {
+		if previous := m.table.listVariants(candidate.Sender, candidate.nonce-1); len(previous) == 0 {
+			own.tip = blockedTip
+		} else if !m.isOrdered(previous[0]) {
+			own.tip, own.senderDuration = min(own.tip, previous[0].rank.tip), own.senderDuration+previous[0].rank.senderDuration
+		}
+	}
+	if own.tip < 0 {
+		own = rankBlocked(candidate, sender.nonce)
+		own.sequence = math.MaxUint64
+	}
+	return own
+}
+
+// estimateDuration returns the positive time for which a transaction occupies the network.
+func (m *Machine) estimateDuration(o *offer) time.Duration {
+	return max(m.capacity.computeDuration(m.estimator.estimateWork(o).Work, 1, o.byteCount), 1)
+}
