@@ -14,8 +14,10 @@ type PublisherStatus struct {
 	Pending *PendingAnchor `json:"pending"`
 	// ConfirmingCount is the number of mined anchors that are not yet deep under the pin.
 	ConfirmingCount int `json:"confirmingCount"`
+	// MissedIntervalCount is the number of consecutive intervals in which no validator's anchor was mined.
+	MissedIntervalCount uint64 `json:"missedIntervalCount"`
 	// PublishedCount counts new anchors, ReplacedCount their replacements, and UnfundedCount the
-	// turns that were skipped because Balance was 0.
+	// turns that were skipped because Balance could not pay the fee.
 	PublishedCount uint64 `json:"publishedCount"`
 	ReplacedCount  uint64 `json:"replacedCount"`
 	UnfundedCount  uint64 `json:"unfundedCount"`

@@ -113,10 +113,14 @@ func (d *driver) runStep(now time.Time) (time.Time, error) {
 	}
 	d.claims.Store(d.tracker.SnapshotClaims())
 
+	latest := d.tracker.FindLatestAnchor(d.scanned)
 	effects := d.publisher.Step(publisher.Input{
 		Now:            now,
 		Checkpoint:     d.config.Checkpoints.Load(),
-		MinedHeight:    d.tracker.GetMinedHeight(d.scanned),
+		MinedHeight:    latest.Height,
+		AnchorHeight:   latest.ExternalHeight,
+		RingSeed:       d.scanned.Ancestor(publisher.GetRingSeedHeight(latest.ExternalHeight)).Hash(),
+		PeerFeeRate:    d.config.Observer.GetMinFeeRate(),
 		ConnectedPeers: d.links.ListConnectedPeers(),
 	})
 	if err := d.performEffects(now, effects); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,19 +104,25 @@ func TestTotalFeesStayUnderCapWhenMinersIgnoreAnchorsFor100Blocks(t *testing.T) 
 	s.mineBlocks(1)
 	s.mempool.minMinedFee = math.MaxInt64
 	s.mineBlocks(100)
+	var escalatorCount int64
 	for _, v := range s.validators {
 		for _, entry := range v.sent {
 			require.Equal(t, v.sent[0].getInput(), entry.getInput())
 		}
-		require.True(t, v.getStatus().Pending.IsAtMaxFee)
-		require.Equal(t, 1, v.countLogLines("max_fee"))
+		if slices.ContainsFunc(v.sent, func(entry mempoolEntry) bool { return entry.fee == s.settings.MaxFee }) {
+			escalatorCount++
+			require.Equal(t, 1, v.countLogLines("max_fee"))
+		}
 	}
+	require.EqualValues(t, 2, escalatorCount, "a term ends 128 blocks after the genesis pin")
 
 	s.mempool.minMinedFee = 0
 	s.mineBlocks(1)
+	var totalFee int64
 	for _, v := range s.validators {
-		require.Equal(t, s.settings.MaxFee, fundingValue-v.getStatus().Balance)
+		totalFee += fundingValue - v.getStatus().Balance
 	}
+	require.Equal(t, escalatorCount*s.settings.MaxFee+(4-escalatorCount)*2*s.validators[0].sent[0].fee, totalFee)
 	s.requireSuperfinalWithin(healthyLatency)
 	s.mineBlocks(20)
 	for _, v := range s.validators {
@@ -193,7 +200,7 @@ func TestFullBlockOfJunkAnchorsHasNoEffectOnSuperfinalityOrLatency(t *testing.T)
 		s.advanceClock(time.Second)
 		for _, v := range s.validators {
 			mined := s.minedByBlock[s.Tip.Ref.Hash][0]
-			require.Equal(t, s.decodeLocalHeight(mined), v.driver.tracker.GetMinedHeight(v.tip.Load()), "validator %d", v.index)
+			require.Equal(t, s.decodeLocalHeight(mined), v.driver.tracker.FindLatestAnchor(v.tip.Load()).Height, "validator %d", v.index)
 		}
 		s.mineBlocks(healthyLatency)
 		return s

@@ -19,11 +19,11 @@ func newInbox(validatorCount int) *inbox {
 	return &inbox{bySender: make([][]publisher.Announcement, validatorCount)}
 }
 
-// addMessage drops a malformed message.
-func (i *inbox) addMessage(from quorum.ValidatorIndex, message []byte) {
+// addMessage returns errkind.ErrInvalid for a malformed message.
+func (i *inbox) addMessage(from quorum.ValidatorIndex, message []byte) error {
 	announcement, err := publisher.DecodeAnnouncement(message)
 	if err != nil {
-		return
+		return err
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -32,6 +32,7 @@ func (i *inbox) addMessage(from quorum.ValidatorIndex, message []byte) {
 		queue = queue[1:]
 	}
 	i.bySender[from] = append(queue, announcement)
+	return nil
 }
 
 // drainAnnouncements passes each buffered announcement to handle, which must not wait.

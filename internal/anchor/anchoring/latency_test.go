@@ -30,6 +30,11 @@ func (m *measurement) addRun(t *testing.T, scenario scenario, faultKind fault, b
 		v.fault = faultKind
 	}
 	s.mineBlocks(5)
+	m.addBlocks(t, s, blockCount)
+}
+
+// addBlocks continues s for blockCount Poisson blocks.
+func (m *measurement) addBlocks(t *testing.T, s *simulation, blockCount int) {
 	firstLocalHeight, firstExternalHeight := s.finalized.Height, s.Tip.Ref.Height
 	s.minePoissonBlocks(blockCount)
 	for _, block := range s.Tip.ListBlocksAbove(firstExternalHeight) {

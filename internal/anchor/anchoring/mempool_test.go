@@ -12,7 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external"
 )
 
-// mempoolEntry is a transaction with one input.
+// mempoolEntry is a transaction whose versions share the first input.
 type mempoolEntry struct {
 	*wire.MsgTx
 	fee int64
@@ -25,6 +25,8 @@ type fakeMempool struct {
 	entries []mempoolEntry // parents first
 	// minMinedFee is the lowest fee that miners include.
 	minMinedFee int64
+	// feeFilter is the fee rate that the peers advertise.
+	feeFilter int64
 	// refusal, unless nil, is the answer to every transaction.
 	refusal error
 }

@@ -7,8 +7,12 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 )
 
-// warningInterval is the least time between two warnings of one kind.
-const warningInterval = 10 * time.Minute
+const (
+	// warningInterval is the least time between two warnings of one kind.
+	warningInterval = 10 * time.Minute
+	// maxMissedIntervals exceeds the gaps that fast blocks or Byzantine publishers cause.
+	maxMissedIntervals = 8
+)
 
 // reporter logs the conditions that need an operator.
 type reporter struct {
@@ -21,7 +25,7 @@ func (r *reporter) reportStatus(now time.Time, status pinapi.PublisherStatus) {
 	if status.UnfundedCount > r.unfundedCount {
 		r.unfundedCount = status.UnfundedCount
 		r.logWarning(now, "anchor wallet is empty; this validator skips its turns until the address is funded",
-			"address", status.Address, "min_satoshis", status.MinCoinValue)
+			"address", status.Address, "balance_satoshis", status.Balance)
 	}
 	if rejection := status.Rejection; rejection != nil {
 		message := "external peer refused an anchor"
@@ -29,6 +33,10 @@ func (r *reporter) reportStatus(now time.Time, status pinapi.PublisherStatus) {
 			message = "external peer's relay policy refuses anchors; it must accept an OP_RETURN above 80 bytes (btcd: --relaynonstd, Bitcoin Core: -datacarriersize=256)"
 		}
 		r.logWarning(now, message, "peer", rejection.Peer, "reason", rejection.Reason)
+	}
+	if status.Pending != nil && status.MissedIntervalCount > maxMissedIntervals {
+		r.logWarning(now, "no anchor is being mined; Bitcoin Core before version 30 drops anchors without a message unless it runs with -datacarriersize=256",
+			"missed_intervals", status.MissedIntervalCount)
 	}
 	if pending := status.Pending; pending != nil && pending.IsAtMaxFee {
 		r.logWarning(now, "anchor fee has reached max_fee and will not rise further", "txid", pending.Txid, "fee_satoshis", pending.Fee)

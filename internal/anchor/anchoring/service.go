@@ -39,6 +39,7 @@ type Observer interface {
 	GetView(hash chainhash.Hash) (external.View, error)
 	FilterBlock(hash chainhash.Hash, matchScript func([]byte) bool) (*wire.MsgBlock, error)
 	BroadcastTransaction(transaction *wire.MsgTx) error
+	GetMinFeeRate() int64
 	// Rejections must have no other reader.
 	Rejections() <-chan observer.Rejection
 }
@@ -71,10 +72,15 @@ type Service struct {
 // New loads the wallet and opens the anchor channel. Call it before Mesh.Run.
 func New(config Config) (*Service, error) {
 	inbox := newInbox(config.Network.ValidatorSet.Size())
-	channel := config.Mesh.OpenChannel(p2p.ChannelConfig{
+	var channel *p2p.Channel
+	channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID:              p2p.ChannelAnchor,
 		MaxMessageBytes: publisher.MaxAnnouncementBytes,
-		Handle:          inbox.addMessage,
+		Handle: func(from quorum.ValidatorIndex, message []byte) {
+			if err := inbox.addMessage(from, message); err != nil {
+				channel.ReportInvalid(from, err)
+			}
+		},
 	})
 	driver, err := newDriver(config, chainReader{config.Chain}, meshLinks{config.Mesh, channel}, inbox)
 	if err != nil {

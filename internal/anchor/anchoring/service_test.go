@@ -3,6 +3,7 @@ package anchoring
 import (
 	"context"
 	"log/slog"
+	"math"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/anchor/tracker"
+	"github.com/pinchain/pinchain/internal/costtest"
 	"github.com/pinchain/pinchain/internal/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/execution/system"
 	"github.com/pinchain/pinchain/internal/external"
@@ -43,6 +45,7 @@ var _ Observer = (*observer.Observer)(nil)
 
 func (o *channelObserver) Headers() *headertree.Tree             { return o.headers }
 func (o *channelObserver) Tip() *watch.Value[*headertree.Node]   { return &o.tip }
+func (o *channelObserver) GetMinFeeRate() int64                  { return 0 }
 func (o *channelObserver) Rejections() <-chan observer.Rejection { return o.rejections }
 
 func (o *channelObserver) FilterBlock(hash chainhash.Hash, _ func([]byte) bool) (*wire.MsgBlock, error) {
@@ -116,10 +119,10 @@ func TestServicePublishesAndClaimsWithRealExecutionAndMesh(t *testing.T) {
 
 func TestAnnouncementFloodDisplacesOnlyItsSender(t *testing.T) {
 	inbox := newInbox(2)
-	inbox.addMessage(0, publisher.Announcement{TipHeight: 7, Script: []byte{1}}.Encode())
-	inbox.addMessage(0, []byte("malformed"))
+	require.NoError(t, inbox.addMessage(0, publisher.Announcement{TipHeight: 7, Script: []byte{1}}.Encode()))
+	require.Error(t, inbox.addMessage(0, []byte("malformed")))
 	for height := range external.Height(1000) {
-		inbox.addMessage(1, publisher.Announcement{TipHeight: height, Script: []byte{1}}.Encode())
+		require.NoError(t, inbox.addMessage(1, publisher.Announcement{TipHeight: height, Script: []byte{1}}.Encode()))
 	}
 	heights := make([][]external.Height, 2)
 	for range 2 {
@@ -130,4 +133,25 @@ func TestAnnouncementFloodDisplacesOnlyItsSender(t *testing.T) {
 	require.Equal(t, []external.Height{7}, heights[0])
 	require.Len(t, heights[1], tracker.MaxAnnouncedScripts)
 	require.Contains(t, heights[1], external.Height(999))
+}
+
+// FuzzAnnouncement sends a message from one of 4 validators to the others, through to their state machines.
+func FuzzAnnouncement(f *testing.F) {
+	f.Add(publisher.Announcement{TipHeight: math.MaxUint32, Script: make([]byte, protocol.MaxAnchorScriptBytes)}.Encode())
+	f.Add(publisher.Announcement{Script: make([]byte, 1<<20)}.Encode())
+	f.Fuzz(func(t *testing.T, message []byte) {
+		s := newSimulation(t, getSharedFixture(t, 4), scenario{validatorCount: 4, settings: publisher.DefaultSettings()})
+		s.fundWallets(s.validators...)
+		s.validators[0].fault = faultPaused
+		s.mineBlocks(1)
+		for _, v := range s.validators[1:] {
+			require.NoError(t, costtest.Check(t, 0, func() error {
+				_ = v.driver.inbox.addMessage(0, message) // FuzzDecodeAnnouncement checks the error.
+				_, err := v.driver.runStep(s.now)
+				return err
+			}))
+			require.Empty(t, v.log.String())
+		}
+		s.requireSuperfinalWithin(healthyLatency + 1)
+	})
 }

@@ -30,7 +30,7 @@ import (
 const (
 	meanExternalInterval = 2 * time.Second
 	// A local block is executed and certified one localInterval after it is finalized.
-	localInterval = 200 * time.Millisecond
+	localInterval = 100 * time.Millisecond
 	// pinDelay runs from the mining of a block until leaders can pin pin_lag below it.
 	pinDelay = 300 * time.Millisecond
 	// A block becomes a validator's tip after a uniform delay.
@@ -57,6 +57,8 @@ type scenario struct {
 	dropsAnnouncements bool
 	// tipLag makes validators see the block this far below the tip as their tip.
 	tipLag external.Height
+	// extraTipDelay widens the spread of block arrival times.
+	extraTipDelay time.Duration
 }
 
 type event struct {
@@ -170,7 +172,7 @@ func (s *simulation) announceTip() {
 	tip := s.GetTipNode()
 	observed := tip.Ancestor(tip.Height() - s.tipLag)
 	for _, v := range s.validators {
-		s.scheduleEvent(s.drawDelay(minTipDelay, maxTipDelay), func() {
+		s.scheduleEvent(s.drawDelay(minTipDelay, maxTipDelay+s.extraTipDelay), func() {
 			if observed.HasMoreWork(v.tip.Load()) {
 				v.tip.Store(observed)
 				v.runStep()

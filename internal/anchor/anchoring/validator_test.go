@@ -96,6 +96,8 @@ func (v *validator) Tip() *watch.Value[*headertree.Node] { return &v.tip }
 
 func (v *validator) Rejections() <-chan observer.Rejection { return nil }
 
+func (v *validator) GetMinFeeRate() int64 { return v.simulation.mempool.feeFilter }
+
 func (v *validator) GetView(hash chainhash.Hash) (external.View, error) {
 	return v.simulation.getView(hash), nil
 }
@@ -114,10 +116,13 @@ func (v *validator) BroadcastTransaction(transaction *wire.MsgTx) error {
 	if v.fault == faultLying {
 		return nil
 	}
-	input, err := s.getView(v.tip.Load().Hash()).GetOutput(transaction.TxIn[0].PreviousOutPoint)
-	require.NoError(s.t, err)
-	require.Equal(s.t, external.StatusUnspent, input.Status)
-	entry := mempoolEntry{transaction, int64(input.Value) - transaction.TxOut[1].Value}
+	entry := mempoolEntry{transaction, -transaction.TxOut[1].Value}
+	for _, spend := range transaction.TxIn {
+		input, err := s.getView(v.tip.Load().Hash()).GetOutput(spend.PreviousOutPoint)
+		require.NoError(s.t, err)
+		require.Equal(s.t, external.StatusUnspent, input.Status)
+		entry.fee += int64(input.Value)
+	}
 	require.LessOrEqual(s.t, entry.fee, s.settings.MaxFee)
 	v.sent, v.diskAtSend = append(v.sent, entry), v.disk.CrashClone(vfs.CrashCloneCfg{})
 	s.scheduleEvent(transactionDelay, func() {
@@ -132,7 +137,7 @@ func (v *validator) Broadcast(message []byte) {
 	s := v.simulation
 	for _, peer := range s.validators {
 		if peer != v && !s.dropsAnnouncements {
-			s.scheduleEvent(s.drawDelay(minLinkDelay, maxLinkDelay), func() { peer.driver.inbox.addMessage(v.index, message) })
+			s.scheduleEvent(s.drawDelay(minLinkDelay, maxLinkDelay), func() { require.NoError(s.t, peer.driver.inbox.addMessage(v.index, message)) })
 		}
 	}
 }

@@ -6,13 +6,15 @@
 //
 //   - A transaction is durable in the Store before it is sent.
 //   - At most one anchor is pending, that is, not mined on the live chain. All its versions spend the
-//     same input, so only one can be mined, and it costs at most MaxFee however long miners ignore it.
+//     same first input, so only one can be mined, and it costs at most MaxFee however long miners ignore it.
+//   - One validator at a time raises its fee above twice the market fee, which bounds the network's cost.
 //   - Only confirmed coins are spent.
 //   - The wallet file is a cache: the key and the retained external blocks are enough to resume.
 package publisher
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -51,7 +53,13 @@ type Input struct {
 	// Checkpoint is the newest checkpoint with a quorum certificate, or zero if there is none yet.
 	Checkpoint protocol.CertifiedCheckpoint
 	// MinedHeight is the highest local height that anyone has anchored on the live chain.
-	MinedHeight    protocol.Height
+	MinedHeight protocol.Height
+	// AnchorHeight is the external height of that anchor, at most that of the tip.
+	AnchorHeight external.Height
+	// RingSeed is the hash of the live chain's block at GetRingSeedHeight.
+	RingSeed chainhash.Hash
+	// PeerFeeRate is the lowest fee rate that an external peer accepts, in satoshis per 1,000 virtual bytes.
+	PeerFeeRate    int64
 	ConnectedPeers []quorum.ValidatorIndex
 }
 
@@ -91,6 +99,7 @@ type Publisher struct {
 	codec  anchor.Codec
 	wallet wallet
 	duty   duty
+	market feeMarket
 
 	scannedHash       chainhash.Hash
 	unsavedBlockCount int
@@ -99,9 +108,8 @@ type Publisher struct {
 	mined   []*followedAnchor // on the live chain, oldest first
 	pending *followedAnchor
 	// mustResend is set until the first step after a start: the saved transaction may not have been sent.
-	mustResend   bool
-	lastMinedFee int64
-	status       pinapi.PublisherStatus
+	mustResend bool
+	status     pinapi.PublisherStatus
 }
 
 // New returns a publisher that resumes from saved, which is zero if there is no wallet file.
@@ -120,7 +128,6 @@ func New(config Config, saved Snapshot) (*Publisher, error) {
 		wallet: wallet{
 			script:           WalletScript(config.Key.PubKey()),
 			codec:            codec,
-			minCoinValue:     config.Settings.MaxFee + minChangeValue,
 			coinbaseMaturity: uint32(config.Network.ExternalParams.CoinbaseMaturity),
 			coins:            slices.Clone(saved.coins),
 		},
@@ -128,7 +135,7 @@ func New(config Config, saved Snapshot) (*Publisher, error) {
 		scannedHash: saved.ScannedHash,
 		mustResend:  true,
 	}
-	publisher.status = pinapi.PublisherStatus{Address: walletAddress.EncodeAddress(), MinCoinValue: publisher.wallet.minCoinValue}
+	publisher.status = pinapi.PublisherStatus{Address: walletAddress.EncodeAddress(), MinCoinValue: minCoinValue}
 	for _, followed := range saved.anchors {
 		publisher.mined = append(publisher.mined, &followed) // ObserveTip finds the pending one
 	}
@@ -142,6 +149,7 @@ func (p *Publisher) IsWalletScript(script []byte) bool { return bytes.Equal(scri
 // ascending order, from the fork point after a reorg, and may omit pruned ones.
 func (p *Publisher) ScanBlock(ref external.BlockRef, block *wire.MsgBlock) {
 	p.wallet.scanBlock(ref.Height, block)
+	p.market.scanBlock(p.codec, block)
 	p.scannedHash = ref.Hash
 	p.unsavedBlockCount++
 }
@@ -155,7 +163,7 @@ func (p *Publisher) AddCoin(outpoint wire.OutPoint, height external.Height) {
 // ObserveTip updates the coins and the followed anchors from view, which answers at the live tip.
 // The caller calls it before the first Step, and between every ScanBlock and the next Step.
 func (p *Publisher) ObserveTip(view external.View, executedPin external.BlockRef) error {
-	if err := p.wallet.refreshCoins(view); err != nil {
+	if err := cmp.Or(p.wallet.refreshCoins(view), p.market.readFees(view)); err != nil {
 		return err
 	}
 	p.tip = view.Pin()
@@ -180,7 +188,7 @@ func (p *Publisher) classifyAnchors() {
 		switch {
 		case input.atTip.Status == external.StatusRecentlySpent:
 			if !followed.wasMined {
-				followed.wasMined, p.lastMinedFee, p.status.Rejection = true, followed.fee, nil
+				followed.wasMined, p.status.Rejection = true, nil
 			}
 			p.mined = append(p.mined, followed)
 		case p.pending == nil && p.wallet.isSpendable(input):
@@ -209,11 +217,15 @@ func (p *Publisher) Step(input Input) Effects {
 	var effects Effects
 	isSigned := false
 	if p.scannedHash == p.tip.Hash {
+		p.updateMarketFee(input)
+		if input.RingSeed != p.duty.ringSeed {
+			p.duty.shuffleRing(input.RingSeed)
+		}
 		effects.WakeTime = p.duty.scheduleTurn(input)
 		isTurn := !effects.WakeTime.IsZero() && !input.Now.Before(effects.WakeTime)
-		if isTurn || p.isReplacementDue() && input.Checkpoint.Height > 0 {
+		if isTurn || p.isReplacementDue(input) && input.Checkpoint.Height > 0 {
 			p.duty.isDone, effects.WakeTime = true, time.Time{}
-			isSigned = p.signAnchor(input.Checkpoint)
+			isSigned = p.signAnchor(input)
 		}
 		if p.pending != nil && (isSigned || p.mustResend) {
 			transaction := p.pending.transaction
@@ -228,31 +240,32 @@ func (p *Publisher) Step(input Input) Effects {
 	return effects
 }
 
-func (p *Publisher) isReplacementDue() bool {
-	return p.pending != nil && (p.pending.wasMined || p.tip.Height >= p.pending.sentHeight+replacementBlocks)
-}
-
-// signAnchor makes an anchor of checkpoint the pending one. It returns false if the wallet is empty.
-//
-// A new anchor offers half of the fee that was last mined, so that the fee follows the market in
-// both directions. A replacement doubles the fee, and also outbids orphaned descendants, as BIP 125
-// requires. At the cap, only a peer that has evicted the previous version accepts it.
-func (p *Publisher) signAnchor(checkpoint protocol.CertifiedCheckpoint) bool {
-	input, isFunded := p.wallet.selectCoin()
-	if !isFunded {
-		p.status.UnfundedCount++
+// isReplacementDue reports whether the pending anchor is replaced outside this validator's turn.
+func (p *Publisher) isReplacementDue(input Input) bool {
+	if p.pending == nil {
 		return false
 	}
-	fee := p.lastMinedFee / 2
-	if p.pending == nil {
-		p.status.PublishedCount++
-	} else {
-		input, fee = p.wallet.getCoin(p.pending.getInput()), 2*p.pending.fee+p.pending.descendantFees
-		p.status.ReplacedCount++
+	isOverdue := p.tip.Height >= p.pending.sentHeight+replacementBlocks
+	return p.pending.wasMined || isOverdue && p.computeFee(input) >= min(2*p.pending.fee, p.config.Settings.MaxFee)
+}
+
+// signAnchor makes an anchor of the newest checkpoint the pending one. It returns false if the
+// wallet cannot pay the lowest fee.
+func (p *Publisher) signAnchor(input Input) bool {
+	first, signedCount := p.wallet.selectOldestCoin(), &p.status.PublishedCount
+	if p.pending != nil {
+		first, signedCount = p.wallet.getCoin(p.pending.getInput()), &p.status.ReplacedCount
 	}
-	minFee := p.config.Settings.MinFeeRate * int64(overheadVirtualBytes+p.codec.ScriptBytes())
-	fee = min(max(fee, minFee), p.config.Settings.MaxFee)
-	transaction := signTransaction(p.config.Key, input, p.codec.EncodeScript(checkpoint), fee)
+	coins, fee := p.wallet.fundAnchor(first, p.computeFee(input), p.config.Settings.MaxFee)
+	if fee < min(p.wallet.scaleFee(p.computeMinFee(input), len(coins)), p.config.Settings.MaxFee) {
+		p.status.UnfundedCount++
+		if p.pending != nil {
+			p.pending.sentHeight, p.pending.wasMined = p.tip.Height, false // so that not every step retries
+		}
+		return false
+	}
+	*signedCount++
+	transaction := signTransaction(p.config.Key, coins, p.codec.EncodeScript(input.Checkpoint), fee)
 	p.pending = &followedAnchor{transaction: transaction, fee: fee, sentHeight: p.tip.Height}
 	// The scan would miss the change if the block that holds it were pruned first.
 	change := wire.OutPoint{Hash: transaction.TxHash(), Index: changeVout}

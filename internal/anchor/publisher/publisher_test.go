@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/anchor/anchortest"
+	"github.com/pinchain/pinchain/internal/costtest"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
 )
@@ -49,17 +51,24 @@ func (h *harness) mineAndStep(transactions ...*wire.MsgTx) Effects {
 }
 
 func TestAnchorTransactionIsValidAndPaysMinFeeRate(t *testing.T) {
-	h := newHarness(t)
-	transaction := h.mineAndStep(h.newFunding(coinValue)).Send.Transaction
+	for value, inputCount := range map[int64]int{coinValue: 1, minCoinValue: 3} {
+		h := newHarness(t)
+		transaction := h.mineAndStep(h.newFunding(value, value, value, value)).Send.Transaction
+		require.Len(t, transaction.TxIn, inputCount)
 
-	fetcher := txscript.NewCannedPrevOutputFetcher(h.wallet.script, coinValue)
-	engine, err := txscript.NewEngine(h.wallet.script, transaction, 0, txscript.StandardVerifyFlags, nil, txscript.NewTxSigHashes(transaction, fetcher), coinValue, fetcher)
-	require.NoError(t, err)
-	require.NoError(t, engine.Execute())
+		fetcher := txscript.NewCannedPrevOutputFetcher(h.wallet.script, value)
+		for index := range inputCount {
+			engine, err := txscript.NewEngine(h.wallet.script, transaction, index, txscript.StandardVerifyFlags, nil, txscript.NewTxSigHashes(transaction, fetcher), value, fetcher)
+			require.NoError(t, err)
+			require.NoError(t, engine.Execute())
+		}
 
-	fee, virtualBytes := coinValue-transaction.TxOut[changeVout].Value, mempool.GetTxVirtualSize(btcutil.NewTx(transaction))
-	require.Equal(t, DefaultSettings().MinFeeRate*virtualBytes, fee)
-	require.Equal(t, fee, h.GetStatus().Pending.Fee)
+		fee, virtualBytes := int64(inputCount)*value-transaction.TxOut[changeVout].Value, mempool.GetTxVirtualSize(btcutil.NewTx(transaction))
+		// A signature may be a byte shorter than its bound.
+		require.GreaterOrEqual(t, fee, DefaultSettings().MinFeeRate*virtualBytes)
+		require.Less(t, fee, DefaultSettings().MinFeeRate*(virtualBytes+int64(inputCount)))
+		require.Equal(t, fee, h.GetStatus().Pending.Fee)
+	}
 }
 
 func TestRefusalByBtcdStandardnessIsRelayPolicy(t *testing.T) {
@@ -88,11 +97,11 @@ func TestOldestCoinIsSpentFirst(t *testing.T) {
 
 func TestSmallOutputsNeitherGrowWalletNorDisplaceFunds(t *testing.T) {
 	h := newHarness(t)
-	require.Nil(t, h.mineAndStep(h.newFunding(slices.Repeat([]int64{h.wallet.minCoinValue - 1}, 1000)...)).Send)
+	require.Nil(t, h.mineAndStep(h.newFunding(slices.Repeat([]int64{minCoinValue - 1}, 1000)...)).Send)
 	require.Empty(t, h.wallet.coins)
 
-	h.mineAndStep(h.newFunding(append(slices.Repeat([]int64{h.wallet.minCoinValue}, 1000), coinValue)...))
-	require.Equal(t, coinValue+(maxUnspentCoins-1)*h.wallet.minCoinValue, h.GetStatus().Balance)
+	h.mineAndStep(h.newFunding(append(slices.Repeat([]int64{minCoinValue}, 1000), coinValue)...))
+	require.Equal(t, int64(coinValue+(maxUnspentCoins-1)*minCoinValue), h.GetStatus().Balance)
 }
 
 func TestCoinbaseIsSpentOnlyWhenMature(t *testing.T) {
@@ -124,8 +133,11 @@ func FuzzDecodeAnnouncement(f *testing.F) {
 	f.Add(Announcement{TipHeight: 7, Script: []byte{txscript.OP_RETURN}}.Encode())
 	f.Add([]byte{announcementFormatVersion})
 	f.Add(make([]byte, 10))
+	f.Add(Announcement{TipHeight: math.MaxUint32, Script: make([]byte, 1<<20)}.Encode())
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if announcement, err := DecodeAnnouncement(message); err != nil {
+		var announcement Announcement
+		err := costtest.Check(t, 0, func() (err error) { announcement, err = DecodeAnnouncement(message); return err })
+		if err != nil {
 			require.ErrorIs(t, err, errkind.ErrInvalid)
 		} else {
 			require.Equal(t, message, announcement.Encode())

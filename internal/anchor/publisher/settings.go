@@ -14,8 +14,8 @@ import (
 type Settings struct {
 	// IntervalBlocks is the number of external blocks for each anchor.
 	IntervalBlocks uint32 `toml:"interval_blocks" comment:"External blocks for each anchor. Use one value on all validators."`
-	// BackupDelay separates the turns of consecutive publishers within an interval.
-	BackupDelay configfile.Duration `toml:"backup_delay" comment:"Time between the turns of backup publishers. Use one value on all validators."`
+	// BackupDelay is the least time between the turns of consecutive publishers within an interval.
+	BackupDelay configfile.Duration `toml:"backup_delay" comment:"Least time between the turns of backup publishers; slow external blocks raise it. Use one value on all validators."`
 	// MinFeeRate is the lowest fee rate of an anchor, in satoshis per virtual byte.
 	MinFeeRate int64 `toml:"min_fee_rate" comment:"In satoshis per virtual byte."`
 	// MaxFee caps the fee of an anchor, including all its replacements, in satoshis.

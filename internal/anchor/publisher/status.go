@@ -9,17 +9,14 @@ import (
 	"github.com/pinchain/pinchain/internal/external"
 )
 
-const (
-	// maxReasonBytes bounds the text that is kept from a peer's rejection.
-	maxReasonBytes = 256
-	// relayPolicyPhrase is how btcd describes an OP_RETURN above 80 bytes.
-	relayPolicyPhrase = "non-standard script form"
-)
+// relayPolicyPhrase is how btcd describes an OP_RETURN above 80 bytes.
+const relayPolicyPhrase = "non-standard script form"
 
 // GetStatus returns the current status. Later calls do not modify it.
 func (p *Publisher) GetStatus() pinapi.PublisherStatus {
 	status := p.status
 	status.Balance, status.ConfirmingCount = p.wallet.computeBalance(), len(p.mined)
+	status.MissedIntervalCount = p.duty.missedCount
 	if p.pending != nil {
 		checkpoint, _ := p.codec.DecodeScript(p.pending.transaction.TxOut[anchorVout].PkScript)
 		status.Pending = &pinapi.PendingAnchor{
@@ -38,6 +35,5 @@ func (p *Publisher) ObserveRejection(txid chainhash.Hash, peer, reason string) {
 	if p.pending == nil || p.pending.transaction.TxHash() != txid {
 		return
 	}
-	reason = reason[:min(len(reason), maxReasonBytes)]
 	p.status.Rejection = &pinapi.AnchorRejection{Peer: peer, Reason: reason, IsRelayPolicy: strings.Contains(reason, relayPolicyPhrase)}
 }

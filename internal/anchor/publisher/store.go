@@ -154,8 +154,8 @@ func (s *Store) decodeSnapshot(content []byte) (Snapshot, error) {
 		if err := transaction.Deserialize(bytes.NewReader(saved.Transaction)); err != nil {
 			return Snapshot{}, errkind.Corruptf("decode transaction %d: %w", index, err)
 		}
-		if len(transaction.TxIn) != 1 || len(transaction.TxOut) != 2 {
-			return Snapshot{}, errkind.Corruptf("transaction %d has %d inputs and %d outputs, expected 1 and 2", index, len(transaction.TxIn), len(transaction.TxOut))
+		if len(transaction.TxIn) == 0 || len(transaction.TxOut) != 2 {
+			return Snapshot{}, errkind.Corruptf("transaction %d has %d inputs and %d outputs, expected at least 1, and 2", index, len(transaction.TxIn), len(transaction.TxOut))
 		}
 		snapshot.anchors = append(snapshot.anchors, followedAnchor{transaction: transaction, fee: int64(saved.Fee), sentHeight: saved.SentHeight})
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// An anchor transaction has one P2WPKH input, the anchor output and a P2WPKH change output.
+// An anchor transaction has P2WPKH inputs, usually one, the anchor output and a P2WPKH change output.
 const (
 	anchorVout = 0
 	changeVout = 1
@@ -20,11 +20,14 @@ const (
 	transactionVersion = 2
 	// replaceableSequence signals BIP 125 replaceability.
 	replaceableSequence = wire.MaxTxInSequenceNum - 2
-	// overheadVirtualBytes bounds the virtual size of an anchor transaction without its script.
+	// overheadVirtualBytes bounds the virtual size of an anchor transaction with one input, without its script.
 	overheadVirtualBytes = 119
 	maxVirtualBytes      = overheadVirtualBytes + protocol.MaxAnchorScriptBytes
-	// minChangeValue is above the relay dust threshold of a P2WPKH output.
-	minChangeValue = 546
+	// inputVirtualBytes bounds the virtual size of each further input.
+	inputVirtualBytes = 68
+	maxInputs         = 16
+	// minCoinValue is above the relay dust threshold of a P2WPKH output. Smaller outputs are ignored.
+	minCoinValue = 546
 )
 
 // WalletScript returns the P2WPKH output script that funds the anchors of publicKey.
@@ -41,19 +44,25 @@ func hashPublicKey(publicKey *btcec.PublicKey) []byte {
 	return address.Hash160(publicKey.SerializeCompressed())
 }
 
-// signTransaction returns the anchor transaction that spends input. It is deterministic (RFC 6979).
-func signTransaction(key *btcec.PrivateKey, input coin, anchorScript []byte, fee int64) *wire.MsgTx {
-	walletScript, value := WalletScript(key.PubKey()), int64(input.atTip.Value)
+// signTransaction returns the anchor transaction that spends coins. It is deterministic (RFC 6979).
+func signTransaction(key *btcec.PrivateKey, coins []coin, anchorScript []byte, fee int64) *wire.MsgTx {
+	walletScript, change := WalletScript(key.PubKey()), -fee
 	transaction := wire.NewMsgTx(transactionVersion)
-	transaction.AddTxIn(&wire.TxIn{PreviousOutPoint: input.outpoint, Sequence: replaceableSequence})
-	transaction.AddTxOut(wire.NewTxOut(0, anchorScript))
-	transaction.AddTxOut(wire.NewTxOut(value-fee, walletScript))
-
-	hashes := txscript.NewTxSigHashes(transaction, txscript.NewCannedPrevOutputFetcher(walletScript, value))
-	witness, err := txscript.WitnessSignature(transaction, hashes, 0, value, walletScript, txscript.SigHashAll, key, true)
-	if err != nil {
-		panic(fmt.Sprintf("sign P2WPKH input %s: %v", input.outpoint, err))
+	for _, input := range coins {
+		transaction.AddTxIn(&wire.TxIn{PreviousOutPoint: input.outpoint, Sequence: replaceableSequence})
+		change += int64(input.atTip.Value)
 	}
-	transaction.TxIn[0].Witness = witness
+	transaction.AddTxOut(wire.NewTxOut(0, anchorScript))
+	transaction.AddTxOut(wire.NewTxOut(change, walletScript))
+
+	// The shared hashes of BIP 143 do not cover the input values.
+	hashes := txscript.NewTxSigHashes(transaction, txscript.NewCannedPrevOutputFetcher(walletScript, 0))
+	for index, input := range coins {
+		witness, err := txscript.WitnessSignature(transaction, hashes, index, int64(input.atTip.Value), walletScript, txscript.SigHashAll, key, true)
+		if err != nil {
+			panic(fmt.Sprintf("sign P2WPKH input %s: %v", input.outpoint, err))
+		}
+		transaction.TxIn[index].Witness = witness
+	}
 	return transaction
 }

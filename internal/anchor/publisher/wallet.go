@@ -35,25 +35,25 @@ type coin struct {
 // source of their status, so a reorg or a skipped body needs no undo data and cannot make a spent
 // coin look spendable.
 type wallet struct {
-	script []byte
-	codec  anchor.Codec
-	// minCoinValue pays for any fee up to the cap. Smaller outputs are ignored.
-	minCoinValue     int64
+	script           []byte
+	codec            anchor.Codec
 	coinbaseMaturity uint32
 	coins            []coin
 }
 
-// scanBlock adds the outputs of block that pay the wallet. For an anchor it also adds the input,
-// whose own block may be pruned.
+// scanBlock adds the outputs of block that pay the wallet. For an anchor it also adds the inputs,
+// whose own blocks may be pruned.
 func (w *wallet) scanBlock(height external.Height, block *wire.MsgBlock) {
 	for _, transaction := range btcutil.NewBlock(block).Transactions() {
-		outputs := transaction.MsgTx().TxOut
+		inputs, outputs := transaction.MsgTx().TxIn, transaction.MsgTx().TxOut
 		for vout, output := range outputs {
-			if !bytes.Equal(output.PkScript, w.script) || output.Value < w.minCoinValue {
+			if !bytes.Equal(output.PkScript, w.script) || output.Value < minCoinValue {
 				continue
 			}
-			if _, isAnchor := w.codec.DecodeScript(outputs[anchorVout].PkScript); isAnchor {
-				w.coins = append(w.coins, coin{outpoint: transaction.MsgTx().TxIn[0].PreviousOutPoint, seenHeight: height})
+			if _, isAnchor := w.codec.DecodeScript(outputs[anchorVout].PkScript); isAnchor && vout == changeVout {
+				for _, input := range inputs[:min(len(inputs), maxInputs)] {
+					w.coins = append(w.coins, coin{outpoint: input.PreviousOutPoint, seenHeight: height})
+				}
 			}
 			w.coins = append(w.coins, coin{outpoint: wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}, seenHeight: height})
 		}
@@ -98,18 +98,44 @@ func (w *wallet) getCoin(outpoint wire.OutPoint) coin {
 
 func (w *wallet) isSpendable(c coin) bool {
 	isMature := !c.atTip.Coinbase || c.atTip.Confirmations >= w.coinbaseMaturity
-	return c.atTip.Status == external.StatusUnspent && int64(c.atTip.Value) >= w.minCoinValue && isMature
+	return c.atTip.Status == external.StatusUnspent && int64(c.atTip.Value) >= minCoinValue && isMature
 }
 
-// selectCoin returns the oldest spendable coin. It is the least exposed to a reorg, and spending
+// selectOldestCoin returns the zero coin if none is spendable. The oldest is the least exposed to a reorg, and spending
 // in this order keeps all funds in recent blocks, where a scan finds them if the wallet file is lost.
-func (w *wallet) selectCoin() (selected coin, isFound bool) {
+func (w *wallet) selectOldestCoin() (selected coin) {
 	for _, c := range w.coins {
-		if w.isSpendable(c) && (!isFound || c.atTip.Height < selected.atTip.Height) {
-			selected, isFound = c, true
+		if w.isSpendable(c) && (!w.isSpendable(selected) || c.atTip.Height < selected.atTip.Height) {
+			selected = c
 		}
 	}
-	return selected, isFound
+	return selected
+}
+
+func (w *wallet) countVirtualBytes(inputCount int) int64 {
+	return int64(overheadVirtualBytes + w.codec.ScriptBytes() + (inputCount-1)*inputVirtualBytes)
+}
+
+// scaleFee converts the fee of an anchor with one input to that of inputCount inputs at the same rate.
+func (w *wallet) scaleFee(fee int64, inputCount int) int64 {
+	return (fee*w.countVirtualBytes(inputCount)-1)/w.countVirtualBytes(1) + 1
+}
+
+// fundAnchor adds the largest coins to first until they pay the rate of singleInputFee, or maxFee,
+// and change. If they cannot, the returned fee is what they can pay, and may be negative.
+func (w *wallet) fundAnchor(first coin, singleInputFee, maxFee int64) (coins []coin, fee int64) {
+	coins, fee = []coin{first}, singleInputFee
+	available := int64(first.atTip.Value) - minCoinValue
+	for _, c := range w.coins { // refreshCoins has sorted them
+		if available >= fee || len(coins) == maxInputs {
+			break
+		}
+		nextFee := min(w.scaleFee(singleInputFee, len(coins)+1), maxFee)
+		if value := int64(c.atTip.Value); w.isSpendable(c) && c.outpoint != first.outpoint && value > nextFee-fee {
+			coins, fee, available = append(coins, c), nextFee, available+value
+		}
+	}
+	return coins, min(fee, available)
 }
 
 func (w *wallet) computeBalance() int64 {

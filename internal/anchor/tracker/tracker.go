@@ -62,22 +62,31 @@ type Tracker struct {
 	executedHeight protocol.Height
 	anchoredHeight protocol.Height
 	pinHeight      external.Height
+	// recordHeight is the external height of the last accepted anchor, or that of the genesis pin.
+	recordHeight external.Height
 }
 
 // New returns a tracker at the genesis state.
 func New(network *protocol.Network, history History) *Tracker {
 	return &Tracker{
-		network:    network,
-		codec:      anchor.NewCodec(network),
-		history:    history,
-		announcers: make([]announcer, network.ValidatorSet.Size()),
-		pinHeight:  network.External.PinHeight,
+		network:      network,
+		codec:        anchor.NewCodec(network),
+		history:      history,
+		announcers:   make([]announcer, network.ValidatorSet.Size()),
+		pinHeight:    network.External.PinHeight,
+		recordHeight: network.External.PinHeight,
 	}
 }
 
 // ObserveState updates the tracker to the last executed block, whose system storage is storage.
 func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reader) error {
-	t.executedHeight, t.anchoredHeight, t.pinHeight = head.Height, anchor.GetAnchoredHeight(storage), head.Pin.Height
+	anchoredHeight := anchor.GetAnchoredHeight(storage)
+	if anchoredHeight != t.anchoredHeight {
+		if count := anchor.CountRecords(storage); count > 0 {
+			t.recordHeight = anchor.GetRecord(storage, count-1).ExternalHeight
+		}
+	}
+	t.executedHeight, t.anchoredHeight, t.pinHeight = head.Height, anchoredHeight, head.Pin.Height
 	floor := t.GetRetentionFloor()
 	t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool {
 		// During a catch-up thousands of candidates are above the pin; they cost no storage read.
@@ -101,16 +110,22 @@ func (t *Tracker) GetRetentionFloor() external.Height {
 	return t.pinHeight - min(t.pinHeight, external.Height(t.network.External.ConfirmationDepth+retentionBlocks))
 }
 
-// GetMinedHeight returns the highest local height of this node's history that is anchored, at any
-// depth, in the chain that ends at tip. For blocks that are not retained it relies on the anchored height.
-func (t *Tracker) GetMinedHeight(tip *headertree.Node) protocol.Height {
-	height := t.anchoredHeight
+// MinedAnchor locates an anchor in both chains.
+type MinedAnchor struct {
+	Height         protocol.Height
+	ExternalHeight external.Height
+}
+
+// FindLatestAnchor returns the anchor of the highest local height of this node's history, at any
+// depth, in the chain that ends at tip. For blocks that are not retained it relies on the executed state.
+func (t *Tracker) FindLatestAnchor(tip *headertree.Node) MinedAnchor {
+	latest := MinedAnchor{t.anchoredHeight, min(t.recordHeight, tip.Height())}
 	for _, c := range slices.Backward(t.candidates) {
-		if c.Height > height && c.relation == relationMatches && tip.Contains(c.block) {
-			height = c.Height
+		if c.Height > latest.Height && c.relation == relationMatches && tip.Contains(c.block) {
+			latest = MinedAnchor{c.Height, c.block.Height()}
 		}
 	}
-	return height
+	return latest
 }
 
 func (t *Tracker) compareWithHistory(checkpoint protocol.Checkpoint) (relation, error) {

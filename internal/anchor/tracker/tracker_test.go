@@ -77,7 +77,7 @@ func TestMinedHeightOutlastsRetention(t *testing.T) {
 	h.mineAndScan(h.CertifyHeight(20))
 	h.MineEmptyBlocks(2 * retentionBlocks)
 	h.executeClaim(h.selectClaim())
-	require.Equal(t, protocol.Height(20), h.tracker.GetMinedHeight(h.GetTipNode()))
+	require.Equal(t, protocol.Height(20), h.tracker.FindLatestAnchor(h.GetTipNode()).Height)
 }
 
 func TestHighestLocalHeightIsClaimed(t *testing.T) {
@@ -112,11 +112,11 @@ func TestAnchorCountsOnlyOnItsBranch(t *testing.T) {
 	firstBranch := h.Tip
 	h.ReplaceBlocks(6)
 	require.Nil(t, h.selectClaim())
-	require.Zero(t, h.tracker.GetMinedHeight(h.GetTipNode()))
+	require.Zero(t, h.tracker.FindLatestAnchor(h.GetTipNode()).Height)
 
 	h.Tip = firstBranch
 	require.Equal(t, claim, h.selectClaim())
-	require.Equal(t, protocol.Height(20), h.tracker.GetMinedHeight(h.GetTipNode()))
+	require.Equal(t, protocol.Height(20), h.tracker.FindLatestAnchor(h.GetTipNode()).Height)
 }
 
 func TestCoveredAnchorIsClaimedAfterAnchoredHeightFalls(t *testing.T) {
@@ -135,7 +135,7 @@ func TestCoveredAnchorIsClaimedAfterAnchoredHeightFalls(t *testing.T) {
 func TestConflictsAreClaimedOnceAfterValidAnchors(t *testing.T) {
 	h := newHarness(t)
 	claims := h.mineAndScan(h.CertifyHeight(20), h.CertifyConflict(1000), h.CertifyConflict(10))
-	require.Equal(t, protocol.Height(20), h.tracker.GetMinedHeight(h.GetTipNode()))
+	require.Equal(t, protocol.Height(20), h.tracker.FindLatestAnchor(h.GetTipNode()).Height)
 	h.MineEmptyBlocks(5)
 	for _, claim := range claims {
 		require.Equal(t, claim, h.selectClaim())
@@ -195,7 +195,7 @@ func TestUnannouncedVerificationsAndCandidatesAreBounded(t *testing.T) {
 	h.mineAndScan(checkpoints...)
 	require.NoError(t, h.tracker.ScanBlock(h.GetTipNode(), h.Tip.MsgBlock))
 	require.Len(t, h.tracker.candidates, 2*maxUnannouncedVerifications)
-	require.Equal(t, protocol.Height(20), h.tracker.GetMinedHeight(h.GetTipNode()))
+	require.Equal(t, protocol.Height(20), h.tracker.FindLatestAnchor(h.GetTipNode()).Height)
 
 	h.MineEmptyBlocks(6 + retentionBlocks)
 	h.executeUpTo(200)
