@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/check/loanmodel"
@@ -94,7 +95,9 @@ func (c *contractChecker) checkOutcome(transaction *userTransaction) uint64 {
 		return 0
 	}
 	if call == nil {
-		if len(actual.Logs) > 0 {
+		// A creation can emit anything, but only as the new contract.
+		created := crypto.CreateAddress(actual.Sender, transaction.signed.Nonce())
+		if slices.ContainsFunc(actual.Logs, func(log record.Log) bool { return transaction.signed.To() != nil || log.Address != created }) {
 			c.addViolation(ContractOutcomes, "%s has %d logs, but calls no contract of the model", transaction, len(actual.Logs))
 		}
 		return 0

@@ -1,9 +1,9 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 )
@@ -15,15 +15,13 @@ type killCustodian struct {
 
 func (a *killCustodian) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(restartedCount, 1)
-	switch {
-	case !s.Custodian:
-		return errors.New("custodian is false")
-	case a.Disk == diskEmpty:
+	if a.Disk == diskEmpty {
 		fault.requireEvidence(lostByteCount, 1)
-	case a.Disk != "" && a.Disk != diskIntact:
-		return fmt.Errorf("disk is %q, expected %q or %q", a.Disk, diskIntact, diskEmpty)
 	}
-	return nil
+	if !s.Custodian {
+		return errors.New("custodian is false")
+	}
+	return checkChoice("disk", cmp.Or(a.Disk, diskIntact), diskIntact, diskEmpty)
 }
 
 func (a *killCustodian) applyOnCoordinator(ctx context.Context, run *faultRun) error {

@@ -57,6 +57,11 @@ const (
 	minedBlockCount     = "mined_block_count"
 	excludedAnchorCount = "excluded_anchor_count"
 	spentDepositCount   = "spent_deposit_count"
+
+	sentCount     = "sent_count"
+	acceptedCount = "accepted_count"
+	refusedCount  = "refused_count"
+	executedCount = "executed_count"
 )
 
 var evidenceNames = []string{
@@ -66,6 +71,7 @@ var evidenceNames = []string{
 	removedBlockCount, removedTransactionCount, orphanedAnchorCount, orphanedDeepAnchorCount, orphanedCreditCount, replacedPaymentCount,
 	pinnedBranchCount, reorgEventCount, deepEventCount, heldBranchCount, ownBranchCount, foreignBranchCount, localBlockCount, pinAdvance,
 	withheldBlockCount, requesterCount, followerCount, minedBlockCount, excludedAnchorCount, spentDepositCount,
+	sentCount, acceptedCount, refusedCount, executedCount,
 }
 
 func (e Evidence) checkNames() error {

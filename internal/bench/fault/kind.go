@@ -10,6 +10,8 @@ package fault
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
@@ -73,5 +75,14 @@ var kinds = map[string]kind{
 	"external_settings": {newAction: func() action { return &externalSettings{} }, resource: "the settings"},
 	"spend_deposits":    {newAction: func() action { return &spendDeposits{} }, isDurationOptional: true},
 
-	"kill_custodian": {newAction: func() action { return &killCustodian{} }, resource: "the custodian"},
+	"hostile_transactions": {newAction: func() action { return &hostileTransactions{} }},
+	"hostile_clients":      {newAction: func() action { return &hostileClients{} }},
+	"kill_custodian":       {newAction: func() action { return &killCustodian{} }, resource: "the custodian"},
+}
+
+func checkChoice[Value ~string](key string, value Value, allowed ...Value) error {
+	if slices.Contains(allowed, value) {
+		return nil
+	}
+	return fmt.Errorf("%s is %q, expected one of %q", key, value, allowed)
 }

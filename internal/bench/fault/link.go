@@ -96,8 +96,8 @@ func (l *peerLinks) selectEdges(s *scenario.Scenario, fault *Fault) error {
 	if peers = slices.DeleteFunc(peers, func(index int) bool { return slices.Contains(fault.validators, index) }); len(peers) == 0 {
 		return errors.New("peers has no validator outside group")
 	}
-	if directions := []string{"both", "inbound", "outbound"}; l.Direction != "" && !slices.Contains(directions, l.Direction) {
-		return fmt.Errorf("direction is %q, expected one of %q", l.Direction, directions)
+	if err := checkChoice("direction", cmp.Or(l.Direction, "both"), "both", "inbound", "outbound"); err != nil {
+		return err
 	}
 	if l.Direction != "inbound" {
 		l.addEdges(fault.validators, peers)

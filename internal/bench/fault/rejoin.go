@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -46,8 +45,8 @@ type rejoin struct {
 
 func (a *rejoin) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	a.Disk = cmp.Or(a.Disk, diskIntact)
-	if states := []diskState{diskIntact, diskEmpty, diskOld, diskCorruptIndex}; !slices.Contains(states, a.Disk) {
-		return fmt.Errorf("disk is %q, expected one of %q", a.Disk, states)
+	if err := checkChoice("disk", a.Disk, diskIntact, diskEmpty, diskOld, diskCorruptIndex); err != nil {
+		return err
 	}
 	fault.requireOfEachValidator(unreachableCount)
 	if a.Disk != diskIntact {

@@ -59,14 +59,8 @@ func (a *reorg) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	}
 	return cmp.Or(
 		scenario.CheckRange("depth", a.Depth, 1, maxReorgDepth), scenario.CheckRange("length", a.Length, 0, maxReorgDepth),
-		checkOrphanPolicy("payments", a.Payments, remined, dropped, replaced), checkOrphanPolicy("anchors", a.Anchors, remined, dropped))
-}
-
-func checkOrphanPolicy(key string, value orphanPolicy, allowed ...orphanPolicy) error {
-	if value == "" || slices.Contains(allowed, value) {
-		return nil
-	}
-	return fmt.Errorf("%s is %q, expected one of %q", key, value, allowed)
+		checkChoice("payments", cmp.Or(a.Payments, remined), remined, dropped, replaced),
+		checkChoice("anchors", cmp.Or(a.Anchors, remined), remined, dropped))
 }
 
 func (a *reorg) applyOnCoordinator(ctx context.Context, run *faultRun) error {

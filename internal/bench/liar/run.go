@@ -28,6 +28,7 @@ var installers = map[string]func(*liar, *counter){
 	"false_attestations":     installFalseAttestations,
 	"twins":                  installTwins,
 	"junk_payloads":          installJunkPayloads,
+	"costly_payloads":        installCostlyPayloads,
 	"invalid_payloads":       installInvalidPayloads,
 	"censorship":             installCensorship,
 	"false_checkpoint_votes": installFalseCheckpointVotes,

@@ -110,7 +110,7 @@ func (s *payloadSource) buildPayloads(b *testing.B, plan *Plan, blockCount, tran
 			nonce := s.nonces[next.sender]
 			s.nonces[next.sender]++
 			signers.Go(func() error {
-				transaction, err := (&request{next, plan, s.supply, rand.New(rand.NewPCG(next.seed, 0))}).buildTransaction(nonce, initialSuggestion.ComputeFees(1, 0))
+				transaction, err := (&request{next, plan, s.supply, rand.New(rand.NewPCG(next.seed, 0))}).buildTransaction(nonce, IdleSuggestion.ComputeFees(1, 0))
 				if err == nil {
 					payload.Transactions[index], err = transaction.MarshalBinary()
 				}

@@ -13,8 +13,8 @@ import (
 // every transaction that the account can have pooled.
 const maxFeeCap = params.Ether
 
-// initialSuggestion applies until a node has answered.
-var initialSuggestion = Suggestion{Tip: params.GWei / 1000, GasPrice: maxFeeCap}
+// IdleSuggestion has the tip that an idle node suggests. It applies until a node has answered.
+var IdleSuggestion = Suggestion{Tip: params.GWei / 1000, GasPrice: maxFeeCap}
 
 // Suggestion holds the results of eth_maxPriorityFeePerGas and eth_gasPrice, in wei.
 type Suggestion struct{ Tip, GasPrice float64 }

@@ -114,7 +114,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	end := g.Plan.stages[len(g.Plan.stages)-1].To + g.Drain
 	runContext, cancel := context.WithDeadline(ctx, g.Clock.Start.Add(end))
 	var background sync.WaitGroup
-	g.suggestion.Store(&initialSuggestion)
+	g.suggestion.Store(&IdleSuggestion)
 	g.regions = make([]regionHealth, len(g.Plan.regionWeights))
 	for index := range g.regions {
 		g.regions[index].markServing()

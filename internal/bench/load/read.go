@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -24,6 +25,8 @@ const (
 	batchedCallRead
 	singleCallsRead
 	logsRead
+	estimateGasRead
+	subscriptionRead
 )
 
 // sendRead makes one attempt at a read.
@@ -36,6 +39,15 @@ func (g *generator) sendRead(ctx context.Context, r *request, sample *Sample) {
 		switch kind := r.stage.readKinds.selectIndex(r.random.Float64()); kind {
 		case positionRead:
 			return readPosition(ctx, r, connection)
+		case estimateGasRead:
+			_, err := connection.EstimateGas(ctx, ethereum.CallMsg{To: &r.plan.dataset.Deployment.Lend, Data: lendBinding.PackCheckCollateral(r.drawCheckedAccount())})
+			return err
+		case subscriptionRead:
+			subscription, err := connection.SubscribeNewHead(ctx, make(chan *types.Header))
+			if err == nil {
+				subscription.Unsubscribe()
+			}
+			return err
 		case lookupRead:
 			read := &record.Read{Validator: uint(nodeIndex), ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset))}
 			err := readKeys(ctx, r, connection, read)

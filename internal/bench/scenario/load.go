@@ -153,11 +153,15 @@ type ReadMix struct {
 	SingleCalls float64 `toml:"single_calls"`
 	// Logs is an eth_getLogs of one borrower's events.
 	Logs float64 `toml:"logs"`
+	// EstimateGas is an eth_estimateGas of a collateral check.
+	EstimateGas float64 `toml:"estimate_gas"`
+	// Subscription is an eth_subscribe to new heads, which is canceled at once.
+	Subscription float64 `toml:"subscription"`
 }
 
 // ListWeights returns the fields of m in order.
 func (m ReadMix) ListWeights() []float64 {
-	return []float64{m.Position, m.Lookup, m.BatchedCall, m.SingleCalls, m.Logs}
+	return []float64{m.Position, m.Lookup, m.BatchedCall, m.SingleCalls, m.Logs, m.EstimateGas, m.Subscription}
 }
 
 // Phase changes the load from At on.

@@ -103,6 +103,9 @@ func (s *Scenario) validateLoad(load *Load) error {
 	if load.Mix.Plain > 0 && s.Dataset.WatchlistCount == 0 {
 		return fmt.Errorf("load.mix.plain is %v, but dataset.watchlists is 0", load.Mix.Plain)
 	}
+	if load.Reads.Mix.Subscription > 0 && s.Transport != "ws" {
+		return fmt.Errorf(`load.reads.mix.subscription needs the transport "ws", not %q`, s.Transport)
+	}
 	var minOn, minBurstInterval time.Duration
 	if load.Off.Duration > 0 {
 		minOn = time.Millisecond
