@@ -3,6 +3,7 @@ package fault
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/dataset"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/powsim/ledger"
 )
@@ -41,14 +43,19 @@ func (a *spendDeposits) applyOnCoordinator(ctx context.Context, run *faultRun) e
 	}
 	random := rand.New(rand.NewPCG(run.Schedule.scenario.Seed, uint64(run.At.Duration)))
 	var outpoints []pinapi.Outpoint
-	for _, index := range random.Perm(len(deposits))[:a.Count] {
+	for _, index := range random.Perm(len(deposits)) {
+		if len(outpoints) == a.Count {
+			break
+		}
 		deposit := deposits[index]
 		transaction, err := buildDepositSpend(run.Dataset, deposit)
 		if err != nil {
 			return err
 		}
 		run.Record.Write(&record.InjectedSpend{Txid: external.ToDisplayOrder(transaction.TxHash())})
-		if err := run.Simulator.SubmitTransaction(ctx, transaction); err != nil {
+		if err := run.Simulator.SubmitTransaction(ctx, transaction); run.Custodian != nil && errors.Is(err, errkind.ErrInvalid) {
+			continue // The deposit has been paid out.
+		} else if err != nil {
 			return err
 		}
 		outpoints = append(outpoints, pinapi.Outpoint{Txid: external.ToDisplayOrder(deposit.Outpoint.Hash), Vout: deposit.Outpoint.Index})

@@ -27,9 +27,11 @@ const (
 	pollSpacing = 10 * time.Millisecond
 	// minValidatorPollInterval bounds the load on each validator of a small network.
 	minValidatorPollInterval = 100 * time.Millisecond
-	pollsPerValidatorProbe   = 10
-	simulatorPollInterval    = 25 * time.Millisecond
-	pollTimeout              = 2 * time.Second
+	// followerProbeInterval is short, because a follower that resumes passes through old blocks within milliseconds.
+	followerProbeInterval  = 10 * time.Millisecond
+	pollsPerValidatorProbe = 10
+	simulatorPollInterval  = 25 * time.Millisecond
+	pollTimeout            = 2 * time.Second
 )
 
 // Config describes the network to monitor.
@@ -100,7 +102,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 		group.Go(func() { runPeriodically(ctx, offset, interval, func() { m.pollValidator(ctx, index) }) })
 		probeInterval := pollsPerValidatorProbe * interval
 		if index >= len(m.clients)-m.config.FollowerCount {
-			probeInterval = minValidatorPollInterval
+			probeInterval = followerProbeInterval
 		}
 		group.Go(func() {
 			runPeriodically(ctx, pollsPerValidatorProbe*offset, probeInterval, func() { m.probeNode(ctx, index) })

@@ -50,7 +50,7 @@ func (m *Monitor) probeNode(ctx context.Context, index int) {
 func (m *Monitor) addFinalTransaction(height uint64, hashes []common.Hash) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(hashes) > 0 {
+	if count := len(m.finalTransactions); len(hashes) > 0 && (count == 0 || height != m.finalTransactions[count-1].height) {
 		m.finalTransactions = append(m.finalTransactions, finalTransaction{height, hashes[len(hashes)-1], record.Now()})
 	}
 }
