@@ -72,6 +72,11 @@ type NodeStatus struct {
 	ObserverHeaderHeight uint32        `json:"observerHeaderHeight"`
 	ValidatorPeerCount   int           `json:"validatorPeerCount"`
 	ExternalPeerCount    int           `json:"externalPeerCount"`
+	// Term numbers the terms of the leaders. Leader and NextLeader are the validator indexes of the current
+	// leader and its successor. Each is absent if the node does not know it, or if leaders rotate with each block.
+	Term       uint64 `json:"term,omitempty"`
+	Leader     *int   `json:"leader,omitempty"`
+	NextLeader *int   `json:"nextLeader,omitempty"`
 	// ClockMs is the node's wall-clock time, in milliseconds since the Unix epoch.
 	ClockMs int64 `json:"clockMs"`
 	// AnchorPublisher describes this validator's own anchors and wallet.

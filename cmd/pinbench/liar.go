@@ -44,5 +44,9 @@ func newLiarCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Lies, "lies", nil, "comma-separated `names` of the lies")
 	flags.DurationVar(&config.Delay, "after", 0, "time for which the validator is honest at first")
 	flags.DurationVar(&config.Duration, "for", 0, "time for which it lies before it is honest again (default: until it stops)")
+	flags.Func("start", "keep the lies inactive until this `time`, and start them without a restart: Unix seconds or RFC 3339", func(text string) (err error) {
+		config.StartTime, err = parseTime(strings.TrimSpace(text))
+		return err
+	})
 	return command
 }

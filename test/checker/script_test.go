@@ -143,3 +143,12 @@ func TestUnreadyPollsExcludeOnlyAFaultAndItsRecovery(t *testing.T) {
 	result, _ := s.requirePass(t, h)
 	require.Equal(t, []check.Sample[int]{{Time: getPollTime(s.claim + 1).ToTime(), Value: 2}, {Time: getPollTime(s.heal).ToTime(), Value: 1}}, result.UnreadyPolls)
 }
+
+func TestLeaderChangesFollowTheHighestHonestTerm(t *testing.T) {
+	s := runScript(t)
+	h := s.history
+	h.Statuses[0][0].Term, h.Statuses[s.claim][1].Term, h.Statuses[s.claim][2].Term, h.Statuses[s.loan][3].Term, h.Statuses[s.heal][0].Term = 4, 5, 5, 99, 7
+	h.addFault(record.EffectLying, s.loan, time.Millisecond, 3)
+	result, _ := s.requirePass(t, h)
+	require.Equal(t, []check.Sample[int]{{Time: getPollTime(s.claim).ToTime(), Value: 1}, {Time: getPollTime(s.heal).ToTime(), Value: 2}}, result.LeaderChanges)
+}

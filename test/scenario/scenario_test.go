@@ -97,3 +97,7 @@ func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {
 	}
 	runScenario(t, "catchup", 7, assignments...)
 }
+
+func TestScenarioCustodyPaysOnceAndKeepsProofsThroughNewDisks(t *testing.T) {
+	runScenario(t, "custody", 4)
+}

@@ -74,6 +74,8 @@ type Result struct {
 	SuperfinalDistances []Sample[int]
 	// UnreadyPolls has the node index of each poll that found a node without a fault not serving.
 	UnreadyPolls []Sample[int]
+	// LeaderChanges has the size of each rise of the highest term that an honest node reported.
+	LeaderChanges []Sample[int]
 }
 
 // verdictTable accumulates the verdicts.

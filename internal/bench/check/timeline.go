@@ -54,7 +54,7 @@ func (t *timeline) checkLiveness() *Result {
 	t.checkPinLag()
 	return &Result{
 		Blocks: t.listBlockMetrics(), PinDelays: t.checkPinDelays(), PinRecoveries: t.checkPinRecoveries(),
-		SuperfinalDistances: t.listSuperfinalDistances(), UnreadyPolls: t.listUnreadyPolls(),
+		SuperfinalDistances: t.listSuperfinalDistances(), UnreadyPolls: t.listUnreadyPolls(), LeaderChanges: t.listLeaderChanges(),
 	}
 }
 
@@ -124,6 +124,17 @@ func (t *timeline) listSuperfinalDistances() (samples []Sample[int]) {
 			distance := int(t.getStateAt(superfinalAt).tip.Height) - int(t.getStateAt(finalizedAt).tip.Height)
 			samples = append(samples, Sample[int]{finalizedAt.ToTime(), distance})
 		}
+	}
+	return samples
+}
+
+func (t *timeline) listLeaderChanges() (samples []Sample[int]) {
+	var term uint64
+	for _, status := range t.statuses {
+		if status.Term > term && status.Time > t.period.start {
+			samples = append(samples, Sample[int]{status.Time.ToTime(), int(status.Term - term)})
+		}
+		term = max(term, status.Term)
 	}
 	return samples
 }

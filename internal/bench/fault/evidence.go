@@ -19,6 +19,7 @@ const (
 	recoveredCount    = "recovered_count"
 	skewedCount       = "skewed_count"
 	liarCount         = "liar_count"
+	leaderCount       = "leader_count"
 	lostByteCount     = "lost_byte_count"
 	stalledCount      = "stalled_count"
 	impairedByteCount = "impaired_byte_count"
@@ -71,7 +72,7 @@ var evidenceNames = []string{
 	removedBlockCount, removedTransactionCount, orphanedAnchorCount, orphanedDeepAnchorCount, orphanedCreditCount, replacedPaymentCount,
 	pinnedBranchCount, reorgEventCount, deepEventCount, heldBranchCount, ownBranchCount, foreignBranchCount, localBlockCount, pinAdvance,
 	withheldBlockCount, requesterCount, followerCount, minedBlockCount, excludedAnchorCount, spentDepositCount,
-	sentCount, acceptedCount, refusedCount, executedCount,
+	leaderCount, sentCount, acceptedCount, refusedCount, executedCount,
 }
 
 func (e Evidence) checkNames() error {
@@ -91,6 +92,8 @@ func (f *Fault) requireOfEachValidator(name string) { f.requireEvidence(name, le
 type Observation struct {
 	Name     string
 	Evidence Evidence
+	// Validators is nil unless the host has selected leaders.
+	Validators []int
 	// MaxRecovery is the longest time from a repair until the validator answered again.
 	MaxRecovery time.Duration
 	Rejoins     []Rejoin
@@ -120,10 +123,18 @@ func (s *Schedule) EvaluateFaults(observations []Observation) []Result {
 			Name: fault.Name, Kind: fault.Kind, AtMs: fault.At.Milliseconds(), DurationMs: fault.Duration.Milliseconds(),
 			Validators: fault.validators, Evidence: Evidence{},
 		}
+		var selected []int
 		for _, observation := range observations {
 			if observation.Name == fault.Name {
 				result.addObservation(observation)
+				selected = append(selected, observation.Validators...)
 			}
+		}
+		if slices.Sort(selected); selected != nil {
+			result.Validators = slices.Compact(selected)
+		}
+		if len(result.Validators) > len(fault.validators) {
+			result.Failures = append(result.Failures, "the hosts selected different leaders")
 		}
 		result.checkBounds(fault)
 		result.Happened = len(result.Failures) == 0

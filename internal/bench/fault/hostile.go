@@ -57,7 +57,7 @@ func (a *hostileTransactions) applyOnCoordinator(ctx context.Context, run *fault
 		return err
 	}
 	fees, interval := load.IdleSuggestion.ComputeFees(a.TipFactor, 0), time.Duration(float64(a.WalletCount)/a.Rate*float64(time.Second))
-	return run.sendHostileTraffic(ctx, a.WalletCount, func(ctx context.Context, source *hostile.Source) error {
+	return run.sendHostileTraffic(ctx, hostile.NewSource(a.WalletCount, false), func(ctx context.Context, source *hostile.Source) error {
 		var wallets errgroup.Group
 		for index := range a.WalletCount {
 			wallet := hostile.Wallet{Key: run.Dataset.DeriveHostileKey(a.firstWallet + index), Signer: run.Verifier.Signer(), Tip: fees.Tip, FeeCap: fees.Cap}
@@ -73,6 +73,7 @@ func (a *hostileTransactions) applyOnCoordinator(ctx context.Context, run *fault
 type hostileClients struct {
 	Requests        hostile.RequestKind `toml:"requests"`
 	ConnectionCount int                 `toml:"connections"`
+	SharesAddress   bool                `toml:"shares_address"`
 }
 
 func (a *hostileClients) prepareFault(s *scenario.Scenario, fault *Fault) error {
@@ -82,17 +83,16 @@ func (a *hostileClients) prepareFault(s *scenario.Scenario, fault *Fault) error 
 }
 
 func (a *hostileClients) applyOnCoordinator(ctx context.Context, run *faultRun) error {
-	return run.sendHostileTraffic(ctx, a.ConnectionCount, func(ctx context.Context, source *hostile.Source) error {
+	return run.sendHostileTraffic(ctx, hostile.NewSource(a.ConnectionCount, a.SharesAddress), func(ctx context.Context, source *hostile.Source) error {
 		source.SendRequests(ctx, run.URLs, a.Requests, a.ConnectionCount)
 		return nil
 	})
 }
 
-// sendHostileTraffic runs send until the end of the fault, and adds the counts of its source to the evidence.
-func (r *faultRun) sendHostileTraffic(ctx context.Context, connectionCount int, send func(context.Context, *hostile.Source) error) error {
+// sendHostileTraffic runs send until the end of the fault, and adds the counts of source to the evidence.
+func (r *faultRun) sendHostileTraffic(ctx context.Context, source *hostile.Source, send func(context.Context, *hostile.Source) error) error {
 	ctx, cancel := context.WithDeadline(ctx, r.clock.Start.Add(r.getEnd()))
 	defer cancel()
-	source := hostile.NewSource(connectionCount)
 	defer source.Close()
 	err := send(ctx, source)
 	r.addEvidence(sentCount, int(source.SentCount.Load()))

@@ -51,7 +51,7 @@ type Injector struct {
 func NewInjector(config Config) (*Injector, error) {
 	i := &Injector{config, linkproxy.New(), make(map[edge][]*linkproxy.Direction), make(map[string]*sync.Mutex)}
 	for _, fault := range config.Schedule.faults {
-		for _, resource := range fault.listExclusiveResources() {
+		for _, resource := range config.Schedule.listExclusiveResources(fault) {
 			i.resourceLocks[resource] = &sync.Mutex{}
 		}
 	}
@@ -60,6 +60,16 @@ func NewInjector(config Config) (*Injector, error) {
 		return nil, fmt.Errorf("start the link proxy: %w", err)
 	}
 	return i, nil
+}
+
+// findLocalValidator returns nil unless this host runs the node at index.
+func (i *Injector) findLocalValidator(index int) *supervisor.Validator {
+	for _, validator := range i.Validators {
+		if validator.Index == index {
+			return validator
+		}
+	}
+	return nil
 }
 
 // Close stops the proxy.
@@ -77,7 +87,7 @@ func (i *Injector) Run(ctx context.Context, clock load.Clock) ([]Observation, er
 	for index, fault := range i.Schedule.faults {
 		observations[index] = Observation{Name: fault.Name, Evidence: Evidence{}}
 		run := &faultRun{Injector: i, Fault: fault, clock: clock, observation: &observations[index]}
-		if fault.At.Duration >= initialOffset && clock.WaitUntil(ctx, fault.At.Duration) {
+		if fault.getStart() >= initialOffset && clock.WaitUntil(ctx, fault.getStart()) {
 			i.Logger.Info("fault", "name", fault.Name, "kind", fault.Kind, "at", fault.At, "duration", fault.Duration, "validators", fault.validators)
 			runs.Go(func() { run.applyLocalPart(ctx) })
 		}
@@ -103,6 +113,10 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 	isCoordinator, start := r.Simulator != nil, record.Now()
 	switch action := r.action.(type) {
 	case processAction:
+		if r.LeaderCount > 0 {
+			r.applyToLeaders(ctx, action)
+			return
+		}
 		r.forEachValidator(func(index int) error { return r.runProcessAction(ctx, action, index) })
 	case linkAction:
 		rule := action.getRule()
@@ -133,10 +147,14 @@ func (r *faultRun) runExclusive(resource string, operation func() error) error {
 	return operation()
 }
 
+func (r *faultRun) runOnProcess(validator *supervisor.Validator, operation func() error) error {
+	return r.runExclusive(layout.ValidatorName(validator.Index), operation)
+}
+
 // forEachValidator runs operation for all validators of the fault at once.
 func (r *faultRun) forEachValidator(operation func(index int) error) {
 	var operations sync.WaitGroup
-	for _, index := range r.validators {
+	for _, index := range r.listValidators() {
 		operations.Go(func() {
 			if err := operation(index); err != nil {
 				r.addError(fmt.Errorf("validator %d: %w", index, err))
@@ -148,8 +166,8 @@ func (r *faultRun) forEachValidator(operation func(index int) error) {
 
 // runProcessAction does nothing unless the validator at index is local.
 func (r *faultRun) runProcessAction(ctx context.Context, action processAction, index int) error {
-	position := slices.IndexFunc(r.Validators, func(validator *supervisor.Validator) bool { return validator.Index == index })
-	if position < 0 {
+	validator := r.findLocalValidator(index)
+	if validator == nil {
 		return nil
 	}
 	if rolling, isRolling := action.(rollingAction); isRolling {
@@ -157,9 +175,9 @@ func (r *faultRun) runProcessAction(ctx context.Context, action processAction, i
 			return err
 		}
 	}
-	if err := r.runExclusive(layout.ValidatorName(index), func() error {
+	if err := r.runOnProcess(validator, func() error {
 		defer r.writeRecord(kinds[r.Kind].effect, record.Now(), index)
-		return action.applyToProcess(ctx, r, r.Validators[position])
+		return action.applyToProcess(ctx, r, validator)
 	}); err != nil {
 		return err
 	}

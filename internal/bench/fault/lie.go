@@ -4,34 +4,82 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/pinchain/pinchain/internal/bench/liar"
+	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
+)
+
+const (
+	minLieSetup     = 4 * time.Second
+	defaultLieSetup = 9 * time.Second
 )
 
 // lie replaces the validator's process with `pinbench liar` on the same data, until the end.
 type lie struct {
 	Lies []string `toml:"lies"`
+	// Setup is the time before a fault with leaders in which a liar becomes the leader.
+	Setup scenario.Duration `toml:"setup"`
+
+	// honestCommands has the command of each local validator that runs as a liar, by index.
+	honestCommands sync.Map
 }
 
 func (a *lie) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(liarCount, 1)
-	return liar.CheckLies(a.Lies)
+	a.Setup.Duration = cmp.Or(a.Setup.Duration, defaultLieSetup)
+	return cmp.Or(liar.CheckLies(a.Lies), scenario.CheckRange("setup", a.Setup.Duration, minLieSetup, time.Hour))
+}
+
+// selectLeaders takes three steps, because a restart ends a leader's term. It restarts the successor as an
+// inactive liar, and then the leader, so that the liar leads. Then it selects as any fault does.
+func (a *lie) selectLeaders(ctx context.Context, run *faultRun) error {
+	leaders, err := run.fetchLeaders(ctx)
+	if err != nil || leaders == nil {
+		run.clock.WaitUntil(ctx, run.At.Duration)
+		return err
+	}
+	leader, successor, step := run.findLocalValidator(leaders[0]), run.findLocalValidator(leaders[1]), a.Setup.Duration/3
+	if successor != nil {
+		defer run.writeRecord(record.EffectLying, record.Now(), successor.Index)
+		err = run.runOnProcess(successor, func() error { return a.startLiar(run, successor) })
+	}
+	if run.clock.WaitUntil(ctx, run.At.Duration-2*step) && leader != nil {
+		err = cmp.Or(err, run.runOnProcess(leader, func() error { return run.restartAndWait(ctx, leader) }))
+	}
+	run.clock.WaitUntil(ctx, run.At.Duration-step)
+	if err = cmp.Or(err, run.selectLeaders(ctx)); successor != nil && !slices.Contains(run.listValidators(), successor.Index) {
+		err = cmp.Or(err, a.stopLiar(successor))
+	}
+	return err
+}
+
+// startLiar does nothing if validator already runs as a liar.
+func (a *lie) startLiar(run *faultRun, validator *supervisor.Validator) error {
+	executable, err := os.Executable()
+	if _, isLiar := a.honestCommands.LoadOrStore(validator.Index, validator.Spec.Command); isLiar || err != nil {
+		return err
+	}
+	startTime := run.clock.Start.Add(run.At.Duration).Format(time.RFC3339Nano)
+	validator.Spec.Command = append(liar.BuildCommand(executable, validator.ConfigPath, a.Lies), "--start", startTime)
+	return restartValidator(validator)
+}
+
+func (a *lie) stopLiar(validator *supervisor.Validator) error {
+	command, _ := a.honestCommands.LoadAndDelete(validator.Index)
+	validator.Spec.Command = command.([]string)
+	return restartValidator(validator)
 }
 
 func (a *lie) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
-	executable, err := os.Executable()
-	if err != nil {
+	if err := cmp.Or(a.startLiar(run, validator), run.waitForEnd(ctx)); err != nil {
 		return err
 	}
-	honestCommand := validator.Spec.Command
-	validator.Spec.Command = liar.BuildCommand(executable, validator.ConfigPath, a.Lies)
-	if err := cmp.Or(restartValidator(validator), run.waitForEnd(ctx)); err != nil {
-		return err
-	}
-	validator.Spec.Command = honestCommand
-	if err := restartValidator(validator); err != nil {
+	if err := a.stopLiar(validator); err != nil {
 		return err
 	}
 	counts, err := liar.ReadEvidence(validator.ConfigPath)

@@ -82,7 +82,7 @@ func (r *faultRun) collectStatuses(ctx context.Context) map[int]pinapi.NodeStatu
 // queryNetwork runs query on unaffected, current validators until it succeeds on one.
 func (r *faultRun) queryNetwork(ctx context.Context, query func(context.Context, *client.Client, pinapi.NodeStatus) error) error {
 	return retryUntilSuccess(ctx, func() error {
-		candidates := slices.DeleteFunc(r.Schedule.listUnaffected(r.clock.GetOffset()), func(index int) bool { return slices.Contains(r.validators, index) })
+		candidates := slices.DeleteFunc(r.Schedule.listUnaffected(r.clock.GetOffset()), func(index int) bool { return slices.Contains(r.listValidators(), index) })
 		if len(candidates) == 0 {
 			return errors.New("every validator has a fault")
 		}

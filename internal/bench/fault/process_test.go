@@ -71,3 +71,12 @@ func TestSkewedValidatorCountsAsFaultyOnlyWhileItRestarts(t *testing.T) {
 	}
 	require.Less(t, entries[0].End, entries[1].Start)
 }
+
+func TestFaultTakesTheCurrentLeadersAndKeepsItsSize(t *testing.T) {
+	t.Parallel()
+	results, entries := injectFaults(t, `{kind="kill", at="1s", duration="2s", group="all", max_validators=3, leaders=2}`,
+		pinapi.NodeStatus{Term: 1, Leader: new(5), NextLeader: new(1)})
+	require.Equal(t, []int{0, 1, 5}, results[0].Validators)
+	require.Len(t, entries, 3)
+	require.ElementsMatch(t, []uint{0, 1, 5}, slices.Concat(entries[0].Validators, entries[1].Validators, entries[2].Validators))
+}

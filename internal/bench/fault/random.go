@@ -78,6 +78,8 @@ func (s *Schedule) checkRandomKeys(parent *Fault, keys randomKeys) error {
 		return fmt.Errorf("a network of %d validators tolerates no fault", s.scenario.ValidatorCount)
 	case len(parent.validators) == 0:
 		return errors.New("group is missing")
+	case parent.LeaderCount != 0:
+		return fmt.Errorf("kind %q cannot select leaders", randomKind)
 	case len(keys.Choices) == 0:
 		return errors.New("choices is empty")
 	case len(parent.Min)+len(parent.Max)+parent.MaxValidatorCount > 0:
@@ -104,7 +106,7 @@ func (s *Schedule) buildChoice(choice map[string]any, at, duration time.Duration
 	if err != nil {
 		return nil, err
 	}
-	for _, key := range []string{"name", "at", "duration", "group", "in_leader_order"} {
+	for _, key := range []string{"name", "at", "duration", "group", "in_leader_order", "leaders"} {
 		if choice[key] != nil {
 			return nil, fmt.Errorf("a choice cannot have the key %q", key)
 		}

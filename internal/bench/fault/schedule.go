@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/bench/scenario"
@@ -17,7 +18,7 @@ import (
 const minDuration = 2 * time.Second
 
 // commonKeys lists the TOML keys of Fault. The other keys of a table belong to its kind.
-var commonKeys = []string{"name", "kind", "at", "duration", "group", "in_leader_order", "max_validators", "min", "max"}
+var commonKeys = []string{"name", "kind", "at", "duration", "group", "in_leader_order", "leaders", "max_validators", "min", "max"}
 
 // Fault is one scheduled fault.
 type Fault struct {
@@ -28,6 +29,8 @@ type Fault struct {
 	Group    string            `toml:"group"`
 	// InLeaderOrder takes the members of Group as positions in the leader order.
 	InLeaderOrder bool `toml:"in_leader_order"`
+	// LeaderCount members of Group are replaced with the leader and its successor when the fault begins.
+	LeaderCount int `toml:"leaders"`
 	// MaxValidatorCount, unless 0, keeps the fault from growing with the network.
 	MaxValidatorCount int `toml:"max_validators"`
 	// Min and Max bound the evidence.
@@ -36,6 +39,7 @@ type Fault struct {
 
 	// validators is sorted, and empty for a coordinatorAction.
 	validators []int
+	selected   atomic.Pointer[[]int]
 	action     action
 }
 
@@ -65,7 +69,7 @@ func BuildSchedule(s *scenario.Scenario, leaderOrder []quorum.ValidatorIndex) (*
 		}
 		schedule.links = append(schedule.links, rule)
 	}
-	slices.SortStableFunc(schedule.faults, func(a, b *Fault) int { return cmp.Compare(a.At.Duration, b.At.Duration) })
+	slices.SortStableFunc(schedule.faults, func(a, b *Fault) int { return cmp.Compare(a.getStart(), b.getStart()) })
 	return schedule, schedule.checkConflicts()
 }
 
@@ -143,7 +147,7 @@ func (s *Schedule) completeFault(fault *Fault, kindKeys map[string]any) error {
 	if len(fault.validators) > 0 {
 		fault.requireOfEachValidator(recoveredCount)
 	}
-	return fault.action.prepareFault(s.scenario, fault)
+	return cmp.Or(fault.action.prepareFault(s.scenario, fault), s.checkLeaderCount(fault))
 }
 
 func (s *Schedule) checkInterval(fault *Fault) error {
@@ -162,9 +166,9 @@ func (s *Schedule) checkConflicts() error {
 			return fmt.Errorf("two faults have the name %q", fault.Name)
 		}
 		isNameUsed[fault.Name] = true
-		for _, resource := range fault.listExclusiveResources() {
-			if previous := lastUsers[resource]; previous != nil && previous.getEnd() >= fault.At.Duration {
-				return fmt.Errorf("faults %q and %q both act on %s at %s", previous.Name, fault.Name, resource, fault.At)
+		for _, resource := range s.listExclusiveResources(fault) {
+			if previous := lastUsers[resource]; previous != nil && previous.getEnd() >= fault.getStart() {
+				return fmt.Errorf("faults %q and %q both act on %s at %s", previous.Name, fault.Name, resource, fault.getStart())
 			}
 			lastUsers[resource] = fault
 		}
@@ -172,12 +176,13 @@ func (s *Schedule) checkConflicts() error {
 	return nil
 }
 
-func (f *Fault) listExclusiveResources() (resources []string) {
-	if resource := kinds[f.Kind].resource; resource != "" {
+func (s *Schedule) listExclusiveResources(fault *Fault) (resources []string) {
+	if resource := kinds[fault.Kind].resource; resource != "" {
 		return []string{resource}
 	}
-	if _, isProcessAction := f.action.(processAction); isProcessAction {
-		for _, index := range f.validators {
+	_, isProcessAction := fault.action.(processAction)
+	for index := range s.scenario.CountNodes() {
+		if isProcessAction && (slices.Contains(fault.validators, index) || fault.LeaderCount > 0 && index < s.scenario.ValidatorCount) {
 			resources = append(resources, layout.ValidatorName(index))
 		}
 	}
@@ -188,7 +193,7 @@ func (f *Fault) listExclusiveResources() (resources []string) {
 func (s *Schedule) listUnaffected(offset time.Duration) (indexes []int) {
 	for index := range s.scenario.ValidatorCount {
 		if !slices.ContainsFunc(s.faults, func(fault *Fault) bool {
-			return fault.At.Duration <= offset && offset <= fault.getEnd() && slices.Contains(fault.validators, index)
+			return fault.At.Duration <= offset && offset <= fault.getEnd() && slices.Contains(fault.listValidators(), index)
 		}) {
 			indexes = append(indexes, index)
 		}

@@ -70,6 +70,12 @@ func TestInvalidFaultIsRefusedWithItsCause(t *testing.T) {
 		`{` + kill + `, depth=3}`:                                  `unknown key "depth"`,
 		`{` + kill + `, min={deaths=1}}`:                           `unknown evidence "deaths"`,
 		`{` + kill + `}, {` + kill + `, at="4s"}`:                  `"kill-0" and "kill-1" both act on validator-0`,
+		`{` + kill + `, leaders=3}`:                                "leaders is 3",
+		`{kind="cut", duration="5s", group="two", leaders=1}`:      "cannot select leaders",
+		`{kind="kill_custodian", duration="5s"}`:                   "custodian is false",
+		`{kind="pause", duration="5s", group="followers"}`:         "followers is 0",
+		`{kind="hostile_clients", duration="5s"}`:                  `requests is ""`,
+		`{kind="hostile_transactions", duration="5s"}`:             "rate or overload",
 		`{kind="reorg", depth=3, group="two"}`:                     "not to a group",
 		`{kind="reorg", depth=3, anchors="replace"}`:               `anchors is "replace"`,
 		`{kind="cut", duration="5s", group="all"}`:                 "no validator outside group",
@@ -92,6 +98,13 @@ func TestFaultHappensOnlyWithEvidenceFromEveryHost(t *testing.T) {
 	require.Contains(t, partial.Failures, "unreachable_count is 1, expected at least 2")
 	require.True(t, schedule.EvaluateFaults([]Observation{observation, observation})[0].Happened)
 	require.False(t, schedule.EvaluateFaults([]Observation{observation, observation, {Name: "a", Errors: []string{"crashed"}}})[0].Happened)
+}
+
+func TestFaultFailsIfHostsSelectDifferentLeaders(t *testing.T) {
+	schedule, err := parseSchedule(t, `{name="a", kind="kill", duration="5s", group="last", leaders=2}`)
+	require.NoError(t, err)
+	result := schedule.EvaluateFaults([]Observation{{Name: "a", Validators: []int{1}}, {Name: "a", Validators: []int{2}}})[0]
+	require.Subset(t, result.Failures, []string{"the hosts selected different leaders", "leader_count is 0, expected at least 1"})
 }
 
 func TestHostProxiesOnlyTheAffectedLinksThatItsValidatorDials(t *testing.T) {

@@ -86,7 +86,7 @@ func TestSourceCountsWhatANodeAcceptsAndRefuses(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	wallet, subscriber := NewSource(1), NewSource(1)
+	wallet, subscriber := NewSource(1, false), NewSource(1, true)
 	defer wallet.Close()
 	var senders sync.WaitGroup
 	defer senders.Wait()

@@ -107,7 +107,7 @@ func (s *Source) postRequest(ctx context.Context, url string, body []byte) {
 
 func (s *Source) holdReply(ctx context.Context, url string, body []byte) {
 	request := newPost(ctx, url, body)
-	connection, err := dialNode(ctx, "tcp", request.Host)
+	connection, err := s.dialNode(ctx, "tcp", request.Host)
 	if err != nil {
 		return
 	}
@@ -119,7 +119,7 @@ func (s *Source) holdReply(ctx context.Context, url string, body []byte) {
 }
 
 func (s *Source) holdSubscriptions(ctx context.Context, url string, body []byte) {
-	dialer := websocket.Dialer{NetDialContext: dialNode}
+	dialer := websocket.Dialer{NetDialContext: s.dialNode}
 	connection, response, err := dialer.DialContext(ctx, strings.Replace(url, "http", "ws", 1), nil)
 	if err != nil {
 		return

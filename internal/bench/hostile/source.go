@@ -20,12 +20,16 @@ type Source struct {
 	// ExecutedCount is the growth of the wallets' nonces.
 	ExecutedCount atomic.Int64
 
-	client *http.Client
+	client        *http.Client
+	sharesAddress bool
 }
 
-// NewSource returns a Source that keeps up to connectionCount connections to each node.
-func NewSource(connectionCount int) *Source {
-	return &Source{client: &http.Client{Transport: &http.Transport{DialContext: dialNode, MaxIdleConnsPerHost: connectionCount}}}
+// NewSource returns a Source that keeps up to connectionCount connections to each node. With
+// sharesAddress, it has the IP address of the users.
+func NewSource(connectionCount int, sharesAddress bool) *Source {
+	s := &Source{sharesAddress: sharesAddress || runtime.GOOS != "linux"}
+	s.client = &http.Client{Transport: &http.Transport{DialContext: s.dialNode, MaxIdleConnsPerHost: connectionCount}}
+	return s
 }
 
 // Close releases the connections of s.
@@ -33,9 +37,9 @@ func (s *Source) Close() { s.client.CloseIdleConnections() }
 
 // dialNode reaches a local node from a second loopback address, because a node tells clients apart by
 // their address. Only Linux provides one by default.
-func dialNode(ctx context.Context, network, address string) (net.Conn, error) {
+func (s *Source) dialNode(ctx context.Context, network, address string) (net.Conn, error) {
 	var dialer net.Dialer
-	if parsed, _ := netip.ParseAddrPort(address); parsed.Addr().Is4() && parsed.Addr().IsLoopback() && runtime.GOOS == "linux" {
+	if parsed, _ := netip.ParseAddrPort(address); parsed.Addr().Is4() && parsed.Addr().IsLoopback() && !s.sharesAddress {
 		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
 	}
 	return dialer.DialContext(ctx, network, address)

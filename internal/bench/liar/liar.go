@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
@@ -53,12 +55,13 @@ type liar struct {
 	unfilteredSends map[p2p.ChannelID]p2p.SendFunc
 }
 
-func newLiar(config node.Config, logger *slog.Logger, counters evidence) *liar {
+func newLiar(config node.Config, logger *slog.Logger, counters evidence, startTime time.Time) *liar {
 	l := &liar{
 		config: config, logger: logger, signatures: lru.NewCache[string, quorum.Signature](maxCachedSignatures),
 		sendFilters: make(map[p2p.ChannelID][]sendFilter),
 		listeners:   make(map[p2p.ChannelID]func([]byte)), unfilteredSends: make(map[p2p.ChannelID]p2p.SendFunc),
 	}
+	l.proposer.startTime = startTime
 	l.hooks = node.Hooks{Mesh: p2p.Hooks{WrapChannel: l.wrapChannel, WrapService: l.wrapService}, NewEngine: l.newEngine, RunService: l.runServices}
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
 		installers[name](l, counters[name])
@@ -86,6 +89,9 @@ func (l *liar) newEngine(parts node.Parts) (consensus.Engine, error) {
 }
 
 func (l *liar) runServices(ctx context.Context, parts node.Parts) error {
+	if !concurrency.Sleep(ctx, time.Until(l.proposer.startTime)) {
+		return ctx.Err()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range l.services {
 		group.Go(func() error { return run(ctx, parts) })
@@ -111,6 +117,9 @@ func (l *liar) wrapChannel(config *p2p.ChannelConfig, send p2p.SendFunc) p2p.Sen
 	for _, filter := range l.sendFilters[config.ID] {
 		next := send
 		send = func(to quorum.ValidatorIndex, message []byte) bool {
+			if !l.proposer.isLying() {
+				return next(to, message)
+			}
 			return to != l.signer.Index() && filter(next, to, message)
 		}
 	}
@@ -121,6 +130,9 @@ func (l *liar) wrapService(config *p2p.ServiceConfig) {
 	for _, filter := range l.replyFilters {
 		serve := config.Serve
 		config.Serve = func(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
+			if !l.proposer.isLying() {
+				return serve(from, request)
+			}
 			reply, _ := serve(from, request) // A refusal becomes an empty reply.
 			return filter(reply), nil
 		}

@@ -3,6 +3,7 @@ package liar
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -26,6 +27,8 @@ type proposal struct {
 type proposer struct {
 	consensus.Application
 	network *protocol.Network
+	// startTime is Config.StartTime.
+	startTime time.Time
 	// validEdits keep a payload valid, and apply together.
 	validEdits []func(*proposal)
 	// exclusiveEdits take turns, because each would mask any other edit of the same proposal.
@@ -35,6 +38,8 @@ type proposer struct {
 
 	proposalCount, nextExclusiveIndex int
 }
+
+func (p *proposer) isLying() bool { return time.Now().After(p.startTime) }
 
 func (p *proposer) addValidEdit(edit func(*proposal)) { p.validEdits = append(p.validEdits, edit) }
 
@@ -74,6 +79,9 @@ func (p *proposer) BuildPayload(ctx context.Context, parentEncoding []byte) ([]b
 }
 
 func (p *proposer) selectEdits() []func(*proposal) {
+	if !p.isLying() {
+		return nil
+	}
 	p.proposalCount++
 	if len(p.exclusiveEdits) == 0 || (len(p.validEdits) > 0 && p.proposalCount%exclusivePeriod != 0) {
 		return p.validEdits

@@ -80,6 +80,9 @@ type Config struct {
 	// The lies start after Delay and last for Duration, or without end if Duration is 0. Outside
 	// that span the validator is honest. It restarts at both boundaries.
 	Delay, Duration time.Duration
+	// Until StartTime the installed lies are inactive, apart from twins and false_receipts. They then
+	// start without a restart, which would end a leader's term.
+	StartTime time.Time
 }
 
 // Run runs the validator until ctx ends, when it returns nil, or until a local failure.
@@ -100,7 +103,7 @@ func Run(ctx context.Context, config Config, nodeConfig node.Config, logger *slo
 				return err
 			}
 		}
-		if err := runPhase(ctx, config.Duration, newLiar(nodeConfig, logger, counters).runNode); err != nil {
+		if err := runPhase(ctx, config.Duration, newLiar(nodeConfig, logger, counters, config.StartTime).runNode); err != nil {
 			return err
 		}
 		return runPhase(ctx, 0, runHonestNode)

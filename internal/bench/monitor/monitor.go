@@ -151,7 +151,7 @@ func (m *Monitor) pollValidator(ctx context.Context, index int) {
 		return
 	}
 	status := record.ValidatorStatus{
-		Validator: uint(index), Time: record.Now(), Syncing: answer.Syncing,
+		Validator: uint(index), Time: record.Now(), Syncing: answer.Syncing, Term: answer.Term,
 		CertifiedHeight: answer.CertifiedHeight, ExecutedHeight: answer.ExecutedHeight, CertifiedHash: answer.CertifiedHash,
 		SuperfinalHeight: answer.SuperfinalHeight, AnchoredHeight: answer.AnchoredHeight,
 		Pin: answer.Pin.ExternalBlock, ObserverTip: answer.ObserverTip,

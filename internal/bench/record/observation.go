@@ -26,6 +26,7 @@ type ValidatorStatus struct {
 
 	Syncing                          bool
 	CertifiedHeight, ExecutedHeight  uint64
+	Term                             uint64
 	CertifiedHash                    common.Hash
 	SuperfinalHeight, AnchoredHeight uint64
 	Pin, ObserverTip                 pinapi.ExternalBlock

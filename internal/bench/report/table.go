@@ -19,11 +19,11 @@ const (
 func (r *Report) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(table, "%d validators, %d unspent outputs, seed %d; times in ms\n", r.ValidatorCount, r.UnspentOutputCount, r.Seed)
-	fmt.Fprintln(table, "window\tp50\tp99\tmax\ttx/s\tfailed\tquery/s\tq/block\tgap\tpin\tsuper\tlag\tcores\tMiB\t")
+	fmt.Fprintln(table, "window\tp50\tp99\tmax\ttx/s\tfailed\tquery/s\tq/block\tgap\tterms\tpin\tsuper\tlag\tcores\tMiB\t")
 	for _, w := range r.Windows {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%.2f\t%s\t\n",
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%.2f\t%s\t\n",
 			w.Name, w.P50Ms, w.P99Ms, w.MaxMs, w.TransactionsPerSecond, w.FailedCount, w.QueriesPerSecond, w.MeanQueriesPerBlock,
-			w.MaxBlockGapMs, w.PinDelayP99Ms, w.SuperfinalP99Blocks, w.SendLagP99Ms, w.MaxValidatorCores, w.MaxValidatorMemoryMiB)
+			w.MaxBlockGapMs, w.LeaderChangeCount, w.PinDelayP99Ms, w.SuperfinalP99Blocks, w.SendLagP99Ms, w.MaxValidatorCores, w.MaxValidatorMemoryMiB)
 	}
 	for _, w := range r.Windows {
 		writeBreakdown(table, w.Name, w.Regions)

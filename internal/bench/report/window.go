@@ -46,6 +46,7 @@ type Figures struct {
 	SuperfinalCount     int    `json:"superfinal_count"`
 	SuperfinalP99Blocks Figure `json:"superfinal_p99_blocks"`
 
+	LeaderChangeCount     Figure `json:"leader_change_count"`
 	UnreadyCount          int    `json:"unready_count"`
 	MaxValidatorCores     Figure `json:"max_validator_cores"`
 	MaxValidatorMemoryMiB Figure `json:"max_validator_memory_mib"`
@@ -67,6 +68,9 @@ func (in *Input) computeWindow(source scenario.Window) Window {
 	in.addReadFigures(span, &figures)
 	in.addBlockFigures(span, &figures)
 	in.addExternalFigures(span, &figures)
+	for _, count := range selectValues(in.Check.LeaderChanges, in.Start, span, convertCount) {
+		figures.LeaderChangeCount += count
+	}
 	figures.UnreadyCount = len(selectValues(in.Check.UnreadyPolls, in.Start, span, convertCount))
 	for _, process := range in.Processes {
 		if usage := in.summarizeUsage(process, span); process.IsValidator {
