@@ -59,7 +59,7 @@ test-dashboard: build node_modules
 	node --test --test-reporter=spec internal/dashboard/browser/*.test.js
 
 test-alerts:
-	promtool test rules deploy/alerts_test.yml
+	promtool test rules deploy/*alerts_test.yml
 
 test-contracts: node_modules
 	cd contracts && "$(FORGE)" test

@@ -35,3 +35,22 @@ On a shared 32-core VM at a load average of 60 to 80, `pinchain verify` took 4.1
 - "The earliest anchor wins" does not decide every case. A later anchor at a greater local height conflicts only if it does not descend from the
   winner, and only its own headers show that. Ignoring such an anchor would let a node with a forged history skip the honest anchors, so the
   verifier stops there until some node serves the headers.
+
+## Recovery without history
+
+Release 0.1.0 needed the receipt of every payout since index 0, the headers since the first anchor, and old events and pins for its audits. A pruned node has none of them.
+
+| Evidence for an old payout | Weakness |
+|---|---|
+| `listPayouts` from a node | Unverified: one liar could name the payee. |
+| A storage proof | The node serves none. |
+| A contract function that emits the payout again | Deployed contracts lack it. |
+| A contract creation whose constructor calls `listPayouts` and emits the result | Chosen. It works with every version, and costs gas and one more wait for superfinality. |
+
+Anchors on both sides of pruned headers cannot be linked, so the later one is accepted on its certificate. With at most f liars all certified blocks are on one chain.
+A stolen quorum gains no payment from this, because it could already extend the last anchored block and anchor first. That changes once keys can be retired.
+
+Audits looked for credits made while the pin was 6 above the fork. That misses a deposit that an earlier reorg had moved upward, and no event records such a move.
+The custodian now sweeps all positions, which also finds thefts and gives the totals for its metrics.
+
+A fee derived from the payout's age would need no state. It was rejected because a custodian that was down for a day would charge every payee the maximum.

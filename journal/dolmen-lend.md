@@ -92,3 +92,22 @@ which must have the same length.
 
 `eth_call` results are not verified, so a client that read the custodian key from a lying node would show that node's address to
 the depositor. The deployment record carries the keys, and addresses are derived from it.
+
+## Version 2: code size
+
+The price bound, the account list, migrations and payout proofs took the deployed code over the limit of 24,576 bytes.
+
+| Optimizer runs | Deployed bytes, first draft | |
+|---|---|---|
+| 2,000 | 27,090 | Too large. |
+| 500 | 23,401 | Chosen. With the new code, an audit rose from 2,853 to 2,871 gas a deposit. |
+| 200 | 23,109 | |
+
+A second implementation behind a fallback would have kept 2,000 runs, at the price of two deployments for each upgrade. The first attempt lowered the runs for all
+contracts, which changed the benchmark's QueryProbe. They are now set for each binding.
+
+## Version 2: the price bound
+
+A bound on one update does not stop a feed that walks. A tight bound refuses a true crash, and then loans continue at the old price. So the default is
+wide, a factor of two, which catches a misplaced decimal point, and it holds for a one-hour period. A wrong price inside it can still cause liquidations: a fully
+drawn loan is liquidatable after a fall of 12.5%.

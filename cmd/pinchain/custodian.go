@@ -5,10 +5,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
+	"strings"
 
-	"github.com/btcsuite/btcd/btcec/v2"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/client"
@@ -21,15 +21,16 @@ func init() { subcommands = append(subcommands, newCustodianCommand()) }
 
 type custodianFlags struct {
 	endpointFlags
-	deploymentPath, keyPath string
-	config                  custodian.Config
+	deploymentPath, metricsAddress string
+	keyPaths, signerFlags          []string
+	config                         custodian.Config
 }
 
 func newCustodianCommand() *cobra.Command {
 	f := &custodianFlags{config: custodian.Config{Fees: custodian.DefaultFeePolicy()}}
 	command := &cobra.Command{
 		Use:   "custodian",
-		Short: "Claim Dolmen Lend's deposits, audit positions after reorgs, and pay superfinal payouts",
+		Short: "Claim Dolmen Lend's deposits, audit positions, and pay superfinal payouts",
 		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			f.config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
@@ -40,6 +41,12 @@ func newCustodianCommand() *cobra.Command {
 				return err
 			}
 			defer f.config.Chain.Stop()
+			if f.metricsAddress != "" {
+				if f.config.Monitoring, err = net.Listen("tcp", f.metricsAddress); err != nil {
+					return fmt.Errorf("--metrics-address: %w", err)
+				}
+				defer f.config.Monitoring.Close()
+			}
 			return custodian.Run(command.Context(), f.config)
 		},
 	}
@@ -48,7 +55,9 @@ func newCustodianCommand() *cobra.Command {
 	f.addExternalPeerFlag(flags)
 	flags.StringSliceVar(&f.config.RPCURLs, "rpc", nil, "RPC URL; repeatable (default: all validators of the devnet)")
 	flags.StringVar(&f.deploymentPath, "deployment", "", "deployment record (default: the devnet's)")
-	flags.StringVar(&f.keyPath, "key-file", "", "file with the hex custodian key, whose account also pays the gas (default: the devnet's)")
+	flags.StringArrayVar(&f.keyPaths, "key-file", nil, "file with a hex custodian key; repeatable. The first pays the gas, and may be any other key (default: the devnet's)")
+	flags.StringArrayVar(&f.signerFlags, "signer", nil, "KEY_VERSION=COMMAND: a shell command that signs the base64 PSBT on its standard input; repeatable")
+	flags.StringVar(&f.metricsAddress, "metrics-address", "127.0.0.1:0", "host:port that serves /healthz and /metrics; port 0 selects a free one, which is logged")
 	flags.StringVar(&f.config.AccountsPath, "accounts", "", "file of the accounts whose deposits are claimed, one on each line (default: the devnet's, or none with --deployment)")
 	flags.StringVar(&f.config.Directory, "data-dir", "", "directory of the state file (default: DIR/custodian)")
 	flags.Int64Var(&f.config.Fees.MinFeeRate, "min-fee-rate", f.config.Fees.MinFeeRate, "first fee of a payment, in satoshis per virtual byte")
@@ -72,17 +81,48 @@ func (f *custodianFlags) completeConfig() (err error) {
 	if config.Deployment, err = lend.LoadDeployment(f.deploymentPath); err != nil {
 		return fmt.Errorf("read the deployment record (see --deployment): %w", err)
 	}
-	key, err := lend.LoadKey(cmp.Or(f.keyPath, f.directory.CustodianKeyPath()))
-	if err != nil {
-		return fmt.Errorf("read the custodian key (see --key-file): %w", err)
+	if err := f.loadSigners(); err != nil {
+		return err
 	}
-	config.Key, _ = btcec.PrivKeyFromBytes(crypto.FromECDSA(key))
 	if config.Network, err = protocol.LoadNetwork(f.getGenesisPath()); err != nil {
 		return err
 	}
 	verifier := client.NewVerifier(config.Network)
 	config.Dial = func(ctx context.Context, url string) (custodian.Node, error) {
 		return client.DialWithVerifier(ctx, url, verifier)
+	}
+	return nil
+}
+
+func (f *custodianFlags) loadSigners() error {
+	if len(f.keyPaths) == 0 {
+		f.keyPaths = []string{f.directory.CustodianKeyPath()}
+	}
+	for index, path := range f.keyPaths {
+		key, err := loadCustodianKey(path)
+		switch {
+		case err != nil:
+			return fmt.Errorf("read the custodian key (see --key-file): %w", err)
+		case index == 0:
+			f.config.Key = key
+		default:
+			f.config.Signers = append(f.config.Signers, custodian.NewKeySigner(key))
+		}
+	}
+	for _, text := range f.signerFlags {
+		versionText, shellCommand, _ := strings.Cut(text, "=")
+		if strings.TrimSpace(shellCommand) == "" {
+			return fmt.Errorf("--signer is %q, expected KEY_VERSION=COMMAND", text)
+		}
+		keyVersion, err := parseKeyVersion(versionText, f.config.Deployment)
+		if err != nil {
+			return fmt.Errorf("--signer: %w", err)
+		}
+		publicKey, err := lend.ParsePublicKey(f.config.Deployment.CustodianKeys[keyVersion].String())
+		if err != nil {
+			return err
+		}
+		f.config.Signers = append(f.config.Signers, custodian.NewCommandSigner(publicKey, shellCommand))
 	}
 	return nil
 }

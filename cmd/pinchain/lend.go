@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/reconcile"
 )
 
 func init() { subcommands = append(subcommands, newLendCommand(dialLendNode)) }
@@ -17,6 +19,7 @@ func init() { subcommands = append(subcommands, newLendCommand(dialLendNode)) }
 // lendNode is a connection to one node.
 type lendNode interface {
 	lend.Node
+	reconcile.PinSource
 	Close()
 }
 
@@ -46,7 +49,7 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	flags.StringVar(&session.contract, "contract", "", "contract address; trusts the node for the custodian keys, unlike --deployment")
 	flags.StringVar(&session.accountName, "account", "", "devnet account that signs (default: 0, or operator for operator commands)")
 	flags.StringVar(&session.keyPath, "key-file", "", "file with the hex private key that signs")
-	flags.DurationVar(&session.timeout, "timeout", time.Minute, "timeout of the whole command; --wait, wait-payout and reconcile have none unless it is given")
+	flags.DurationVar(&session.timeout, "timeout", time.Minute, "timeout of the whole command; commands that wait, or read the whole loan book, have none unless it is given")
 	command.MarkFlagsMutuallyExclusive("account", "key-file")
 	command.MarkFlagsMutuallyExclusive("contract", "deployment")
 
@@ -60,7 +63,8 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	}
 	addGroup("Queries:", "0", session.newQueryVerbs())
 	addGroup("User commands:", "0", session.newUserVerbs())
-	addGroup("Operator commands:", layout.OperatorAccount, append(session.newOperatorVerbs(), newCreateKeyCommand()))
+	addGroup("Operator commands:", layout.OperatorAccount, slices.Concat(
+		session.newOperatorVerbs(), session.newRotationVerbs(), []*cobra.Command{newCreateKeyCommand(), newSignPSBTCommand()}))
 	return command
 }
 

@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 
+	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
+	"github.com/pinchain/pinchain/internal/custodian"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
@@ -25,4 +27,40 @@ func newCreateKeyCommand() *cobra.Command {
 			return table.Flush()
 		},
 	}
+}
+
+func newSignPSBTCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "sign-psbt KEY_FILE",
+		Short: "Sign the base64 PSBT on standard input with a custodian key, as a --signer of the custodian",
+		Args:  checkArguments,
+		RunE: func(command *cobra.Command, args []string) error {
+			key, err := loadCustodianKey(args[0])
+			if err != nil {
+				return err
+			}
+			packet, err := custodian.ReadPSBT(command.InOrStdin())
+			if err != nil {
+				return err
+			}
+			if packet, err = custodian.NewKeySigner(key).SignPSBT(command.Context(), packet); err != nil {
+				return err
+			}
+			text, err := packet.B64Encode()
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), text)
+			return err
+		},
+	}
+}
+
+func loadCustodianKey(path string) (*btcec.PrivateKey, error) {
+	loaded, err := lend.LoadKey(path)
+	if err != nil {
+		return nil, err
+	}
+	key, _ := btcec.PrivKeyFromBytes(crypto.FromECDSA(loaded))
+	return key, nil
 }

@@ -9,10 +9,8 @@ import (
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
@@ -22,15 +20,20 @@ func (s *lendSession) newOperatorVerbs() []*cobra.Command {
 	deploy.Flags().String("custodian-key", "", "hex public key that controls the deposits (default: the devnet's)")
 	deploy.Flags().String("pool", lend.FormatDecimal(defaults.PoolAmount, lend.TokenDecimals), "AMOUNT to mint into the pool")
 	deploy.Flags().String("price", lend.FormatDecimal(defaults.Price, lend.TokenDecimals), "initial price of one coin")
-	configure := s.newTransactionVerb("configure", "Change the parameters that are given as flags", s.configureContract)
-	for _, setting := range lend.ListSettings(&defaults.Risk) {
+	configure := s.newVerb("configure", "Change the parameters that are given as flags", s.configureContract)
+	for _, setting := range listSettings(&defaults) {
 		deploy.Flags().String(setting.Name, setting.Format(), setting.Description)
 		configure.Flags().String(setting.Name, "", setting.Description)
 	}
+	deploy.Flag("max-pin-age").DefValue = "15 external block intervals"
+	price := s.newTransactionVerb("price AMOUNT", "Set the price of one coin", s.setPrice)
+	price.Flags().Bool("force", false, "exceed max-price-change; needs the admin role")
+	upgrade := s.newTransactionVerb("upgrade", "Upgrade the contract to the version in this program", s.upgradeContract)
+	upgrade.Flags().StringVar(&s.accountsPath, "accounts", "", "file of all accounts; needed to upgrade version 1 through a pruned node")
 	return []*cobra.Command{
 		deploy,
 		configure,
-		s.newTransactionVerb("price AMOUNT", "Set the price of one coin", s.bindAmount((*lend.Client).SetPrice)),
+		price,
 		s.newTransactionVerb("mint AMOUNT [ACCOUNT]", "Issue loan tokens", s.bindAmountAndAccount((*lend.Client).MintTokens)),
 		s.newTransactionVerb("fund AMOUNT", "Move your loan tokens into the pool", s.bindAmount((*lend.Client).FundPool)),
 		s.newTransactionVerb("withdraw AMOUNT [ACCOUNT]", "Move loan tokens out of the pool", s.bindAmountAndAccount((*lend.Client).WithdrawPool)),
@@ -39,8 +42,34 @@ func (s *lendSession) newOperatorVerbs() []*cobra.Command {
 		s.newTransactionVerb("grant ROLE ACCOUNT", "Grant a role: "+lend.RoleNames, s.bindRole((*lend.Client).GrantRole)),
 		s.newTransactionVerb("revoke ROLE ACCOUNT", "Revoke a role", s.bindRole((*lend.Client).RevokeRole)),
 		s.newTransactionVerb("add-custodian-key PUBLIC_KEY", "Add a key version for new deposits, also to the --deployment record", s.addCustodianKey),
-		s.newTransactionVerb("upgrade", "Upgrade the contract to the version in this program", s.bindClient((*lend.Client).UpgradeContract)),
+		markLongRunning(upgrade),
 	}
+}
+
+func listSettings(parameters *lend.Parameters) []lend.Setting {
+	return append(lend.ListSettings(&parameters.Risk), lend.NewPriceChangeSetting(&parameters.MaxPriceChangeBps))
+}
+
+func (s *lendSession) setPrice(ctx context.Context, args []string) (*types.Receipt, error) {
+	price, err := lend.ParseDecimal(args[0], lend.TokenDecimals)
+	if err != nil {
+		return nil, err
+	}
+	if s.isFlagSet("force") {
+		return s.client.ForcePrice(ctx, price)
+	}
+	return s.client.SetPrice(ctx, price)
+}
+
+func (s *lendSession) upgradeContract(ctx context.Context, _ []string) (*types.Receipt, error) {
+	if s.accountsPath == "" {
+		return s.client.UpgradeContract(ctx)
+	}
+	accounts, err := lend.LoadAccounts(s.accountsPath)
+	if err != nil {
+		return nil, err
+	}
+	return s.client.UpgradeContract(ctx, accounts...)
 }
 
 // bindClient adapts an operation that has no arguments.
@@ -93,15 +122,14 @@ func (s *lendSession) parseDeployFlags() (lend.Parameters, error) {
 	if err != nil {
 		return lend.Parameters{}, fmt.Errorf("--custodian-key: %w", err)
 	}
-	parameters := lend.DefaultParameters(custodianKey)
+	parameters := lend.NewParameters(custodianKey, s.getExternalNetwork())
 	if parameters.PoolAmount, err = lend.ParseDecimal(s.command.Flag("pool").Value.String(), lend.TokenDecimals); err != nil {
 		return lend.Parameters{}, fmt.Errorf("--pool: %w", err)
 	}
 	if parameters.Price, err = lend.ParseDecimal(s.command.Flag("price").Value.String(), lend.TokenDecimals); err != nil {
 		return lend.Parameters{}, fmt.Errorf("--price: %w", err)
 	}
-	parameters.Risk, err = s.applySettingFlags(parameters.Risk)
-	return parameters, err
+	return s.applySettingFlags(parameters)
 }
 
 // parseCustodianKey returns the devnet's custodian key if text is empty.
@@ -109,15 +137,15 @@ func (s *lendSession) parseCustodianKey(text string) (*btcec.PublicKey, error) {
 	if text != "" {
 		return lend.ParsePublicKey(text)
 	}
-	key, err := lend.LoadKey(s.directory.CustodianKeyPath())
+	key, err := loadCustodianKey(s.directory.CustodianKeyPath())
 	if err != nil {
 		return nil, fmt.Errorf("required outside a devnet (see `pinchain lend create-key`): %w", err)
 	}
-	return btcec.ParsePubKey(crypto.CompressPubkey(&key.PublicKey))
+	return key.PubKey(), nil
 }
 
-func (s *lendSession) applySettingFlags(parameters contracts.RiskParameters) (contracts.RiskParameters, error) {
-	for _, setting := range lend.ListSettings(&parameters) {
+func (s *lendSession) applySettingFlags(parameters lend.Parameters) (lend.Parameters, error) {
+	for _, setting := range listSettings(&parameters) {
 		if flag := s.command.Flag(setting.Name); flag.Changed {
 			if err := setting.Parse(flag.Value.String()); err != nil {
 				return parameters, fmt.Errorf("--%s: %w", setting.Name, err)
@@ -127,19 +155,27 @@ func (s *lendSession) applySettingFlags(parameters contracts.RiskParameters) (co
 	return parameters, nil
 }
 
-func (s *lendSession) configureContract(ctx context.Context, _ []string) (*types.Receipt, error) {
-	current, err := s.client.GetParameters(ctx)
-	if err != nil {
-		return nil, err
+// configureContract sends one transaction for the risk parameters, and one for the bound on a price change.
+func (s *lendSession) configureContract(ctx context.Context, _ []string) error {
+	risk, riskErr := s.reader.GetParameters(ctx)
+	maxPriceChange, boundErr := s.reader.GetMaxPriceChange(ctx)
+	parameters, flagErr := s.applySettingFlags(lend.Parameters{Risk: risk, MaxPriceChangeBps: maxPriceChange})
+	err := errors.Join(riskErr, boundErr, flagErr)
+	changesRisk, changesBound := parameters.Risk != risk, parameters.MaxPriceChangeBps != maxPriceChange
+	if err == nil && !changesRisk && !changesBound {
+		return errors.New("no flag changes a parameter; see --help")
 	}
-	parameters, err := s.applySettingFlags(current)
-	if err != nil {
-		return nil, err
+	if err == nil && changesBound {
+		err = s.runTransaction(ctx, nil, func(ctx context.Context, _ []string) (*types.Receipt, error) {
+			return s.client.SetMaxPriceChange(ctx, parameters.MaxPriceChangeBps)
+		})
 	}
-	if parameters == current {
-		return nil, errors.New("no flag changes a parameter; see --help")
+	if err == nil && changesRisk {
+		err = s.runTransaction(ctx, nil, func(ctx context.Context, _ []string) (*types.Receipt, error) {
+			return s.client.SetParameters(ctx, parameters.Risk)
+		})
 	}
-	return s.client.SetParameters(ctx, parameters)
+	return err
 }
 
 func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*types.Receipt, error) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,9 +20,12 @@ func (s *lendSession) newQueryVerbs() []*cobra.Command {
 		s.newVerb("address [ACCOUNT]", "Print an account's deposit address on the external chain", s.printDepositAddress),
 		s.newVerb("balance [ACCOUNT]", "Print an account's loan tokens", s.printBalance),
 		s.newVerb("position [ACCOUNT]", "Show an account's collateral, debt and deposits", s.printPosition),
+		s.newPositionsVerb(),
+		s.newFindVerb(),
 		s.newVerb("output OUTPUT", "Show the state of a credited output", s.printOutput),
 		payouts,
 		markLongRunning(s.newVerb("wait-payout OUTPUT", "Show progress until a released or seized output is paid", s.waitForPayment)),
+		markLongRunning(s.addAccountsFlag(s.newVerb("keys", "List the custodian keys, and what each still controls", s.printKeys))),
 		s.newReconcileVerb(),
 	}
 }
@@ -43,13 +47,22 @@ func (s *lendSession) printStatus(ctx context.Context, _ []string) error {
 	if err != nil {
 		return err
 	}
+	version, versionErr := s.reader.GetVersion(ctx)
+	maxPriceChange, boundErr := s.reader.GetMaxPriceChange(ctx)
+	if err := errors.Join(versionErr, boundErr); err != nil {
+		return err
+	}
 	s.printField("contract", s.reader.Deployment.Lend)
 	s.printField("token", s.reader.Deployment.Token)
 	s.printField("paused", isPaused)
 	s.printField("pool", lend.FormatAmount(pool))
 	s.printField("price", fmt.Sprintf("%s per coin, set %s ago", lend.FormatAmount(price.Price), time.Duration(price.Age)*time.Second))
-	for _, setting := range lend.ListSettings(&parameters) {
+	for _, setting := range listSettings(&lend.Parameters{Risk: parameters, MaxPriceChangeBps: maxPriceChange}) {
 		s.printField(setting.Name, setting.Format())
+	}
+	s.printField("contract version", version)
+	if network := s.getExternalNetwork(); time.Duration(parameters.MaxPinAge)*time.Second < lend.GetDefaultMaxPinAge(network) {
+		s.printLine("max-pin-age is below the default of %s for %s, so ordinary gaps between external blocks can refuse loans.", lend.GetDefaultMaxPinAge(network), network)
 	}
 	return nil
 }
@@ -103,7 +116,9 @@ func (s *lendSession) printPosition(ctx context.Context, args []string) error {
 
 func (s *lendSession) printOutput(ctx context.Context, args []string) error {
 	deposit, err := s.findDeposit(ctx, args[0])
-	if err != nil {
+	if lend.IsRevert(err, "UnknownDeposit") {
+		return fmt.Errorf("%w; `pinchain lend find %s` tells why", err, args[0])
+	} else if err != nil {
 		return err
 	}
 	s.printField("account", deposit.Account)
@@ -113,14 +128,18 @@ func (s *lendSession) printOutput(ctx context.Context, args []string) error {
 }
 
 func (s *lendSession) printDeposit(deposit contracts.DepositView) {
-	description := fmt.Sprintf("%s  %s  %s", lend.GetOutpoint(deposit), lend.FormatValue(deposit.Value), lend.DepositState(deposit.State))
+	s.printField("deposit", fmt.Sprintf("%s  %s  %s", lend.GetOutpoint(deposit), lend.FormatValue(deposit.Value), describeState(deposit)))
+}
+
+func describeState(deposit contracts.DepositView) string {
 	switch state := lend.DepositState(deposit.State); {
 	case state == lend.DepositCredited && !deposit.Spendable:
-		description += " (counts as zero; impairment not recorded yet)"
+		return "credited (counts as zero; impairment not recorded yet)"
 	case state == lend.DepositImpaired && deposit.Spendable:
-		description += " (counts again; restoration not recorded yet)"
+		return "impaired (counts again; restoration not recorded yet)"
+	default:
+		return state.String()
 	}
-	s.printField("deposit", description)
 }
 
 func (s *lendSession) printPayouts(ctx context.Context, _ []string) error {
@@ -128,24 +147,22 @@ func (s *lendSession) printPayouts(ctx context.Context, _ []string) error {
 	if err != nil {
 		return err
 	}
-	for index := startIndex; ; {
-		payouts, err := s.reader.ListPayouts(ctx, index)
-		if err != nil {
-			return err
-		}
-		for _, payout := range payouts {
-			s.printPayout(index, payout)
-			index++
-		}
-		if len(payouts) < lend.PayoutPageLength {
-			s.printField("payouts listed", index-startIndex)
-			return nil
-		}
+	payoutCount := 0
+	if err := s.reader.VisitPayouts(ctx, startIndex, func(index uint64, payout contracts.PayoutView) {
+		s.printPayout(index, payout)
+		payoutCount++
+	}); err != nil {
+		return err
 	}
+	s.printField("payouts listed", payoutCount)
+	return nil
 }
 
 func (s *lendSession) printPayout(index uint64, payout contracts.PayoutView) {
 	s.printField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, recorded in block %d", lend.PayoutStatus(payout.Status), payout.LocalHeight))
+	if lend.PayoutStatus(payout.Status) == lend.PayoutUnpayable {
+		s.printField("caution", "a reorg removed the output's block; it is unpaid only if `lend reconcile` says orphaned")
+	}
 	s.printDeposit(payout.Deposit)
 	s.printField("payee", s.formatScript(payout.PayeeScript)+"  "+lend.FormatValue(payout.PayeeValue))
 	if payout.SurplusValue != 0 {

@@ -14,27 +14,37 @@ import (
 )
 
 func (s *lendSession) newReconcileVerb() *cobra.Command {
-	var maxFee uint64
-	verb := s.newVerb("reconcile", "Compare the loan book with the outputs on the external chain", func(ctx context.Context, _ []string) error {
-		network, chain, err := s.syncFollower(ctx, "reconcile")
+	var config reconcile.Config
+	verb := s.newVerb("reconcile", "Compare the loan book with the outputs on the external chain", func(ctx context.Context, _ []string) (err error) {
+		config.Reader, config.Pins = s.reader, s.node
+		if config.Accounts, err = s.loadKnownAccounts(); err != nil {
+			return err
+		}
+		if config.Network, config.Chain, err = s.syncFollower(ctx, "reconcile"); err != nil {
+			return err
+		}
+		defer config.Chain.Stop()
+		report, err := reconcile.CompareOutputs(ctx, config)
 		if err != nil {
 			return err
 		}
-		defer chain.Stop()
-		entries, tip, err := reconcile.CompareOutputs(ctx, reconcile.Config{Reader: s.reader, Chain: chain, Start: network.External.Pin(), MaxFee: maxFee})
-		if err != nil {
-			return err
+		s.printField("external tip", report.Tip)
+		s.printField("not checked", fmt.Sprintf("deposits to unregistered accounts that have no credit; %d accounts are known (see --accounts)", report.AccountCount))
+		s.printField("not checked", fmt.Sprintf("external blocks up to the genesis pin at height %d", config.Network.External.Pin().Height))
+		if !report.IsBookComplete {
+			s.printField("not checked", "the positions of other accounts: "+lend.ErrAccountsPruned.Error())
 		}
-		s.printField("external tip", tip)
-		return s.printReconciliation(entries)
+		return s.printReconciliation(report)
 	})
 	s.addExternalPeerFlag(verb.Flags())
-	verb.Flags().Uint64Var(&maxFee, "max-fee", uint64(custodian.DefaultFeePolicy().MaxFee), "highest fee of a correct payment, in satoshis")
-	return markLongRunning(verb)
+	verb.Flags().Uint64Var(&config.MaxFee, "max-fee", uint64(custodian.DefaultFeePolicy().MaxFee), "highest fee of a correct payment, in satoshis")
+	verb.Flags().Uint32Var(&config.OverdueBlocks, "overdue-blocks", lend.OverdueBlocks, "external blocks after which an unpaid payout is overdue")
+	return markLongRunning(s.addAccountsFlag(verb))
 }
 
-// printReconciliation lists the outputs that are neither held nor paid, then the total of each result.
-func (s *lendSession) printReconciliation(entries []reconcile.Entry) error {
+// printReconciliation lists the outputs that are not held, paid or migrated, then the total of each result.
+func (s *lendSession) printReconciliation(report reconcile.Report) error {
+	entries := report.Entries
 	counts, values := make(map[reconcile.Result]int), make(map[reconcile.Result]uint64)
 	discrepancyCount := 0
 	for _, entry := range entries {
@@ -43,7 +53,7 @@ func (s *lendSession) printReconciliation(entries []reconcile.Entry) error {
 		if entry.Result.IsDiscrepancy() {
 			discrepancyCount++
 		}
-		if entry.Result != reconcile.Held && entry.Result != reconcile.Paid {
+		if entry.Result > reconcile.Migrated {
 			s.printField("output", fmt.Sprintf("%s  %s  %s  %s", entry.Outpoint, lend.FormatValue(entry.Value), entry.Account, entry.Result))
 		}
 	}
@@ -51,7 +61,11 @@ func (s *lendSession) printReconciliation(entries []reconcile.Entry) error {
 		s.printField(result.String(), fmt.Sprintf("%d, with %s", counts[result], lend.FormatValue(values[result])))
 	}
 	if discrepancyCount > 0 {
-		return fmt.Errorf("the loan book and the external chain disagree on %d of %d outputs", discrepancyCount, len(entries))
+		return fmt.Errorf("the loan book and the external chain disagree on %d of %d outputs, including %d overdue payouts", discrepancyCount, len(entries), counts[reconcile.Overdue])
+	}
+	if counts[reconcile.Unchecked] > 0 || !report.IsBookComplete {
+		s.printLine("The checked part of the loan book has no discrepancy.")
+		return nil
 	}
 	s.printLine("The loan book agrees with the external chain.")
 	return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
@@ -27,6 +28,7 @@ type lendSession struct {
 	contract           string
 	accountName        string
 	defaultAccountName string
+	accountsPath       string
 	keyPath            string
 	timeout            time.Duration
 
@@ -162,4 +164,8 @@ func (s *lendSession) printLine(format string, args ...any) {
 
 func (s *lendSession) printField(name string, value any) {
 	s.printLine("%-23s%v", name+":", value)
+}
+
+func (s *lendSession) getExternalNetwork() external.Network {
+	return external.Network(s.node.Verifier().ExternalParams().Name)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"os"
@@ -12,7 +13,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 )
@@ -24,10 +27,11 @@ type lendFixture struct {
 	*lendtest.Node
 	t         *testing.T
 	directory layout.Directory
+	verifier  *client.Verifier
 }
 
 func newLendFixture(t *testing.T) *lendFixture {
-	f := &lendFixture{lendtest.NewNode(t), t, layout.Directory(t.TempDir())}
+	f := &lendFixture{lendtest.NewNode(t), t, layout.Directory(t.TempDir()), nil}
 	require.NoError(t, f.directory.WriteEndpoints([]string{"unused"}, nil))
 	require.NoError(t, os.Mkdir(filepath.Dir(f.directory.AccountKeyPath("0")), 0o700))
 	for index, name := range []string{layout.OperatorAccount, "0", "1"} {
@@ -152,4 +156,22 @@ func TestCreateKeyPrintsThePublicPartsAndReplacesNoFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, output, crypto.PubkeyToAddress(key.PublicKey).Hex())
 	require.Contains(t, output, hex.EncodeToString(crypto.CompressPubkey(&key.PublicKey)))
+}
+
+// Verifier lets a test choose the external network that the commands see.
+func (f *lendFixture) Verifier() *client.Verifier { return cmp.Or(f.verifier, f.Node.Verifier()) }
+
+func TestDeployDerivesThePinAgeFromTheExternalNetwork(t *testing.T) {
+	f := newLendFixture(t)
+	require.NotContains(t, f.requireOutput("status", "max-pin-age: 30s"), "below the default")
+	for _, name := range []external.Network{external.Mainnet, external.Signet, external.Testnet4} {
+		network, err := *f.Network, error(nil)
+		network.ExternalParams, err = name.Params()
+		require.NoError(t, err)
+		f.verifier = client.NewVerifier(&network)
+		f.requireOutput("status", "below the default of 2h30m0s")
+		flag := " --deployment " + filepath.Join(t.TempDir(), "lend.json")
+		f.requireOutput("deploy --max-price-change 20"+flag, "contract:")
+		require.Contains(t, f.requireOutput("status"+flag, "max-pin-age: 2h30m0s"), "max-price-change: 20%")
+	}
 }

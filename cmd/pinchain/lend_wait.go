@@ -17,11 +17,13 @@ import (
 
 const lendPollInterval = 500 * time.Millisecond
 
-// isWaiting reports whether the verb has the flag --wait, and it is set.
-func (s *lendSession) isWaiting() bool {
-	isWaiting, _ := s.command.Flags().GetBool("wait")
-	return isWaiting
+// isFlagSet reports whether the verb has the Boolean flag name, and it is set.
+func (s *lendSession) isFlagSet(name string) bool {
+	isSet, _ := s.command.Flags().GetBool(name)
+	return isSet
 }
+
+func (s *lendSession) isWaiting() bool { return s.isFlagSet("wait") }
 
 // pollProgress calls getProgress until it returns an empty text or an error that is not retryable.
 // It prints each new text to standard error.
@@ -83,7 +85,7 @@ func (s *lendSession) waitForPayment(ctx context.Context, args []string) error {
 		case lend.PayoutPaid:
 			return "", err
 		default:
-			return "a reorg has removed the output", err
+			return "a reorg has removed the output's block; `lend reconcile` tells whether it was mined again and paid", err
 		}
 	})
 	if err == nil {

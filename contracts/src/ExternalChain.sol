@@ -183,7 +183,7 @@ library ExternalChain {
     ) internal view returns (bytes32 txid, uint32 confirmations) {
         require(transaction.length != INNER_NODE_BYTES, AmbiguousTransactionLength());
         (, bytes memory header) = EXTERNAL_CHAIN.getHeader(proof.height);
-        bytes32 root = bytes32(Bytes.slice(header, HEADER_MERKLE_ROOT_OFFSET));
+        bytes32 root = _getMerkleRoot(header);
         bytes32 leaf = _hashTwice(transaction);
         require(
             proof.branch.length == proof.coinbaseBranch.length &&
@@ -192,6 +192,27 @@ library ExternalChain {
             InvalidMerkleProof()
         );
         return (Bytes.reverseBytes32(leaf), EXTERNAL_CHAIN.getPin().height - proof.height + 1);
+    }
+
+    /// @notice Reverts unless `branch` leads from `txid` to the Merkle root of the pinned block at `height`.
+    /// @dev It lacks the two defenses of `verifyTransaction`. Use it only for a `txid` that the precompile
+    /// once reported, which is neither an inner node nor a forged leaf.
+    function verifyTxid(
+        bytes32 txid,
+        uint32 height,
+        uint32 transactionIndex,
+        bytes32[] memory branch
+    ) internal view returns (bytes32 blockHash) {
+        bytes memory header;
+        (blockHash, header) = EXTERNAL_CHAIN.getHeader(height);
+        bytes32 root = _computeRoot(Bytes.reverseBytes32(txid), transactionIndex, branch);
+        require(root == _getMerkleRoot(header), InvalidMerkleProof());
+    }
+
+    function _getMerkleRoot(bytes memory header) private pure returns (bytes32 root) {
+        assembly ("memory-safe") {
+            root := mload(add(add(header, 32), HEADER_MERKLE_ROOT_OFFSET))
+        }
     }
 
     /// @dev `node` and the result are in wire order.

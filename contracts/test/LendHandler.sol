@@ -84,7 +84,7 @@ contract LendHandler is LendOperatorHandler {
         payAndClaimDeposit(accountSeed, valueSeed);
         borrowTokens(accountSeed, 0);
         (uint256 price, ) = lend.getPrice();
-        _callLend(OPERATOR, abi.encodeCall(lend.setPrice, ((price * (70 + (priceSeed % 25))) / 100)));
+        _callLend(OPERATOR, abi.encodeCall(lend.forcePrice, ((price * (70 + (priceSeed % 25))) / 100)));
         liquidateDeposit(priceSeed, 0);
     }
 

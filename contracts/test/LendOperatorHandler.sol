@@ -29,7 +29,9 @@ abstract contract LendOperatorHandler is LendEnvironment {
     address private _upgradedImplementation = CHEATCODES.deployCode("LendOperatorHandler.sol:UpgradedLend");
 
     function setPrice(uint256 senderSeed, uint256 priceSeed) public {
-        _callRestricted(senderSeed, PRICE_FEED, abi.encodeCall(lend.setPrice, (1000e6 << (priceSeed % 7))));
+        _callRestricted(senderSeed, ADMIN, abi.encodeCall(lend.forcePrice, (1000e6 << (priceSeed % 7))));
+        (uint256 price, ) = lend.getPrice();
+        _callRestricted(senderSeed, PRICE_FEED, abi.encodeCall(lend.setPrice, (price)));
     }
 
     function fundPool(uint256 senderSeed, uint48 amountSeed) public {

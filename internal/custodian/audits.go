@@ -2,33 +2,78 @@ package custodian
 
 import (
 	"context"
-	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
-// auditor follows the reorg events of one node. It starts at the first event, so it misses none
-// that happened while the custodian was down.
-type auditor struct {
+const (
+	// sweepPagesPerRound bounds the time by which a sweep delays the next payments.
+	sweepPagesPerRound = 128
+	// auditBatchLength accounts fit one transaction even if all their deposits are being migrated.
+	auditBatchLength = 16
+	// Without a reorg, the next sweep starts after minSweepInterval plus sweepIdleFactor times the
+	// duration of the last one, which bounds the load on a node.
+	minSweepInterval = 5 * time.Second
+	sweepIdleFactor  = 10
+)
+
+// sweep is one pass over all positions at one node. No event tells which deposits a reorg removed,
+// because an earlier reorg may have moved a deposit to any height.
+type sweep struct {
+	// reorgCount is that of the pin before the first page.
 	reorgCount uint64
-	// affectedAccounts holds each account that a reorg may have affected, until its position has
-	// no impaired deposit and no unrecorded change.
-	affectedAccounts map[common.Address]struct{}
+	startTime  time.Time
+	nextIndex  int
+	totals     lend.Totals
+	// nextSweepTime is zero until the sweep has ended.
+	nextSweepTime time.Time
+}
+
+func isImpaired(d contracts.DepositView) bool {
+	return lend.DepositState(d.State) == lend.DepositImpaired
+}
+
+// hasChanged reports whether the recorded state of d differs from the pin's.
+func hasChanged(d contracts.DepositView) bool { return isImpaired(d) == d.Spendable }
+
+// sweepPositions continues the node's sweep, which sums the loan book and finds the accounts to audit.
+func (c *custodian) sweepPositions(ctx context.Context, s session) error {
+	if last := s.sweep; last == nil || !last.nextSweepTime.IsZero() {
+		if last != nil && last.reorgCount == s.pin.ReorgCount && time.Now().Before(last.nextSweepTime) {
+			return nil
+		}
+		s.sweep = &sweep{reorgCount: s.pin.ReorgCount, startTime: time.Now()}
+	}
+	for range sweepPagesPerRound {
+		positions, err := s.book.ListPositions(ctx, s.lend.Reader, s.sweep.nextIndex)
+		if err != nil {
+			return err
+		}
+		for _, position := range positions {
+			s.sweep.totals.AddPosition(position)
+			if slices.ContainsFunc(position.Deposits, hasChanged) || slices.ContainsFunc(position.Deposits, isImpaired) {
+				s.affectedAccounts[position.Account] = common.Hash{}
+			}
+		}
+		if s.sweep.nextIndex += len(positions); len(positions) < lend.PositionPageLength {
+			s.sweep.nextSweepTime = time.Now().Add(minSweepInterval + sweepIdleFactor*time.Since(s.sweep.startTime))
+			c.status.totals, c.status.isBookIncomplete = &s.sweep.totals, !s.book.IsComplete()
+			break
+		}
+	}
+	return nil
 }
 
 // auditPositions records the impairments and restorations of the affected accounts.
-func (a *auditor) auditPositions(ctx context.Context, s session, logger *slog.Logger) error {
-	if err := a.readReorgs(ctx, s); err != nil {
-		return err
-	}
-	for accounts := range slices.Chunk(slices.Collect(maps.Keys(a.affectedAccounts)), lend.MaxAuditAccounts) {
-		changedAccounts, err := a.selectChangedAccounts(ctx, s, accounts)
+func (c *custodian) auditPositions(ctx context.Context, s session) error {
+	for accounts := range slices.Chunk(slices.Collect(maps.Keys(s.affectedAccounts)), auditBatchLength) {
+		changedAccounts, err := s.selectChangedAccounts(ctx, accounts)
 		if err != nil {
 			return err
 		}
@@ -39,65 +84,27 @@ func (a *auditor) auditPositions(ctx context.Context, s session, logger *slog.Lo
 		if err != nil {
 			return err
 		}
-		logger.Info("audited positions after a reorg", "transaction", receipt.TxHash, "events", s.lend.Deployment.DescribeEvents(receipt))
+		c.Logger.Info("audited positions", "transaction", receipt.TxHash, "events", s.lend.Deployment.DescribeEvents(receipt))
 	}
 	return nil
-}
-
-func (a *auditor) readReorgs(ctx context.Context, s session) error {
-	reorgs, err := s.node.GetReorgs(ctx, a.reorgCount, pinapi.MaxPageLength)
-	if err != nil {
-		return err
-	}
-	for _, reorg := range reorgs {
-		accounts, err := listAffectedAccounts(ctx, s, reorg)
-		if err != nil {
-			return err
-		}
-		for _, account := range accounts {
-			a.affectedAccounts[account] = struct{}{}
-		}
-		a.reorgCount++
-	}
-	return nil
-}
-
-// listAffectedAccounts returns the accounts that were credited while the pin was high enough to
-// confirm an output above the fork point of reorg.
-func listAffectedAccounts(ctx context.Context, s session, reorg pinapi.Reorg) ([]common.Address, error) {
-	if reorg.Depth < lend.MinConfirmations {
-		return nil, nil
-	}
-	// The pin's height never falls, which permits a binary search.
-	low, high := uint64(0), reorg.LocalHeight
-	for low < high {
-		middle := low + (high-low)/2
-		pin, err := s.node.GetPin(ctx, pinapi.AtHeight(middle))
-		if err != nil {
-			return nil, err
-		}
-		if pin.Height >= reorg.ForkPoint.Height+lend.MinConfirmations {
-			high = middle
-		} else {
-			low = middle + 1
-		}
-	}
-	return s.lend.ListCreditedAccounts(ctx, low, reorg.LocalHeight)
 }
 
 // selectChangedAccounts returns those of accounts whose recorded state differs from the pin's.
-func (a *auditor) selectChangedAccounts(ctx context.Context, s session, accounts []common.Address) (changedAccounts []common.Address, err error) {
-	isImpaired := func(d contracts.DepositView) bool { return lend.DepositState(d.State) == lend.DepositImpaired }
-	hasChanged := func(d contracts.DepositView) bool { return isImpaired(d) == d.Spendable }
+func (s session) selectChangedAccounts(ctx context.Context, accounts []common.Address) (changedAccounts []common.Address, err error) {
 	for _, account := range accounts {
-		position, err := s.lend.GetPosition(ctx, account)
-		if err != nil {
-			return nil, err
+		if s.affectedAccounts[account] == s.pin.BlockHash {
+			continue
 		}
-		if slices.ContainsFunc(position.Deposits, hasChanged) {
+		position, err := s.lend.GetPosition(ctx, account)
+		switch {
+		case err != nil:
+			return nil, err
+		case slices.ContainsFunc(position.Deposits, hasChanged):
 			changedAccounts = append(changedAccounts, account)
-		} else if !slices.ContainsFunc(position.Deposits, isImpaired) {
-			delete(a.affectedAccounts, account)
+		case slices.ContainsFunc(position.Deposits, isImpaired):
+			s.affectedAccounts[account] = s.pin.BlockHash
+		default:
+			delete(s.affectedAccounts, account)
 		}
 	}
 	return changedAccounts, nil

@@ -54,7 +54,7 @@ func TestReorgIsAuditedUntilTheDepositIsRestored(t *testing.T) {
 		f.runRounds()
 		f.requireState(lend.DepositCredited, outpoint)
 		f.runRounds()
-		require.Empty(t, f.custodian.auditors["honest"].affectedAccounts)
+		require.Empty(t, f.custodian.progressByURL["honest"].affectedAccounts)
 	}
 }
 

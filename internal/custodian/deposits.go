@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -50,20 +49,17 @@ func (c *custodian) reloadAccounts() error {
 	if last := c.registry.file; err != nil || (last != nil && file.ModTime().Equal(last.ModTime()) && file.Size() == last.Size()) {
 		return err
 	}
-	content, err := os.ReadFile(c.AccountsPath)
+	accounts, err := lend.LoadAccounts(c.AccountsPath)
 	if err != nil {
 		return err
 	}
+	for _, progress := range c.progressByURL {
+		progress.book.AddAccounts(accounts...)
+	}
 	ownerByScript := make(map[string]owner)
-	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		if line = strings.TrimSpace(line); line == "" {
-			continue
-		}
-		account, err := lend.ParseAddress(line)
-		if err != nil {
-			return fmt.Errorf("%s:%d: %w", c.AccountsPath, index+1, err)
-		}
+	var content []byte
+	for _, account := range accounts {
+		content = append(content, account[:]...)
 		for _, scheme := range c.schemes {
 			ownerByScript[string(scheme.BuildOutputScript(account))] = owner{account, scheme.KeyVersion}
 		}
@@ -114,7 +110,7 @@ func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (is
 		return true, nil
 	case lend.IsRevert(err, "OutputNotFound", "InsufficientConfirmations"):
 		return false, nil
-	case !lend.IsRevert(err, "AlreadyCredited", "OutputSpent", "DepositTooSmall", "PositionFull", "ZeroAccount"):
+	case !lend.IsRevert(err, "AlreadyCredited", "OutputSpent", "DepositTooSmall", "PositionFull", "KeyRetired", "ZeroAccount"):
 		return false, err
 	}
 	d.refusingNodes = append(d.refusingNodes, s.url)

@@ -46,13 +46,23 @@ type fixture struct {
 	custodian *custodian
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newVersionFixture(t, lend.Deploy) }
+
+// runOnEachVersion runs test on the contract of release 0.1.0 and on the current one.
+func runOnEachVersion(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	for name, deploy := range lendtest.DeployerByVersion {
+		t.Run(name, func(t *testing.T) { test(t, newVersionFixture(t, deploy)) })
+	}
+}
+
+func newVersionFixture(t *testing.T, deploy lendtest.Deployer) *fixture {
 	t.Parallel()
 	f := &fixture{Node: lendtest.NewNode(t), t: t}
 	key, publicKey := btcec.PrivKeyFromBytes(crypto.FromECDSA(f.Accounts[2].Key))
 	parameters := lend.DefaultParameters(publicKey)
 	parameters.Risk.InterestRateBps = 0
-	deployment, err := lend.Deploy(t.Context(), f.Node, f.Accounts[0].Key, parameters)
+	deployment, err := deploy(t.Context(), f.Node, f.Accounts[0].Key, parameters)
 	require.NoError(t, err)
 	f.operator, f.borrower = lend.NewClient(f.Node, deployment, f.Accounts[0].Key), lend.NewClient(f.Node, deployment, f.Accounts[1].Key)
 	f.scheme, err = f.operator.GetDepositScheme()
@@ -82,12 +92,25 @@ func (f *fixture) restartCustodian() {
 	require.NoError(f.t, err)
 }
 
+// replaceDisk restarts the custodian without its state file.
+func (f *fixture) replaceDisk() {
+	f.config.Directory = f.t.TempDir()
+	f.restartCustodian()
+}
+
+func (f *fixture) requirePayoutStatus(expected lend.PayoutStatus, outpoint wire.OutPoint) {
+	f.t.Helper()
+	view, err := f.borrower.GetPayout(f.t.Context(), external.NewOutputID(outpoint))
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, lend.PayoutStatus(view.Status))
+}
+
 // runRounds runs one round for each node, with the external tip pin_lag above the pin, and returns
 // the transactions that the custodian sent.
 func (f *fixture) runRounds() []*wire.MsgTx {
 	f.chain.SetTip(f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)))
 	for range f.config.RPCURLs {
-		f.custodian.runRound(f.t.Context())
+		require.NoError(f.t, f.custodian.runRound(f.t.Context()))
 	}
 	return f.chain.TakeTransactions()
 }

@@ -29,6 +29,7 @@ func (n lyingNode) CallContract(ctx context.Context, message ethereum.CallMsg, h
 	binding := contracts.NewDolmenLend()
 	method, _ := new(binding.GetABI()).MethodById(message.Data)
 	switch {
+	case method == nil:
 	case method.Name == "listPayouts" && n.hidesPayouts:
 		return method.Outputs.Pack([]contracts.PayoutView{})
 	case method.Name == "listPayouts" && n.editPayout != nil:

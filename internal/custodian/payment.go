@@ -1,22 +1,17 @@
 package custodian
 
 import (
+	"context"
 	"fmt"
 
-	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
-	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
 const (
-	transactionVersion = 2
-	// replaceableSequence signals BIP 125 replaceability.
-	replaceableSequence = wire.MaxTxInSequenceNum - 2
-	// paymentVirtualBytes bounds the virtual size of a payment with two outputs. Fees are computed for it.
-	paymentVirtualBytes = 175
+	paymentVirtualBytes = lend.PaymentVirtualBytes
 	// minOutputValue is the highest relay dust threshold of any address type.
 	minOutputValue = 546
 	// maxFeeDoublings takes every valid FeePolicy to its MaxFee, without overflow.
@@ -46,24 +41,31 @@ func (p FeePolicy) validate() error {
 // paymentTerms determines a payment up to its fee.
 type paymentTerms struct {
 	lend.PayoutOrder
-	outpoint                     wire.OutPoint
-	witnessScript, surplusScript []byte
+	outpoint wire.OutPoint
+	// scheme is that of the deposit's key version.
+	scheme        lend.DepositScheme
+	surplusScript []byte
+	// relayFeeRate is the lowest rate that an external peer accepts, in satoshis per 1,000 virtual bytes.
+	relayFeeRate int64
 }
 
-// signPayment returns the transaction that follows sendCount earlier ones, and its fee. It is
-// deterministic (RFC 6979).
-func (t paymentTerms) signPayment(key *btcec.PrivateKey, policy FeePolicy, sendCount int) (*wire.MsgTx, int64, error) {
-	minFee, value := policy.MinFeeRate*paymentVirtualBytes, int64(t.PayeeValue+t.SurplusValue)
-	outputs, fee := t.buildOutputs(minFee, min(minFee<<min(sendCount, maxFeeDoublings), policy.MaxFee))
-	if len(outputs) == 0 {
-		return nil, 0, fmt.Errorf("a value of %d satoshis does not cover the fee of %d and an output of %d", value, minFee, minOutputValue)
+// buildPayment returns the unsigned transaction that follows sendCount earlier ones, and its fee.
+func (t paymentTerms) buildPayment(policy FeePolicy, sendCount int) (*wire.MsgTx, int64, error) {
+	if t.MigrationFee > 0 {
+		return lend.BuildPayment(t.outpoint, wire.NewTxOut(int64(t.PayeeValue), t.PayeeScript)), int64(t.MigrationFee), nil
 	}
-	input := &wire.TxIn{PreviousOutPoint: t.outpoint, Sequence: replaceableSequence}
-	transaction := &wire.MsgTx{Version: transactionVersion, TxIn: []*wire.TxIn{input}, TxOut: outputs}
-	hashes := txscript.NewTxSigHashes(transaction, txscript.NewCannedPrevOutputFetcher(nil, value))
-	signature, err := txscript.RawTxInWitnessSignature(transaction, hashes, 0, value, t.witnessScript, txscript.SigHashAll, key)
-	input.Witness = wire.TxWitness{signature, t.witnessScript}
-	return transaction, fee, err
+	minFee := policy.MinFeeRate * paymentVirtualBytes
+	firstFee := min(max(minFee, (t.relayFeeRate*paymentVirtualBytes+999)/1000), policy.MaxFee)
+	outputs, fee := t.buildOutputs(minFee, min(firstFee<<min(sendCount, maxFeeDoublings), policy.MaxFee))
+	if len(outputs) == 0 {
+		return nil, 0, fmt.Errorf("a value of %d satoshis does not cover the fee of %d and an output of %d", t.PayeeValue+t.SurplusValue, minFee, minOutputValue)
+	}
+	return lend.BuildPayment(t.outpoint, outputs...), fee, nil
+}
+
+func (t paymentTerms) signPayment(ctx context.Context, signer Signer, payment *wire.MsgTx) error {
+	deposit := wire.NewTxOut(int64(t.PayeeValue+t.SurplusValue+t.MigrationFee), t.scheme.BuildOutputScript(t.Account))
+	return signer.signTransaction(ctx, payment, deposit, t.scheme.BuildWitnessScript(t.Account))
 }
 
 // buildOutputs adds a share that is too small for an output to the fee. The first remaining output

@@ -38,13 +38,14 @@ func TestFeeAndDustRules(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			script := scheme.BuildOutputScript(account)
 			order := lend.PayoutOrder{PayeeScript: script, PayeeValue: test.payeeValue, SurplusValue: test.surplusValue}
-			terms := paymentTerms{PayoutOrder: order, witnessScript: scheme.BuildWitnessScript(account), surplusScript: script}
-			transaction, fee, err := terms.signPayment(key, DefaultFeePolicy(), test.sendCount)
+			terms := paymentTerms{PayoutOrder: order, scheme: scheme, surplusScript: script}
+			transaction, fee, err := terms.buildPayment(DefaultFeePolicy(), test.sendCount)
 			if test.expectedValues == nil {
 				require.ErrorContains(t, err, "does not cover the fee")
 				return
 			}
 			require.NoError(t, err)
+			require.NoError(t, terms.signPayment(t.Context(), NewKeySigner(key), transaction))
 			var values []int64
 			for _, output := range transaction.TxOut {
 				values = append(values, output.Value)
@@ -67,11 +68,21 @@ func TestEveryPaymentPassesTheRelayPolicy(t *testing.T) {
 		if order.PayeeValue = value - order.SurplusValue; rapid.Bool().Draw(r, "swap shares") {
 			order.PayeeValue, order.SurplusValue = order.SurplusValue, order.PayeeValue
 		}
-		terms := paymentTerms{PayoutOrder: order, witnessScript: scheme.BuildWitnessScript(account), surplusScript: scheme.BuildOutputScript(account)}
-		transaction, fee, err := terms.signPayment(key, DefaultFeePolicy(), rapid.IntRange(0, 12).Draw(r, "send count"))
+		terms := paymentTerms{PayoutOrder: order, scheme: scheme, surplusScript: scheme.BuildOutputScript(account)}
+		transaction, fee, err := terms.buildPayment(DefaultFeePolicy(), rapid.IntRange(0, 12).Draw(r, "send count"))
 		require.NoError(r, err)
+		require.NoError(r, terms.signPayment(t.Context(), NewKeySigner(key), transaction))
 		payment := btcutil.NewTx(transaction)
-		require.NoError(r, mempool.CheckTransactionStandard(payment, 1, time.Time{}, mempool.DefaultMinRelayTxFee, transactionVersion))
+		require.NoError(r, mempool.CheckTransactionStandard(payment, 1, time.Time{}, mempool.DefaultMinRelayTxFee, 2))
 		require.GreaterOrEqual(r, fee, mempool.GetTxVirtualSize(payment))
 	})
+}
+
+func TestFeeStartsAtThePeersFeeFilter(t *testing.T) {
+	terms := paymentTerms{PayoutOrder: lend.PayoutOrder{PayeeScript: payeeScript, PayeeValue: coin}, relayFeeRate: 100_001}
+	for sendCount, expectedFee := range []int64{17_501, 35_002, 50_000} {
+		_, fee, err := terms.buildPayment(DefaultFeePolicy(), sendCount)
+		require.NoError(t, err)
+		require.Equal(t, expectedFee, fee)
+	}
 }

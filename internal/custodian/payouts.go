@@ -3,30 +3,34 @@ package custodian
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/verify"
 )
 
 const (
-	// maxListedPayouts bounds the unverified payouts of one round.
-	maxListedPayouts = 1024 * lend.PayoutPageLength
 	// The external blocks between two attempts to pay grow by resendBlocks with each payment that
 	// was sent, up to maxRetryBlocks.
 	resendBlocks   = 3
 	maxRetryBlocks = 144
+	// signerSuspension is the time for which a signer is not asked after a timeout.
+	signerSuspension = time.Minute
 )
 
 // payout is a verified, superfinal order to pay.
 type payout struct {
 	lend.PayoutOrder
+	// Highest is the attempt with the highest fee, from which a restart continues.
+	Highest attempts
 
 	// attemptsByURL paces each node separately, so that an invalid payment that one node causes
 	// neither delays nor raises the fee of the others'.
@@ -35,55 +39,18 @@ type payout struct {
 	sendHeights map[chainhash.Hash]external.Height
 }
 
-// attempts paces the work on an open payout. It is not stored.
+// attempts paces the work on an open payout.
 type attempts struct {
-	// sendCount is the number of payments that were sent. Each doubles the fee.
-	sendCount int
+	// SendCount is the number of payments that were sent. Each doubles the fee.
+	SendCount int
+	// NextHeight is the external height from which the next attempt is due.
+	NextHeight external.Height
+
 	// skipCount is the number of consecutive reports that the output is spent or orphaned.
-	skipCount int
-	// nextHeight is the external height from which the next attempt is due.
-	nextHeight external.Height
-}
-
-// listNewPayouts sets watchedOutputs, and returns the local heights that the node reports for the
-// payouts after the verified ones. On failure it returns those that it has read.
-func (c *custodian) listNewPayouts(ctx context.Context, s session) (localHeights []uint64, err error) {
-	c.watchedOutputs = make(map[external.OutputID]bool)
-	for _, p := range c.state.Payouts {
-		if !c.isPaid(p) {
-			c.watchedOutputs[p.OutputID] = true
-		}
-	}
-	for {
-		views, err := s.lend.ListPayouts(ctx, uint64(len(c.state.Payouts)+len(localHeights)))
-		for _, view := range views {
-			c.watchedOutputs[view.Deposit.OutputId] = true
-			localHeights = append(localHeights, view.LocalHeight)
-		}
-		if err != nil || len(views) < lend.PayoutPageLength || len(localHeights) >= maxListedPayouts {
-			return localHeights, err
-		}
-	}
-}
-
-// verifyPayouts appends the new payouts that are superfinal to the state.
-func (c *custodian) verifyPayouts(ctx context.Context, s session, localHeights []uint64) error {
-	superfinal, _ := c.verifier.GetSuperfinalAnchor()
-	for _, localHeight := range localHeights {
-		if localHeight > uint64(superfinal.Height) {
-			break
-		}
-		index := uint64(len(c.state.Payouts))
-		order, receipt, err := s.lend.GetVerifiedPayout(ctx, index, localHeight)
-		if err == nil {
-			_, err = c.verifier.CheckSuperfinal(ctx, s.node, verify.GetReceiptBlock(receipt))
-		}
-		if err != nil {
-			return fmt.Errorf("payout %d: %w", index, err)
-		}
-		c.state.Payouts = append(c.state.Payouts, &payout{PayoutOrder: order})
-	}
-	return nil
+	skipCount      int
+	reportedStatus lend.PayoutStatus
+	// failure is the reason why the last attempt sent nothing.
+	failure error
 }
 
 func (c *custodian) recordPayments(height external.Height, transaction *btcutil.Tx) {
@@ -104,8 +71,8 @@ func (c *custodian) isPaid(p *payout) bool {
 func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error) {
 	for index, p := range c.state.Payouts {
 		if c.isPaid(p) {
-			p.attemptsByURL, p.sendHeights = nil, nil
-		} else if p.attemptsByURL[s.url].nextHeight <= c.state.Cursor.Height && ctx.Err() == nil {
+			p.Highest, p.attemptsByURL, p.sendHeights = attempts{}, nil, nil
+		} else if ctx.Err() == nil {
 			if err := c.attemptPayment(ctx, s, p); err != nil {
 				lastErr = fmt.Errorf("payout %d: %w", index, err)
 			}
@@ -114,33 +81,61 @@ func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error)
 	return lastErr
 }
 
+// resumeAttempts makes the first attempt of this process repeat the last one before the restart,
+// which the peers may never have received.
+func (c *custodian) resumeAttempts(p *payout) {
+	p.attemptsByURL, p.sendHeights = make(map[string]attempts), make(map[chainhash.Hash]external.Height)
+	resumed := attempts{SendCount: p.Highest.SendCount}
+	if c.state.Cursor.Height < p.Highest.NextHeight {
+		resumed.SendCount--
+	}
+	for _, url := range c.RPCURLs {
+		p.attemptsByURL[url] = resumed
+	}
+}
+
 func (c *custodian) attemptPayment(ctx context.Context, s session, p *payout) error {
+	if last := p.attemptsByURL[s.url]; last.NextHeight > c.state.Cursor.Height {
+		return last.failure
+	}
 	view, err := s.lend.GetPayout(ctx, p.OutputID)
-	if err != nil || lend.PayoutStatus(view.Status) == lend.PayoutPending {
+	status := lend.PayoutStatus(view.Status)
+	if err != nil || status == lend.PayoutPending {
 		return err
 	}
 	if p.attemptsByURL == nil {
-		p.attemptsByURL, p.sendHeights = make(map[string]attempts), make(map[chainhash.Hash]external.Height)
+		c.resumeAttempts(p)
 	}
-	last := p.attemptsByURL[s.url]
-	next := attempts{skipCount: last.skipCount + 1}
-	if lend.PayoutStatus(view.Status) == lend.PayoutPayable {
-		if err := c.sendPayment(p, view, last.sendCount); err != nil {
-			return err
-		}
-		next = attempts{sendCount: last.sendCount + 1}
+	if p.LocalHeight == 0 { // The state file of version 1 lacks it.
+		p.LocalHeight = view.LocalHeight
 	}
-	next.nextHeight = c.state.Cursor.Height + external.Height(min(next.skipCount+resendBlocks*next.sendCount, maxRetryBlocks))
+	last, height := p.attemptsByURL[s.url], c.state.Cursor.Height
+	if status != lend.PayoutPayable {
+		skipCount := min(last.skipCount+1, maxRetryBlocks)
+		p.attemptsByURL[s.url] = attempts{NextHeight: height + external.Height(skipCount), skipCount: skipCount, reportedStatus: status}
+		return nil
+	}
+	if err := c.sendPayment(ctx, p, view, last.SendCount); err != nil {
+		p.attemptsByURL[s.url] = attempts{SendCount: last.SendCount, NextHeight: height + 1, failure: err}
+		return err
+	}
+	next := attempts{SendCount: last.SendCount + 1}
+	next.NextHeight = height + external.Height(min(resendBlocks*next.SendCount, maxRetryBlocks))
+	if next.SendCount > p.Highest.SendCount {
+		p.Highest, c.hasUnsavedFees = next, true
+	} else if next.SendCount == p.Highest.SendCount && height < p.Highest.NextHeight {
+		next = p.Highest // A restart does not postpone the next fee.
+	}
 	p.attemptsByURL[s.url] = next
 	return nil
 }
 
-func (c *custodian) sendPayment(p *payout, view contracts.PayoutView, sendCount int) error {
+func (c *custodian) sendPayment(ctx context.Context, p *payout, view contracts.PayoutView, sendCount int) error {
 	terms, err := c.completeTerms(p.PayoutOrder, view)
 	if err != nil {
 		return err
 	}
-	transaction, fee, err := terms.signPayment(c.Key, c.Fees, sendCount)
+	transaction, fee, err := terms.buildPayment(c.Fees, sendCount)
 	if err != nil {
 		return err
 	}
@@ -148,13 +143,30 @@ func (c *custodian) sendPayment(p *payout, view contracts.PayoutView, sendCount 
 	if height, isSent := p.sendHeights[txid]; isSent && c.state.Cursor.Height < height+resendBlocks {
 		return nil // Another node's round has just sent it.
 	}
+	if err := c.signPayment(ctx, terms, transaction); err != nil {
+		return err
+	}
 	if err := c.Chain.BroadcastTransaction(transaction); err != nil {
 		return err
 	}
 	p.sendHeights[txid] = c.state.Cursor.Height
+	c.status.sentPaymentCount++
 	c.Logger.Info("sent a payment", "output", terms.outpoint, "txid", txid.String(), "fee", fee,
 		"payee", lend.FormatScript(p.PayeeScript, c.Network.ExternalParams))
 	return nil
+}
+
+// signPayment suspends a signer after a timeout, so that it cannot delay the payments of other keys.
+func (c *custodian) signPayment(ctx context.Context, terms paymentTerms, payment *wire.MsgTx) error {
+	keyVersion := terms.scheme.KeyVersion
+	if elapsed := time.Since(c.signerTimeoutTimes[keyVersion]); elapsed < signerSuspension {
+		return fmt.Errorf("the signer of key version %d timed out %s ago", keyVersion, elapsed.Round(time.Second))
+	}
+	err := terms.signPayment(ctx, c.signerByKeyVersion[keyVersion], payment)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		c.signerTimeoutTimes[keyVersion] = time.Now()
+	}
+	return err
 }
 
 // completeTerms takes from the unverified view what no event of order states. A lie about the last
@@ -165,8 +177,8 @@ func (c *custodian) completeTerms(order lend.PayoutOrder, view contracts.PayoutV
 	if external.NewOutputID(outpoint) != order.OutputID {
 		return paymentTerms{}, fmt.Errorf("the node reports output %s for output ID %x", outpoint, order.OutputID)
 	}
-	if keyVersion >= len(c.schemes) || !c.holdsKey(c.schemes[keyVersion]) {
-		return paymentTerms{}, fmt.Errorf("output %s needs key version %d, which this custodian does not hold", outpoint, keyVersion)
+	if _, hasSigner := c.signerByKeyVersion[view.Deposit.KeyVersion]; !hasSigner {
+		return paymentTerms{}, fmt.Errorf("output %s needs key version %d, for which this custodian has no --key-file or --signer", outpoint, keyVersion)
 	}
 	receivesSurplus := func(scheme lend.DepositScheme) bool {
 		return bytes.Equal(scheme.BuildOutputScript(order.Account), view.SurplusScript)
@@ -174,5 +186,5 @@ func (c *custodian) completeTerms(order lend.PayoutOrder, view contracts.PayoutV
 	if order.SurplusValue > 0 && !slices.ContainsFunc(c.schemes[keyVersion:], receivesSurplus) {
 		return paymentTerms{}, fmt.Errorf("surplus script %x is no deposit address of %s in the deployment record", view.SurplusScript, order.Account)
 	}
-	return paymentTerms{order, outpoint, c.schemes[keyVersion].BuildWitnessScript(order.Account), view.SurplusScript}, nil
+	return paymentTerms{order, outpoint, c.schemes[keyVersion], view.SurplusScript, c.Chain.GetMinFeeRate()}, nil
 }

@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	stateFileName      = "state"
-	stateFormatVersion = 1
+	stateFileName = "state"
+	// Version 2 adds fields, which are zero after reading version 1. Release 0.1.0 must not read it:
+	// it would pay a migration like a release.
+	stateFormatVersion = 2
 )
 
 // state is everything that is derived from the two chains up to Cursor. Its file is:
@@ -37,6 +39,8 @@ type state struct {
 	Deposits []*deposit
 	// Payouts holds the verified, superfinal prefix of the contract's list.
 	Payouts []*payout
+	// RecordedPages holds the payouts that may follow Payouts, in order.
+	RecordedPages []recordedPage
 	// PaymentHeights holds the external height at which the output of a payout was spent.
 	PaymentHeights map[external.OutputID]external.Height
 }
@@ -71,8 +75,8 @@ func decodeState(content []byte) (*state, error) {
 	if checksumOffset < 1 || sha256.Sum256(content[:checksumOffset]) != [sha256.Size]byte(content[checksumOffset:]) {
 		return nil, errkind.Corruptf("checksum mismatch")
 	}
-	if content[0] != stateFormatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", content[0], stateFormatVersion)
+	if content[0] < 1 || content[0] > stateFormatVersion {
+		return nil, fmt.Errorf("format version is %d, expected 1..%d", content[0], stateFormatVersion)
 	}
 	decoded := &state{PaymentHeights: make(map[external.OutputID]external.Height)}
 	return decoded, gob.NewDecoder(bytes.NewReader(content[1:checksumOffset])).Decode(decoded)

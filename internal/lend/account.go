@@ -56,6 +56,26 @@ func ParseAddress(text string) (common.Address, error) {
 	return address, nil
 }
 
+// LoadAccounts reads a file with one account address on each line, and comments after '#'.
+func LoadAccounts(path string) (accounts []common.Address, _ error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if line = strings.TrimSpace(line); line == "" {
+			continue
+		}
+		account, err := ParseAddress(line)
+		if err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, index+1, err)
+		}
+		accounts = append(accounts, account)
+	}
+	return accounts, nil
+}
+
 // ParseHash parses 64 hex digits, in the order in which they are written.
 func ParseHash(text string) (hash common.Hash, err error) {
 	if hash.UnmarshalText([]byte("0x"+trimHex(text))) != nil {

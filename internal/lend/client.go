@@ -3,20 +3,23 @@ package lend
 import (
 	"context"
 	"crypto/ecdsa"
+	"errors"
 	"fmt"
 	"math/big"
 
 	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/merkle"
 )
 
 // MaxAuditAccounts is the most accounts whose audit always fits the gas limit of one transaction:
-// even if every position is full and every deposit changes state.
+// even if every position is full and every deposit changes state. Unconfirmed migrations cost more.
 const MaxAuditAccounts = 64
 
 // Client sends the operations of one account. It is safe for concurrent use.
@@ -91,6 +94,16 @@ func (c *Client) RefreshPayout(ctx context.Context, id external.OutputID) (*type
 	return c.sendToLend(ctx, lendBinding.PackRefreshPayout(id))
 }
 
+// ProvePayout is RefreshPayout for an output that has left the spent window. The transaction at
+// transactionIndex of block, which the pinned chain has at height, created it.
+func (c *Client) ProvePayout(ctx context.Context, id external.OutputID, height external.Height, block *btcutil.Block, transactionIndex uint32) (*types.Receipt, error) {
+	var branch [][32]byte
+	for _, sibling := range merkle.BuildBranch(block.Transactions(), transactionIndex) {
+		branch = append(branch, external.ToDisplayOrder(sibling))
+	}
+	return c.sendToCurrentVersion(ctx, lendBinding.PackProvePayout(id, uint32(height), transactionIndex, branch))
+}
+
 // TransferTokens sends loan tokens to recipient.
 func (c *Client) TransferTokens(ctx context.Context, recipient common.Address, amount *big.Int) (*types.Receipt, error) {
 	return c.sendToToken(ctx, tokenBinding.PackTransfer(recipient, amount))
@@ -101,9 +114,41 @@ func (c *Client) MintTokens(ctx context.Context, recipient common.Address, amoun
 	return c.sendToToken(ctx, tokenBinding.PackMint(recipient, amount))
 }
 
-// SetPrice needs RolePriceFeed.
+// SetPrice needs RolePriceFeed. Version 1 bounds no change, so for it c applies the default bound to the last price.
 func (c *Client) SetPrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
+	err := c.CheckCurrentVersion(ctx)
+	if errors.Is(err, ErrUpgradeRequired) {
+		err = c.checkPriceChange(ctx, price)
+	}
+	if err != nil {
+		return nil, err
+	}
 	return c.sendToLend(ctx, lendBinding.PackSetPrice(price))
+}
+
+func (c *Client) checkPriceChange(ctx context.Context, price *big.Int) error {
+	last, err := c.GetPrice(ctx)
+	isTooLow := func(lower, higher *big.Int) bool {
+		return higher.Sign() > 0 && new(big.Rat).SetFrac(lower, higher).Cmp(big.NewRat(10_000-DefaultMaxPriceChangeBps, 10_000)) < 0
+	}
+	if err == nil && (isTooLow(price, last.Price) || isTooLow(last.Price, price)) {
+		return newRevertError("PriceChangeTooLarge", argumentsByName{"price": price, "referencePrice": last.Price})
+	}
+	return err
+}
+
+// ForcePrice is SetPrice without the bound on the change. It needs RoleAdmin, or RolePriceFeed for version 1.
+func (c *Client) ForcePrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
+	receipt, err := c.sendToCurrentVersion(ctx, lendBinding.PackForcePrice(price))
+	if errors.Is(err, ErrUpgradeRequired) {
+		return c.sendToLend(ctx, lendBinding.PackSetPrice(price))
+	}
+	return receipt, err
+}
+
+// SetMaxPriceChange needs RoleAdmin.
+func (c *Client) SetMaxPriceChange(ctx context.Context, maxChangeBps uint16) (*types.Receipt, error) {
+	return c.sendToCurrentVersion(ctx, lendBinding.PackSetMaxPriceChange(maxChangeBps))
 }
 
 // FundPool needs RoleTreasurer.
@@ -136,6 +181,17 @@ func (c *Client) AddCustodianKey(ctx context.Context, key *btcec.PublicKey) (*ty
 	return c.sendToLend(ctx, lendBinding.PackAddCustodianKey(key.SerializeCompressed()))
 }
 
+// SetKeyRetired stops or resumes the crediting of the addresses of keyVersion. It needs RoleAdmin.
+func (c *Client) SetKeyRetired(ctx context.Context, keyVersion uint8, isRetired bool) (*types.Receipt, error) {
+	return c.sendToCurrentVersion(ctx, lendBinding.PackSetKeyRetired(keyVersion, isRetired))
+}
+
+// MigrateDeposit orders the move of a deposit to the newest custodian key, for an external fee in
+// satoshis. It needs RoleAdmin.
+func (c *Client) MigrateDeposit(ctx context.Context, id external.OutputID, fee uint64) (*types.Receipt, error) {
+	return c.sendToCurrentVersion(ctx, lendBinding.PackMigrateDeposit(id, new(big.Int).SetUint64(fee)))
+}
+
 // GrantRole needs RoleAdmin.
 func (c *Client) GrantRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackGrantRole(role, account))
@@ -144,16 +200,6 @@ func (c *Client) GrantRole(ctx context.Context, role Role, account common.Addres
 // RevokeRole needs RoleAdmin.
 func (c *Client) RevokeRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackRevokeRole(role, account))
-}
-
-// UpgradeContract deploys the implementation that is compiled into this program, and points the
-// proxy at it. It needs RoleUpgrader.
-func (c *Client) UpgradeContract(ctx context.Context) (*types.Receipt, error) {
-	receipt, err := c.sender.sendCall(ctx, Call{Data: common.FromHex(contracts.DolmenLendMetaData.Bin)})
-	if err != nil {
-		return nil, fmt.Errorf("deploy the implementation: %w", err)
-	}
-	return c.sendToLend(ctx, lendBinding.PackUpgradeToAndCall(receipt.ContractAddress, nil))
 }
 
 func (c *Client) sendToLend(ctx context.Context, input []byte) (*types.Receipt, error) {

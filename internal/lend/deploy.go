@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/big"
 	"reflect"
+	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -15,35 +16,61 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/external"
 )
 
-const deploymentFormatVersion = 1
+const (
+	deploymentFormatVersion = 1
+	// DefaultMaxPriceChangeBps is the contract's initial bound. It lets a price halve or double within an hour.
+	DefaultMaxPriceChangeBps = 5000
+	// UnboundedPriceChangeBps permits any change.
+	UnboundedPriceChangeBps = 10_000
+	// pinAgeIntervals is the default limit of the pin's age, in external block intervals. One gap
+	// between blocks in three million is longer.
+	pinAgeIntervals = 15
+)
+
+// GetDefaultMaxPinAge returns the age above which the pin of network counts as stalled.
+func GetDefaultMaxPinAge(network external.Network) time.Duration {
+	return pinAgeIntervals * network.BlockInterval()
+}
 
 // Parameters configures a new deployment.
 type Parameters struct {
 	Risk contracts.RiskParameters
+	// MaxPriceChangeBps is the largest difference of two prices within an hour, as a share of the higher.
+	MaxPriceChangeBps uint16
 	// CustodianKey becomes key version 0.
 	CustodianKey *btcec.PublicKey
 	// PoolAmount is minted into the pool.
 	PoolAmount *big.Int
 	Price      *big.Int
+	// Code is the hex creation code of the implementation.
+	Code string
 }
 
-// DefaultParameters returns the parameters of a deployment whose deposits custodianKey controls.
+// DefaultParameters is NewParameters for the simulated external chain.
 func DefaultParameters(custodianKey *btcec.PublicKey) Parameters {
+	return NewParameters(custodianKey, external.Regtest)
+}
+
+// NewParameters returns the default parameters of a deployment whose deposits on network custodianKey controls.
+func NewParameters(custodianKey *btcec.PublicKey, network external.Network) Parameters {
 	return Parameters{
 		Risk: contracts.RiskParameters{
 			LoanToValueBps:          7000,
 			LiquidationThresholdBps: 8000,
 			LiquidationBonusBps:     500,
 			InterestRateBps:         500,
-			MaxPinAge:               30,
+			MaxPinAge:               uint32(GetDefaultMaxPinAge(network) / time.Second),
 			MaxPriceAge:             3600,
 			MinDepositValue:         10_000,
 		},
-		CustodianKey: custodianKey,
-		PoolAmount:   NewAmount(1_000_000_000),
-		Price:        NewAmount(50_000),
+		MaxPriceChangeBps: DefaultMaxPriceChangeBps,
+		CustodianKey:      custodianKey,
+		PoolAmount:        NewAmount(1_000_000_000),
+		Price:             NewAmount(50_000),
+		Code:              contracts.DolmenLendMetaData.Bin,
 	}
 }
 
@@ -115,10 +142,13 @@ func PlanDeployment(deployer common.Address, firstNonce uint64, parameters Param
 	proxyArguments := contracts.NewLendProxy().PackConstructor(implementation, initializerCall)
 	calls := []Call{
 		{Data: append(common.FromHex(contracts.LoanTokenMetaData.Bin), tokenBinding.PackConstructor(deployer)...)},
-		{Data: common.FromHex(contracts.DolmenLendMetaData.Bin)},
+		{Data: common.FromHex(parameters.Code)},
 		{Data: append(common.FromHex(contracts.LendProxyMetaData.Bin), proxyArguments...)},
 		{To: &token, Data: tokenBinding.PackMint(proxy, parameters.PoolAmount)},
 		{To: &proxy, Data: lendBinding.PackSetPrice(parameters.Price)},
+	}
+	if parameters.MaxPriceChangeBps != DefaultMaxPriceChangeBps {
+		calls = append(calls, Call{To: &proxy, Data: lendBinding.PackSetMaxPriceChange(parameters.MaxPriceChangeBps)})
 	}
 	return calls, Deployment{deploymentFormatVersion, proxy, token, []hexutil.Bytes{custodianKey}}
 }

@@ -50,7 +50,7 @@ func (a argumentsByName) formatArgument(name string) string {
 	case *big.Int:
 		switch name {
 		case "allowance", "amount", "balance", "debt", "debtLimit", "liquidationThreshold",
-			"maxRepayment", "needed", "poolBalance", "price", "repayment":
+			"maxRepayment", "needed", "poolBalance", "price", "referencePrice", "repayment":
 			return FormatAmount(value)
 		}
 		return value.String()

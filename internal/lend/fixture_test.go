@@ -36,12 +36,14 @@ type fixture struct {
 	operator, borrower, thirdParty *lend.Client
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB) *fixture { return newVersionFixture(t, lend.Deploy) }
+
+func newVersionFixture(t testing.TB, deploy lendtest.Deployer) *fixture {
 	t.Helper()
 	f := &fixture{Node: lendtest.NewNode(t), t: t, parameters: lend.DefaultParameters(custodianKey.PubKey())}
 	f.parameters.Risk.InterestRateBps = 0
 	var err error
-	f.deployment, err = lend.Deploy(t.Context(), f.Node, f.Accounts[0].Key, f.parameters)
+	f.deployment, err = deploy(t.Context(), f.Node, f.Accounts[0].Key, f.parameters)
 	require.NoError(t, err)
 	f.operator, f.borrower, f.thirdParty = f.newClient(0), f.newClient(1), f.newClient(2)
 	f.scheme, err = f.operator.GetDepositScheme()
@@ -113,7 +115,7 @@ func (f *fixture) checkCollateral() *types.Receipt {
 }
 
 func (f *fixture) setPrice(tokenCount int64) {
-	f.requireSuccess(f.operator.SetPrice(f.t.Context(), lend.NewAmount(tokenCount)))
+	f.requireSuccess(f.operator.ForcePrice(f.t.Context(), lend.NewAmount(tokenCount)))
 }
 
 // reorganizeChain pins a longer branch from fork, whose first block holds transactions.

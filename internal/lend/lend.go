@@ -23,8 +23,10 @@ const (
 
 // The bindings are immutable.
 var (
-	lendBinding  = contracts.NewDolmenLend()
-	tokenBinding = contracts.NewLoanToken()
+	lendBinding     = contracts.NewDolmenLend()
+	externalBinding = contracts.NewIExternalChain()
+	recorderBinding = contracts.NewCallRecorder()
+	tokenBinding    = contracts.NewLoanToken()
 )
 
 // DepositState mirrors the contract's enum of that name.
@@ -37,11 +39,15 @@ const (
 	DepositEvicted
 	DepositReleased
 	DepositSeized
+	DepositMigrated
 )
 
 func (s DepositState) String() string {
-	return formatEnum(uint8(s), "none", "credited", "impaired", "evicted", "released", "seized")
+	return formatEnum(uint8(s), "none", "credited", "impaired", "evicted", "released", "seized", "migrated")
 }
+
+// HasPayout reports whether the custodian must spend a deposit in state s.
+func (s DepositState) HasPayout() bool { return s >= DepositReleased }
 
 // PayoutStatus mirrors the contract's enum of that name.
 type PayoutStatus uint8

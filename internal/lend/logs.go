@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/big"
 
-	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -45,37 +44,16 @@ func (r *Reader) visitLogs(ctx context.Context, first, last uint64, visit func(*
 	return nil
 }
 
-// ListCredits returns the account of every output that was credited up to the latest block.
-func (r *Reader) ListCredits(ctx context.Context) (map[wire.OutPoint]common.Address, error) {
-	latest, err := r.node.HeaderByNumber(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	credits := make(map[wire.OutPoint]common.Address)
-	return credits, r.visitLogs(ctx, 0, latest.Number.Uint64(), func(log *types.Log) {
-		if event, err := lendBinding.UnpackDepositCreditedEvent(log); err == nil {
-			credits[wire.OutPoint{Hash: external.FromDisplayOrder(event.Txid), Index: event.Vout}] = event.Account
-		}
-	}, contracts.DolmenLendDepositCreditedEventName)
-}
-
-// ListCreditedAccounts returns the account of each deposit that was credited, restored or
-// reinstated in the blocks first..last.
-func (r *Reader) ListCreditedAccounts(ctx context.Context, first, last uint64) (accounts []common.Address, err error) {
-	err = r.visitLogs(ctx, first, last, func(log *types.Log) {
-		if len(log.Topics) > 1 {
-			accounts = append(accounts, common.BytesToAddress(log.Topics[1][:]))
-		}
-	}, contracts.DolmenLendDepositCreditedEventName, contracts.DolmenLendDepositRestoredEventName, contracts.DolmenLendDepositReinstatedEventName)
-	return accounts, err
-}
-
 // PayoutOrder holds the terms of a payout that the events of its transaction state.
 type PayoutOrder struct {
 	OutputID                 external.OutputID
 	Account                  common.Address
 	PayeeScript              []byte
 	PayeeValue, SurplusValue uint64
+	// MigrationFee is the exact fee of a migration, and 0 for any other payout.
+	MigrationFee uint64
+	// LocalHeight is the block that created the payout.
+	LocalHeight uint64
 }
 
 // GetVerifiedPayout returns the payout at index, read from the verified receipt that created it,
@@ -94,21 +72,51 @@ func (r *Reader) GetVerifiedPayout(ctx context.Context, index, localHeight uint6
 	if err != nil {
 		return PayoutOrder{}, nil, fmt.Errorf("get the receipt in block %d: %w", localHeight, err)
 	}
-	// DepositReleased or DepositSeized directly precedes each PayoutCreated.
-	var account common.Address
+	// DepositReleased, DepositSeized or DepositMigrated directly precedes each PayoutCreated.
+	var order PayoutOrder
 	for _, log := range receipt.Logs {
 		if log.Address != r.Deployment.Lend {
 			continue
 		}
 		if released, err := lendBinding.UnpackDepositReleasedEvent(log); err == nil {
-			account = released.Account
+			order = PayoutOrder{Account: released.Account}
 		} else if seized, err := lendBinding.UnpackDepositSeizedEvent(log); err == nil {
-			account = seized.Account
+			order = PayoutOrder{Account: seized.Account}
+		} else if migrated, err := lendBinding.UnpackDepositMigratedEvent(log); err == nil {
+			order = PayoutOrder{Account: migrated.Account, MigrationFee: migrated.FeeValue}
 		} else if event := decodePayoutEvent(log, index); event != nil {
-			return PayoutOrder{event.OutputId, account, event.PayeeScript, event.PayeeValue, event.SurplusValue}, receipt, nil
+			order.OutputID, order.LocalHeight = event.OutputId, receipt.BlockNumber.Uint64()
+			order.PayeeScript, order.PayeeValue, order.SurplusValue = event.PayeeScript, event.PayeeValue, event.SurplusValue
+			return order, receipt, nil
 		}
 	}
 	return PayoutOrder{}, nil, fmt.Errorf("transaction %s did not create payout %d", transactionHash, index)
+}
+
+// RecordPayouts returns one page of payouts from startIndex on, read from the verified receipt of a
+// new transaction that records the contract's list, and that receipt. It needs no old block.
+func (c *Client) RecordPayouts(ctx context.Context, startIndex uint64) (orders []PayoutOrder, _ *types.Receipt, _ error) {
+	arguments := recorderBinding.PackConstructor(c.Deployment.Lend, packListPayouts(startIndex))
+	receipt, err := c.sender.sendCall(ctx, Call{Data: append(common.FromHex(contracts.CallRecorderMetaData.Bin), arguments...)})
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(receipt.Logs) != 1 {
+		return nil, nil, fmt.Errorf("transaction %s has %d logs, expected 1", receipt.TxHash, len(receipt.Logs))
+	}
+	recorded, err := recorderBinding.UnpackCallRecordedEvent(receipt.Logs[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	views, err := lendBinding.UnpackListPayouts(recorded.Output)
+	for _, view := range views {
+		orders = append(orders, PayoutOrder{
+			OutputID: view.Deposit.OutputId, Account: view.Deposit.Account, LocalHeight: view.LocalHeight,
+			PayeeScript: view.PayeeScript, PayeeValue: view.PayeeValue, SurplusValue: view.SurplusValue,
+			MigrationFee: view.Deposit.Value - view.PayeeValue - view.SurplusValue,
+		})
+	}
+	return orders, receipt, err
 }
 
 // decodePayoutEvent returns nil unless log is the PayoutCreated event of the payout at index.

@@ -181,7 +181,7 @@ func (m *positionModel) releaseOutput(r *rapid.T) {
 
 func (m *positionModel) liquidateOutput(r *rapid.T) {
 	m.price = rapid.Int64Range(300, 700).Draw(r, "price")
-	m.executeCall(r, 0, binding.PackSetPrice(big.NewInt(m.price*coin)), true)
+	m.executeCall(r, 0, binding.PackForcePrice(big.NewInt(m.price*coin)), true)
 	output := m.drawOutput(r)
 	repayment := min(m.debt, (output.value*m.price*100+104)/105)
 	isValid := m.isCollateral(output) && m.debt > m.sumCollateral()*m.price*80/100

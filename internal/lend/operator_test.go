@@ -14,14 +14,21 @@ import (
 func TestEachRolePermitsOnlyItsOperations(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	c := f.thirdParty
+	f.creditDeposits(coin)
 	type operation func() (*types.Receipt, error)
 	operationsByRole := map[lend.Role][]operation{
 		lend.RoleAdmin: {
 			func() (*types.Receipt, error) { return c.SetParameters(ctx, f.parameters.Risk) },
 			func() (*types.Receipt, error) { return c.AddCustodianKey(ctx, custodianKey.PubKey()) },
+			func() (*types.Receipt, error) { return c.SetKeyRetired(ctx, 0, false) },
+			func() (*types.Receipt, error) {
+				return c.MigrateDeposit(ctx, f.getPosition().Deposits[0].OutputId, migrationFee)
+			},
+			func() (*types.Receipt, error) { return c.ForcePrice(ctx, f.parameters.Price) },
+			func() (*types.Receipt, error) { return c.SetMaxPriceChange(ctx, 100) },
 			func() (*types.Receipt, error) { return c.GrantRole(ctx, lend.RolePauser, f.borrower.Address()) },
 		},
-		lend.RolePriceFeed: {func() (*types.Receipt, error) { return c.SetPrice(ctx, common.Big1) }},
+		lend.RolePriceFeed: {func() (*types.Receipt, error) { return c.SetPrice(ctx, f.parameters.Price) }},
 		lend.RoleTreasurer: {
 			func() (*types.Receipt, error) { return c.WithdrawPool(ctx, c.Address(), common.Big1) },
 			func() (*types.Receipt, error) { return c.FundPool(ctx, common.Big1) },

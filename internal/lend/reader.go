@@ -8,14 +8,19 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/execution/system"
 	"github.com/pinchain/pinchain/internal/external"
 )
 
 // PayoutPageLength is the most payouts that one ListPayouts call returns. It keeps the call within
 // the gas limit even if every payout belongs to a different full position.
 const PayoutPageLength = 64
+
+// payoutsSlot is the storage slot of the contract's _payouts. The second word of an entry is its block hash.
+const payoutsSlot = 6
 
 // Reader reads a deployment at the node's latest block. It is safe for concurrent use.
 type Reader struct {
@@ -48,7 +53,7 @@ func (r *Reader) GetDeposit(ctx context.Context, outpoint wire.OutPoint) (contra
 	input := lendBinding.PackGetDeposit(external.NewOutputID(outpoint))
 	deposit, err := readContract(ctx, r.node, r.Deployment.Lend, input, lendBinding.UnpackGetDeposit)
 	if err == nil && GetOutpoint(deposit) != outpoint {
-		return contracts.DepositView{}, fmt.Errorf("output %s was never credited, but %s was", outpoint, GetOutpoint(deposit))
+		return contracts.DepositView{}, &RevertError{"UnknownDeposit", fmt.Sprintf("output %s was never credited, but %s was", outpoint, GetOutpoint(deposit))}
 	}
 	return deposit, err
 }
@@ -65,8 +70,58 @@ func (r *Reader) GetPayout(ctx context.Context, id external.OutputID) (contracts
 
 // ListPayouts returns the payouts from startIndex on. The last page is shorter than PayoutPageLength.
 func (r *Reader) ListPayouts(ctx context.Context, startIndex uint64) ([]contracts.PayoutView, error) {
-	input := lendBinding.PackListPayouts(new(big.Int).SetUint64(startIndex), big.NewInt(PayoutPageLength))
-	return readContract(ctx, r.node, r.Deployment.Lend, input, lendBinding.UnpackListPayouts)
+	return readContract(ctx, r.node, r.Deployment.Lend, packListPayouts(startIndex), lendBinding.UnpackListPayouts)
+}
+
+func packListPayouts(startIndex uint64) []byte {
+	return lendBinding.PackListPayouts(new(big.Int).SetUint64(startIndex), big.NewInt(PayoutPageLength))
+}
+
+// VisitPayouts calls visit with each payout from startIndex on.
+func (r *Reader) VisitPayouts(ctx context.Context, startIndex uint64, visit func(index uint64, payout contracts.PayoutView)) error {
+	for index := startIndex; ; {
+		payouts, err := r.ListPayouts(ctx, index)
+		for _, payout := range payouts {
+			visit(index, payout)
+			index++
+		}
+		if err != nil || len(payouts) < PayoutPageLength {
+			return err
+		}
+	}
+}
+
+// IsPayoutBlockPinned reports whether the pinned chain has the block that the contract recorded for
+// the output of a payout. If not, the payout needs RefreshPayout. No view of version 1 returns that
+// block, so it is read from storage, whose layout no upgrade changes.
+func (r *Reader) IsPayoutBlockPinned(ctx context.Context, id external.OutputID) (bool, error) {
+	slot := crypto.Keccak256Hash(id[:], common.Hash{31: payoutsSlot}.Bytes()).Big()
+	word, err := r.node.StorageAt(ctx, r.Deployment.Lend, common.BigToHash(slot.Add(slot, common.Big1)), nil)
+	if err != nil {
+		return false, err
+	}
+	return readContract(ctx, r.node, system.Address, externalBinding.PackIsOnPinnedChain(common.BytesToHash(word)), externalBinding.UnpackIsOnPinnedChain)
+}
+
+// GetPin returns the pin as the contract sees it.
+func (r *Reader) GetPin(ctx context.Context) (contracts.IExternalChainPin, error) {
+	return readContract(ctx, r.node, system.Address, externalBinding.PackGetPin(), externalBinding.UnpackGetPin)
+}
+
+// GetOutput returns an external output as the contract sees it.
+func (r *Reader) GetOutput(ctx context.Context, outpoint wire.OutPoint) (contracts.IExternalChainOutput, error) {
+	input := externalBinding.PackGetOutput(external.ToDisplayOrder(outpoint.Hash), outpoint.Index)
+	return readContract(ctx, r.node, system.Address, input, externalBinding.UnpackGetOutput)
+}
+
+// GetMaxPriceChange returns the bound on a price change, in basis points.
+func (r *Reader) GetMaxPriceChange(ctx context.Context) (uint16, error) {
+	return readAddedView(ctx, r, lendBinding.PackGetMaxPriceChange(), lendBinding.UnpackGetMaxPriceChange, UnboundedPriceChangeBps)
+}
+
+// IsKeyRetired reports whether the contract refuses to credit the addresses of keyVersion.
+func (r *Reader) IsKeyRetired(ctx context.Context, keyVersion uint8) (bool, error) {
+	return readAddedView(ctx, r, lendBinding.PackIsKeyRetired(keyVersion), lendBinding.UnpackIsKeyRetired, false)
 }
 
 // GetParameters returns the current risk parameters.

@@ -4,15 +4,40 @@ import (
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/external/follower/followertest"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
 )
 
+const maxFee = 1000
+
+type resultsByOutpoint = map[wire.OutPoint]reconcile.Result
+
+func (f *fixture) reconcileBook(accounts ...common.Address) (resultsByOutpoint, reconcile.Report) {
+	report, err := reconcile.CompareOutputs(f.t.Context(), reconcile.Config{
+		Network: f.Network, Reader: f.borrower.Reader, Pins: f.Node, Chain: followertest.StartFollower(f.t, f.External, f.Pin).Follower,
+		Accounts: accounts, MaxFee: maxFee, OverdueBlocks: lend.OverdueBlocks,
+	})
+	require.NoError(f.t, err)
+	results := make(resultsByOutpoint)
+	for _, entry := range report.Entries {
+		results[entry.Outpoint] = entry.Result
+	}
+	return results, report
+}
+
+func (f *fixture) requireResults(expected resultsByOutpoint, accounts ...common.Address) {
+	f.t.Helper()
+	results, _ := f.reconcileBook(accounts...)
+	require.Equal(f.t, expected, results)
+}
+
 func TestReconciliationClassifiesEachOutput(t *testing.T) {
-	const maxFee = 1000
 	f := newFixture(t)
 	deposits := f.creditDeposits(coin, coin, coin, coin, coin, coin)
 	for vout := 2; vout < 6; vout++ {
@@ -26,16 +51,8 @@ func TestReconciliationClassifiesEachOutput(t *testing.T) {
 	unclaimed, orphaned := f.confirmPayment(coin), f.creditDeposits(coin)
 	f.reorganizeChain(orphaned.parent)
 
-	config := reconcile.Config{
-		Reader: f.borrower.Reader, Chain: followertest.StartFollower(t, f.External, f.Pin).Follower, Start: f.Network.External.Pin(), MaxFee: maxFee,
-	}
 	for _, expectedOrphanResult := range []reconcile.Result{reconcile.Missing, reconcile.Orphaned} {
-		entries, _, err := reconcile.CompareOutputs(t.Context(), config)
-		require.NoError(t, err)
-		results := make(map[wire.OutPoint]reconcile.Result)
-		for _, entry := range entries {
-			results[entry.Outpoint] = entry.Result
-		}
+		results, _ := f.reconcileBook()
 		require.Equal(t, map[wire.OutPoint]reconcile.Result{
 			deposits.getOutpoint(0):  reconcile.Held,
 			deposits.getOutpoint(1):  reconcile.SpentWithoutPayout,
@@ -48,4 +65,36 @@ func TestReconciliationClassifiesEachOutput(t *testing.T) {
 		}, results)
 		f.checkCollateral()
 	}
+}
+
+func TestReconciliationReportsOverduePayoutsAlsoThroughAPrunedNode(t *testing.T) {
+	for name, deploy := range lendtest.DeployerByVersion {
+		t.Run(name, func(t *testing.T) {
+			f := newVersionFixture(t, deploy)
+			deposits := f.creditDeposits(coin, coin)
+			anchored, unanchored := deposits.getOutpoint(0), deposits.getOutpoint(1)
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), deposits.getID(0), payeeScript))
+			f.AnchorHead()
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), deposits.getID(1), payeeScript))
+			f.MineBlocks(lend.OverdueBlocks - int(f.Network.External.ConfirmationDepth))
+			f.requireResults(resultsByOutpoint{anchored: reconcile.AwaitingPayment, unanchored: reconcile.AwaitingPayment})
+			f.MineBlocks(1)
+			f.requireResults(resultsByOutpoint{anchored: reconcile.Overdue, unanchored: reconcile.AwaitingPayment})
+			f.MineBlocks(int(f.Network.External.ConfirmationDepth))
+			f.requireResults(resultsByOutpoint{anchored: reconcile.Overdue, unanchored: reconcile.Overdue})
+
+			f.PruneHistory()
+			results, report := f.reconcileBook()
+			require.Equal(t, resultsByOutpoint{anchored: reconcile.Overdue, unanchored: reconcile.Unchecked}, results)
+			require.Equal(t, name != "version 1", report.IsBookComplete)
+		})
+	}
+}
+
+func TestReconciliationScansTheGivenAccounts(t *testing.T) {
+	f := newFixture(t)
+	deposits := f.confirmPayment(coin, coin)
+	f.MineBlocks(1, deposits.newSpend(1))
+	f.requireResults(resultsByOutpoint{})
+	f.requireResults(resultsByOutpoint{deposits.getOutpoint(0): reconcile.Unclaimed, deposits.getOutpoint(1): reconcile.SpentWithoutPayout}, f.borrower.Address())
 }

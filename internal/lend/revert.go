@@ -48,6 +48,9 @@ var reasonTemplates = map[string]string{
 	"InvalidCustodianKey":              "the custodian key is not a compressed public key",
 	"InvalidParameter":                 "$name is zero, out of range or inconsistent with the other parameters",
 	"InvalidPayeeScript":               "the payee script of $length bytes is not P2PKH, P2SH, P2WPKH, P2WSH or P2TR",
+	"InvalidMerkleProof":               "the pinned block at that height does not contain the output's transaction",
+	"InvalidMigrationFee":              "the fee of $feeValue must be above 0 and at most a tenth of the deposit, $maxValue",
+	"KeyRetired":                       "custodian key version $keyVersion is retired, and its addresses are no longer credited",
 	"NoDebt":                           "account $account has no debt",
 	"NotDepositOwner":                  "the deposit belongs to $owner",
 	"OutputNotFound":                   "output $txid:$vout is not on the pinned chain: the pin has not reached it, it does not exist, or it was spent long ago",
@@ -56,6 +59,8 @@ var reasonTemplates = map[string]string{
 	"OwnableUnauthorizedAccount":       "account $account does not own the token",
 	"PositionFull":                     "the position of $account is full: only its owner can add a deposit, which must count more than the smallest one",
 	"PositionHealthy":                  "the debt of $debt does not exceed the liquidation threshold of $liquidationThreshold",
+	"PositionLiquidatable":             "after the fee, the debt of $account would exceed the liquidation threshold",
+	"PriceChangeTooLarge":              "the change from $referencePrice to $price exceeds max-price-change: if the price is right, an admin sets it with `lend price --force`",
 	"RepaymentAboveMaximum":            "the liquidation costs $repayment, above the maximum of $maxRepayment",
 	"ScriptMismatch":                   "the output does not pay the deposit address of $account for key version $keyVersion",
 	"StalePin":                         "the pin last moved $age s ago, and the limit is $maxAge s",
@@ -63,7 +68,7 @@ var reasonTemplates = map[string]string{
 	"UnexpectedDepositState":           "the deposit is $state",
 	"UnknownDeposit":                   "the output was never credited",
 	"UnknownKeyVersion":                "custodian key version $keyVersion does not exist",
-	"UnknownPayout":                    "the output was neither released nor seized",
+	"UnknownPayout":                    "the output was not released, seized or migrated",
 	"ZeroAccount":                      "the account is the zero address",
 	"ZeroAmount":                       "the amount is zero",
 }
@@ -91,11 +96,14 @@ func decodeCustomError(contractABI abi.ABI, data []byte) (*RevertError, bool) {
 	if err != nil || definition.Inputs.UnpackIntoMap(arguments, data[len(selector):]) != nil {
 		return nil, false
 	}
-	template, exists := reasonTemplates[definition.Name]
-	if !exists {
+	if _, exists := reasonTemplates[definition.Name]; !exists {
 		return &RevertError{Name: definition.Name, Reason: "refused" + arguments.formatAll(definition.Inputs)}, true
 	}
-	return &RevertError{Name: definition.Name, Reason: os.Expand(template, arguments.formatArgument)}, true
+	return newRevertError(definition.Name, arguments), true
+}
+
+func newRevertError(name string, arguments argumentsByName) *RevertError {
+	return &RevertError{Name: name, Reason: os.Expand(reasonTemplates[name], arguments.formatArgument)}
 }
 
 // convertRevert returns a *RevertError if the JSON-RPC error err carries revert data, or else err.

@@ -39,6 +39,7 @@ type Node interface {
 	HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error)
 	PendingNonceAt(ctx context.Context, account common.Address) (uint64, error)
 	SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error)
+	StorageAt(ctx context.Context, account common.Address, key common.Hash, number *big.Int) ([]byte, error)
 	Verifier() *client.Verifier
 }
 

@@ -34,6 +34,11 @@ func ListSettings(parameters *contracts.RiskParameters) []Setting {
 	}
 }
 
+// NewPriceChangeSetting returns the Setting of the bound on a price change, which version 1 lacks.
+func NewPriceChangeSetting(bps *uint16) Setting {
+	return newPercentSetting("max-price-change", "largest difference of two prices within an hour, in percent of the higher", bps)
+}
+
 func newPercentSetting(name, description string, bps *uint16) Setting {
 	setting := newDecimalSetting(name, description, bps, PercentDecimals, "%")
 	parsePercent := setting.Parse

@@ -138,6 +138,8 @@ func watchParent(onExit func()) {
 	if os.Getenv(supervisedVariable) == "" {
 		return
 	}
+	// A program that this process runs, such as a signer, has its own standard input.
+	_ = os.Unsetenv(supervisedVariable)
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // Any result means that the pipe is closed.
 		onExit()

@@ -49,6 +49,7 @@ func newNetwork(t testing.TB) *network {
 	n := &network{Node: lendtest.NewNode(t), t: t}
 	_, custodianKey := btcec.PrivKeyFromBytes([]byte{1})
 	parameters, operator := lend.DefaultParameters(custodianKey), n.Accounts[operatorIndex].Address
+	parameters.MaxPriceChangeBps = lend.UnboundedPriceChangeBps // as in a dataset
 	calls, deployment := lend.PlanDeployment(operator, 0, parameters)
 	for _, call := range append(calls, lend.Call{Data: common.FromHex(queryprobe.QueryProbeMetaData.Bin)}) {
 		n.ExecuteCalls(operatorIndex, call.To, call.Data)

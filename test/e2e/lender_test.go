@@ -45,9 +45,10 @@ func (d *runningDevnet) waitForDepositState(outpoint, state string) {
 }
 
 // startCustodian returns a new custodian process, and a function that reads its log.
-func (d *runningDevnet) startCustodian() (custodian *process.Child, readLog func() string) {
+func (d *runningDevnet) startCustodian(args ...string) (custodian *process.Child, readLog func() string) {
 	logPath := filepath.Join(d.t.TempDir(), "custodian.log")
-	custodian, err := process.Start(process.Spec{Command: newCommand("pinchain", "custodian", "--dir", string(d.directory)).Args, LogPath: logPath})
+	command := newCommand("pinchain", append([]string{"custodian", "--dir", string(d.directory)}, args...)...)
+	custodian, err := process.Start(process.Spec{Command: command.Args, LogPath: logPath})
 	require.NoError(d.t, err)
 	readLog = func() string {
 		content, err := os.ReadFile(logPath)

@@ -16,15 +16,25 @@ import (
 type binding struct {
 	outputPath  string
 	packageName string
-	sourcePaths []string
+	// optimizerRuns trades code size for run-time cost.
+	optimizerRuns int
+	sourcePaths   []string
 }
 
+const (
+	defaultOptimizerRuns = 2000
+	// lendOptimizerRuns keeps Dolmen Lend within the code size limit. See journal/dolmen-lend.md.
+	lendOptimizerRuns = 500
+)
+
 var bindings = []binding{
-	{"externalchain.gen.go", "contracts", []string{"src/IExternalChain.sol"}},
-	{"lend.gen.go", "contracts", []string{"src/lend/DolmenLend.sol", "src/lend/LendProxy.sol", "src/lend/LoanToken.sol"}},
-	{"queryprobe/queryprobe.gen.go", "queryprobe", []string{"queryprobe/QueryProbe.sol"}},
-	{"queryprobe/plainwatchlist.gen.go", "queryprobe", []string{"queryprobe/PlainWatchlist.sol"}},
-	{"internal/testcontracts/testcontracts.gen.go", "testcontracts", []string{
+	{"externalchain.gen.go", "contracts", defaultOptimizerRuns, []string{"src/IExternalChain.sol"}},
+	{"lend.gen.go", "contracts", lendOptimizerRuns, []string{
+		"src/lend/DolmenLend.sol", "src/lend/LendProxy.sol", "src/lend/LoanToken.sol", "src/lend/CallRecorder.sol",
+	}},
+	{"queryprobe/queryprobe.gen.go", "queryprobe", defaultOptimizerRuns, []string{"queryprobe/QueryProbe.sol"}},
+	{"queryprobe/plainwatchlist.gen.go", "queryprobe", defaultOptimizerRuns, []string{"queryprobe/PlainWatchlist.sol"}},
+	{"internal/testcontracts/testcontracts.gen.go", "testcontracts", defaultOptimizerRuns, []string{
 		"internal/testcontracts/LibraryHarness.sol", "src/testing/MockExternalChain.sol",
 	}},
 }
@@ -37,23 +47,19 @@ func main() {
 }
 
 func generateBindings() error {
-	var sourcePaths []string
 	for _, binding := range bindings {
-		sourcePaths = append(sourcePaths, binding.sourcePaths...)
-	}
-	artifacts, err := compileSources(sourcePaths)
-	if err != nil {
-		return err
-	}
-	for _, binding := range bindings {
-		if err := binding.writeFile(artifacts); err != nil {
+		if err := binding.writeFile(); err != nil {
 			return fmt.Errorf("%s: %w", binding.outputPath, err)
 		}
 	}
 	return nil
 }
 
-func (b binding) writeFile(artifacts artifactsBySource) error {
+func (b binding) writeFile() error {
+	artifacts, err := compileSources(b.sourcePaths, b.optimizerRuns)
+	if err != nil {
+		return err
+	}
 	var names, abis, bytecodes []string
 	for _, sourcePath := range b.sourcePaths {
 		name := getContractName(sourcePath)

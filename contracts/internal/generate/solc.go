@@ -10,9 +10,6 @@ import (
 	"strings"
 )
 
-// optimizerRuns trades code size for run-time cost. See journal/dolmen-lend.md.
-const optimizerRuns = 2000
-
 // artifactsBySource maps a source path and a contract name to the compiled contract.
 type artifactsBySource map[string]map[string]struct {
 	ABI json.RawMessage
@@ -21,8 +18,8 @@ type artifactsBySource map[string]map[string]struct {
 
 // compileSources fails on any error, and on any warning about the project's own sources. That
 // includes the warning for code over the 24 KiB limit.
-func compileSources(sourcePaths []string) (artifactsBySource, error) {
-	input, err := encodeCompilerInput(sourcePaths)
+func compileSources(sourcePaths []string, optimizerRuns int) (artifactsBySource, error) {
+	input, err := encodeCompilerInput(sourcePaths, optimizerRuns)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +48,7 @@ func compileSources(sourcePaths []string) (artifactsBySource, error) {
 	return output.Contracts, err
 }
 
-func encodeCompilerInput(sourcePaths []string) ([]byte, error) {
+func encodeCompilerInput(sourcePaths []string, optimizerRuns int) ([]byte, error) {
 	type object = map[string]any
 	sources, outputSelection := object{}, object{}
 	for _, sourcePath := range sourcePaths {

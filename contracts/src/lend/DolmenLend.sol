@@ -5,13 +5,13 @@ import {UUPSUpgradeable} from "@openzeppelin/contracts/proxy/utils/UUPSUpgradeab
 import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
-import {LendPayouts} from "./LendPayouts.sol";
+import {LendRotation} from "./LendRotation.sol";
 import {DepositState, DepositView, PositionView, RiskParameters} from "./LendTypes.sol";
 
 /// @notice Lends an ERC-20 token from the operator's pool against deposits on the external chain.
 /// @dev The token must transfer exact amounts. A transfer is the last step of each operation, so a
 /// reentrant call sees consistent state.
-contract DolmenLend is LendPayouts, UUPSUpgradeable {
+contract DolmenLend is LendRotation, UUPSUpgradeable {
     using SafeERC20 for IERC20;
 
     // In these events `collateral` and `debt` describe the position after the operation.
@@ -53,6 +53,7 @@ contract DolmenLend is LendPayouts, UUPSUpgradeable {
             _grantRole(roles[index], operator);
         }
         _token = token;
+        _initializeVersion();
         _addCustodianKey(custodianKey);
         _setParameters(parameters);
     }
@@ -122,7 +123,20 @@ contract DolmenLend is LendPayouts, UUPSUpgradeable {
         _token.safeTransferFrom(msg.sender, address(this), repayment);
     }
 
-    function getPosition(address account) external view returns (PositionView memory result) {
+    /// @notice Up to `maxCount` accounts from `startIndex` on, in the order of their first credit, with their positions.
+    function listPositions(
+        uint256 startIndex,
+        uint256 maxCount
+    ) external view returns (address[] memory accounts, PositionView[] memory positions) {
+        uint256 count = Math.min(maxCount, Math.saturatingSub(_accounts.length, startIndex));
+        (accounts, positions) = (new address[](count), new PositionView[](count));
+        for (uint256 index; index < count; ++index) {
+            accounts[index] = _accounts[startIndex + index];
+            positions[index] = getPosition(accounts[index]);
+        }
+    }
+
+    function getPosition(address account) public view returns (PositionView memory result) {
         Position storage position = _positions[account];
         (result.collateral, ) = _queryCollateral(position, position.depositCount);
         result.debt = _getDebt(position);

@@ -19,9 +19,15 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
     bytes32 public constant PAUSER_ROLE = keccak256("PAUSER_ROLE");
     bytes32 public constant UPGRADER_ROLE = keccak256("UPGRADER_ROLE");
 
+    uint8 private constant VERSION = 2;
+    /// @dev The time for which the bound on a price change holds, however many updates it has.
+    uint256 private constant PRICE_PERIOD = 1 hours;
+    uint16 private constant DEFAULT_MIN_PRICE_RATIO_BPS = 5000;
+
     event ParametersUpdated(RiskParameters parameters);
     event CustodianKeyAdded(uint8 indexed keyVersion, bytes publicKey);
     event PriceUpdated(uint256 price);
+    event MaxPriceChangeUpdated(uint16 maxChangeBps);
     event PoolFunded(address indexed funder, uint256 amount);
     event PoolWithdrawn(address indexed recipient, uint256 amount);
 
@@ -30,6 +36,7 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
     error ZeroAmount();
     error StalePin(uint256 age, uint256 maxAge);
     error StalePrice(uint256 age, uint256 maxAge);
+    error PriceChangeTooLarge(uint256 price, uint256 referencePrice);
     error InsufficientLiquidity(uint256 amount, uint256 poolBalance);
 
     /// @notice A new interest rate applies from now on, to existing loans too.
@@ -37,17 +44,32 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
         _setParameters(parameters);
     }
 
-    /// @notice Adds the next key version. Deposit addresses of earlier versions stay valid.
+    /// @notice Adds the next key version. Deposit addresses of earlier versions stay valid until they are retired.
     function addCustodianKey(bytes calldata publicKey) external onlyRole(DEFAULT_ADMIN_ROLE) {
         _addCustodianKey(publicKey);
     }
 
+    /// @param maxChangeBps The largest difference of two prices, as a share of the higher. 100% is no bound.
+    function setMaxPriceChange(uint16 maxChangeBps) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        require(maxChangeBps != 0 && maxChangeBps <= BPS_SCALE, InvalidParameter("maxChangeBps"));
+        _minPriceRatioBps = uint16(BPS_SCALE - maxChangeBps);
+        emit MaxPriceChangeUpdated(maxChangeBps);
+    }
+
+    /// @notice The change from the last price, and from the one at the start of the period, is bounded.
     /// @param price Base units of the loan token per coin.
     function setPrice(uint256 price) external onlyRole(PRICE_FEED_ROLE) {
-        require(price != 0 && price <= type(uint96).max, InvalidParameter("price"));
-        _price = uint96(price);
-        _priceUpdatedAt = uint48(block.timestamp);
-        emit PriceUpdated(price);
+        uint256 lastPrice = _price == 0 ? price : _price;
+        _setPrice(price);
+        if (_referencePrice == 0 || block.timestamp - _periodStartedAt >= PRICE_PERIOD) _startPricePeriod(lastPrice);
+        _requireBoundedChange(price, lastPrice);
+        _requireBoundedChange(price, _referencePrice);
+    }
+
+    /// @notice Sets a price outside the bound, and starts a period with it.
+    function forcePrice(uint256 price) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        _setPrice(price);
+        _startPricePeriod(price);
     }
 
     /// @notice The pool is this contract's token balance. Funding it creates no share or claim.
@@ -71,6 +93,15 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
         _unpause();
     }
 
+    /// @notice 0 during an upgrade from version 1, which lacks this function.
+    function getVersion() external view returns (uint8) {
+        return _version;
+    }
+
+    function getMaxPriceChange() external view returns (uint16 maxChangeBps) {
+        return uint16(BPS_SCALE - _minPriceRatioBps);
+    }
+
     function getToken() external view returns (IERC20) {
         return _token;
     }
@@ -83,6 +114,10 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
     /// @return age The seconds since it was set.
     function getPrice() public view returns (uint256 price, uint64 age) {
         return (_price, uint64(block.timestamp - _priceUpdatedAt));
+    }
+
+    function _initializeVersion() internal {
+        (_version, _minPriceRatioBps) = (VERSION, DEFAULT_MIN_PRICE_RATIO_BPS);
     }
 
     function _setParameters(RiskParameters calldata parameters) internal {
@@ -128,5 +163,21 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
     function _requireFreshPrice() internal view {
         (uint256 price, uint256 age) = getPrice();
         require(price != 0 && age <= _parameters.maxPriceAge, StalePrice(age, _parameters.maxPriceAge));
+    }
+
+    function _setPrice(uint256 price) private {
+        require(price != 0 && price <= type(uint96).max, InvalidParameter("price"));
+        _price = uint96(price);
+        _priceUpdatedAt = uint48(block.timestamp);
+        emit PriceUpdated(price);
+    }
+
+    function _startPricePeriod(uint256 referencePrice) private {
+        (_referencePrice, _periodStartedAt) = (uint96(referencePrice), uint48(block.timestamp));
+    }
+
+    function _requireBoundedChange(uint256 price, uint256 referencePrice) private view {
+        (uint256 lower, uint256 higher) = price < referencePrice ? (price, referencePrice) : (referencePrice, price);
+        require(lower * BPS_SCALE >= higher * _minPriceRatioBps, PriceChangeTooLarge(price, referencePrice));
     }
 }

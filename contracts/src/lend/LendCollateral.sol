@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {ExternalChain} from "../ExternalChain.sol";
+import {EXTERNAL_CHAIN, IExternalChain} from "../IExternalChain.sol";
 import {LendDebt} from "./LendDebt.sol";
 import {MIN_CONFIRMATIONS} from "./LendTypes.sol";
 
@@ -56,7 +57,7 @@ abstract contract LendCollateral is LendDebt {
         delete position.outputIds[lastIndex];
     }
 
-    /// @dev Returns the collateral and the impaired mask at the pin, with one precompile call.
+    /// @dev Returns the collateral and the impaired mask at the pin. Without migrations it takes one precompile call.
     function _queryCollateral(Position storage position, uint8 depositCount) internal view returns (uint64, uint256) {
         if (depositCount == 0) return (0, 0);
         (uint256 collateral, uint256 impairedMask) = ExternalChain.sumStoredSpendable(
@@ -64,15 +65,36 @@ abstract contract LendCollateral is LendDebt {
             depositCount,
             MIN_CONFIRMATIONS
         );
+        if (impairedMask != 0 && position.hasMigrations) {
+            for (uint256 index; index < depositCount; ++index) {
+                if ((impairedMask >> index) & 1 == 0 || !_isSpendable(position.outputIds[index])) continue;
+                collateral += _deposits[position.outputIds[index]].value;
+                impairedMask ^= 1 << index;
+            }
+        }
         // 32 credited values of 56 bits fit in 64 bits.
         return (uint64(collateral), impairedMask);
     }
 
+    /// @dev A successor is spendable while it or a predecessor is unspent, and the claimed output is deep enough.
     function _isSpendable(bytes32 outputId) internal view returns (bool) {
+        bool hasMoved;
+        for (; _predecessorIds[outputId] != 0; outputId = _predecessorIds[outputId]) {
+            hasMoved = hasMoved || _getOutput(outputId).status == IExternalChain.Status.UNSPENT;
+        }
+        if (hasMoved) {
+            // The claimed output is on the pinned chain, so ABSENT means that it has left the spent window.
+            IExternalChain.Output memory claimed = _getOutput(outputId);
+            return claimed.status == IExternalChain.Status.ABSENT || claimed.confirmations >= MIN_CONFIRMATIONS;
+        }
         bytes32[] memory outputIds = new bytes32[](1);
         outputIds[0] = outputId;
         (, uint256 excludedMask) = ExternalChain.getOutputsById(outputIds).sumSpendable(MIN_CONFIRMATIONS);
         return excludedMask == 0;
+    }
+
+    function _getOutput(bytes32 outputId) internal view returns (IExternalChain.Output memory) {
+        return EXTERNAL_CHAIN.getOutputById(outputId);
     }
 
     function _isImpaired(Position storage position, uint256 index) internal view returns (bool) {

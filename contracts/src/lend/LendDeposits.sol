@@ -6,11 +6,11 @@ import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {OutputBatches} from "../ExternalBatches.sol";
 import {ExternalChain} from "../ExternalChain.sol";
 import {IExternalChain} from "../IExternalChain.sol";
-import {LendCollateral} from "./LendCollateral.sol";
+import {LendAccounts} from "./LendAccounts.sol";
 import {DepositState, DepositView, MAX_POSITION_DEPOSITS, MIN_CONFIRMATIONS} from "./LendTypes.sol";
 
 /// @notice Deposit addresses, claims, and the admission of deposits to a position.
-abstract contract LendDeposits is LendCollateral {
+abstract contract LendDeposits is LendAccounts {
     /// @notice Emitted at most once for an `outputId`.
     event DepositCredited(address indexed account, bytes32 indexed outputId, bytes32 txid, uint32 vout, uint64 value);
     event DepositEvicted(address indexed account, bytes32 indexed outputId);
@@ -18,6 +18,7 @@ abstract contract LendDeposits is LendCollateral {
 
     error ZeroAccount();
     error UnknownKeyVersion(uint8 keyVersion);
+    error KeyRetired(uint8 keyVersion);
     error OutputNotFound(bytes32 txid, uint32 vout);
     error AlreadyCredited(bytes32 outputId, address account);
     error ScriptMismatch(address account, uint8 keyVersion);
@@ -35,9 +36,9 @@ abstract contract LendDeposits is LendCollateral {
         _requireFreshPin();
         IExternalChain.Output memory output = ExternalChain.getOutput(txid, vout);
         require(output.status != IExternalChain.Status.ABSENT, OutputNotFound(txid, vout));
+        _recordDeposit(output.outputId, txid, account, SafeCast.toUint56(output.value), keyVersion);
         _requireClaimable(output, account, keyVersion);
         _admitDeposit(account, output.outputId, output.value);
-        _deposits[output.outputId] = Deposit(account, bytes4(txid << 224), SafeCast.toUint56(output.value), keyVersion);
         emit DepositCredited(account, output.outputId, txid, vout, output.value);
     }
 
@@ -60,7 +61,7 @@ abstract contract LendDeposits is LendCollateral {
         return
             DepositView({
                 outputId: outputId,
-                txid: bytes32(bytes28(outputId)) | (bytes32(deposit.txidSuffix) >> 224),
+                txid: _getTxid(outputId),
                 vout: uint32(uint256(outputId)),
                 account: deposit.account,
                 value: deposit.value,
@@ -87,6 +88,16 @@ abstract contract LendDeposits is LendCollateral {
         return bytes.concat(hex"0020", sha256(witnessScript));
     }
 
+    function _recordDeposit(bytes32 outputId, bytes32 txid, address account, uint56 value, uint8 keyVersion) internal {
+        address creditedAccount = _deposits[outputId].account;
+        require(creditedAccount == address(0), AlreadyCredited(outputId, creditedAccount));
+        _deposits[outputId] = Deposit(account, bytes4(txid << 224), value, keyVersion);
+    }
+
+    function _getTxid(bytes32 outputId) internal view returns (bytes32) {
+        return bytes32(bytes28(outputId)) | (bytes32(_deposits[outputId].txidSuffix) >> 224);
+    }
+
     /// @return state The recorded state. An output that was never credited reverts.
     /// @return index The index in the position, if `state` is CREDITED or IMPAIRED.
     function _locateDeposit(bytes32 outputId) internal view returns (DepositState state, uint256 index) {
@@ -104,6 +115,7 @@ abstract contract LendDeposits is LendCollateral {
     /// counts less than `value`. So deposits by others can neither block nor reduce the owner's collateral.
     function _admitDeposit(address account, bytes32 outputId, uint256 value) private {
         Position storage position = _positions[account];
+        if (position.depositCount == 0) _addAccount(account);
         if (position.depositCount == MAX_POSITION_DEPOSITS) {
             require(msg.sender == account, PositionFull(account));
             _recheckCollateral(account);
@@ -126,9 +138,8 @@ abstract contract LendDeposits is LendCollateral {
     }
 
     function _requireClaimable(IExternalChain.Output memory output, address account, uint8 keyVersion) private view {
-        address creditedAccount = _deposits[output.outputId].account;
-        require(creditedAccount == address(0), AlreadyCredited(output.outputId, creditedAccount));
         require(output.scriptHash == sha256(getDepositScript(account, keyVersion)), ScriptMismatch(account, keyVersion));
+        require(!_isKeyRetired[keyVersion], KeyRetired(keyVersion));
         require(output.status == IExternalChain.Status.UNSPENT, OutputSpent(output.spentHeight));
         uint64 minValue = _parameters.minDepositValue;
         require(output.value >= minValue, DepositTooSmall(output.value, minValue));

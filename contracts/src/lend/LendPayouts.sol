@@ -4,7 +4,7 @@ pragma solidity ^0.8.28;
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
 import {ExternalChain} from "../ExternalChain.sol";
-import {EXTERNAL_CHAIN} from "../IExternalChain.sol";
+import {EXTERNAL_CHAIN, IExternalChain} from "../IExternalChain.sol";
 import {LendDeposits} from "./LendDeposits.sol";
 import {DepositState, PayoutStatus, PayoutView} from "./LendTypes.sol";
 
@@ -21,9 +21,14 @@ abstract contract LendPayouts is LendDeposits {
     /// @notice Records the block that now contains the payout's output. Anyone may call it after a
     /// reorg has moved the output, so that PAID outlasts the spent window.
     function refreshPayout(bytes32 outputId) external {
-        Payout storage payout = _getExistingPayout(outputId);
-        payout.externalBlockHash = _getExternalBlockHash(outputId);
-        emit PayoutRefreshed(outputId, payout.externalBlockHash);
+        _recordBlock(_getExistingPayout(outputId), outputId, _getExternalBlockHash(outputId));
+    }
+
+    /// @notice `refreshPayout` for an output that has already left the spent window, with the Merkle branch
+    /// of the transaction that created it.
+    function provePayout(bytes32 outputId, uint32 height, uint32 transactionIndex, bytes32[] calldata branch) external {
+        bytes32 blockHash = ExternalChain.verifyTxid(_getTxid(outputId), height, transactionIndex, branch);
+        _recordBlock(_getExistingPayout(outputId), outputId, blockHash);
     }
 
     function getPayoutCount() external view returns (uint256) {
@@ -45,7 +50,7 @@ abstract contract LendPayouts is LendDeposits {
         result.localHeight = payout.localHeight;
         result.payeeScript = payout.payeeScript;
         result.surplusValue = payout.surplusValue;
-        result.payeeValue = result.deposit.value - result.surplusValue;
+        result.payeeValue = _getPayeeValue(outputId, payout);
         if (result.surplusValue != 0) {
             result.surplusScript = getDepositScript(result.deposit.account, payout.surplusKeyVersion);
         }
@@ -53,7 +58,7 @@ abstract contract LendPayouts is LendDeposits {
 
     /// @dev The caller has checked that the deposit is spendable and has no payout, and has removed it
     /// from its position.
-    function _createPayout(bytes32 outputId, DepositState state, bytes calldata payeeScript, uint64 surplusValue) internal {
+    function _createPayout(bytes32 outputId, DepositState state, bytes memory payeeScript, uint64 surplusValue) internal {
         require(_isStandardScript(payeeScript), InvalidPayeeScript(payeeScript.length));
         Payout storage payout = _payouts[outputId];
         payout.surplusKeyVersion = getKeyVersion();
@@ -62,9 +67,17 @@ abstract contract LendPayouts is LendDeposits {
         payout.localHeight = uint64(block.number);
         payout.externalBlockHash = _getExternalBlockHash(outputId);
         payout.payeeScript = payeeScript;
-        uint64 payeeValue = _deposits[outputId].value - surplusValue;
-        emit PayoutCreated(outputId, _payoutOutputIds.length, payeeScript, payeeValue, surplusValue);
+        emit PayoutCreated(outputId, _payoutOutputIds.length, payeeScript, _getPayeeValue(outputId, payout), surplusValue);
         _payoutOutputIds.push(outputId);
+    }
+
+    function _recordBlock(Payout storage payout, bytes32 outputId, bytes32 blockHash) private {
+        payout.externalBlockHash = blockHash;
+        emit PayoutRefreshed(outputId, blockHash);
+    }
+
+    function _getPayeeValue(bytes32 outputId, Payout storage payout) private view returns (uint64) {
+        return _deposits[outputId].value - payout.surplusValue - payout.migrationFee;
     }
 
     function _getExistingPayout(bytes32 outputId) private view returns (Payout storage payout) {
@@ -73,25 +86,37 @@ abstract contract LendPayouts is LendDeposits {
     }
 
     function _getExternalBlockHash(bytes32 outputId) private view returns (bytes32) {
-        return ExternalChain.observeOutput(EXTERNAL_CHAIN.getOutputById(outputId)).blockHash;
+        while (_predecessorIds[outputId] != 0 && _getOutput(outputId).status == IExternalChain.Status.ABSENT) {
+            outputId = _predecessorIds[outputId];
+        }
+        return ExternalChain.observeOutput(_getOutput(outputId)).blockHash;
     }
 
     function _getPayoutStatus(bytes32 outputId, Payout storage payout) private view returns (PayoutStatus) {
         ExternalChain.SpendState state = ExternalChain.getSpendState(
             ExternalChain.Observation(outputId, payout.externalBlockHash)
         );
-        if (state == ExternalChain.SpendState.SPENT) return PayoutStatus.PAID;
-        if (state == ExternalChain.SpendState.ORPHANED) return PayoutStatus.UNPAYABLE;
+        // A successor is ABSENT until its migration is mined.
+        if (state != ExternalChain.SpendState.UNSPENT && !_hasUnspentPredecessor(outputId)) {
+            return state == ExternalChain.SpendState.SPENT ? PayoutStatus.PAID : PayoutStatus.UNPAYABLE;
+        }
         return payout.localHeight <= EXTERNAL_CHAIN.getSuperfinalHeight() ? PayoutStatus.PAYABLE : PayoutStatus.PENDING;
+    }
+
+    function _hasUnspentPredecessor(bytes32 outputId) private view returns (bool) {
+        while ((outputId = _predecessorIds[outputId]) != 0) {
+            if (_getOutput(outputId).status == IExternalChain.Status.UNSPENT) return true;
+        }
+        return false;
     }
 
     /// @dev Whether external nodes relay an output with `script`. One transaction pays the payee and the
     /// surplus, so any other script would also block the borrower's share.
-    function _isStandardScript(bytes calldata script) private pure returns (bool) {
+    function _isStandardScript(bytes memory script) private pure returns (bool) {
         bytes2 prefix = bytes2(script);
         if (script.length == 22) return prefix == 0x0014; // P2WPKH
         if (script.length == 34) return prefix == 0x0020 || prefix == 0x5120; // P2WSH, P2TR
         if (script.length == 23) return prefix == 0xa914 && script[22] == 0x87; // P2SH
-        return script.length == 25 && bytes3(script) == 0x76a914 && bytes2(script[23:]) == 0x88ac; // P2PKH
+        return script.length == 25 && bytes3(script) == 0x76a914 && script[23] == 0x88 && script[24] == 0xac; // P2PKH
     }
 }

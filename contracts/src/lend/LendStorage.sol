@@ -5,8 +5,11 @@ import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 
 import {DepositState, RiskParameters} from "./LendTypes.sol";
 
+// The whole layout is in one contract.
+// solhint-disable max-states-count
+
 /// @notice All storage of Dolmen Lend, except the namespaced storage of its OpenZeppelin bases.
-/// @dev An upgrade may only append variables. The initializer version is the layout's version.
+/// @dev An upgrade may only append variables, or use the free bytes of a slot.
 abstract contract LendStorage {
     /// @dev A recheck reads the first slot, and one slot for each deposit. Values come from the precompile.
     /// The debt has its own slot, so that loans and repayments do not conflict with parallel audits.
@@ -14,6 +17,8 @@ abstract contract LendStorage {
         /// Bit `index` is set while `outputIds[index]` is recorded as IMPAIRED.
         uint32 impairedMask;
         uint8 depositCount;
+        /// Whether a deposit of the account was ever migrated.
+        bool hasMigrations;
         /// In the form of `ExternalChain.getStoredOutputs`. At most MAX_POSITION_DEPOSITS are in use.
         bytes32[256] outputIds;
         /// The debt when it was last changed, and `_getCumulativeRate()` at that time.
@@ -32,12 +37,13 @@ abstract contract LendStorage {
 
     /// @dev Only `externalBlockHash` ever changes.
     struct Payout {
-        /// RELEASED or SEIZED; NONE if the output has no payout.
+        /// RELEASED, SEIZED or MIGRATED; NONE if the output has no payout.
         DepositState depositState;
         uint64 localHeight;
         uint64 surplusValue;
         uint8 surplusKeyVersion;
-        /// The block in which the contract last saw the output.
+        uint56 migrationFee;
+        /// The block in which the contract last saw the output, or else its nearest predecessor.
         bytes32 externalBlockHash;
         bytes payeeScript;
     }
@@ -59,4 +65,21 @@ abstract contract LendStorage {
     mapping(bytes32 outputId => Payout) internal _payouts;
     /// @dev The keys of `_payouts`, in the order of their creation.
     bytes32[] internal _payoutOutputIds;
+
+    // Version 2 appends the rest.
+
+    /// @dev 0 until an upgrade from version 1 is complete.
+    uint8 internal _version;
+    /// @dev The least ratio of the lower to the higher of two prices of one period.
+    uint16 internal _minPriceRatioBps;
+    /// @dev The price at `_periodStartedAt`.
+    uint96 internal _referencePrice;
+    uint48 internal _periodStartedAt;
+
+    /// @dev Every account that was ever credited, and the members of that list.
+    address[] internal _accounts;
+    mapping(address account => bool) internal _isListed;
+    mapping(uint8 keyVersion => bool) internal _isKeyRetired;
+    /// @dev The output that the migration to `outputId` spends; 0 for a claimed output.
+    mapping(bytes32 outputId => bytes32) internal _predecessorIds;
 }

@@ -32,7 +32,9 @@ enum DepositState {
     /// The owner replaced it in a full position. It counts as zero until it is reinstated.
     EVICTED,
     RELEASED,
-    SEIZED
+    SEIZED,
+    /// Its successor, an output for a newer custodian key, has replaced it.
+    MIGRATED
 }
 
 struct DepositView {
@@ -43,7 +45,8 @@ struct DepositView {
     uint64 value;
     uint8 keyVersion;
     DepositState state;
-    /// Whether the output is unspent and deep enough at the current pin, whatever `state` records.
+    /// Whether the output is unspent and deep enough at the current pin, whatever `state` records. Until
+    /// a migration is mined, its input stands for its output.
     bool spendable;
 }
 
@@ -69,7 +72,8 @@ enum PayoutStatus {
 }
 
 /// @dev An instruction to spend exactly the output of `deposit`. The external fee is deducted from
-/// `payeeValue`, and `payeeValue + surplusValue == deposit.value`.
+/// `payeeValue`, and `payeeValue + surplusValue == deposit.value`. For a MIGRATED deposit the payee
+/// receives exactly `payeeValue`, and the rest of `deposit.value` is the fee.
 struct PayoutView {
     DepositView deposit;
     PayoutStatus status;

@@ -190,7 +190,9 @@ func (d *Dataset) DeriveAccountKey(index int) []byte {
 
 // GetParameters returns the parameters of the deployment at genesis.
 func (d *Dataset) GetParameters() lend.Parameters {
-	return lend.DefaultParameters(d.DeriveCustodianKey().PubKey())
+	parameters := lend.DefaultParameters(d.DeriveCustodianKey().PubKey())
+	parameters.MaxPriceChangeBps = lend.UnboundedPriceChangeBps // A stage's price_factor can be 0.001.
+	return parameters
 }
 
 // DeriveCustodianKey returns the key that can spend every deposit.

@@ -49,6 +49,11 @@ func (d *Dataset) writeGenesisAccounts(ctx context.Context, genesis *protocol.Ge
 		return deployer.err
 	}
 	storage := newMergedStorage(deployer.state.writes)
+	lister := newMachine(genesis, deployed.Copy(), view)
+	if d.listBorrowers(lister, 0, len(d.Positions)); lister.err != nil {
+		return lister.err
+	}
+	storage.addShard(lister.state.writes)
 	if err := concurrency.RunParallel(ctx, countShards(d.Config.AccountCount), runtime.GOMAXPROCS(0), func(_ context.Context, shard int) error {
 		machine := newMachine(genesis, deployed.Copy(), view)
 		d.setUpAccounts(machine, shard*shardAccountCount, min((shard+1)*shardAccountCount, d.Config.AccountCount))
@@ -88,6 +93,8 @@ func (d *Dataset) setUpAccounts(machine *machine, firstIndex, endIndex int) {
 		machine.runCall(sender, lend.Call{To: &d.Deployment.Token, Data: input})
 	}
 
+	d.listBorrowers(machine, firstIndex, endIndex)
+	clear(machine.state.writes)
 	callLend(operator, lendBinding.PackSetPrice(new(big.Int).Lsh(price, 1)))
 	for index := firstIndex; index < endIndex; index++ {
 		callToken(operator, tokenBinding.PackMint(d.Addresses[index], big.NewInt(AccountTokenBalance)))

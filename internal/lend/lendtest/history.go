@@ -15,8 +15,31 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
+// PruneHistory makes every block up to the head answer as pruned, and adds an empty block.
+func (n *Node) PruneHistory() {
+	n.ExecuteBlock(nil)
+	n.firstRetainedHeight = uint64(n.GetHeadPayload().Height)
+}
+
+// rpcPrunedError has the code and data with which JSON-RPC reports pruned history.
+type rpcPrunedError pinapi.PrunedHistory
+
+func (rpcPrunedError) Error() string    { return "history is pruned" }
+func (rpcPrunedError) ErrorCode() int   { return pinapi.CodeHistoryPruned }
+func (e rpcPrunedError) ErrorData() any { return pinapi.PrunedHistory(e) }
+
+func (n *Node) checkRetained(height uint64) error {
+	if height < n.firstRetainedHeight {
+		return rpcPrunedError{FirstRetainedHeight: n.firstRetainedHeight}
+	}
+	return nil
+}
+
 // FilterLogs implements lend.Node.
 func (n *Node) FilterLogs(ctx context.Context, query ethereum.FilterQuery) (logs []types.Log, err error) {
+	if err := n.checkRetained(query.FromBlock.Uint64()); err != nil {
+		return nil, err
+	}
 	matches, err := n.Chain.FilterLogs(ctx, execution.LogFilter{
 		From: protocol.Height(query.FromBlock.Uint64()), To: protocol.Height(query.ToBlock.Uint64()),
 		Addresses: query.Addresses, Topics: query.Topics, MaxLogs: math.MaxInt32,
@@ -34,6 +57,9 @@ func (n *Node) GetVerifiedReceipt(_ context.Context, transactionHash common.Hash
 	if !isFound {
 		return nil, ethereum.NotFound
 	}
+	if err := n.checkRetained(uint64(location.Height)); err != nil {
+		return nil, err
+	}
 	block, err := n.Chain.GetBlock(location.Height)
 	require.NoError(n.t, err)
 	return block.Receipts[location.Index], nil
@@ -41,6 +67,9 @@ func (n *Node) GetVerifiedReceipt(_ context.Context, transactionHash common.Hash
 
 // GetHeaders is client.Client.GetHeaders.
 func (n *Node) GetHeaders(_ context.Context, firstHeight, count uint64) (headers []*types.Header, err error) {
+	if err := n.checkRetained(firstHeight); err != nil {
+		return nil, err
+	}
 	for height := firstHeight; height < firstHeight+count && height <= uint64(n.GetHeadPayload().Height); height++ {
 		headers = append(headers, n.getHeader(height).Header)
 	}
@@ -57,7 +86,7 @@ func (n *Node) getHeader(height uint64) *execution.Header {
 func (n *Node) GetPin(_ context.Context, block pinapi.BlockID) (pin pinapi.Pin, err error) {
 	height, _ := block.Height()
 	pin.Height = uint32(n.getHeader(height).Payload.Pin.Height)
-	return pin, nil
+	return pin, n.checkRetained(height)
 }
 
 // GetReorgs is client.Client.GetReorgs. It fills only the heights and the depth.

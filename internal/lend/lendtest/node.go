@@ -33,8 +33,9 @@ type Node struct {
 	// Pin is the pin of the head.
 	Pin *externaltest.Block
 
-	t        testing.TB
-	verifier *client.Verifier
+	t                   testing.TB
+	verifier            *client.Verifier
+	firstRetainedHeight uint64
 }
 
 // NewNode returns a Node whose pin is high enough for externaltest.Chain.NewPayment.
@@ -76,6 +77,18 @@ func (n *Node) HeaderByNumber(context.Context, *big.Int) (*types.Header, error) 
 // PendingNonceAt implements lend.Node.
 func (n *Node) PendingNonceAt(_ context.Context, account common.Address) (uint64, error) {
 	return n.GetHeadState().GetNonce(account)
+}
+
+// StorageAt implements lend.Node.
+func (n *Node) StorageAt(_ context.Context, account common.Address, key common.Hash, _ *big.Int) ([]byte, error) {
+	word, err := n.GetHeadState().GetStorage(account, key)
+	return word[:], err
+}
+
+// BalanceAt is client.Client.BalanceAt.
+func (n *Node) BalanceAt(_ context.Context, account common.Address, _ *big.Int) (*big.Int, error) {
+	balance, err := n.GetHeadState().GetBalance(account)
+	return balance.ToBig(), err
 }
 
 // SendTransactionVerified implements lend.Node.

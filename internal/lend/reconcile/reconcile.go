@@ -7,29 +7,34 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/follower"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // Result is the outcome of the comparison for one output.
 type Result uint8
 
-// The results from Missing on are discrepancies.
+// The results from Overdue on are discrepancies.
 const (
 	Held Result = iota
 	Paid
+	Migrated
 	AwaitingPayment
 	Unclaimed
 	Orphaned
+	// Unchecked means that the output is older than the scan, or that the age of its payout is unknown.
+	Unchecked
+	Overdue
 	Missing
 	Mismatched
 	SpentWithoutPayout
@@ -38,12 +43,13 @@ const (
 
 func (r Result) String() string {
 	return [...]string{
-		"held", "paid", "awaiting payment", "unclaimed", "orphaned", "MISSING", "MISMATCHED", "SPENT WITHOUT PAYOUT", "MISPAID",
+		"held", "paid", "migrated", "awaiting payment", "unclaimed", "orphaned", "unchecked",
+		"OVERDUE", "MISSING", "MISMATCHED", "SPENT WITHOUT PAYOUT", "MISPAID",
 	}[r]
 }
 
 // IsDiscrepancy reports whether the loan book and the external chain disagree.
-func (r Result) IsDiscrepancy() bool { return r >= Missing }
+func (r Result) IsDiscrepancy() bool { return r >= Overdue }
 
 // Entry is the result for one output.
 type Entry struct {
@@ -53,81 +59,167 @@ type Entry struct {
 	Result   Result
 }
 
-// Config configures a comparison.
-type Config struct {
-	Reader *lend.Reader
-	Chain  *follower.Follower
-	// Start is the external block after which the scan begins.
-	Start external.BlockRef
-	// MaxFee is the most by which the payees of a payout may together receive less than its value.
-	MaxFee uint64
+// PinSource is the part of *client.Client that dates a payout which no anchor covers.
+type PinSource interface {
+	GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, error)
 }
 
-// CompareOutputs returns an entry for each output, ordered by result, and the external tip.
-func CompareOutputs(ctx context.Context, config Config) (entries []Entry, tip external.BlockRef, err error) {
-	s, err := newScanner(ctx, config.Reader)
+// Config configures a comparison.
+type Config struct {
+	// Network has the genesis pin, after which the scan begins.
+	Network *protocol.Network
+	Reader  *lend.Reader
+	Pins    PinSource
+	Chain   *follower.Follower
+	// Accounts lists accounts whose deposit addresses are scanned beside those of the loan book.
+	Accounts []common.Address
+	// MaxFee is the most by which the payees of a payout may together receive less than its value.
+	MaxFee uint64
+	// OverdueBlocks has the meaning of lend.OverdueBlocks.
+	OverdueBlocks uint32
+}
+
+// Report is the outcome and the scope of a comparison.
+type Report struct {
+	// Entries has an entry for each output, ordered by result.
+	Entries []Entry
+	Tip     external.BlockRef
+	// AccountCount is the number of accounts whose deposit addresses were scanned.
+	AccountCount int
+	// IsBookComplete is lend.Book.IsComplete.
+	IsBookComplete bool
+}
+
+// comparison is a Config with a finished scan.
+type comparison struct {
+	Config
+	*scanner
+	tipHeight external.Height
+}
+
+// CompareOutputs scans the external chain and compares each output with the loan book.
+func CompareOutputs(ctx context.Context, config Config) (Report, error) {
+	book := lend.NewBook(config.Accounts)
+	s, err := newScanner(ctx, config, book)
 	if err != nil {
-		return nil, tip, err
+		return Report{}, err
 	}
-	tipNode, err := config.Chain.Scan(ctx, new(follower.NewCursor(config.Start)), s)
+	tip, err := config.Chain.Scan(ctx, new(follower.NewCursor(config.Network.External.Pin())), s)
 	if err != nil {
-		return nil, tip, err
+		return Report{}, err
 	}
-	for outpoint := range s.credits {
+	for outpoint := range s.isCredited {
 		if _, isFound := s.outputs[outpoint]; !isFound {
 			s.outputs[outpoint] = nil
 		}
 	}
+	report := Report{Tip: tip.Ref(), AccountCount: s.accountCount, IsBookComplete: book.IsComplete()}
 	// States are read after the scan, so the payout of every payment that it saw is in the book.
 	for outpoint, found := range s.outputs {
-		entry, err := config.compareOutput(ctx, outpoint, found)
+		entry, err := comparison{config, s, tip.Height()}.compareOutput(ctx, outpoint, found)
 		if err != nil {
-			return nil, tip, fmt.Errorf("read deposit %s: %w", outpoint, err)
+			return Report{}, fmt.Errorf("read deposit %s: %w", outpoint, err)
 		}
-		entries = append(entries, entry)
+		if entry != nil {
+			report.Entries = append(report.Entries, *entry)
+		}
 	}
-	slices.SortFunc(entries, func(a, b Entry) int {
+	slices.SortFunc(report.Entries, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(a.Result, b.Result), bytes.Compare(a.Outpoint.Hash[:], b.Outpoint.Hash[:]), cmp.Compare(a.Outpoint.Index, b.Outpoint.Index))
 	})
-	return entries, tipNode.Ref(), nil
+	return report, nil
 }
 
-// compareOutput takes nil for an output that is not on the scanned chain.
-func (c Config) compareOutput(ctx context.Context, outpoint wire.OutPoint, found *output) (Entry, error) {
+// compareOutput takes nil for an output that is not on the scanned chain. It returns nil for the
+// output of an unmined migration, whose coins the entry of its input has.
+func (c comparison) compareOutput(ctx context.Context, outpoint wire.OutPoint, found *output) (*Entry, error) {
 	deposit, err := c.Reader.GetDeposit(ctx, outpoint)
 	if found != nil && lend.IsRevert(err, "UnknownDeposit") {
 		if found.spend != nil {
-			return Entry{outpoint, found.account, found.value, SpentWithoutPayout}, nil
+			return &Entry{outpoint, found.account, found.value, SpentWithoutPayout}, nil
 		}
-		return Entry{outpoint, found.account, found.value, Unclaimed}, nil
+		return &Entry{outpoint, found.account, found.value, Unclaimed}, nil
 	} else if err != nil {
-		return Entry{}, err
+		return nil, err
 	}
-	entry := Entry{Outpoint: outpoint, Account: deposit.Account, Value: deposit.Value}
-	state := lend.DepositState(deposit.State)
-	switch hasPayout := state == lend.DepositReleased || state == lend.DepositSeized; {
-	case found == nil && state == lend.DepositCredited:
-		entry.Result = Missing
+	entry := &Entry{Outpoint: outpoint, Account: deposit.Account, Value: deposit.Value}
+	switch {
+	case found == nil && c.isSuccessor[outpoint] && deposit.Spendable:
+		return nil, nil
 	case found == nil:
-		entry.Result = Orphaned
+		entry.Result, err = c.classifyAbsentOutput(ctx, deposit)
 	case found.value != deposit.Value || found.account != deposit.Account:
 		entry.Result = Mismatched
-	case found.spend == nil && hasPayout:
-		entry.Result = AwaitingPayment
+	case lend.DepositState(deposit.State).HasPayout():
+		entry.Result, err = c.classifyPayout(ctx, deposit, found)
 	case found.spend == nil:
 		entry.Result = Held
-	case !hasPayout:
-		entry.Result = SpentWithoutPayout
 	default:
-		payout, err := c.Reader.GetPayout(ctx, deposit.OutputId)
-		entry.Result = c.classifyPayment(payout, found.spend)
-		return entry, err
+		entry.Result = SpentWithoutPayout
 	}
-	return entry, nil
+	return entry, err
+}
+
+func (c comparison) classifyAbsentOutput(ctx context.Context, deposit contracts.DepositView) (Result, error) {
+	pinned, err := c.Reader.GetOutput(ctx, lend.GetOutpoint(deposit))
+	status, state := external.Status(pinned.Status), lend.DepositState(deposit.State)
+	isOld := status != external.StatusAbsent && external.Height(pinned.Height) <= c.Network.External.Pin().Height
+	switch {
+	case err != nil:
+		return 0, err
+	case isOld && status == external.StatusUnspent && state.HasPayout():
+		return c.classifyPayout(ctx, deposit, &output{})
+	case isOld && status == external.StatusRecentlySpent && !state.HasPayout():
+		return SpentWithoutPayout, nil
+	case isOld:
+		return Unchecked, nil
+	case state == lend.DepositCredited:
+		return Missing, nil
+	case state.HasPayout():
+		if payout, err := c.Reader.GetPayout(ctx, deposit.OutputId); err != nil || lend.PayoutStatus(payout.Status) == lend.PayoutPaid {
+			return Unchecked, err
+		}
+	}
+	return Orphaned, nil
+}
+
+func (c comparison) classifyPayout(ctx context.Context, deposit contracts.DepositView, found *output) (Result, error) {
+	payout, err := c.Reader.GetPayout(ctx, deposit.OutputId)
+	if err != nil {
+		return 0, err
+	}
+	if found.spend != nil {
+		return c.classifyPayment(payout, found.spend), nil
+	}
+	startHeight, err := c.findWaitStart(ctx, payout.LocalHeight)
+	switch {
+	case client.IsPruned(err):
+		return Unchecked, nil
+	// A reorg can have mined the output after the payout was created.
+	case uint64(max(startHeight, found.height))+uint64(c.OverdueBlocks) <= uint64(c.tipHeight):
+		return Overdue, err
+	default:
+		return AwaitingPayment, err
+	}
+}
+
+// findWaitStart returns the external height of the first anchor that covers a local block, or else that of its pin.
+func (c comparison) findWaitStart(ctx context.Context, localHeight uint64) (external.Height, error) {
+	if covering, isAnchored := c.anchors.FindFirstAnchor(protocol.Height(localHeight)); isAnchored {
+		return covering.ExternalHeight, nil
+	}
+	pin, err := c.Pins.GetPin(ctx, pinapi.AtHeight(localHeight))
+	return external.Height(pin.Height), err
 }
 
 // classifyPayment requires a single input, or else one output could count for several payouts.
 func (c Config) classifyPayment(payout contracts.PayoutView, spend *wire.MsgTx) Result {
+	if lend.DepositState(payout.Deposit.State) == lend.DepositMigrated {
+		if spend.TxHash() == lend.GetSuccessor(payout).Hash {
+			return Migrated
+		}
+		return Mispaid
+	}
 	owedByScript := map[string]uint64{string(payout.PayeeScript): payout.PayeeValue}
 	owedByScript[string(payout.SurplusScript)] += payout.SurplusValue
 	unpaidValue := payout.Deposit.Value
@@ -142,67 +234,4 @@ func (c Config) classifyPayment(payout contracts.PayoutView, spend *wire.MsgTx) 
 		return Mispaid
 	}
 	return Paid
-}
-
-// output is an output of the scanned chain.
-type output struct {
-	value uint64
-	// account owns the deposit address that the output pays, and is zero for any other script.
-	account common.Address
-	height  external.Height
-	// spend is nil while the output is unspent.
-	spend       *wire.MsgTx
-	spentHeight external.Height
-}
-
-// scanner collects the credited outputs, and all others that pay an account of the loan book.
-type scanner struct {
-	credits         map[wire.OutPoint]common.Address
-	accountByScript map[string]common.Address
-	outputs         map[wire.OutPoint]*output
-}
-
-func newScanner(ctx context.Context, reader *lend.Reader) (*scanner, error) {
-	schemes, err := reader.ListDepositSchemes()
-	if err != nil {
-		return nil, err
-	}
-	s := &scanner{accountByScript: make(map[string]common.Address), outputs: make(map[wire.OutPoint]*output)}
-	if s.credits, err = reader.ListCredits(ctx); err != nil {
-		return nil, fmt.Errorf("list the credited outputs: %w", err)
-	}
-	for _, account := range s.credits {
-		for _, scheme := range schemes {
-			s.accountByScript[string(scheme.BuildOutputScript(account))] = account
-		}
-	}
-	return s, nil
-}
-
-// ConnectBlock implements follower.Scanner.
-func (s *scanner) ConnectBlock(height external.Height, block *btcutil.Block) {
-	for _, transaction := range block.Transactions() {
-		for _, input := range transaction.MsgTx().TxIn {
-			if spent := s.outputs[input.PreviousOutPoint]; spent != nil {
-				spent.spend, spent.spentHeight = transaction.MsgTx().Copy(), height
-			}
-		}
-		for vout, created := range transaction.MsgTx().TxOut {
-			outpoint := wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}
-			_, isCredited := s.credits[outpoint]
-			if account, paysAccount := s.accountByScript[string(created.PkScript)]; isCredited || paysAccount {
-				s.outputs[outpoint] = &output{value: uint64(created.Value), account: account, height: height}
-			}
-		}
-	}
-}
-
-// DisconnectBlocks implements follower.Scanner.
-func (s *scanner) DisconnectBlocks(forkHeight external.Height) {
-	maps.DeleteFunc(s.outputs, func(_ wire.OutPoint, o *output) bool { return o.height > forkHeight })
-	for _, o := range s.outputs {
-		if o.spentHeight > forkHeight {
-			o.spend, o.spentHeight = nil, 0
-		}
-	}
 }

@@ -64,6 +64,9 @@ func (m *Model) SetPin(pin *Block) {
 	}
 }
 
+// GetPinnedHash returns the hash of the pin's ancestor at height.
+func (m *Model) GetPinnedHash(height uint32) common.Hash { return m.chain[height].Hash }
+
 // FindOutput returns the output at outpoint, or nil if no loaded block creates it.
 func (m *Model) FindOutput(outpoint pinapi.Outpoint) *Output {
 	known := m.transactions[outpoint.Txid]

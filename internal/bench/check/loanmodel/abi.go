@@ -34,6 +34,7 @@ var (
 	eventDepositReleased    = newEvent("DepositReleased(address,bytes32,uint64,uint256)", 2)
 	eventDepositRestored    = newEvent("DepositRestored(address,bytes32)", 2)
 	eventDepositSeized      = newEvent("DepositSeized(address,bytes32,address,uint256,uint64,uint256)", 3)
+	eventPayoutRefreshed    = newEvent("PayoutRefreshed(bytes32,bytes32)", 1)
 	eventPayoutCreated      = newEvent("PayoutCreated(bytes32,uint256,bytes,uint64,uint64)", 1)
 	eventPositionsAudited   = newEvent("PositionsAudited(uint64[])", 0)
 	eventPriceUpdated       = newEvent("PriceUpdated(uint256)", 0)

@@ -41,8 +41,9 @@ type Model struct {
 	// owners has the account of every output ID that was ever credited.
 	owners map[common.Hash]common.Address
 	// evicted has the deposits that have left a position without a payout.
-	evicted    map[common.Hash]*chainmodel.Output
-	watchlists map[common.Address][]*chainmodel.Output
+	evicted       map[common.Hash]*chainmodel.Output
+	payoutOutputs map[common.Hash]*chainmodel.Output
+	watchlists    map[common.Address][]*chainmodel.Output
 
 	// outcome and undoLog belong to the current call.
 	outcome Outcome
@@ -54,12 +55,13 @@ func New(book *record.LoanBook, chainID, genesisTime uint64, external *chainmode
 	m := &Model{
 		book: book, chainID: chainID, external: external,
 		pinMovedAt: genesisTime, price: *uint256.MustFromBig(book.Price), priceUpdatedAt: genesisTime,
-		balances:   map[common.Address]uint256.Int{book.Lend: *uint256.MustFromBig(book.PoolBalance)},
-		allowances: make(map[common.Address]uint256.Int),
-		positions:  make(map[common.Address]position),
-		owners:     make(map[common.Hash]common.Address),
-		evicted:    make(map[common.Hash]*chainmodel.Output),
-		watchlists: make(map[common.Address][]*chainmodel.Output),
+		balances:      map[common.Address]uint256.Int{book.Lend: *uint256.MustFromBig(book.PoolBalance)},
+		allowances:    make(map[common.Address]uint256.Int),
+		positions:     make(map[common.Address]position),
+		owners:        make(map[common.Hash]common.Address),
+		evicted:       make(map[common.Hash]*chainmodel.Output),
+		payoutOutputs: make(map[common.Hash]*chainmodel.Output),
+		watchlists:    make(map[common.Address][]*chainmodel.Output),
 	}
 	for _, account := range book.Accounts {
 		m.balances[account.Address] = *uint256.NewInt(account.TokenBalance)

@@ -77,6 +77,7 @@ func (m *Model) createPayout(output *chainmodel.Output, payout Payout) error {
 		return errors.New("InvalidPayeeScript")
 	}
 	m.queryOutput(output) // The payout records the block that contains the output.
+	setEntry(m, m.payoutOutputs, payout.OutputID, output)
 	words := []common.Hash{
 		payout.OutputID, encodeUint(m.payoutCount), encodeUint(scriptOffset), encodeUint(payout.PayeeValue), encodeUint(payout.SurplusValue),
 		encodeUint(uint64(len(payout.PayeeScript))),
@@ -86,4 +87,19 @@ func (m *Model) createPayout(output *chainmodel.Output, payout Payout) error {
 	}
 	m.emitEvent(m.book.Lend, eventPayoutCreated, words...)
 	return nil
+}
+
+func decodeRefreshPayout(arguments *decoder) *Call {
+	id := arguments.readWord()
+	return &Call{execute: func(m *Model, _ common.Address) error {
+		if m.payoutOutputs[id] == nil {
+			return errors.New("UnknownPayout")
+		}
+		answer := m.queryOutput(m.payoutOutputs[id])
+		if answer.Status == chainmodel.StatusAbsent {
+			return errors.New("OutputNotObservable")
+		}
+		m.emitEvent(m.book.Lend, eventPayoutRefreshed, id, m.external.GetPinnedHash(answer.Height))
+		return nil
+	}}
 }

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/custodian"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+func (s *lendSession) newRotationVerbs() []*cobra.Command {
+	retire := s.newTransactionVerb("retire-custodian-key KEY_VERSION", "Stop crediting the deposit addresses of an old key", s.retireKey)
+	retire.Flags().Bool("undo", false, "credit them again")
+	retire.Flags().Bool("force", false, "retire the key even if a liquidation's surplus is still owed to it")
+	migrate := s.newVerb("migrate [OUTPUT]", "Move one deposit, or all of older keys, to the newest custodian key", s.migrateDeposits)
+	migrate.Flags().Uint16("fee-rate", uint16(custodian.DefaultFeePolicy().MinFeeRate), "external fee, which each deposit pays, in satoshis per virtual byte")
+	return []*cobra.Command{retire, markLongRunning(s.addAccountsFlag(migrate))}
+}
+
+// parseKeyVersion parses an index of the deployment's custodian keys.
+func parseKeyVersion(text string, deployment lend.Deployment) (uint8, error) {
+	keyVersion, err := strconv.ParseUint(strings.TrimSpace(text), 10, 8)
+	if err != nil || int(keyVersion) >= len(deployment.CustodianKeys) {
+		return 0, fmt.Errorf("invalid key version %q: expected 0..%d", text, len(deployment.CustodianKeys)-1)
+	}
+	return uint8(keyVersion), nil
+}
+
+func (s *lendSession) retireKey(ctx context.Context, args []string) (*types.Receipt, error) {
+	keyVersion, versionErr := parseKeyVersion(args[0], s.client.Deployment)
+	schemes, schemesErr := s.client.ListDepositSchemes()
+	if err := errors.Join(versionErr, schemesErr); err != nil {
+		return nil, err
+	}
+	if int(keyVersion) == len(schemes)-1 {
+		return nil, fmt.Errorf("key version %d is the newest: run add-custodian-key first", keyVersion)
+	}
+	surplusCount := 0
+	if err := s.client.VisitPayouts(ctx, 0, func(_ uint64, payout contracts.PayoutView) {
+		if lend.PayoutStatus(payout.Status) != lend.PayoutPaid && slices.Equal(payout.SurplusScript, schemes[keyVersion].BuildOutputScript(payout.Deposit.Account)) {
+			surplusCount++
+		}
+	}); err != nil {
+		return nil, err
+	}
+	if surplusCount > 0 && !s.isFlagSet("force") && !s.isFlagSet("undo") {
+		return nil, fmt.Errorf("%d unpaid liquidations owe a surplus to key version %d, which could not be credited: wait for them, or give --force", surplusCount, keyVersion)
+	}
+	return s.client.SetKeyRetired(ctx, keyVersion, !s.isFlagSet("undo"))
+}
+
+// migrateDeposits continues after the contract refuses a deposit.
+func (s *lendSession) migrateDeposits(ctx context.Context, args []string) error {
+	feeRate, flagErr := s.command.Flags().GetUint16("fee-rate")
+	if err := errors.Join(flagErr, s.reader.CheckCurrentVersion(ctx)); err != nil {
+		return err
+	}
+	deposits, err := s.selectMigrations(ctx, args)
+	if err != nil {
+		return err
+	}
+	refusedCount := 0
+	for _, deposit := range deposits {
+		err := s.runTransaction(ctx, nil, func(ctx context.Context, _ []string) (*types.Receipt, error) {
+			return s.client.MigrateDeposit(ctx, deposit.OutputId, uint64(feeRate)*lend.MigrationVirtualBytes)
+		})
+		if lend.IsRevert(err, "DepositNotSpendable", "InvalidMigrationFee", "PositionLiquidatable", "UnexpectedDepositState") {
+			s.printLine("Deposit %s is not migrated: %v.", lend.GetOutpoint(deposit), err)
+			refusedCount++
+		} else if err != nil {
+			return err
+		}
+	}
+	s.printField("migrations ordered", len(deposits)-refusedCount)
+	if refusedCount > 0 {
+		return fmt.Errorf("the contract refused %d of %d migrations", refusedCount, len(deposits))
+	}
+	return nil
+}
+
+func (s *lendSession) selectMigrations(ctx context.Context, args []string) (deposits []contracts.DepositView, err error) {
+	if len(args) > 0 {
+		deposit, err := s.findDeposit(ctx, args[0])
+		return []contracts.DepositView{deposit}, err
+	}
+	err = s.visitPositions(ctx, func(position lend.Position) {
+		for _, deposit := range position.Deposits {
+			if int(deposit.KeyVersion) < len(s.reader.Deployment.CustodianKeys)-1 {
+				deposits = append(deposits, deposit)
+			}
+		}
+	})
+	return deposits, err
+}
+
+// printKeys shows what still needs each key: the deposits in positions, and the payouts that are not paid.
+func (s *lendSession) printKeys(ctx context.Context, _ []string) error {
+	depositCounts, payoutCounts, values := make(map[uint8]int), make(map[uint8]int), make(map[uint8]uint64)
+	if err := s.visitPositions(ctx, func(position lend.Position) {
+		for _, deposit := range position.Deposits {
+			depositCounts[deposit.KeyVersion]++
+			values[deposit.KeyVersion] += deposit.Value
+		}
+	}); err != nil {
+		return err
+	}
+	if err := s.reader.VisitPayouts(ctx, 0, func(_ uint64, payout contracts.PayoutView) {
+		if lend.PayoutStatus(payout.Status) != lend.PayoutPaid {
+			payoutCounts[payout.Deposit.KeyVersion]++
+		}
+	}); err != nil {
+		return err
+	}
+	table := newTable(s.command)
+	fmt.Fprintln(table, "VERSION\tRETIRED\tDEPOSITS\tVALUE\tUNPAID PAYOUTS\tPUBLIC KEY")
+	for index, publicKey := range s.reader.Deployment.CustodianKeys {
+		version := uint8(index)
+		isRetired, err := s.reader.IsKeyRetired(ctx, version)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(table, "%d\t%t\t%d\t%s\t%d\t%x\n", version, isRetired, depositCounts[version], lend.FormatValue(values[version]), payoutCounts[version], []byte(publicKey))
+	}
+	return table.Flush()
+}

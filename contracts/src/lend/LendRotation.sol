@@ -1,0 +1,70 @@
+// SPDX-License-Identifier: UNLICENSED
+pragma solidity ^0.8.28;
+
+import {Bytes} from "@openzeppelin/contracts/utils/Bytes.sol";
+
+import {LendPayouts} from "./LendPayouts.sol";
+import {DepositState} from "./LendTypes.sol";
+
+/// @notice Retires custodian keys, and migrates deposits to the newest key.
+/// @dev A migration is a payout whose transaction is fixed, so its txid is known before it is signed.
+/// Its output, the successor, replaces the deposit at once. A successor spends its predecessor, so at
+/// most one output of a deposit is unspent at any pin, and `_isSpendable` accepts whichever it is.
+abstract contract LendRotation is LendPayouts {
+    event KeyRetirementUpdated(uint8 indexed keyVersion, bool retired);
+    event DepositMigrated(address indexed account, bytes32 indexed outputId, bytes32 successorTxid, uint64 feeValue);
+
+    error InvalidMigrationFee(uint64 feeValue, uint64 maxValue);
+    error PositionLiquidatable(address account);
+
+    /// @notice No output that pays an address of a retired key is credited. The newest key cannot be retired.
+    function setKeyRetired(uint8 keyVersion, bool retired) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        require(keyVersion < getKeyVersion(), InvalidParameter("keyVersion"));
+        _isKeyRetired[keyVersion] = retired;
+        emit KeyRetirementUpdated(keyVersion, retired);
+    }
+
+    /// @notice Orders the custodian to move a deposit to its account's address for the newest key.
+    /// @param feeValue The external fee. It is deducted from the deposit, and is at most a tenth of it.
+    function migrateDeposit(bytes32 outputId, uint56 feeValue) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        Deposit storage deposit = _deposits[outputId];
+        (address account, uint56 value) = (deposit.account, deposit.value);
+        (DepositState state, uint256 index) = _locateDeposit(outputId);
+        require(state <= DepositState.EVICTED, UnexpectedDepositState(state));
+        require(_isSpendable(outputId), DepositNotSpendable(outputId));
+        require(feeValue != 0 && feeValue <= value / 10, InvalidMigrationFee(feeValue, value / 10));
+
+        bytes memory script = getDepositScript(account, getKeyVersion());
+        bytes32 txid = _computeMigrationTxid(outputId, value - feeValue, script);
+        bytes32 successorId = bytes28(txid);
+        _recordDeposit(successorId, txid, account, value - feeValue, getKeyVersion());
+        _predecessorIds[successorId] = outputId;
+        Position storage position = _positions[account];
+        position.hasMigrations = true;
+        if (state != DepositState.EVICTED) position.outputIds[index] = successorId;
+        require(_getDebt(position) <= _getLiquidationThreshold(_recheckCollateral(account)), PositionLiquidatable(account));
+
+        emit DepositMigrated(account, outputId, txid, feeValue);
+        _payouts[outputId].migrationFee = feeValue;
+        _createPayout(outputId, DepositState.MIGRATED, script, 0);
+    }
+
+    function isKeyRetired(uint8 keyVersion) external view returns (bool) {
+        return _isKeyRetired[keyVersion];
+    }
+
+    /// @dev The transaction has version 2, one input with sequence 0xfffffffd, one output and lock time 0.
+    function _computeMigrationTxid(bytes32 outputId, uint256 value, bytes memory script) private view returns (bytes32) {
+        bytes memory transaction = bytes.concat(
+            hex"02000000_01",
+            Bytes.reverseBytes32(_getTxid(outputId)),
+            bytes4(Bytes.reverseBytes32(outputId)),
+            hex"00_fdffffff_01",
+            bytes8(Bytes.reverseBytes32(bytes32(value))),
+            hex"22",
+            script,
+            hex"00000000"
+        );
+        return Bytes.reverseBytes32(sha256(abi.encodePacked(sha256(transaction))));
+    }
+}

@@ -1,0 +1,72 @@
+# Prometheus rules for custodians that are scraped as job "pinchain-custodian". They suit every external network.
+# The custodian asks its nodes in turn, so max_over_time keeps one faulty node from hiding a problem.
+groups:
+  - name: pinchain-custodian
+    rules:
+      - alert: CustodianDown
+        expr: up{job="pinchain-custodian"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The custodian does not answer scrapes.
+          runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianPayoutsOverdue
+        expr: max_over_time(pinchain_custodian_overdue_payouts[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A payout is unpaid 30 external blocks after its anchor.
+          runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianPriceStale
+        expr: max_over_time(pinchain_custodian_price_age_seconds[5m]) > 0.9 * pinchain_custodian_max_price_age_seconds
+        labels: { severity: critical }
+        annotations:
+          summary: The price is stale or nearly so. A stale price stops loans and liquidations.
+          runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianBadDebt
+        expr: max_over_time(pinchain_custodian_bad_debt_tokens[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A debt exceeds the market value of its collateral.
+          runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianPositionsLiquidatable
+        expr: pinchain_custodian_liquidatable_positions > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Nobody liquidates a position that is above the threshold.
+          runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianTaskFailing
+        expr: pinchain_custodian_task_failure_seconds > 300
+        labels: { severity: warning }
+        annotations:
+          summary: A task fails at every node. /healthz has its error.
+          runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianPinStale
+        expr: pinchain_custodian_pin_age_seconds > pinchain_custodian_max_pin_age_seconds
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The pin is stale, which stops claims, loans and releases.
+          runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianExternalTipStale
+        expr: pinchain_custodian_external_tip_age_seconds > pinchain_custodian_max_external_tip_age_seconds
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The custodian has seen no external block for 15 block intervals.
+          runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianGasLow
+        expr: pinchain_custodian_gas_balance < 0.05
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The gas account needs native tokens.
+          runbook: docs/custodian.md#monitoring

@@ -1,0 +1,154 @@
+package lend
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/contracts"
+)
+
+// PositionPageLength is the most positions that one ListPositions call returns. It keeps the call
+// within the gas limit even if every position is full of unconfirmed migrations.
+const PositionPageLength = 32
+
+// Position is the position of one account.
+type Position struct {
+	Account common.Address
+	contracts.PositionView
+}
+
+// Book enumerates the positions of a deployment. Version 1 of the contract does not list its
+// accounts, so for it Book collects them from the events that the node retains.
+type Book struct {
+	// accounts is append-only, and isKnown holds its elements. Only version 1 uses them.
+	accounts []common.Address
+	isKnown  map[common.Address]bool
+	// nextHeight is the first block whose events have not been read.
+	nextHeight       uint64
+	hasSkippedEvents bool
+}
+
+// NewBook returns a Book that lists knownAccounts even if the events of their credits are pruned.
+func NewBook(knownAccounts []common.Address) *Book {
+	b := &Book{isKnown: make(map[common.Address]bool)}
+	b.AddAccounts(knownAccounts...)
+	return b
+}
+
+// AddAccounts extends the known accounts.
+func (b *Book) AddAccounts(accounts ...common.Address) {
+	for _, account := range accounts {
+		if !b.isKnown[account] {
+			b.isKnown[account], b.accounts = true, append(b.accounts, account)
+		}
+	}
+}
+
+// IsComplete reports whether the last listing cannot have missed an account. See ErrAccountsPruned.
+func (b *Book) IsComplete() bool { return !b.hasSkippedEvents }
+
+// ListPositions returns the positions from startIndex on. The last page is shorter than PositionPageLength.
+func (b *Book) ListPositions(ctx context.Context, r *Reader, startIndex int) (positions []Position, _ error) {
+	if err := r.CheckCurrentVersion(ctx); errors.Is(err, ErrUpgradeRequired) {
+		return b.listKnownPositions(ctx, r, startIndex)
+	} else if err != nil {
+		return nil, err
+	}
+	b.hasSkippedEvents = false
+	input := lendBinding.PackListPositions(big.NewInt(int64(startIndex)), big.NewInt(PositionPageLength))
+	page, err := readContract(ctx, r.node, r.Deployment.Lend, input, lendBinding.UnpackListPositions)
+	for index := range min(len(page.Accounts), len(page.Positions)) {
+		positions = append(positions, Position{page.Accounts[index], page.Positions[index]})
+	}
+	return positions, err
+}
+
+// VisitPositions calls visit with each position. Each page is read at the block that is then the latest.
+func (b *Book) VisitPositions(ctx context.Context, r *Reader, visit func(Position)) error {
+	for index := 0; ; index += PositionPageLength {
+		positions, err := b.ListPositions(ctx, r, index)
+		for _, position := range positions {
+			visit(position)
+		}
+		if err != nil || len(positions) < PositionPageLength {
+			return err
+		}
+	}
+}
+
+func (b *Book) listKnownPositions(ctx context.Context, r *Reader, startIndex int) (positions []Position, _ error) {
+	if startIndex == 0 {
+		if err := b.scanEvents(ctx, r); err != nil {
+			return nil, err
+		}
+	}
+	for index := startIndex; index < min(startIndex+PositionPageLength, len(b.accounts)); index++ {
+		view, err := r.GetPosition(ctx, b.accounts[index])
+		if err != nil {
+			return nil, err
+		}
+		positions = append(positions, Position{b.accounts[index], view})
+	}
+	return positions, nil
+}
+
+// scanEvents adds the accounts that were credited up to the latest block. It keeps its progress on failure.
+func (b *Book) scanEvents(ctx context.Context, r *Reader) error {
+	latest, err := r.node.HeaderByNumber(ctx, nil)
+	if err != nil {
+		return err
+	}
+	for b.nextHeight <= latest.Number.Uint64() {
+		lastHeight := min(latest.Number.Uint64(), b.nextHeight+logPageBlocks-1)
+		err := r.visitLogs(ctx, b.nextHeight, lastHeight, func(log *types.Log) {
+			if event, err := lendBinding.UnpackDepositCreditedEvent(log); err == nil {
+				b.AddAccounts(event.Account)
+			}
+		}, contracts.DolmenLendDepositCreditedEventName)
+		if firstHeight := getFirstRetainedHeight(err); firstHeight > b.nextHeight {
+			b.nextHeight, b.hasSkippedEvents = firstHeight, true
+			continue
+		} else if err != nil {
+			return err
+		}
+		b.nextHeight = lastHeight + 1
+	}
+	return nil
+}
+
+// getFirstRetainedHeight returns 0 unless err says that a node has pruned the blocks below the result.
+func getFirstRetainedHeight(err error) uint64 {
+	var pruned pinapi.PrunedHistory
+	if dataError, hasData := errors.AsType[rpc.DataError](err); hasData && client.IsPruned(err) {
+		encoding, _ := json.Marshal(dataError.ErrorData())
+		_ = json.Unmarshal(encoding, &pruned)
+	}
+	return pruned.FirstRetainedHeight
+}
+
+// Totals sums positions. The zero value is empty.
+type Totals struct {
+	// BorrowerCount counts the positions with a debt.
+	BorrowerCount, LiquidatableCount int
+	Collateral                       uint64
+	Debt, BadDebt                    big.Int
+}
+
+// AddPosition adds position to t.
+func (t *Totals) AddPosition(position Position) {
+	t.BorrowerCount += position.Debt.Sign()
+	if position.Liquidatable {
+		t.LiquidatableCount++
+	}
+	t.Collateral += position.Collateral
+	t.Debt.Add(&t.Debt, position.Debt)
+	t.BadDebt.Add(&t.BadDebt, position.BadDebt)
+}

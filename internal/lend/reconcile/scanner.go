@@ -1,0 +1,104 @@
+package reconcile
+
+import (
+	"context"
+	"fmt"
+	"maps"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/verify"
+)
+
+// output is an output of the scanned chain.
+type output struct {
+	value uint64
+	// account owns the deposit address that the output pays, and is zero for any other script.
+	account common.Address
+	height  external.Height
+	// spend is nil while the output is unspent.
+	spend       *wire.MsgTx
+	spentHeight external.Height
+}
+
+// scanner collects the credited outputs, all others that pay a known account, and the anchors.
+type scanner struct {
+	isCredited map[wire.OutPoint]bool
+	// isSuccessor holds the outputs of migrations.
+	isSuccessor     map[wire.OutPoint]bool
+	accountByScript map[string]common.Address
+	accountCount    int
+	outputs         map[wire.OutPoint]*output
+	anchors         *verify.Verifier
+}
+
+// newScanner reads the contract's latest state. It finds an evicted deposit by its script.
+func newScanner(ctx context.Context, config Config, book *lend.Book) (*scanner, error) {
+	schemes, err := config.Reader.ListDepositSchemes()
+	if err != nil {
+		return nil, err
+	}
+	s := &scanner{
+		isCredited: make(map[wire.OutPoint]bool), isSuccessor: make(map[wire.OutPoint]bool), accountByScript: make(map[string]common.Address),
+		outputs: make(map[wire.OutPoint]*output), anchors: verify.New(config.Network, &verify.State{}),
+	}
+	addAccount := func(account common.Address, deposits ...contracts.DepositView) {
+		for _, scheme := range schemes {
+			s.accountByScript[string(scheme.BuildOutputScript(account))] = account
+		}
+		for _, deposit := range deposits {
+			s.isCredited[lend.GetOutpoint(deposit)] = true
+		}
+	}
+	for _, account := range config.Accounts {
+		addAccount(account)
+	}
+	// Positions are read first, because a deposit only moves from a position to a payout.
+	if err := book.VisitPositions(ctx, config.Reader, func(position lend.Position) { addAccount(position.Account, position.Deposits...) }); err != nil {
+		return nil, fmt.Errorf("list the positions: %w", err)
+	}
+	if err := config.Reader.VisitPayouts(ctx, 0, func(_ uint64, payout contracts.PayoutView) {
+		addAccount(payout.Deposit.Account, payout.Deposit)
+		if lend.DepositState(payout.Deposit.State) == lend.DepositMigrated {
+			s.isSuccessor[lend.GetSuccessor(payout)] = true
+		}
+	}); err != nil {
+		return nil, fmt.Errorf("list the payouts: %w", err)
+	}
+	s.accountCount = len(s.accountByScript) / len(schemes)
+	return s, nil
+}
+
+// ConnectBlock implements follower.Scanner.
+func (s *scanner) ConnectBlock(height external.Height, block *btcutil.Block) {
+	s.anchors.ConnectBlock(height, block)
+	for _, transaction := range block.Transactions() {
+		for _, input := range transaction.MsgTx().TxIn {
+			if spent := s.outputs[input.PreviousOutPoint]; spent != nil {
+				spent.spend, spent.spentHeight = transaction.MsgTx().Copy(), height
+			}
+		}
+		for vout, created := range transaction.MsgTx().TxOut {
+			outpoint := wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}
+			if account, paysAccount := s.accountByScript[string(created.PkScript)]; s.isCredited[outpoint] || paysAccount {
+				s.outputs[outpoint] = &output{value: uint64(created.Value), account: account, height: height}
+			}
+		}
+	}
+}
+
+// DisconnectBlocks implements follower.Scanner.
+func (s *scanner) DisconnectBlocks(forkHeight external.Height) {
+	s.anchors.DisconnectBlocks(forkHeight)
+	maps.DeleteFunc(s.outputs, func(_ wire.OutPoint, o *output) bool { return o.height > forkHeight })
+	for _, o := range s.outputs {
+		if o.spentHeight > forkHeight {
+			o.spend, o.spentHeight = nil, 0
+		}
+	}
+}

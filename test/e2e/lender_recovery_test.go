@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/node"
+)
+
+// deployReleasedContract replaces the devnet's deployment with the contract of release 0.1.0.
+func (n *lenderNetwork) deployReleasedContract() {
+	scheme, err := n.lending.Deployment.GetDepositScheme(0)
+	require.NoError(n.t, err)
+	parameters := lend.DefaultParameters(scheme.CustodianKey)
+	parameters.Risk.MaxPinAge = 3600
+	deployment, err := lendtest.DeployReleased(n.t.Context(), n.validator, n.lending.Keys[layout.OperatorAccount], parameters)
+	require.NoError(n.t, err)
+	require.NoError(n.t, deployment.Save(n.directory.LendPath()))
+}
+
+// getOutputHeights returns the external heights of outpoint and of the tip.
+func (n *lenderNetwork) getOutputHeights(outpoint string) (height, tipHeight uint32) {
+	answer, err := n.validator.GetOutputs(n.t.Context(), []pinapi.Outpoint{parseOutpoint(n.t, outpoint)}, pinapi.AtLatest())
+	require.NoError(n.t, err)
+	return answer.Outputs[0].Height, answer.Pin.Height + 3
+}
+
+// reorganizeOutput removes the block of outpoint and all later ones.
+func (n *lenderNetwork) reorganizeOutput(outpoint string, flags ...string) {
+	height, tipHeight := n.getOutputHeights(outpoint)
+	n.runSimulator(append([]string{"reorg", fmt.Sprint(tipHeight - height + 1)}, flags...)...)
+}
+
+func TestCustodianWithOnlyItsKeyPaysTheReleasedContractThroughAPrunedNode(t *testing.T) {
+	n := startLenderNetwork(t, func(config *node.Config) {
+		config.Consensus.BlockInterval.Duration, config.Sync.RetainedBlocks = 20*time.Millisecond, 512
+	})
+	n.deployReleasedContract()
+	released, held := n.creditDeposit(), n.creditDeposit()
+	n.runLend("release", released, payeeAddress)
+	releaseHeight := n.waitForLaggedPin(n.validator).CertifiedHeight
+	n.mineUntilText("payout 0: payable", n.listPayouts)
+	n.runSimulator("mine", fmt.Sprint(lend.OverdueBlocks))
+	waitForStatus(t, n.validator, func(status pinapi.NodeStatus) bool { return status.Sync.FirstRetainedHeight > releaseHeight })
+	report := n.runFailingLend("reconcile")
+	require.Regexp(t, released+` .* OVERDUE\n`, report)
+	require.Regexp(t, `not checked: +deposits to unregistered accounts`, report)
+
+	_, readLog := n.startCustodian()
+	waitForText(t, "overdue payouts: 1 unpaid", newPageReader(t, readLog, "/healthz"))
+	require.Contains(t, newPageReader(t, readLog, "/metrics")(), "\npinchain_custodian_overdue_payouts 1\n")
+	n.mineUntilText("payout 0: paid", n.listPayouts)
+
+	require.Contains(t, n.runFailingLend("price", "5"), "PriceChangeTooLarge")
+	require.Contains(t, n.runFailingLend("migrate", held), lend.ErrUpgradeRequired.Error())
+	for _, verb := range []string{"positions", "upgrade"} {
+		require.Contains(t, n.runFailingLend(verb), lend.ErrAccountsPruned.Error())
+	}
+	n.runLend("upgrade", "--accounts", n.directory.RegisteredAccountsPath())
+	require.Contains(t, n.runLend("positions"), "total collateral: 1 coin")
+	require.Contains(t, n.runLend("reconcile"), "held: 1, with 1 coin paid: 1, with 1 coin The loan book agrees")
+}
+
+func TestPayoutThatReorgsMoveStaysPaid(t *testing.T) {
+	n := startLenderNetwork(t, func(*node.Config) {})
+	outpoint := n.creditDeposit()
+	custodian, _ := n.startCustodian()
+	n.runLend("release", outpoint, payeeAddress)
+	n.runSimulator("reorg", "16")
+	n.mineUntilText("payout 0: paid", n.listPayouts)
+	custodian.Kill()
+	n.runSimulator("mine", "1040")
+	require.Contains(t, n.listPayouts(), "payout 0: paid")
+
+	// The custodian misses this reorg and the whole spent window after it.
+	outpoint = n.creditDeposit()
+	custodian, _ = n.startCustodian()
+	n.runLend("release", outpoint, payeeAddress)
+	n.mineUntilText("payout 1: paid", n.listPayouts)
+	custodian.Kill()
+	n.reorganizeOutput(outpoint)
+	n.runSimulator("mine", "1040")
+	require.Contains(t, n.runLend("reconcile"), "paid: 2,")
+	n.startCustodian()
+	waitForText(t, "payout 1: paid", n.listPayouts)
+}
