@@ -4,7 +4,7 @@ FORGE = $(CURDIR)/node_modules/@foundry-rs/forge-$(shell go env GOHOSTOS)-$(shel
 VERSION = $(shell sed -n 's/^const Version = "\(.*\)"/\1/p' internal/node/node.go)
 DIST_NAME = pinchain-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build demo dist test test-unit test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts
+.PHONY: build demo dist dist-files test test-unit test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts
 
 build:
 	go build -o bin/ ./cmd/...
@@ -16,9 +16,13 @@ dist:
 	rm -rf dist/$(DIST_NAME)
 	go build -trimpath -ldflags=-w -o dist/$(DIST_NAME)/bin/ ./cmd/...
 	tools/notices.sh > dist/$(DIST_NAME)/THIRD_PARTY_NOTICES
-	cp -R --parents README.md CHANGELOG.md docs journal deploy scenarios contracts/package.json contracts/src dist/$(DIST_NAME)
+	$(MAKE) dist-files DIST_DIRECTORY=dist/$(DIST_NAME)
 	tar -C dist --owner=0 --group=0 -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
 	rm -r dist/$(DIST_NAME)
+
+# The tutorial's test runs among these files.
+dist-files:
+	cp -R --parents README.md CHANGELOG.md docs journal deploy scenarios contracts/package.json contracts/src -t "$(DIST_DIRECTORY)"
 
 test:
 	$(MAKE) test-unit

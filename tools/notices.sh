@@ -16,6 +16,9 @@ Pinchain's go.mod and run `make build`.
 The embedded contracts contain OpenZeppelin Contracts, which is under the MIT License:
 https://github.com/OpenZeppelin/openzeppelin-contracts/blob/master/LICENSE
 
+The genesis state of a devnet contains Multicall3 and the deterministic deployment proxy, as they are
+in @eth-optimism/contracts-bedrock, which is under the MIT License.
+
 ======== The Go standard library
 
 END

@@ -14,8 +14,8 @@ import (
 const (
 	maxListedReorgs  = 8
 	maxListedAnchors = 96
-	// maxSummarizedBlocks covers one minute at the default block interval.
-	maxSummarizedBlocks  = 320
+	// maxSummarizedBlocks covers one minute at 10 blocks a second.
+	maxSummarizedBlocks  = 640
 	maxThroughputSeconds = 60
 )
 

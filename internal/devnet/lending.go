@@ -42,7 +42,7 @@ type LendingConfig struct {
 func DefaultLendingConfig() (LendingConfig, error) {
 	executable, err := os.Executable()
 	return LendingConfig{
-		StartConfig:    StartConfig{Executable: executable, SimulatorSeed: 1, Simulator: powsim.DefaultSettings()},
+		StartConfig:    StartConfig{Executable: executable, SimulatorSeed: 1, Simulator: powsim.DefaultSettings(), KeepsAllStates: true},
 		ValidatorCount: 4, UnspentOutputCount: 10_000,
 	}, err
 }
@@ -100,7 +100,7 @@ func (n *LendingNetwork) Stop() {
 
 // createDevnet registers the accounts with the custodian, and gives them and custodianKey gas.
 func (n *LendingNetwork) createDevnet(ctx context.Context, directory layout.Directory, config LendingConfig, custodianKey *ecdsa.PrivateKey) error {
-	accounts := []protocol.Account{{Address: crypto.PubkeyToAddress(custodianKey.PublicKey), Balance: accountBalance}}
+	accounts := append(listPredeploys(), protocol.Account{Address: crypto.PubkeyToAddress(custodianKey.PublicKey), Balance: accountBalance})
 	var registrations strings.Builder
 	for _, name := range AccountNames {
 		address := crypto.PubkeyToAddress(n.Keys[name].PublicKey)

@@ -26,6 +26,8 @@ type StartConfig struct {
 	Simulator       powsim.Settings
 	// ExternalPeers, if set, lists the nodes that replace the simulator.
 	ExternalPeers []string
+	// KeepsAllStates sets state.history to "all", for fork tests and traces of any block.
+	KeepsAllStates bool
 	// EditValidator, if set, may change a validator's configuration and command before it starts.
 	EditValidator func(index int, config *node.Config, spec *process.Spec)
 }
@@ -93,6 +95,9 @@ func (n *Network) startValidators(count int, config StartConfig) error {
 
 func (n *Network) startValidator(index int, nodeConfig node.Config, config StartConfig) error {
 	spec, configPath := NewValidatorSpec(config.Executable, n.Directory, index)
+	if config.KeepsAllStates {
+		nodeConfig.State.History = node.FullHistory
+	}
 	if config.EditValidator != nil {
 		config.EditValidator(index, &nodeConfig, &spec)
 	}

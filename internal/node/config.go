@@ -33,6 +33,7 @@ type Config struct {
 	Consensus  ConsensusConfig    `toml:"consensus"`
 	External   ExternalConfig     `toml:"external"`
 	RPC        RPCConfig          `toml:"rpc"        comment:"JSON-RPC and the dashboard, without authentication."`
+	State      StateConfig        `toml:"state"`
 	Cache      CacheConfig        `toml:"cache"`
 	Sync       statesync.Settings `toml:"sync"       comment:"Catching up, and the retention of local history."`
 	Anchor     publisher.Settings `toml:"anchor"     comment:"Checkpoints that this validator publishes on the external chain."`
@@ -77,6 +78,7 @@ func DefaultConfig() Config {
 		LogFormat:        logFormatText,
 		Consensus:        ConsensusConfig{BlockInterval: configfile.Duration{Duration: 200 * time.Millisecond}},
 		RPC:              RPCConfig{ListenAddress: rpc.DefaultListenAddress},
+		State:            StateConfig{History: HistorySpan{100 * time.Second}},
 		Cache:            CacheConfig{StateMiB: 2048},
 		Sync:             statesync.DefaultSettings(),
 		Anchor:           publisher.DefaultSettings(),

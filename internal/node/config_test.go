@@ -40,10 +40,21 @@ func TestConfigErrorsNameTheKey(t *testing.T) {
 		`validators.peer_addresses = [" a:1","b:1"]`: `validators.peer_addresses is " a:1"`,
 		`log_format = "yaml"`:                        `log_format is "yaml", expected "text" or "json"`,
 		`data_directory = ""`:                        "data_directory is empty",
+		`state.history = "30d"`:                      `state.history is "30d"`,
 		`anchor.max_fee = 0`:                         "anchor.max_fee is 0",
 	} {
 		_, err := loadConfigText(t, line)
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestStateHistoryIsCountedInTheConfiguredBlocks(t *testing.T) {
+	for lines, expected := range map[string]uint64{
+		``: 1000, `state.history = "24h"`: 864_000, "state.history = ' ALL'\nsync.retained_blocks = 5000": 5000,
+	} {
+		config, err := loadConfigText(t, "consensus.block_interval = '100ms'\n"+lines)
+		require.NoError(t, err)
+		require.Equal(t, expected, config.countHistoryBlocks(), lines)
 	}
 }
 

@@ -35,6 +35,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		"rpc":        v.server.Run,
 		"progress":   v.logProgress,
 		"resources":  v.monitorResources,
+		"views":      v.retainViews,
 		"stages":     v.measureStages,
 		"metrics":    newHTTPService(v.config.MetricsAddress, &v.metricsPages),
 		"profiler":   newHTTPService(v.config.ProfileAddress, http.DefaultServeMux),

@@ -8,8 +8,8 @@ import (
 
 func (v *validator) newSyncer() *statesync.Syncer {
 	settings := v.config.Sync
-	if v.config.External.Archive && settings.Route == statesync.RouteAuto {
-		settings.Route = statesync.RouteReplay // a snapshot skips external bodies
+	if (v.config.External.Archive || v.config.State.History == FullHistory) && settings.Route == statesync.RouteAuto {
+		settings.Route = statesync.RouteReplay // a snapshot skips external bodies and states
 	}
 	if v.config.isFollower() {
 		settings.Route = statesync.RouteReplay // validators serve snapshots only to each other

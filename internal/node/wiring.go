@@ -122,8 +122,9 @@ func (v *validator) openStores() (err error) {
 		return err
 	}
 	v.openedStores = append(v.openedStores, v.observer)
+	v.getHistory().RetainViews(0) // No view expires before retainViews has run.
 
-	executionConfig := v.config.BuildExecutionConfig(v.network, v.observer, v.getLogger("execution"))
+	executionConfig := v.config.BuildExecutionConfig(v.network, v.getHistory(), v.getLogger("execution"))
 	v.transactions = executionConfig.Transactions
 	v.chain, err = execution.Open(executionConfig)
 	if err != nil {
@@ -183,7 +184,7 @@ func (v *validator) wireServices() (err error) {
 		Network: v.network, Self: v.self, Version: Version, Now: v.config.readClock, GetPublisherStatus: getPublisherStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
 		Pages: &v.pages, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
-		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: certifiedChain{v.checkpoints, v.readiness}, Pool: v.pool, Observer: v.observer, Mesh: v.mesh,
+		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: certifiedChain{v.checkpoints, v.readiness}, Pool: v.pool, Observer: v.getHistory(), Mesh: v.mesh,
 		ListEvidence: v.engine.ListEvidence, GetSyncStatus: v.syncer.GetStatus,
 	})
 	return err

@@ -119,27 +119,3 @@ func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (j
 		return newTransactionJSON(included)
 	})
 }
-
-// GetTransactionReceipt implements eth_getTransactionReceipt.
-func (api ethAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
-		isPending := api.server.config.Pool.GetPendingTransaction(hash) != nil
-		location, err := chain.locateTransaction(hash)
-		if isPending && errors.Is(err, gaps.ErrMissing) {
-			return nil, errNullResult
-		}
-		if err != nil {
-			return nil, err
-		}
-		return api.server.readReceipt(location)
-	})
-}
-
-// readReceipt returns the receipt at a certified location.
-func (s *Server) readReceipt(location execution.TransactionLocation) (*receiptJSON, error) {
-	included, err := s.config.Chain.GetTransaction(location)
-	if err != nil {
-		return nil, err
-	}
-	return newReceiptJSON(included), nil
-}

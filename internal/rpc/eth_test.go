@@ -224,7 +224,7 @@ func TestLogRangeLimit(t *testing.T) {
 	_, _, err := arguments.resolveRange(snapshot{latest: maxLogRangeBlocks - 1})
 	require.NoError(t, err)
 	_, _, err = arguments.resolveRange(snapshot{latest: maxLogRangeBlocks})
-	requireCode(t, pinapi.CodeInvalidParams, "block range is 1000001", err)
+	requireCode(t, pinapi.CodeInvalidParams, "block range is 2000001", err)
 }
 
 func TestLogResultLimit(t *testing.T) {

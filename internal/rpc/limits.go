@@ -33,7 +33,8 @@ const (
 	// maxInlineLogBytes bounds the JSON of the logs that a synchronous send encodes without a worker.
 	maxInlineLogBytes = 64 << 10
 
-	maxLogRangeBlocks = 1_000_000
+	// maxLogRangeBlocks is 55 hours at 10 blocks a second.
+	maxLogRangeBlocks = 2_000_000
 	maxLogResults     = 50_000
 	// maxFilterValues bounds the addresses of a log filter, and its alternatives for one topic.
 	maxFilterValues = 1000

@@ -16,7 +16,7 @@ import (
 
 // proofCacheBlocks bounds the blocks whose tries stay in memory. The tries of a block are about as
 // large as its transactions and receipts.
-const proofCacheBlocks = 32
+const proofCacheBlocks = 64
 
 // GetReceiptProof implements pin_getReceiptProof.
 func (api pinAPI) GetReceiptProof(ctx context.Context, hash common.Hash) (json.RawMessage, error) {

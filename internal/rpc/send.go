@@ -22,6 +22,7 @@ import (
 // SendRawTransaction implements eth_sendRawTransaction. The returned hash promises nothing.
 func (api ethAPI) SendRawTransaction(ctx context.Context, raw hexutil.Bytes) (json.RawMessage, error) {
 	return api.server.serveSend(ctx, raw, func(_ context.Context, submission *mempool.Submission) (any, error) {
+		api.server.sendTimes.Add(submission.Hash(), time.Now())
 		return submission.Hash(), nil
 	})
 }

@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/params"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 
@@ -112,6 +114,8 @@ type Server struct {
 	certifiedWaiters *heightWaiters
 	provers          *heightCache[*receiptproof.Prover]
 	blockProofs      *heightCache[receiptproof.BlockProof]
+	// sendTimes has the time of each recent eth_sendRawTransaction.
+	sendTimes *lru.Cache[common.Hash, time.Time]
 	// storeUse is read-locked by each request that may use a store. Run locks it permanently.
 	storeUse sync.RWMutex
 
@@ -135,6 +139,7 @@ func New(config Config) (*Server, error) {
 		subscriptions:    fairshare.NewQuota(maxSubscriptions, 0),
 		filters:          newFilterTable(),
 		certifiedWaiters: newHeightWaiters(),
+		sendTimes:        lru.NewCache[common.Hash, time.Time](maxSendTimes),
 		failure:          make(chan error, 1),
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -98,6 +99,8 @@ func (s snapshot) classifyMissingData(height protocol.Height, err error) error {
 		return newError(codeRefused, "this node no longer holds the external view at the pin of block %d", height)
 	case height == s.latest && errors.Is(err, execution.ErrStatePruned):
 		return errkind.Unavailablef("latest block %d: %w", height, err)
+	case errors.Is(err, execution.ErrStatePruned):
+		return fmt.Errorf("%w; see state.history in the node's configuration", err)
 	default:
 		return err
 	}

@@ -18,8 +18,8 @@ const (
 	RouteSnapshot Route = "snapshot"
 )
 
-// minRetainedBlocks keeps every block whose state is readable, or that a crash makes the node execute again.
-const minRetainedBlocks = execution.RecentStateCount
+// minRetainedBlocks keeps every block that a crash makes the node execute again.
+const minRetainedBlocks = max(512, execution.MaxRewindBlocks)
 
 // Settings is the [sync] table of a node's configuration.
 type Settings struct {

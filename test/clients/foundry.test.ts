@@ -72,8 +72,8 @@ function defineTests(url: string) {
     assert(Number(superfinalBlock.number) >= 1);
   });
 
-  it("runs a fork test that queries the precompile", async () => {
-    assert.match(await runForge("test"), /1 passed; 0 failed/);
+  it("runs fork tests that query the precompile and its mock", async () => {
+    assert.match(await runForge("test"), /2 passed; 0 failed/);
   });
 
   it("broadcasts a script that queries the precompile", async () => {

@@ -7,8 +7,10 @@ import { checkoutDirectory, devnet, runProgram } from "./harness.js";
 
 const codeBlockPattern = /(?:Save this as `(.+)`:\n\n)?```(\w*)\n([^]*?)```/g;
 
-it("runs every code block of docs/tutorial.md", async () => {
-  const tutorial = await readFile(join(checkoutDirectory, "docs/tutorial.md"), "utf8");
+it("runs every code block of docs/tutorial.md with only the files of the release archive", async () => {
+  await runProgram("make", ["dist-files", `DIST_DIRECTORY=${devnet.workingDirectory}`], checkoutDirectory);
+  await symlink(join(checkoutDirectory, "bin"), join(devnet.workingDirectory, "bin"));
+  const tutorial = await readFile(join(devnet.workingDirectory, "docs/tutorial.md"), "utf8");
   let script = "";
   let expectedLastLine;
   for (const [, path, language, content] of tutorial.matchAll(codeBlockPattern)) {
@@ -17,7 +19,6 @@ it("runs every code block of docs/tutorial.md", async () => {
     else if (language === "text") expectedLastLine = content.trim();
     else assert.fail(`a code block of language "${language}" is neither a file, a command nor the output`);
   }
-  for (const name of ["bin", "contracts"]) await symlink(join(checkoutDirectory, name), join(devnet.workingDirectory, name));
 
   const output = await runProgram("bash", ["-euo", "pipefail", "-c", script], devnet.workingDirectory);
   assert.match(output, /1 passed; 0 failed/);

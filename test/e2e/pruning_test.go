@@ -1,21 +1,26 @@
 package e2e
 
 import (
+	"math/big"
 	"os"
 	"testing"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/execution/system"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-func TestUnpinnedForkIsPrunedAndOrphanedPinStillReplays(t *testing.T) {
+func TestUnpinnedForkIsPrunedAndOrphanedPinStillReplaysAndAnswers(t *testing.T) {
 	runInParallel(t)
-	n := startSyncNetwork(t, 1, 1000, func(*node.Config) {})
+	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.State.History = node.FullHistory })
 	network, err := protocol.LoadNetwork(n.Directory.GenesisPath())
 	require.NoError(t, err)
 	simulator, settings := n.Simulator.Controller(), powsim.DefaultSettings()
@@ -35,6 +40,15 @@ func TestUnpinnedForkIsPrunedAndOrphanedPinStillReplays(t *testing.T) {
 	}
 
 	mineAndPin(12)
+	// This block's pin is orphaned below, and its state leaves the recent ones.
+	orphanedHeight := n.waitUntil(0, func(status pinapi.NodeStatus) bool { return !status.Syncing }).CertifiedHeight
+	callGetPin := func() []byte {
+		call := ethereum.CallMsg{To: &system.Address, Data: crypto.Keccak256([]byte("getPin()"))[:4]}
+		output, err := n.Validators[0].Client.CallContract(t.Context(), call, new(big.Int).SetUint64(orphanedHeight))
+		require.NoError(t, err)
+		return output
+	}
+	expectedPin := callGetPin()
 	_, err = simulator.Reorg(t.Context(), powsim.ReorgRequest{Depth: 10})
 	require.NoError(t, err)
 	unpinnedHash := mineAndPin(5)
@@ -49,4 +63,11 @@ func TestUnpinnedForkIsPrunedAndOrphanedPinStillReplays(t *testing.T) {
 	require.True(t, holdsBody(common.Bytes2Hex(reorgs[0].OldPin.Hash[:])))
 	n.killValidator(0)
 	runProgram(t, "pinchain", "replay", "--config", n.getPath(0, "node.toml"))
+
+	n.startValidator(0)
+	n.waitUntil(0, func(status pinapi.NodeStatus) bool {
+		return !status.Syncing && status.CertifiedHeight > orphanedHeight+execution.RecentStateCount+execution.MaxRewindBlocks
+	})
+	require.Equal(t, expectedPin, callGetPin())
+	require.Contains(t, string(expectedPin), string(reorgs[0].OldPin.Hash[:]))
 }

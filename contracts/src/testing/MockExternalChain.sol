@@ -36,6 +36,8 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
     uint256 private constant OUTPOINT_BYTES = 36;
     bytes1 private constant OP_RETURN = 0x6a;
 
+    /// @dev The system account of a forked node uses slot 0, and none of the other slots below.
+    uint256 private _systemSlot;
     bytes32[] private _blockHashes;
     mapping(bytes32 blockHash => bytes) private _headers;
     mapping(bytes32 blockHash => uint32) private _heights;

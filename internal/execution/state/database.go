@@ -30,9 +30,9 @@ import (
 )
 
 const (
-	// RecentStateCount is the number of finalized states that stay readable, and the number of blocks
-	// that Open can undo. It is 100 s at 5 blocks a second.
-	RecentStateCount = 512
+	// RecentStateCount is the number of finalized states that stay readable without the history index, and the
+	// number of blocks that Open can undo. It is 100 s at 10 blocks a second.
+	RecentStateCount = 1024
 	// MaxUnwrittenLayers bounds the finalized layers that Pebble does not have yet.
 	MaxUnwrittenLayers = 8
 
@@ -56,6 +56,11 @@ type Database struct {
 	preloader      sync.WaitGroup
 	preloadFailure watch.Value[error]
 	isClosing      atomic.Bool
+
+	historyBlocks       uint64
+	oldestIndexedHeight atomic.Uint64
+	// historyReaders is read-locked during a read of the history index, which holds no diskVersion open.
+	historyReaders sync.RWMutex
 
 	writeQueue chan *Snapshot
 	writer     sync.WaitGroup
@@ -88,6 +93,7 @@ func Open(config Config, maxHeight protocol.Height) (*Database, error) {
 	database := &Database{
 		disk:            disk,
 		words:           words,
+		historyBlocks:   config.HistoryBlocks,
 		codes:           lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
 		writeQueue:      make(chan *Snapshot, MaxUnwrittenLayers-1),
 		referenceCounts: make(map[*diskVersion]int),
@@ -102,6 +108,9 @@ func Open(config Config, maxHeight protocol.Height) (*Database, error) {
 func (d *Database) loadStates(maxHeight protocol.Height) error {
 	head, err := d.undoBlocksAbove(maxHeight)
 	if err != nil {
+		return err
+	}
+	if err := d.openHistory(head.Height); err != nil {
 		return err
 	}
 	d.progress.Store(writerProgress{height: head.Height})
@@ -148,7 +157,7 @@ func (d *Database) GetSnapshot(height protocol.Height) (*Snapshot, error) {
 	defer d.mutex.Unlock()
 	switch firstHeight := d.recent[0].Height(); {
 	case height < firstHeight:
-		return nil, newPrunedError(height)
+		return d.getIndexedSnapshot(height)
 	case height-firstHeight >= protocol.Height(len(d.recent)):
 		return nil, errkind.Unavailablef("state of block %d is not finalized", height)
 	default:
@@ -219,7 +228,7 @@ func (d *Database) removeExpiredState(persistedHeight protocol.Height) *diskVers
 
 // openVersion returns the current content of Pebble, with one reference.
 func (d *Database) openVersion(height protocol.Height) *diskVersion {
-	version := &diskVersion{height: height, snapshot: d.disk.NewSnapshot()}
+	version := &diskVersion{height: height, snapshot: d.disk.NewSnapshot(), history: d}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.referenceCounts[version] = 1
@@ -259,7 +268,9 @@ func (d *Database) Sync() (protocol.Height, error) {
 
 // Close makes every finalized state durable, and invalidates all snapshots and exports.
 func (d *Database) Close() error {
+	d.historyReaders.Lock()
 	d.isClosing.Store(true)
+	d.historyReaders.Unlock()
 	d.WaitForPreload()
 	close(d.writeQueue)
 	d.writer.Wait()

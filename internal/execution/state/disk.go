@@ -33,7 +33,9 @@ type Config struct {
 	GenesisHash common.Hash
 	// CacheBytes is the total size of the caches. Zero selects their minimum sizes.
 	CacheBytes int64
-	Logger     *slog.Logger
+	// HistoryBlocks is the number of states that stay readable, if it exceeds RecentStateCount.
+	HistoryBlocks uint64
+	Logger        *slog.Logger
 }
 
 func (c Config) buildOptions() *pebble.Options {
@@ -86,6 +88,8 @@ func newMalformedRecordError(record Record) error {
 // diskVersion is the Pebble snapshot after one block. It is safe for concurrent use.
 type diskVersion struct {
 	height protocol.Height
+	// The index of history, if it has one, serves the reads while isClosed is set. snapshot may then be nil.
+	history *Database
 	// mutex is held exclusively only to close snapshot, because Pebble panics on use after that.
 	mutex    sync.RWMutex
 	snapshot *pebble.Snapshot
@@ -108,12 +112,30 @@ func (v *diskVersion) useSnapshot(operation func(pebble.Reader) error) error {
 	return operation(v.snapshot)
 }
 
-func (v *diskVersion) readRecord(key *wordKey) (decodedRecord, error) {
-	record := encodeRecord(key, &common.Hash{}, nil)
-	if err := v.useSnapshot(func(source pebble.Reader) (err error) {
+// isCacheable reports whether the word cache covers v. It knows nothing of the blocks before Open.
+func (v *diskVersion) isCacheable() bool { return v.snapshot != nil }
+
+func (v *diskVersion) checkReadable() error {
+	if v.isClosed.Load() {
+		return v.history.checkIndexed(v.height)
+	}
+	return nil
+}
+
+func (v *diskVersion) fillValue(record *Record) error {
+	err := v.useSnapshot(func(source pebble.Reader) (err error) {
 		record.Value, _, err = kvstore.Get(source, record.Key)
 		return err
-	}); err != nil {
+	})
+	if errors.Is(err, ErrPruned) {
+		record.Value, err = v.history.readIndexedValue(record.Key, v.height)
+	}
+	return err
+}
+
+func (v *diskVersion) readRecord(key *wordKey) (decodedRecord, error) {
+	record := encodeRecord(key, &common.Hash{}, nil)
+	if err := v.fillValue(&record); err != nil {
 		return decodedRecord{}, fmt.Errorf("read state key %x: %w", record.Key, err)
 	}
 	decoded, isValid := decodeRecord(record)

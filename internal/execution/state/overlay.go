@@ -56,7 +56,7 @@ type revision struct {
 }
 
 func (r *reader) newOverlay() *Overlay {
-	return &Overlay{reader: r, readErr: r.version.checkOpen(), codeByHash: make(map[common.Hash][]byte)}
+	return &Overlay{reader: r, readErr: r.version.checkReadable(), codeByHash: make(map[common.Hash][]byte)}
 }
 
 // CheckReads returns an error if any read since the creation of o has failed.

@@ -34,6 +34,10 @@ const (
 // All other database keys sort below the words.
 const (
 	prefixHead = 'H' // -> RLP of headRecord
+	// These two form the history index, and must be adjacent.
+	prefixChange       = 'P' // | key of a word | height of a change, 8 big-endian | -> | 0 | previous value |
+	prefixChangedWords = 'Q' // height, 8 big-endian -> RLP of the keys of the words that the block changed
+
 	prefixUndo = 'U' // height, 8 big-endian -> RLP of the []Record that restores the previous height
 )
 

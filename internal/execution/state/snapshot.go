@@ -71,7 +71,7 @@ func (r *reader) findChange(key *wordKey) *change {
 
 // readWords stores the word with keys[i] in values[i].
 func (r *reader) readWords(keys []wordKey, values []common.Hash) (err error) {
-	areCached := r.database.words.readWords(keys, r.version.height, values)
+	areCached := r.version.isCacheable() && r.database.words.readWords(keys, r.version.height, values)
 	for index := 0; index < len(keys) && err == nil; index++ {
 		if !areCached {
 			err = r.readWord(&keys[index], &values[index])
@@ -88,11 +88,12 @@ func (r *reader) readWord(key *wordKey, value *common.Hash) error {
 		*value = changed.current
 		return nil
 	}
-	if r.database.words.readWord(key, r.version.height, value) {
+	isCacheable := r.version.isCacheable()
+	if isCacheable && r.database.words.readWord(key, r.version.height, value) {
 		return nil
 	}
 	decoded, err := r.version.readRecord(key)
-	if *value = decoded.value; err == nil {
+	if *value = decoded.value; err == nil && isCacheable {
 		r.database.words.fillWord(key, r.version.height, value)
 	}
 	return err

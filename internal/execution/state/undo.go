@@ -44,6 +44,11 @@ func (d *Database) writeLayer(parent *Snapshot, written *layer, head *headRecord
 	if head.Height > RecentStateCount {
 		records = append(records, Record{Key: encodeUndoKey(head.Height - RecentStateCount)})
 	}
+	historyRecords, err := d.updateHistory(head.Height, undoRecords[1:])
+	if err != nil {
+		return err
+	}
+	records = append(records, historyRecords...)
 	// A memtable inserts ascending keys faster.
 	slices.SortFunc(records, func(a, b Record) int { return bytes.Compare(a.Key, b.Key) })
 	return d.writeRecords(records)
@@ -95,7 +100,11 @@ func (d *Database) undoBlocksAbove(maxHeight protocol.Height) (*headRecord, erro
 		case !found:
 			return nil, errkind.Corruptf("the state of block %d is above the last block %d, and has no undo data", head.Height, maxHeight)
 		}
-		if err := d.writeRecords(append(records, Record{Key: encodeUndoKey(head.Height)})); err != nil {
+		deletions, err := d.listHistoryDeletions(head.Height)
+		if err != nil {
+			return nil, err
+		}
+		if err := d.writeRecords(slices.Concat(records, deletions, []Record{{Key: encodeUndoKey(head.Height)}})); err != nil {
 			return nil, err
 		}
 	}

@@ -76,8 +76,8 @@ func (x *Index) flushDeltas(pacing context.Context, previous catalog, deltas []*
 	tip, parent := deltas[0].node, deltas[len(deltas)-1].node.Parent()
 	next := previous.addBlocks(parent, tip, x.limits.getExpiryHeight(tip, executedPin))
 	next = next.dropGenerations(func(candidate generation) bool { return candidate.expiryHeight < executedPin.Height() })
-	if depth := external.Height(x.config.SpentWindow) + x.limits.viewMargin; executedPin.Height() > depth {
-		next = next.raiseFloors(executedPin.Ancestor(executedPin.Height() - depth))
+	if height, depth := x.getOldestViewHeight(executedPin), external.Height(x.config.SpentWindow)+x.limits.viewMargin; height > depth {
+		next = next.raiseFloors(executedPin.Ancestor(height - depth))
 	}
 	metadata, err := encodeCatalog(next)
 	if err != nil {

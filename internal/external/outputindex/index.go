@@ -34,7 +34,9 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
@@ -74,6 +76,9 @@ type Index struct {
 	store  recordstore.Store
 	// state is replaced under mutex and read without it. It is nil after Close.
 	state atomic.Pointer[state]
+	// retainedHeight is nil before RetainViews. orphanedDeltas is the cache of GetHistoricalView.
+	retainedHeight atomic.Pointer[external.Height]
+	orphanedDeltas *lru.Cache[chainhash.Hash, *delta]
 
 	mutex sync.Mutex
 	// flushProgressed is signaled when a flush publishes a base, and when it ends.
@@ -126,6 +131,7 @@ func newIndex(config Config, limits limits, store recordstore.Store) (*Index, er
 		return nil, errors.Join(fmt.Errorf("open output index in %s: %w", config.Directory, err), store.Close())
 	}
 	index := &Index{config: config, limits: limits, store: store, executedPin: config.Headers.Genesis()}
+	index.orphanedDeltas = lru.NewCache[chainhash.Hash, *delta](limits.maxUnflushedBlocks)
 	index.flushProgressed.L = &index.mutex
 	index.state.Store(&state{catalog: catalog, base: newSharedSnapshot(store.NewSnapshot())})
 	return index, nil
@@ -171,7 +177,11 @@ func (x *Index) GetView(pin *headertree.Node) (external.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &view{reader: reader, pin: pin, window: spentWindow{pin.Ref(), x.config.SpentWindow}, headers: x.config.Headers}, nil
+	return x.newView(reader, pin), nil
+}
+
+func (x *Index) newView(reader *reader, pin *headertree.Node) *view {
+	return &view{reader: reader, pin: pin, window: spentWindow{pin.Ref(), x.config.SpentWindow}, headers: x.config.Headers}
 }
 
 // openViewReader is openReader for a pin whose whole spent window is needed.
@@ -182,7 +192,7 @@ func (x *Index) openViewReader(pin *headertree.Node) (*reader, error) {
 	}
 	if !isWindowRetained(reader.floorHeight, pin.Height(), x.config.SpentWindow) {
 		reader.release()
-		return nil, errkind.Unavailablef("the spent window of external block %s has expired", pin.Ref())
+		return nil, newExpiredError(pin)
 	}
 	return reader, nil
 }
@@ -283,4 +293,8 @@ func (x *Index) openReader(node *headertree.Node) (*reader, error) {
 
 func newNotConnectedError(node *headertree.Node) error {
 	return errkind.Unavailablef("external block %s is not in the output index", node.Ref())
+}
+
+func newExpiredError(pin *headertree.Node) error {
+	return errkind.Unavailablef("the spent window of external block %s has expired", pin.Ref())
 }

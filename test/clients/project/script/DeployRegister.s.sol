@@ -13,4 +13,9 @@ contract DeployRegister {
         register = new Register();
         register.storeValue(42);
     }
+
+    function deployWithSalt() external returns (Register) {
+        CHEATCODES.startBroadcast();
+        return new Register{salt: 0}();
+    }
 }

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/concurrency"
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/external/observer"
+)
+
+const viewRetentionInterval = time.Second
+
+// StateConfig configures the EVM state.
+type StateConfig struct {
+	History HistorySpan `toml:"history" comment:"How long a block's state serves calls and traces: a duration such as '24h', or 'all'. Beyond 1,024 blocks it costs disk space and write time."`
+}
+
+// HistorySpan is a duration or FullHistory.
+type HistorySpan struct{ time.Duration }
+
+// FullHistory keeps the state of every block.
+var FullHistory = HistorySpan{math.MaxInt64}
+
+const fullHistoryText = "all"
+
+// MarshalText inverts UnmarshalText.
+func (s HistorySpan) MarshalText() ([]byte, error) {
+	if s == FullHistory {
+		return []byte(fullHistoryText), nil
+	}
+	return []byte(s.String()), nil
+}
+
+// UnmarshalText decodes "all" or the syntax of time.ParseDuration.
+func (s *HistorySpan) UnmarshalText(text []byte) error {
+	value := strings.ToLower(strings.TrimSpace(string(text)))
+	switch duration, err := time.ParseDuration(value); {
+	case value == fullHistoryText:
+		*s = FullHistory
+	case err != nil || duration <= 0:
+		return fmt.Errorf("state.history is %q, expected %q or a positive duration such as \"90m\" or \"720h\"", text, fullHistoryText)
+	default:
+		*s = HistorySpan{duration}
+	}
+	return nil
+}
+
+// countHistoryBlocks returns the number of states to keep. A state is not served without its block.
+func (c Config) countHistoryBlocks() uint64 {
+	count := uint64(c.State.History.Duration / c.Consensus.BlockInterval.Duration)
+	if c.Sync.RetainedBlocks > 0 {
+		return min(count, c.Sync.RetainedBlocks)
+	}
+	return count
+}
+
+func (v *validator) getHistory() observer.History { return observer.History{Observer: v.observer} }
+
+// retainViews keeps the external views at the pins of all served states.
+func (v *validator) retainViews(ctx context.Context) error {
+	for concurrency.Sleep(ctx, viewRetentionInterval) {
+		if height, err := v.chain.GetOldestStatePin(); err == nil {
+			v.getHistory().RetainViews(height)
+		} else if !errors.Is(err, errkind.ErrUnavailable) { // The block was pruned meanwhile.
+			return err
+		}
+	}
+	return nil
+}
