@@ -113,3 +113,29 @@ left 26 GB for everything else, and saturated one read worker with `eth_call` ba
 
 `MADV_RANDOM` at every size was rejected on paper: after a power loss, an index that fits would load in 4 KiB reads, and without huge pages. A batch still waits
 for its page faults one at a time. Issuing them together is the next gain. With the index in the page cache, [a call costs the same](../docs/performance.md#reads) at 292 million as at 2 million.
+
+### Overlapping the reads
+
+`BenchmarkCold` evicts every second base and makes 40,000 uniform lookups in batches of 100. It reproduced the 14,000 above. The VM was shared (load 30 to 70).
+Queries a second, in three alternating runs:
+
+| Variant | One worker | Four workers |
+|---|---|---|
+| One page fault at a time | 11,500, 14,400, 14,200 | 23,900, 46,900, 43,100 |
+| `MADV_WILLNEED` for each key before the first is read (kept) | 77,500, 90,800, 96,800 | 158,000, 200,000, 184,000 |
+| Those calls spread over up to 4 goroutines (dropped) | 81,100, 93,900, 111,400 | 177,000, 194,000, 232,000 |
+
+Three earlier runs of the kept variant gave 95,000 to 117,000, and 179,000 to 210,000. Three quarters of one worker's CPU time is in `madvise`, about 15 µs for each
+read that it starts, so I expected the last variant to double it. It gained 3 to 15%, within the noise. Four workers reach about 100,000 disk reads a second,
+and more goroutines added little, so that is probably this virtual disk's limit. A single query has nothing to overlap with, and is unchanged.
+
+## Opening
+
+Opening took 6 to 9 s on a validator's disk, because it read every record of every run to rebuild the run index. It also read 8 MiB of readahead around
+each base's directory, and copied a shard's index once for each run. With 64 runs and no file cached, that was 4,221 MB and 3.3 to 4.3 s here.
+
+Each run now ends with its index entries, 8 bytes for each txid. Open requests exactly the directories, all at once, and builds each shard's index with one
+counting sort: 166 MB and 0.28 to 0.31 s. The three changes were not measured separately. Overflow entries need the records and a secret seed, so the first
+lookup that needs them builds them, for its shard. A run without a directory is still indexed from its records, so the format version is unchanged.
+
+Opening in the background was rejected on paper: it would let a validator vote earlier, but not execute or answer earlier, and every user of the index would need a state for "not open yet".

@@ -29,6 +29,8 @@ type directory struct {
 	Config
 	lock            io.Closer
 	lastTableNumber atomic.Uint64
+	// exceedsMemory is set while the current tables do not fit the page cache.
+	exceedsMemory atomic.Bool
 }
 
 func openDirectory(config Config) (*directory, error) {

@@ -77,7 +77,7 @@ func (s *Store) createBase(shardCount, maxRecordCount int, fill func(addVersionF
 			return err
 		}
 		buckets.sumCounts()
-		return writer.addBucketDirectory(buckets)
+		return writer.addDirectory(buckets)
 	})
 }
 

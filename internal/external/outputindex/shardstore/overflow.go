@@ -19,16 +19,34 @@ func hashOverflowKey(idOrTxid []byte) shardKey {
 	return shardKey(maphash.Bytes(overflowSeed, idOrTxid))
 }
 
-// addOverflowEntries indexes the records of overflowing, which are entries of the newest run.
-func (s *shard) addOverflowEntries(overflowing []runEntry) error {
+// isOverflowing reports whether entry, which follows preceding, is beyond the maxDirectEntries of its tag.
+func isOverflowing(preceding []runEntry, entry runEntry) bool {
+	return len(preceding) >= maxDirectEntries && getTag(preceding[len(preceding)-maxDirectEntries]) == getTag(entry)
+}
+
+// deferOverflowEntries returns a function that builds the overflow entries of the current runs. That
+// reads records from all over them, so Open leaves it to the first lookup that needs the entries.
+func (s *shard) deferOverflowEntries() func() ([]runEntry, error) {
+	var overflowing []runEntry
+	for index, entry := range s.runEntries {
+		if isOverflowing(s.runEntries[:index], entry) {
+			overflowing = append(overflowing, entry)
+		}
+	}
+	source := shard{runs: s.runs, index: s.index, shardCount: s.shardCount}
+	return func() ([]runEntry, error) { return source.buildOverflowEntries(overflowing) }
+}
+
+// buildOverflowEntries indexes the records of overflowing.
+func (s *shard) buildOverflowEntries(overflowing []runEntry) ([]runEntry, error) {
 	var added []runEntry
-	runIndex := len(s.runs) - 1
 	for _, entry := range overflowing {
 		var previousTxid []byte
+		runIndex := entry.getRunIndex()
 		for run, recordIndex := s.locateRunRecords(entry); recordIndex < run.recordCount; recordIndex++ {
 			id := *run.getRecord(recordIndex).getID()
 			if err := run.verifyRecord(recordIndex); err != nil {
-				return err
+				return nil, err
 			}
 			if shardIndex, key := locateID(&id, s.shardCount); shardIndex != s.index || getTag(key) != getTag(entry) {
 				break
@@ -39,11 +57,8 @@ func (s *shard) addOverflowEntries(overflowing []runEntry) error {
 			}
 		}
 	}
-	if len(added) > 0 {
-		slices.Sort(added)
-		s.overflowEntries = mergeRunEntries(s.overflowEntries, added)
-	}
-	return nil
+	slices.Sort(added)
+	return added, nil
 }
 
 func mergeRunEntries(existing, added []runEntry) []runEntry {
@@ -59,30 +74,36 @@ func mergeRunEntries(existing, added []runEntry) []runEntry {
 
 // appendRunEntries appends the entries whose records may start with idOrTxid, oldest run first. key
 // locates it in s, and voutMask has its getVoutBit, or all bits for a txid.
-func (s *shard) appendRunEntries(selected []runEntry, key shardKey, idOrTxid []byte, voutMask runEntry) []runEntry {
+func (s *shard) appendRunEntries(selected []runEntry, key shardKey, idOrTxid []byte, voutMask runEntry) ([]runEntry, error) {
 	for rank, entry := range s.seekRunEntries(key) {
 		switch {
 		case getTag(entry) != getTag(key):
-			return selected
+			return selected, nil
 		case rank == maxDirectEntries:
 			return s.appendOverflowEntries(selected, key, hashOverflowKey(idOrTxid), entry.getRunIndex())
 		case entry&voutMask != 0:
 			selected = append(selected, entry)
 		}
 	}
-	return selected
+	return selected, nil
 }
 
 // appendOverflowEntries gives the entries the tag of key. A collision of hashes adds a search that finds
 // nothing, or the same versions again.
-func (s *shard) appendOverflowEntries(selected []runEntry, key, hash shardKey, firstRunIndex int) []runEntry {
-	start, _ := slices.BinarySearch(s.overflowEntries, newRunEntry(hash, firstRunIndex, 0))
-	for _, entry := range s.overflowEntries[start:] {
-		if getTag(entry) != getTag(hash) {
-			break
-		}
-		_, recordIndex := s.locateRunRecords(entry)
-		selected = append(selected, newRunEntry(key, entry.getRunIndex(), recordIndex))
+func (s *shard) appendOverflowEntries(selected []runEntry, key, hash shardKey, firstRunIndex int) (_ []runEntry, err error) {
+	var loaded []runEntry
+	if s.getLoadedOverflow != nil {
+		loaded, err = s.getLoadedOverflow()
 	}
-	return selected
+	for _, entries := range [...][]runEntry{loaded, s.overflowEntries} {
+		start, _ := slices.BinarySearch(entries, newRunEntry(hash, firstRunIndex, 0))
+		for _, entry := range entries[start:] {
+			if getTag(entry) != getTag(hash) {
+				break
+			}
+			_, recordIndex := s.locateRunRecords(entry)
+			selected = append(selected, newRunEntry(key, entry.getRunIndex(), recordIndex))
+		}
+	}
+	return selected, err
 }

@@ -2,6 +2,7 @@ package shardstore
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"regexp"
@@ -35,7 +36,7 @@ func TestTablesThatExceedMemoryHaveReadaheadOnlyDuringAScan(t *testing.T) {
 	require.True(t, hasReadahead(t, base))
 	require.Less(t, readAvailableMemory(), uint64(math.MaxUint64))
 
-	adviseReadahead(store.current.listTables(), uint64(len(base.data))-1)
+	store.directory.adviseReadahead(store.current.listTables(), uint64(len(base.data))-1)
 	require.False(t, hasReadahead(t, base))
 	var flagsDuringScan []bool
 	require.NoError(t, store.current.ScanRange(recordstore.NewPrefixRange(nil), func([]recordstore.Version) bool {
@@ -45,6 +46,17 @@ func TestTablesThatExceedMemoryHaveReadaheadOnlyDuringAScan(t *testing.T) {
 	require.Equal(t, []bool{true}, flagsDuringScan)
 	require.False(t, hasReadahead(t, base))
 
-	adviseReadahead(store.current.listTables(), uint64(len(base.data)))
+	store.directory.adviseReadahead(store.current.listTables(), uint64(len(base.data)))
 	require.True(t, hasReadahead(t, base))
+}
+
+func TestOverlappedReadsReturnTheSameVersions(t *testing.T) {
+	config := newConfig()
+	config.FileSystem, config.Directory = vfs.Default, t.TempDir()
+	store, expected := newFilledStore(t, config, 3*diskLookupsPerBatch)
+	defer store.Close()
+	store.directory.adviseReadahead(store.current.listTables(), 0)
+	actual, err := readOutputs(store.current, slices.Collect(maps.Keys(expected))...)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

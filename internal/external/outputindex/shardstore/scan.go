@@ -15,7 +15,9 @@ func (s *snapshot) ScanRange(ids recordstore.IDRange, visit func([]recordstore.V
 	lastShard, _ := locateID(&ids.Last, len(s.shards))
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
-	buffers.prepareProbes(s.shards, []external.OutputID{ids.First}) // only for its prefetches
+	if err := buffers.prepareProbes(s.shards, []external.OutputID{ids.First}); err != nil { // only for its prefetches
+		return err
+	}
 	for index := firstShard; index <= lastShard; index++ {
 		if isComplete, err := s.shards[index].scanRange(buffers, ids, visit); err != nil || !isComplete {
 			return err
@@ -69,7 +71,10 @@ func (s *shard) scanRange(buffers *readBuffers, ids recordstore.IDRange, visit f
 		runEntries: s.seekRunEntries(firstKey), lastTag: getTag(lastKey),
 	}
 	if txid := ids.First[:external.OutputIDPrefixBytes]; bytes.HasPrefix(ids.Last[:], txid) {
-		buffers.runEntries = s.appendRunEntries(buffers.runEntries[:0], firstKey, txid, math.MaxUint8)
+		var err error
+		if buffers.runEntries, err = s.appendRunEntries(buffers.runEntries[:0], firstKey, txid, math.MaxUint8); err != nil {
+			return false, err
+		}
 		scan.runEntries = buffers.runEntries
 	} else if s.base.lacksReadahead.Load() { // A merge or an export reads sequentially.
 		s.base.setReadahead(true)

@@ -2,12 +2,8 @@ package shardstore
 
 import (
 	"cmp"
-	"encoding/binary"
-	"hash/crc32"
-	"math/bits"
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 )
 
@@ -52,6 +48,8 @@ type shard struct {
 	runBuckets bucketDirectory
 	// overflowEntries are like runEntries, with tags from hashOverflowKey. See maxDirectEntries.
 	overflowEntries []runEntry
+	// getLoadedOverflow, unless nil, returns the overflow entries of the runs that Open found.
+	getLoadedOverflow func() ([]runEntry, error)
 	// runs are oldest first. The shards of a group share the array, which keeps it in the CPU cache.
 	runs []*table
 	// recordCount counts the shard's records in base and in runs.
@@ -71,56 +69,31 @@ func listRuns(group []shard) []*table {
 	return slices.MaxFunc(group, func(a, b shard) int { return cmp.Compare(len(a.runs), len(b.runs)) }).runs
 }
 
-// loadShard returns a shard without runs. It copies the bucket directory to the heap, where one
-// verification is enough.
+// loadShard returns a shard without runs.
 func loadShard(base *table, index, shardCount int) (shard, error) {
-	encoded := slices.Clone(base.data[base.recordCount*recordBytes:])
-	if crc32.Checksum(encoded, castagnoliTable) != base.description.DirectoryChecksum {
-		return shard{}, errkind.Corruptf("the bucket directory of table %s fails its checksum", base.description.Number.getFileName())
-	}
 	emptyBuckets := newBucketDirectory(0, 1)
-	buckets := make(bucketDirectory, max(len(encoded)/4, len(emptyBuckets)))
-	_, err := binary.Decode(encoded, binary.LittleEndian, []uint32(buckets[:len(encoded)/4]))
+	buckets, err := base.readDirectory()
+	if len(buckets) == 0 {
+		buckets = emptyBuckets
+	}
 	return shard{
 		base: base, baseBuckets: buckets, runBuckets: emptyBuckets,
 		recordCount: base.recordCount, index: index, shardCount: shardCount,
 	}, err
 }
 
-// getFirstID returns the lowest id that locateID assigns to s.
-func (s *shard) getFirstID() *external.OutputID {
-	word, _ := bits.Div64(uint64(s.index), uint64(s.shardCount-1), uint64(s.shardCount))
-	var id external.OutputID
-	binary.BigEndian.PutUint64(id[:], word)
-	return &id
-}
-
-// addRun indexes the shard's records in the last of groupRuns, which s.runs precedes there. It does
+// addRun adds part, which it modifies, of the last of groupRuns, which s.runs precedes there. It does
 // not modify the slices that copies of s share.
-func (s *shard) addRun(groupRuns []*table) error {
-	run := groupRuns[len(groupRuns)-1]
-	recordIndex, err := run.seekID(s.getFirstID(), 0, run.recordCount)
-	if err != nil {
-		return err
+func (s *shard) addRun(groupRuns []*table, part runPart) error {
+	for index := range part.entries {
+		part.entries[index] |= newRunEntry(0, len(s.runs), 0)
 	}
-	added := make([]runEntry, 0, run.recordCount/getGroupSize(s.shardCount))
-	for ; recordIndex < run.recordCount; recordIndex++ {
-		id := *run.getRecord(recordIndex).getID()
-		if err := run.verifyRecord(recordIndex); err != nil {
-			return err
-		}
-		shardIndex, key := locateID(&id, s.shardCount)
-		if shardIndex != s.index {
-			break
-		}
-		if len(added) == 0 || getTag(added[len(added)-1]) != getTag(key) {
-			added = append(added, newRunEntry(key, len(s.runs), recordIndex))
-		}
-		added[len(added)-1] |= getVoutBit(&id)
-		s.recordCount++
+	s.runs, s.recordCount = groupRuns[len(groupRuns)-len(s.runs)-1:], s.recordCount+part.recordCount
+	added, err := s.buildOverflowEntries(s.insertRunEntries(part.entries))
+	if len(added) > 0 {
+		s.overflowEntries = mergeRunEntries(s.overflowEntries, added)
 	}
-	s.runs = groupRuns[len(groupRuns)-len(s.runs)-1:]
-	return s.addOverflowEntries(s.insertRunEntries(added))
+	return err
 }
 
 // insertRunEntries adds the entries of the newest run, and returns those that follow maxDirectEntries
@@ -131,7 +104,7 @@ func (s *shard) insertRunEntries(added []runEntry) (overflowing []runEntry) {
 		start, end := s.runBuckets.getBounds(truncateToTag(shardKey(entry)))
 		offset, _ := slices.BinarySearch(s.runEntries[start:end], entry)
 		merged = append(merged, s.runEntries[copiedCount:start+offset]...)
-		if len(merged) >= maxDirectEntries && getTag(merged[len(merged)-maxDirectEntries]) == getTag(entry) {
+		if isOverflowing(merged, entry) {
 			overflowing = append(overflowing, entry)
 		}
 		merged, copiedCount = append(merged, entry), start+offset

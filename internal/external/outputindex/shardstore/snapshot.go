@@ -13,6 +13,8 @@ import (
 const (
 	// lookupsPerBatch is large enough to cover the memory latency, and its cache lines fit the L1 cache.
 	lookupsPerBatch = 32
+	// diskLookupsPerBatch replaces it while the tables exceed memory. It fills the queue of a disk.
+	diskLookupsPerBatch = 256
 	// The records that are prefetched from the start of a bucket, and of a runEntry.
 	maxPrefetchedBaseRecords = 8
 	prefetchedRunRecords     = 3
@@ -47,7 +49,7 @@ func (s *snapshot) Release() { releaseTables(s.listTables()...) }
 
 // readBuffers lets a read run without allocating.
 type readBuffers struct {
-	probes     [lookupsPerBatch]probe
+	probes     [diskLookupsPerBatch]probe
 	prefetches prefetchQueue
 	versions   []recordstore.Version
 	cursors    []cursor
@@ -60,9 +62,15 @@ func (s *snapshot) ReadOutputs(ids []external.OutputID, visit func(int, []record
 	defer s.directory.recoverFault(debug.SetPanicOnFault(true), &err)
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
-	for start := 0; start < len(ids); start += lookupsPerBatch {
-		batch := ids[start:min(start+lookupsPerBatch, len(ids))]
-		buffers.prepareProbes(s.shards, batch)
+	batchLength := lookupsPerBatch
+	if s.directory.exceedsMemory.Load() {
+		batchLength = diskLookupsPerBatch
+	}
+	for start := 0; start < len(ids); start += batchLength {
+		batch := ids[start:min(start+batchLength, len(ids))]
+		if err := buffers.prepareProbes(s.shards, batch); err != nil {
+			return err
+		}
 		for index := range batch {
 			if err := buffers.readVersions(&buffers.probes[index], &batch[index]); err != nil {
 				return err
@@ -77,7 +85,7 @@ func (s *snapshot) ReadOutputs(ids []external.OutputID, visit func(int, []record
 
 // prepareProbes sets b.probes[i] for ids[i]. A lookup has up to three dependent cache misses. Each
 // stage prefetches what the next one reads, so that the misses of different lookups overlap.
-func (b *readBuffers) prepareProbes(shards []shard, ids []external.OutputID) {
+func (b *readBuffers) prepareProbes(shards []shard, ids []external.OutputID) (err error) {
 	for index := range ids {
 		b.probes[index].prefetchBounds(&b.prefetches, shards, &ids[index])
 	}
@@ -86,10 +94,11 @@ func (b *readBuffers) prepareProbes(shards []shard, ids []external.OutputID) {
 		b.probes[index].prefetchBuckets(&b.prefetches)
 	}
 	b.prefetches.issuePrefetches()
-	for index := range ids {
-		b.probes[index].prefetchRunRecords(&b.prefetches, &ids[index])
+	defer b.prefetches.issuePrefetches() // also after a memory fault, to empty the queue
+	for index := 0; index < len(ids) && err == nil; index++ {
+		err = b.probes[index].prefetchRunRecords(&b.prefetches, &ids[index])
 	}
-	b.prefetches.issuePrefetches()
+	return err
 }
 
 // probe is the state of one lookup between the stages of prepareProbes.
@@ -115,12 +124,13 @@ func (p *probe) prefetchBuckets(queue *prefetchQueue) {
 	p.shard.base.prefetchRecords(queue, p.baseStart, min(p.baseEnd, p.baseStart+maxPrefetchedBaseRecords))
 }
 
-func (p *probe) prefetchRunRecords(queue *prefetchQueue, id *external.OutputID) {
-	p.runEntries = p.shard.appendRunEntries(p.runEntries[:0], p.key, id[:], getVoutBit(id))
+func (p *probe) prefetchRunRecords(queue *prefetchQueue, id *external.OutputID) (err error) {
+	p.runEntries, err = p.shard.appendRunEntries(p.runEntries[:0], p.key, id[:], getVoutBit(id))
 	for _, entry := range p.runEntries {
 		run, start := p.shard.locateRunRecords(entry)
 		run.prefetchRecords(queue, start, start+prefetchedRunRecords)
 	}
+	return err
 }
 
 // readVersions replaces b.versions by the versions of id.

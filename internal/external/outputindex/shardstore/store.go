@@ -84,7 +84,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	adviseReadahead(store.current.listTables(), readAvailableMemory())
+	directory.adviseReadahead(store.current.listTables(), readAvailableMemory())
 	return store, nil
 }
 
@@ -108,15 +108,21 @@ func (s *Store) loadTables() error {
 		tables = append(tables, opened)
 	}
 	shards := make([]shard, len(bases))
-	err = s.runWorkers(len(shards), func(index int) (err error) {
-		if shards[index], err = loadShard(tables[len(tables)-1][index], index, len(shards)); err != nil {
-			return err
-		}
-		runs := tables[index/getGroupSize(len(shards))]
-		for last := len(runs) - int(stored.Shards[index].RunCount); last < len(runs); last++ {
-			if err := shards[index].addRun(runs[:last+1]); err != nil {
+	groupSize := getGroupSize(len(shards))
+	err = s.runWorkers(len(stored.Runs), func(group int) (err error) {
+		runs := tables[group]
+		directories := make([]runDirectory, len(runs))
+		for index, run := range runs {
+			if directories[index], err = loadRunDirectory(run, len(shards)); err != nil {
 				return err
 			}
+		}
+		for index := group * groupSize; index < min((group+1)*groupSize, len(shards)); index++ {
+			if shards[index], err = loadShard(tables[len(tables)-1][index], index, len(shards)); err != nil {
+				return err
+			}
+			firstRun := len(runs) - int(stored.Shards[index].RunCount)
+			shards[index].loadRuns(runs[firstRun:], directories[firstRun:])
 		}
 		return nil
 	})
@@ -158,10 +164,11 @@ func (s *Store) Commit(branch recordstore.BranchID, records []*recordstore.Recor
 	runs := make([]*table, len(groups))
 	defer releaseTables(runs...)
 	err := s.runWorkers(len(groups), func(index int) (err error) {
-		runs[index], err = s.createRun(selectGroupRecords(groups[index], records), branch)
+		parts := make(runDirectory, len(shards))
+		runs[index], err = s.createRun(selectGroupRecords(groups[index], records), branch, parts)
 		groupRuns := append(slices.Clip(listRuns(groups[index])), runs[index])
 		for member := 0; member < len(groups[index]) && err == nil; member++ {
-			err = groups[index][member].addRun(groupRuns)
+			err = groups[index][member].addRun(groupRuns, parts[groups[index][member].index])
 		}
 		return err
 	})
@@ -185,17 +192,19 @@ func selectGroupRecords(group []shard, records []*recordstore.Record) []*records
 	return records[findShardStart(group[0].index):findShardStart(group[0].index+len(group))]
 }
 
-func (s *Store) createRun(records []*recordstore.Record, branch recordstore.BranchID) (*table, error) {
+// createRun also indexes records in parts, which is empty.
+func (s *Store) createRun(records []*recordstore.Record, branch recordstore.BranchID, parts runDirectory) (*table, error) {
 	if len(records) == 0 {
 		return s.directory.openTable(tableDescription{})
 	}
 	return s.directory.createTable(func(writer *tableWriter) error {
-		for _, record := range records {
+		for index, record := range records {
+			parts.addRecord(&record.ID, index)
 			if err := writer.addVersion(record, branch); err != nil {
 				return err
 			}
 		}
-		return nil
+		return writer.addDirectory(parts.encodeWords())
 	})
 }
 
@@ -216,7 +225,7 @@ func (s *Store) publishShards(shards []shard, nextShard int, metadata []byte) er
 		next.Release()
 		return fmt.Errorf("write manifest: %w", err)
 	}
-	adviseReadahead(next.listTables(), readAvailableMemory())
+	s.directory.adviseReadahead(next.listTables(), readAvailableMemory())
 	// Releasing the tables after their deletion leaves the work of freeing them to unmapFile.
 	defer s.current.Release()
 	s.current, s.nextShard, s.metadata = next, nextShard, metadata

@@ -197,9 +197,13 @@ func FuzzDecodeManifest(f *testing.F) {
 func TestLookupSkipsRunsThatOnlyShareItsTag(t *testing.T) {
 	const runCount = 40
 	store, random, expected := openStore(t, newConfig()), rand.New(rand.NewPCG(2, 2)), model{}
-	defer store.Close()
+	defer func() { require.NoError(t, store.Close()) }()
 	var previous recordstore.Record
 	for run := range runCount {
+		if run == runCount/2 {
+			require.NoError(t, store.Close())
+			store = openStore(t, store.directory.Config)
+		}
 		records := newRecords(random, 20)
 		for _, record := range records {
 			clear(record.ID[:4])
@@ -219,7 +223,9 @@ func TestLookupSkipsRunsThatOnlyShareItsTag(t *testing.T) {
 		actual, err = scanRange(t, store.current, recordstore.NewPrefixRange(txid))
 		require.NoError(t, err)
 		require.Equal(t, expected.selectRange(recordstore.NewPrefixRange(txid)), actual)
-		require.Less(t, len(store.current.shards[0].appendRunEntries(nil, 0, id[:], getVoutBit(&id))), runCount/4)
+		entries, err := store.current.shards[0].appendRunEntries(nil, 0, id[:], getVoutBit(&id))
+		require.NoError(t, err)
+		require.Less(t, len(entries), runCount/4)
 	}
 }
 

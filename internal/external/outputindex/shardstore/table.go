@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,8 +24,8 @@ type tableNumber uint64
 
 func (n tableNumber) getFileName() string { return fmt.Sprintf("%09d%s", n, tableSuffix) }
 
-// table is an immutable, memory-mapped file of records in key order. In the base table of a shard,
-// the bucket directory follows the records.
+// table is an immutable, memory-mapped file of records in key order. A directory follows the records:
+// a bucketDirectory in the base table of a shard, and a runDirectory in a run.
 //
 // A reader first uses a record and then calls verifyRecord, all under directory.recoverFault.
 type table struct {
@@ -83,6 +85,7 @@ func (d *directory) openTables(descriptions []tableDescription) ([]*table, error
 			return nil, err
 		}
 		tables = append(tables, opened)
+		opened.startRead(opened.recordCount*recordBytes, len(opened.data))
 		d.lastTableNumber.Store(max(d.lastTableNumber.Load(), uint64(description.Number)))
 	}
 	return tables, nil
@@ -104,12 +107,28 @@ func (t *table) unmapFile() {
 	}
 }
 
+// readDirectory copies the table's directory to the heap, where one verification is enough.
+func (t *table) readDirectory() ([]uint32, error) {
+	encoded := slices.Clone(t.data[t.recordCount*recordBytes:])
+	if crc32.Checksum(encoded, castagnoliTable) != t.description.DirectoryChecksum {
+		return nil, errkind.Corruptf("the directory of table %s fails its checksum", t.description.Number.getFileName())
+	}
+	words := make([]uint32, t.description.DirectoryLength)
+	_, err := binary.Decode(encoded, binary.LittleEndian, words)
+	return words, err
+}
+
 func (t *table) getRecord(index int) *encodedRecord {
 	return (*encodedRecord)(t.data[index*recordBytes:])
 }
 
+// prefetchRecords moves records toward the CPU cache: from memory, or from disk if the tables exceed memory.
 func (t *table) prefetchRecords(queue *prefetchQueue, start, end int) {
-	enqueuePrefetch(queue, t.data[start*recordBytes:min(end, t.recordCount)*recordBytes])
+	startOffset, endOffset := start*recordBytes, min(end, t.recordCount)*recordBytes
+	if t.lacksReadahead.Load() {
+		t.startRead(startOffset, endOffset)
+	}
+	enqueuePrefetch(queue, t.data[startOffset:endOffset])
 }
 
 func (t *table) verifyRecord(index int) error {

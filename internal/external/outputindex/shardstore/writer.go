@@ -40,13 +40,13 @@ func (w *tableWriter) addVersion(record *recordstore.Record, branch recordstore.
 	return err
 }
 
-// addBucketDirectory follows the last addVersion.
-func (w *tableWriter) addBucketDirectory(buckets bucketDirectory) error {
-	encoded, err := binary.Append(nil, binary.LittleEndian, []uint32(buckets))
+// addDirectory follows the last addVersion.
+func (w *tableWriter) addDirectory(words []uint32) error {
+	encoded, err := binary.Append(nil, binary.LittleEndian, words)
 	if err != nil {
 		return err
 	}
-	w.description.DirectoryLength = uint32(len(buckets))
+	w.description.DirectoryLength = uint32(len(words))
 	w.description.DirectoryChecksum = crc32.Checksum(encoded, castagnoliTable)
 	_, err = w.buffer.Write(encoded)
 	return err
