@@ -47,6 +47,8 @@ type duty struct {
 	ringSeed chainhash.Hash
 	// announcedUntil holds, by validator index, 1 + the interval of the last announcement, or 0.
 	announcedUntil []uint64
+	// announcedHeights holds the local height that each of those announcements anchors.
+	announcedHeights []protocol.Height
 
 	interval uint64
 	// startTime is when the interval first had a checkpoint to anchor, or zero before that.
@@ -66,7 +68,8 @@ func newDuty(network *protocol.Network, self quorum.ValidatorIndex, settings Set
 	validatorCount := network.ValidatorSet.Size()
 	d := duty{
 		settings: settings, self: self, ring: make([]quorum.ValidatorIndex, validatorCount), announcedUntil: make([]uint64, validatorCount),
-		durations: slices.Repeat([]time.Duration{network.External.Network.BlockInterval()}, durationSampleCount),
+		announcedHeights: make([]protocol.Height, validatorCount),
+		durations:        slices.Repeat([]time.Duration{network.External.Network.BlockInterval()}, durationSampleCount),
 	}
 	d.shuffleRing(chainhash.Hash{})
 	return d
@@ -105,8 +108,8 @@ func (d *duty) observeTip(tipHeight external.Height) {
 	}
 }
 
-func (d *duty) observeAnnouncement(from quorum.ValidatorIndex, tipHeight external.Height) {
-	d.announcedUntil[from] = d.computeInterval(tipHeight) + 1
+func (d *duty) observeAnnouncement(from quorum.ValidatorIndex, tipHeight external.Height, localHeight protocol.Height) {
+	d.announcedUntil[from], d.announcedHeights[from] = d.computeInterval(tipHeight)+1, localHeight
 }
 
 // scheduleTurn returns the time at which this validator must publish in the current interval, or
@@ -128,7 +131,10 @@ func (d *duty) scheduleTurn(input Input) time.Time {
 		case validator == d.self:
 			return turn
 		case d.announcedUntil[validator] > d.interval:
-			missingCount--
+			// A validator whose execution lags publishes an anchor that is older than a mined one.
+			if d.announcedHeights[validator] >= input.MinedHeight {
+				missingCount--
+			}
 		case slices.Contains(input.ConnectedPeers, validator):
 			turn = turn.Add(backupDelay)
 		}

@@ -53,18 +53,18 @@ func TestOnlyCurrentAnnouncementOfPredecessorCancelsTurn(t *testing.T) {
 	d, input := newLastDuty(t)
 	input.MinedHeight = 9
 	d.observeTip(3)
-	d.observeAnnouncement(d.ring[0], 3)
+	d.observeAnnouncement(d.ring[0], 3, 10)
 	require.Equal(t, 0, getDelay(d, input), "the first publisher has no predecessor")
 	d.observeTip(4)
 	require.Equal(t, 3, getDelay(d, input))
-	d.observeAnnouncement(d.ring[0], 4)
+	d.observeAnnouncement(d.ring[0], 4, 10)
 	require.Equal(t, noTurn, getDelay(d, input))
 }
 
 func TestEachMissedIntervalRequiresOneMoreAnnouncement(t *testing.T) {
 	d, input := newLastDuty(t)
-	d.observeAnnouncement(d.ring[0], 1000)
-	d.observeAnnouncement(d.ring[1], 1000)
+	d.observeAnnouncement(d.ring[0], 1000, 10)
+	d.observeAnnouncement(d.ring[1], 1000, 10)
 	for missedCount, expected := range []int{noTurn, noTurn, 1} {
 		d.observeTip(external.Height(4 * missedCount))
 		input.Checkpoint.Height = protocol.Height(10 * (missedCount + 1))
@@ -79,4 +79,11 @@ func TestDelayCountsFromFirstUnanchoredCheckpoint(t *testing.T) {
 	input.Now = input.Now.Add(time.Minute)
 	input.Checkpoint.Height++
 	require.Equal(t, 3, getDelay(d, input))
+}
+
+func TestStaleAnchorOfALaggingPredecessorCancelsNoTurn(t *testing.T) {
+	d, input := newLastDuty(t)
+	input.MinedHeight = 9
+	d.observeAnnouncement(d.ring[0], 0, 8)
+	require.Equal(t, 2, getDelay(d, input))
 }

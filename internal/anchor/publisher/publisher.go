@@ -209,7 +209,8 @@ func (p *Publisher) listFollowedAnchors() []*followedAnchor {
 
 // ObserveAnnouncement records that validator from has published an anchor.
 func (p *Publisher) ObserveAnnouncement(from quorum.ValidatorIndex, announcement Announcement) {
-	p.duty.observeAnnouncement(from, announcement.TipHeight)
+	checkpoint, _ := p.codec.DecodeScript(announcement.Script) // A malformed script anchors height 0.
+	p.duty.observeAnnouncement(from, announcement.TipHeight, checkpoint.Height)
 }
 
 // Step decides what to do now. It publishes nothing until the scan has reached the tip.
