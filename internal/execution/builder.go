@@ -17,11 +17,6 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// maxExcessSkips is a protocol rule: execution examines an entry only while the skipped entries
-// outnumber the included transactions by less than this. A skipped entry costs a sender recovery and
-// pays no fee. See journal/execution-speed.md.
-const maxExcessSkips = 1024
-
 // ErrSkipLimitReached is the reason for skipping an entry that follows too many skipped ones.
 var ErrSkipLimitReached = errors.New("too many earlier transactions of the payload were skipped")
 
@@ -34,6 +29,9 @@ type blockBuilder struct {
 	machine *machine
 	// scratch is the outcome of machine's last run.
 	scratch outcome
+	// scheduler is set by applyTransactions.
+	scheduler *scheduler
+	budget    *blockBudget
 
 	included    []*types.Transaction
 	gasUsed     uint64
@@ -63,27 +61,53 @@ func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte
 	if workerCount == 1 {
 		workerCount = 0
 	}
-	scheduler := b.startScheduler(ctx, b.processor.transactions, encodings, b.transition.Fork(workerCount))
-	defer scheduler.stopWorkers()
+	b.scheduler = b.startScheduler(ctx, b.processor, b.budget.parallelClasses, encodings, b.transition.Fork(workerCount))
+	defer b.scheduler.cancel()
 	for index, raw := range encodings {
-		if len(b.block.Skipped) >= maxExcessSkips+len(b.included) {
-			scheduler.cancel()
-			b.skipTransaction(raw, ErrSkipLimitReached)
+		if reason := b.checkCapacity(); reason != nil {
+			b.scheduler.cancel()
+			b.skipTransaction(raw, reason)
 			continue
 		}
-		next := scheduler.getTask(index)
-		result := b.determineOutcome(next)
+		next := b.scheduler.getTask(index)
+		result, isIndependent := b.determineOutcome(next)
 		if err := cmp.Or(result.err, ctx.Err()); err != nil {
 			return err
 		}
 		if result.rejection != nil {
+			b.budget.addSkippedEntry(next, len(raw))
 			b.skipTransaction(raw, result.rejection)
 			continue
 		}
+		result.work = b.budget.addTransaction(next, result.work, isIndependent)
 		b.transition.ApplyEffects(&result.effects)
 		b.includeTransaction(next.transaction.Transaction, next.transaction.Sender, result)
 	}
 	return nil
+}
+
+// checkCapacity returns the reason to skip all further entries without examining them, or nil.
+func (b *blockBuilder) checkCapacity() error {
+	if limit := b.rules.MaxExcessSkips; limit > 0 && len(b.block.Skipped) >= limit+len(b.included) {
+		return ErrSkipLimitReached
+	}
+	if b.rules.IsMetered && !b.budget.getRemaining().IsPositive() {
+		return ErrBudgetExhausted
+	}
+	return nil
+}
+
+// releaseView releases the view once no canceled run uses it. The block does not wait for those.
+func (b *blockBuilder) releaseView() {
+	scheduler, view := b.scheduler, b.view
+	if scheduler == nil || scheduler.running.TryLock() {
+		view.Release()
+		return
+	}
+	b.processor.workers.Go(func() {
+		scheduler.running.Lock()
+		view.Release()
+	})
 }
 
 func (b *blockBuilder) skipTransaction(raw []byte, reason error) {
@@ -102,31 +126,32 @@ func (b *blockBuilder) takeOptimisticOutcome(next *task, remainingGas uint64) (*
 	if err != nil || !isPayable || next.message.GasLimit > remainingGas {
 		return nil, err
 	}
-	if <-run.done; run.result.err != nil || run.result.rejection != nil {
-		return nil, run.result.err
+	if !b.transition.WaitUnlessStale(&run.reads, run.done) {
+		return nil, nil
 	}
-	if isValid, err := b.transition.ValidateEffects(&run.result.effects); err != nil || !isValid {
-		return nil, err
+	if run.result.err != nil || run.result.rejection != nil || !b.transition.IsIndependent(&run.result.effects, next.message.From) {
+		return nil, run.result.err
 	}
 	return &run.result, nil
 }
 
-// determineOutcome returns the outcome of next on the current state.
-func (b *blockBuilder) determineOutcome(next *task) *outcome {
+// determineOutcome returns the outcome of next on the current state. isIndependent reports whether
+// an optimistic run yields it, whether or not there was one.
+func (b *blockBuilder) determineOutcome(next *task) (result *outcome, isIndependent bool) {
 	if next.rejection != nil {
-		return &outcome{rejection: next.rejection}
+		return &outcome{rejection: next.rejection}, false
 	}
 	remainingGas := b.header.GasLimit - b.gasUsed
 	if optimistic, err := b.takeOptimisticOutcome(next, remainingGas); err != nil {
-		return &outcome{err: err}
+		return &outcome{err: err}, false
 	} else if optimistic != nil {
-		return optimistic
+		return optimistic, true
 	}
 	if traceQuery := b.processor.traceQuery; traceQuery != nil {
 		b.machine.queries.Trace = func(call precompile.Call) { traceQuery(next.transaction.Hash(), call) }
 	}
 	b.machine.runTransaction(next.message, remainingGas, &b.scratch)
-	return &b.scratch
+	return &b.scratch, b.transition.IsIndependent(&b.scratch.effects, next.message.From)
 }
 
 func (b *blockBuilder) includeTransaction(transaction *types.Transaction, sender common.Address, result *outcome) {
@@ -151,6 +176,9 @@ func (b *blockBuilder) sealBlock() *derivedBlock {
 	header.TxHash, header.ReceiptHash = b.block.TransactionTrie.Root, b.block.ReceiptTrie.Root
 	header.Root, header.Bloom = snapshot.ComputeRoot(), types.MergeBloom(receipts)
 	header.GasUsed, header.Extra, header.Nonce = b.gasUsed, b.queryDigest.Sum(nil), types.EncodeNonce(b.block.QueryCount)
+	if b.rules.IsMetered {
+		header.RequestsHash = new(b.budget.buildReport().Encode())
+	}
 	header.UncleHash, header.WithdrawalsHash = types.EmptyUncleHash, &types.EmptyWithdrawalsHash
 
 	b.block.Block = types.NewBlockWithHeader(header).WithBody(types.Body{Transactions: b.included, Withdrawals: types.Withdrawals{}})

@@ -144,7 +144,7 @@ func (s *simulation) runMessage(ctx context.Context, gasLimit uint64) (*core.Exe
 	}
 	message := *s.message
 	message.GasLimit = gasLimit
-	result, rejection := core.ApplyMessage(machine.EVM, &message, nil)
+	result, rejection := machine.applyMessage(&message, nil)
 	if err := machine.checkResults(); err != nil {
 		return nil, err
 	}

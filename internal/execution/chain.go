@@ -125,13 +125,14 @@ func Open(config Config) (*Chain, error) {
 	}
 	chain := &Chain{
 		processor: &processor{
-			network:      config.Network,
-			chainConfig:  NewChainConfig(config.Network),
-			transactions: config.Transactions,
-			views:        config.Views,
-			threadCount:  config.countThreads(),
-			jumpDests:    core.NewJumpDestCache(),
-			traceQuery:   config.TraceQuery,
+			network:        config.Network,
+			chainConfig:    NewChainConfig(config.Network),
+			transactions:   config.Transactions,
+			views:          config.Views,
+			threadCount:    config.countThreads(),
+			jumpDests:      core.NewJumpDestCache(),
+			traceQuery:     config.TraceQuery,
+			overrunLimiter: newOverrunLimiter(),
 		},
 		stores:       stores,
 		recentBlocks: newSizedCache[protocol.Height](recentBlockBytes, estimateBlockBytes),
@@ -207,5 +208,6 @@ func (c *Chain) WaitForPreload() { c.getStates().WaitForPreload() }
 // Close stops speculation, and makes every executed block and recent state durable.
 func (c *Chain) Close() error {
 	c.speculator.stopAll()
+	c.processor.workers.Wait()
 	return c.stores.closeStores()
 }

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/execution/precompile"
@@ -30,10 +30,15 @@ type processor struct {
 	threadCount  int
 	jumpDests    vm.JumpDestCache
 	traceQuery   func(common.Hash, precompile.Call)
+	// overrunLimiter counts the microseconds that optimistic runs last beyond their cancellation.
+	overrunLimiter *rate.Limiter
+	// workers counts the goroutines of schedulers, which may outlive their blocks.
+	workers sync.WaitGroup
 }
 
+// newEnvironment returns an environment with the current rules.
 func (p *processor) newEnvironment(header *types.Header, view external.View) environment {
-	return environment{chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view}
+	return environment{rules: protocol.GetCurrentRules(), chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view}
 }
 
 // newHeader returns the header fields that payload determines by itself.
@@ -68,24 +73,30 @@ func (b *derivedBlock) getEncoding() chainstore.EncodedBlock {
 // deriveBlock executes payload on parent, and stores nothing. Every error is a local failure or that
 // of ctx: no content of a verified payload causes one.
 func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, payload *protocol.SealedPayload) (*derivedBlock, error) {
+	rules, err := protocol.GetRules(payload.RulesVersion)
+	if err != nil {
+		return nil, err
+	}
 	view, err := p.views.WaitView(ctx, payload.Pin.Hash)
 	if err != nil {
 		return nil, fmt.Errorf("wait for the view at pin %s: %w", payload.Pin.BlockRef, err)
 	}
-	defer view.Release()
 
 	header := newHeader(p.network, payload)
-	header.ParentHash, header.BaseFee = parent.Hash(), eip1559.CalcBaseFee(p.chainConfig, parent.Header())
+	header.ParentHash, header.BaseFee = parent.Hash(), ComputeNextBaseFee(rules, parent.ExtractHeader())
 	environment, transition := p.newEnvironment(header, view), parent.state.BeginTransition()
+	environment.rules = rules
 	builder := &blockBuilder{
 		environment: environment,
 		processor:   p,
 		transition:  transition,
 		machine:     environment.newMachine(ctx, transition.NewOverlay()),
+		budget:      newBlockBudget(rules, parent.Block, payload.Timestamp),
 		queryDigest: sha256.New(),
 		hasher:      startBodyHasher(header, p.transactions.signer, 1+len(payload.Transactions)),
 		block:       &Block{Payload: payload.PayloadHeader},
 	}
+	defer builder.releaseView()
 	defer builder.hasher.waitUntilDone()
 	defer builder.machine.releaseResources()
 	if err := builder.applySystemStep(parent.Payload.Pin, payload); err != nil {

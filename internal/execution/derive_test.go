@@ -45,7 +45,7 @@ func TestBlockIsStandardEthereumBlock(t *testing.T) {
 	require.Equal(t, block.Hash(), decoded.Header.Hash())
 	require.Equal(t, block.TxHash(), types.DeriveSha(decoded.Transactions, trie.NewStackTrie(nil)))
 	require.Equal(t, block.ReceiptHash(), types.DeriveSha(decoded.Receipts, trie.NewStackTrie(nil)))
-	require.NoError(t, eip1559.VerifyEIP1559Header(execution.NewChainConfig(h.Network), genesis.Header(), block.Header()))
+	require.Len(t, block.Extra(), int(params.MaximumExtraDataSize))
 
 	require.Equal(t, genesis.Hash(), block.ParentHash())
 	require.Equal(t, payload.Hash, block.MixDigest())
@@ -105,17 +105,22 @@ func TestRejectedTransactionHasNoEffect(t *testing.T) {
 	for _, skipped := range block.Skipped {
 		require.ErrorIs(t, skipped.Reason, reasonsByHash[skipped.Hash])
 	}
-	expected := newHarness(t).ExecuteBlock(nil, first, last).Header()
-	expected.MixDigest = block.PayloadHash()
+	withoutRejected := newHarness(t).ExecuteBlock(nil, first, last)
+	expected, expectedReport := withoutRejected.Header(), withoutRejected.GetWorkReport()
+	expectedReport.Remaining = block.GetWorkReport().Remaining
+	expected.MixDigest, expected.RequestsHash = block.PayloadHash(), new(expectedReport.Encode())
 	require.Equal(t, expected.Hash(), block.Hash())
 	require.Len(t, block.Receipts, 2)
 }
 
-func TestExecutionStopsExaminingAPayloadAtTheSkipLimit(t *testing.T) {
+func TestVersion1HasASkipLimitAndTheBaseFeeOfEthereum(t *testing.T) {
 	const maxExcessSkips = 1024
 	h := newHarness(t)
 	transactions := append(make([][]byte, maxExcessSkips-1), h.SignCall(h.Accounts[0], &counter, nil), nil, nil, h.SignCall(h.Accounts[1], &counter, nil))
-	block := h.ExecuteBlock(nil, transactions...)
+	genesis, payload := h.Chain.Head().Load(), h.NewPayload(h.GetHeadPayload(), nil, transactions...)
+	payload.RulesVersion = 1
+	block := h.ExecutePayload(payload.Seal())
+	require.NoError(t, eip1559.VerifyEIP1559Header(execution.NewChainConfig(h.Network), genesis.Header(), block.Header()))
 	require.Equal(t, []common.Address{h.Accounts[0].Address}, block.Senders)
 	require.Len(t, block.Skipped, maxExcessSkips+2)
 	require.ErrorIs(t, block.Skipped[maxExcessSkips].Reason, errkind.ErrInvalid)

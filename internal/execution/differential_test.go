@@ -97,8 +97,8 @@ func (r *referenceChain) computeRoot(t *rapid.T) common.Hash {
 	return root
 }
 
-// executeBlock replaces every field of header that depends on execution.
-func (r *referenceChain) executeBlock(t *rapid.T, header *types.Header, payload *protocol.SealedPayload) *execution.Block {
+// executeBlock replaces every field of header that depends on execution, except the work report.
+func (r *referenceChain) executeBlock(t *rapid.T, header *types.Header, payload *protocol.SealedPayload, works []protocol.TransactionWork) *execution.Block {
 	chainConfig := execution.NewChainConfig(r.config.Network)
 	view, err := r.config.Views.GetView(payload.Pin.Hash)
 	require.NoError(t, err)
@@ -124,6 +124,13 @@ func (r *referenceChain) executeBlock(t *rapid.T, header *types.Header, payload 
 			gasPool.Set(gasSnapshot)
 			block.Skipped = append(block.Skipped, execution.SkippedTransaction{Hash: transaction.Hash(), Reason: err, IsDeferred: errors.Is(err, core.ErrNonceTooHigh) || errors.Is(err, core.ErrFeeCapTooLow) || errors.Is(err, core.ErrGasLimitReached)})
 			continue
+		}
+		if work := uint64(works[len(block.Receipts)].Total); work > result.UsedGas {
+			require.True(t, work <= message.GasLimit || result.Failed(), "the reference cannot fail a transaction for its work")
+			extraGas := min(work, message.GasLimit) - result.UsedGas
+			r.recorder.SubBalance(message.From, uint256.NewInt(extraGas*message.GasPrice.Uint64()), 0)
+			r.recorder.AddBalance(header.Coinbase, uint256.NewInt(extraGas*(message.GasPrice.Uint64()-header.BaseFee.Uint64())), 0)
+			require.NoError(t, errors.Join(gasPool.CheckGasLegacy(extraGas), gasPool.ChargeGasLegacy(0, extraGas)))
 		}
 		r.stateDB.Finalise(evm.GetRules())
 		receipt := &types.Receipt{Type: transaction.Type(), CumulativeGasUsed: gasPool.CumulativeUsed()}
@@ -241,18 +248,20 @@ func TestSerialAndParallelExecutionMatchGoEthereum(t *testing.T) {
 		})
 		reference, serial, parallel := newReferenceChain(t, config), openInMemory(t, config, 1, 0), openInMemory(t, config, 4, 1<<20)
 		payload := h.GetHeadPayload()
-		for range 4 {
+		for index := range 4 {
 			nonces := make(map[common.Address]uint64)
 			for _, sender := range generator.senders {
 				nonces[sender.Address] = reference.stateDB.GetNonce(sender.Address)
 			}
-			payload = h.NewPayload(payload, nil, generator.generateTransactions(t, nonces)...).Seal()
+			child := h.NewPayload(payload, nil, generator.generateTransactions(t, nonces)...)
+			child.RulesVersion = uint32(1 + min(index, 1))
+			payload = child.Seal()
 			var expected *execution.Block
 			for _, chain := range []*execution.Chain{serial, parallel} {
 				actual, err := chain.Execute(t.Context(), payload)
 				require.NoError(t, err)
 				if expected == nil {
-					expected = reference.executeBlock(t, actual.Header(), payload)
+					expected = reference.executeBlock(t, actual.Header(), payload, actual.Works)
 				}
 				require.Equal(t, fmt.Sprint(expected.Skipped), fmt.Sprint(actual.Skipped))
 				requireEqualBlocks(t, expected, actual)

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/execution/meter"
 	"github.com/pinchain/pinchain/internal/execution/precompile"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/execution/system"
@@ -44,6 +45,7 @@ func NewChainConfig(network *protocol.Network) *params.ChainConfig {
 
 // environment is what an EVM reads apart from the state. Its fields are not mutated while an EVM runs.
 type environment struct {
+	rules       *protocol.Rules
 	chainConfig *params.ChainConfig
 	jumpDests   vm.JumpDestCache
 	header      *types.Header
@@ -53,16 +55,27 @@ type environment struct {
 // machine is an EVM with the precompile, on one overlay.
 type machine struct {
 	*vm.EVM
-	queries      *precompile.Contract
-	overlay      *state.Overlay
+	queries *precompile.Contract
+	overlay *state.Overlay
+	// meter is nil unless the rules are metered.
+	meter *meter.Meter
+	// lastWork is that of the last message.
+	lastWork     protocol.TransactionWork
 	checkContext func() error
 	stopWatcher  func() bool
+	newSuccessor func() *machine
 }
 
 // newMachine returns a machine that stops when ctx ends. The caller must call releaseResources.
 func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *machine {
 	height := protocol.Height(e.header.Number.Uint64())
-	evm := vm.NewEVM(vm.BlockContext{
+	m := &machine{overlay: overlay, checkContext: ctx.Err, newSuccessor: func() *machine { return e.newMachine(ctx, overlay) }}
+	var stateDB vm.StateDB = overlay
+	if e.rules.IsMetered {
+		m.meter = meter.New(e.rules.Rates, overlay)
+		stateDB = m.meter
+	}
+	m.EVM = vm.NewEVM(vm.BlockContext{
 		CanTransfer: core.CanTransfer,
 		Transfer:    core.Transfer,
 		// The state has the hashes of speculative ancestors; the block store does not.
@@ -78,15 +91,23 @@ func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *ma
 		BaseFee:     e.header.BaseFee,
 		BlobBaseFee: big.NewInt(params.BlobTxMinBlobGasprice),
 		Random:      &e.header.MixDigest,
-	}, overlay, e.chainConfig, vm.Config{})
-	evm.SetJumpDestCache(e.jumpDests)
-	return &machine{
-		EVM:          evm,
-		queries:      precompile.Install(evm, e.view, system.NewRecords(overlay)),
-		overlay:      overlay,
-		checkContext: ctx.Err,
-		stopWatcher:  context.AfterFunc(ctx, evm.Cancel),
+	}, stateDB, e.chainConfig, vm.Config{})
+	m.SetJumpDestCache(e.jumpDests)
+	m.queries = precompile.Install(m.EVM, e.view, system.NewRecords(overlay))
+	if m.meter != nil {
+		m.meter.Attach(m.EVM, m.queries.Precompiles)
 	}
+	m.stopWatcher = context.AfterFunc(ctx, m.Cancel)
+	return m
+}
+
+// applyMessage is core.ApplyMessage under the rules of m.
+func (m *machine) applyMessage(message *core.Message, gasPool *core.GasPool) (result *core.ExecutionResult, rejection error) {
+	if m.meter == nil {
+		return core.ApplyMessage(m.EVM, message, gasPool)
+	}
+	result, m.lastWork, rejection = m.meter.ApplyMessage(message, gasPool)
+	return result, rejection
 }
 
 // checkResults returns an error if anything that m computed may be wrong. The EVM itself reports
@@ -112,10 +133,15 @@ type outcome struct {
 // runTransaction runs message in a block that has remainingGas left, overwrites result, and resets
 // the overlay.
 func (m *machine) runTransaction(message *core.Message, remainingGas uint64, result *outcome) {
-	execution, rejection := core.ApplyMessage(m.EVM, message, core.NewGasPool(remainingGas))
+	execution, rejection := m.applyMessage(message, core.NewGasPool(remainingGas))
 	m.overlay.Finalise(m.GetRules())
 	m.overlay.ExtractEffects(&result.effects)
 	result.err, result.rejection, result.queries = m.checkResults(), rejection, m.queries.TakeSummary()
+	result.work = m.lastWork
+	if m.Cancelled() && result.err == nil { // The meter has canceled the EVM, which cannot run again.
+		m.releaseResources()
+		*m = *m.newSuccessor()
+	}
 	if rejection != nil {
 		return
 	}

@@ -6,15 +6,24 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/execution/state"
 )
 
-// minOptimisticGas is the least gas limit with which a transaction runs ahead of its turn. Shorter
-// ones conflict so often that doing so costs more CPU than it saves time. See journal/parallel-execution.md.
-const minOptimisticGas = 1_000_000
+const (
+	// The EVM notices a cancellation only at a jump, so code without one can keep a worker busy for which nobody pays.
+	// Beyond a quarter of a core of such overruns, and an initial second, no optimistic run starts.
+	overrunMicrosecondsPerSecond = 250_000
+	maxOverrunMicroseconds       = 1_000_000
+)
+
+func newOverrunLimiter() *rate.Limiter {
+	return rate.NewLimiter(overrunMicrosecondsPerSecond, maxOverrunMicroseconds)
+}
 
 // task is one decoded entry of a payload.
 type task struct {
@@ -22,6 +31,7 @@ type task struct {
 	transaction *Transaction
 	message     *core.Message
 	rejection   error
+	callClass   uint32
 	// optimistic is set if the transaction may run ahead of its turn.
 	optimistic *optimisticRun
 }
@@ -32,42 +42,50 @@ type optimisticRun struct {
 	isClaimed atomic.Bool
 	ctx       context.Context
 	cancel    context.CancelFunc
+	reads     state.ReadMonitor
 	// done is closed once a worker has set result.
 	done   chan struct{}
 	result outcome
 }
 
 // scheduler works ahead of the single goroutine that applies the tasks of one block. Its workers
-// decode the entries in order, and run each long transaction optimistically once it is decoded, so that
+// decode the entries in order, and run each long transaction, and each of a parallel call class, optimistically, so that
 // the applying goroutine rarely has to. The schedule only decides
 // which tasks have an optimistic outcome, and that is used only if running the task in its turn would
 // give the same.
 type scheduler struct {
 	environment
-	transactions *TransactionCache
-	taskCount    int
+	transactions   *TransactionCache
+	overrunLimiter *rate.Limiter
+	// parallelClasses is that of the parent block's work report.
+	parallelClasses uint32
+	taskCount       int
 	// batches[i] returns decodeBatchLength tasks, which its first caller decodes.
 	batches []func() []task
 	// optimisticTasks has the decoded tasks with an optimistic run that no worker has taken. It is never full.
 	optimisticTasks chan *task
 
 	claimedBatchCount, claimedTaskCount atomic.Int64
-	workers                             sync.WaitGroup
-	cancel                              context.CancelFunc
+	// running is held shared during each optimistic run, and exclusively from the end of the block.
+	running sync.RWMutex
+	cancel  context.CancelFunc
 }
 
 // decodeBatchLength is the number of payload entries that a worker claims at once for decoding.
 const decodeBatchLength = 8
 
-// startScheduler starts a worker for each overlay. The caller must call stopWorkers.
-func (e environment) startScheduler(ctx context.Context, transactions *TransactionCache, encodings [][]byte, overlays []*state.Overlay) *scheduler {
-	s := &scheduler{environment: e, transactions: transactions, taskCount: len(encodings), optimisticTasks: make(chan *task, len(encodings))}
+// startScheduler starts a worker for each overlay. The caller must call cancel, and lock running before it releases the view.
+func (e environment) startScheduler(ctx context.Context, processor *processor, parallelClasses uint32, encodings [][]byte, overlays []*state.Overlay) *scheduler {
+	s := &scheduler{
+		environment: e, transactions: processor.transactions, overrunLimiter: processor.overrunLimiter, parallelClasses: parallelClasses,
+		taskCount: len(encodings), optimisticTasks: make(chan *task, len(encodings)),
+	}
 	ctx, s.cancel = context.WithCancel(ctx)
 	for batch := range slices.Chunk(encodings, decodeBatchLength) {
 		s.batches = append(s.batches, sync.OnceValue(func() []task { return s.decodeTasks(ctx, batch) }))
 	}
 	for _, overlay := range overlays {
-		s.workers.Go(func() {
+		processor.workers.Go(func() {
 			claimIndexes(ctx, &s.claimedBatchCount, len(s.batches), func(index int) {
 				s.batches[index]()
 				s.runDecodedTasks(ctx, overlay)
@@ -102,7 +120,10 @@ func (s *scheduler) decodeTasks(ctx context.Context, encodings [][]byte) []task 
 			continue
 		}
 		t.message, t.rejection = core.TransactionToMessage(t.transaction.Transaction, s.transactions.signer, s.header.BaseFee)
-		if t.rejection == nil && t.message.GasLimit >= minOptimisticGas {
+		if t.rejection != nil {
+			continue
+		}
+		if t.callClass = computeCallClass(t.message); t.message.GasLimit >= s.rules.MinParallelGas || s.parallelClasses>>t.callClass&1 != 0 {
 			t.optimistic = &optimisticRun{done: make(chan struct{})}
 			t.optimistic.ctx, t.optimistic.cancel = context.WithCancel(ctx)
 			s.optimisticTasks <- t
@@ -124,19 +145,25 @@ func (s *scheduler) runDecodedTasks(ctx context.Context, overlay *state.Overlay)
 
 func (s *scheduler) runOptimistically(t *task, overlay *state.Overlay) {
 	run := t.optimistic
-	if run == nil || run.isClaimed.Swap(true) {
+	if run == nil || s.overrunLimiter.Tokens() <= 0 || !s.running.TryRLock() {
 		return
 	}
+	if run.isClaimed.Swap(true) {
+		s.running.RUnlock()
+		return
+	}
+	canceledAt := make(chan time.Time, 1)
+	stopTiming := context.AfterFunc(run.ctx, func() { canceledAt <- time.Now() })
 	// A canceled machine cannot run again, so each run has its own.
 	machine := s.newMachine(run.ctx, overlay)
-	overlay.AssumeNonce(t.message.From, t.message.Nonce)
+	overlay.AssumeSender(t.message.From, t.message.Nonce, t.transaction.Cost(), &run.reads)
 	machine.runTransaction(t.message, t.message.GasLimit, &run.result)
 	machine.releaseResources()
+	if !stopTiming() {
+		overrun := time.Since(<-canceledAt)
+		s.overrunLimiter.ReserveN(time.Now(), int(min(overrun.Microseconds(), maxOverrunMicroseconds)))
+	}
+	s.running.RUnlock()
 	close(run.done)
 	runtime.Gosched() // The applying goroutine may have been waiting, and is the critical path.
-}
-
-func (s *scheduler) stopWorkers() {
-	s.cancel()
-	s.workers.Wait()
 }

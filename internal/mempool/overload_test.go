@@ -27,6 +27,7 @@ func TestOverloadIsRefusedAtPeakThroughputWithoutComplaints(t *testing.T) {
 			}
 			duration := time.Millisecond / max(slowdown, 1) // The capacity is 1,000 transactions a second.
 			ordinary, urgent := newClient(190, 1, duration), newClient(10, 2, duration)
+			n.runClients(time.Second, urgent) // Without any estimate, a proposal can exceed the budget.
 			n.runClients(4*time.Second, ordinary, urgent)
 			require.Positive(t, ordinary.refusedCount)
 			require.Zero(t, urgent.refusedCount)

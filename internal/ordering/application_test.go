@@ -103,7 +103,8 @@ func TestVerifyPayloadEnforcesHeaderRulesAndLimits(t *testing.T) {
 		expectedError error
 	}{
 		"tolerated skew":   {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead - 1 }, nil},
-		"gas at the limit": {setTransactions(2, limits.Gas/2, 0), nil},
+		"any declared gas": {setTransactions(2, math.MaxUint64, 0), nil},
+		"unmetered rules":  {func(p *protocol.Payload) { p.RulesVersion = 1 }, errkind.ErrInvalid},
 		"future timestamp": {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead }, errkind.ErrUnavailable},
 		"equal timestamp":  {func(p *protocol.Payload) { p.Timestamp-- }, errkind.ErrInvalid},
 		"rules version":    {func(p *protocol.Payload) { p.RulesVersion++ }, errkind.ErrInvalid},
@@ -111,8 +112,6 @@ func TestVerifyPayloadEnforcesHeaderRulesAndLimits(t *testing.T) {
 		"next validators":  {func(p *protocol.Payload) { p.NextValidatorsHash[0]++ }, errkind.ErrInvalid},
 		"height":           {func(p *protocol.Payload) { p.Height++ }, errkind.ErrInvalid},
 		"parent hash":      {func(p *protocol.Payload) { p.ParentHash[0]++ }, errkind.ErrInvalid},
-		"gas":              {setTransactions(2, limits.Gas/2+1, 0), errkind.ErrInvalid},
-		"gas overflow":     {setTransactions(2, math.MaxUint64/2+1, 0), errkind.ErrInvalid},
 		"bytes":            {setTransactions(2, 1, limits.TransactionBytes/2), errkind.ErrInvalid},
 		"count":            {setTransactions(limits.TransactionCount+1, 1, 0), errkind.ErrInvalid},
 		"no gas limit":     {func(p *protocol.Payload) { p.Transactions = [][]byte{{}} }, errkind.ErrInvalid},

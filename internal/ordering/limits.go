@@ -6,7 +6,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// checkLimits bounds the work that executing payload can cause.
+// checkLimits bounds the size of payload. Execution bounds its work, so declared gas has no limit here.
 func checkLimits(limits protocol.BlockLimits, payload *protocol.Payload) error {
 	if claim := payload.AnchorClaim; claim != nil && len(claim.Script) > protocol.MaxAnchorScriptBytes {
 		return errkind.Invalidf("anchor script has %d bytes, the limit is %d", len(claim.Script), protocol.MaxAnchorScriptBytes)
@@ -14,17 +14,15 @@ func checkLimits(limits protocol.BlockLimits, payload *protocol.Payload) error {
 	if count := uint64(len(payload.Transactions)); count > limits.TransactionCount {
 		return errkind.Invalidf("payload has %d transactions, the limit is %d", count, limits.TransactionCount)
 	}
-	remainingBytes, remainingGas := limits.TransactionBytes, limits.Gas
+	remainingBytes := limits.TransactionBytes
 	for index, transaction := range payload.Transactions {
-		gas, err := execution.ReadGasLimit(transaction)
-		if err != nil {
+		if _, err := execution.ReadGasLimit(transaction); err != nil {
 			return errkind.Invalidf("transaction %d has no gas limit: %w", index, err)
 		}
-		if uint64(len(transaction)) > remainingBytes || gas > remainingGas {
-			return errkind.Invalidf("transaction %d exceeds the payload's limit of %d bytes or %d gas", index, limits.TransactionBytes, limits.Gas)
+		if uint64(len(transaction)) > remainingBytes {
+			return errkind.Invalidf("transaction %d exceeds the payload's limit of %d bytes", index, limits.TransactionBytes)
 		}
 		remainingBytes -= uint64(len(transaction))
-		remainingGas -= gas
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ const (
 	// GenesisRulesVersion is the version of every genesis payload, and of all payloads of release 0.1.0.
 	GenesisRulesVersion = 1
 	// RulesVersion is the version of the payloads that this code proposes and votes for.
-	RulesVersion = 1
+	RulesVersion = 2
 )
 
 // Rules has the consensus constants of one version, apart from those that a genesis file chooses and
@@ -20,17 +20,21 @@ type Rules struct {
 	Version uint32
 	// MaxExcessSkips, unless zero, ends a block once its skipped entries outnumber its transactions by this many.
 	MaxExcessSkips int
-	// MinParallelGas is the least gas limit with which a transaction runs ahead of its turn. Shorter ones
+	// MinParallelGas is the least gas limit with which every transaction runs ahead of its turn. Most shorter ones
 	// conflict so often that doing so costs more CPU than it saves time. See journal/parallel-execution.md.
 	MinParallelGas uint64
 
 	// IsMetered reports whether the fields below apply. Without them, the sum of gas limits caps a
 	// payload, and the base fee follows EIP-1559.
 	IsMetered bool
+	Rates     *WorkRates
 	// WorkPerMillisecond accrues to the budget with chain time, up to MaxBudget.
 	WorkPerMillisecond, MaxBudget Work
 	// ParallelWorkerCount is the number of workers in the schedule that defines Work.Serial.
 	ParallelWorkerCount int
+	// Shorter transactions run ahead by call class: if, in the last block with that class, the work that they could have
+	// done ahead exceeded MinParallelGain for each, plus ConflictPenalty times the work of those that had to run again.
+	MinParallelGain, ConflictPenalty int64
 	// MinBaseFee is in wei.
 	MinBaseFee uint64
 	// FeeDoublingMilliseconds is the chain time in which the base fee doubles while transactions use the
@@ -44,9 +48,12 @@ var rulesByVersion = map[uint32]*Rules{
 		Version:                 2,
 		MinParallelGas:          1_000_000,
 		IsMetered:               true,
-		WorkPerMillisecond:      Work{Total: 450_000, Serial: 140_000, Bytes: 16 << 10},
-		MaxBudget:               Work{Total: 90_000_000, Serial: 28_000_000, Bytes: 4 << 20},
+		Rates:                   &version2Rates,
+		WorkPerMillisecond:      Work{Total: 360_000, Serial: 95_000, Bytes: 16 << 10},
+		MaxBudget:               Work{Total: 56_000_000, Serial: 15_000_000, Bytes: 3 << 20},
 		ParallelWorkerCount:     3,
+		MinParallelGain:         4000,
+		ConflictPenalty:         8,
 		MinBaseFee:              params.GWei,
 		FeeDoublingMilliseconds: 10_000,
 	},

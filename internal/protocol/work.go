@@ -59,13 +59,13 @@ func (r *Rules) ComputeAccrualMicroseconds(work Work) int64 {
 type TransactionWork struct {
 	// Work.Serial excludes Parallel.
 	Work
-	// Parallel is the part of Total that a worker can do ahead of the transaction's turn. It is zero if the gas
-	// limit is below Rules.MinParallelGas, or if the transaction depends on an earlier one of its block.
+	// Parallel is the part of Total that a worker does ahead of the transaction's turn. It is zero if the
+	// schedule does not run the transaction ahead, or if it depends on an earlier one of its block.
 	Parallel int64
 }
 
 // WorkTally sums the work of a block's entries. Its Serial is the duration of a fixed schedule, in which
-// the first free worker runs each long transaction on the state before the block.
+// the first free worker runs a transaction ahead, on the state before the block.
 type WorkTally struct {
 	// Sum is the work so far.
 	Sum            Work
@@ -81,17 +81,24 @@ func (r *Rules) NewWorkTally() *WorkTally {
 
 // AddEntry adds the next entry of the payload, which declares gasLimit.
 func (t *WorkTally) AddEntry(gasLimit uint64, work TransactionWork) {
-	if gasLimit >= t.minParallelGas {
-		worker := &t.busyUntil[slices.Index(t.busyUntil, slices.Min(t.busyUntil))]
-		switch {
-		case *worker > t.Sum.Serial: // No worker is free before the entry's turn.
-			t.Sum.Serial += work.Parallel
-		case work.Parallel == 0: // The worker's run is discarded, and only the gas limit bounds its duration.
-			*worker += int64(min(gasLimit, params.MaxTxGas))
-		default:
-			*worker += work.Parallel
-			t.Sum.Serial = max(t.Sum.Serial, *worker)
-		}
+	if gasLimit >= t.minParallelGas || work.Parallel > 0 {
+		t.AddParallelEntry(gasLimit, work)
+	} else {
+		t.Sum = t.Sum.Add(work.Work)
+	}
+}
+
+// AddParallelEntry is AddEntry for an entry that the schedule runs ahead, whatever its gas limit and dependencies.
+func (t *WorkTally) AddParallelEntry(gasLimit uint64, work TransactionWork) {
+	worker := &t.busyUntil[slices.Index(t.busyUntil, slices.Min(t.busyUntil))]
+	switch {
+	case *worker > t.Sum.Serial: // No worker is free before the entry's turn.
+		t.Sum.Serial += work.Parallel
+	case work.Parallel == 0: // The worker's run is discarded, and only the gas limit bounds its duration.
+		*worker += int64(min(gasLimit, params.MaxTxGas))
+	default:
+		*worker += work.Parallel
+		t.Sum.Serial = max(t.Sum.Serial, *worker)
 	}
 	t.Sum = t.Sum.Add(work.Work)
 }
@@ -104,19 +111,22 @@ type WorkReport struct {
 	Remaining Work
 	// ElapsedMilliseconds is the chain time since the parent.
 	ElapsedMilliseconds int64
+	// ParallelClasses has a bit for each call class whose short transactions run ahead in the child.
+	ParallelClasses uint32
 }
 
 func (r *WorkReport) listFields() []*int64 {
 	return []*int64{&r.Paid.Total, &r.Paid.Serial, &r.Paid.Bytes, &r.Remaining.Total, &r.Remaining.Serial, &r.Remaining.Bytes, &r.ElapsedMilliseconds}
 }
 
-// Encode returns the header's requestsHash. Each field is a big-endian int32:
+// Encode returns the header's requestsHash. Each field has 4 bytes, big-endian:
 //
-//	| paid total, serial, bytes | remaining total, serial, bytes | elapsed milliseconds | zero |
+//	| paid total, serial, bytes | remaining total, serial, bytes | elapsed milliseconds | parallel classes |
 func (r WorkReport) Encode() (word common.Hash) {
 	for index, field := range r.listFields() {
 		binary.BigEndian.PutUint32(word[4*index:], uint32(*field))
 	}
+	binary.BigEndian.PutUint32(word[len(word)-4:], r.ParallelClasses)
 	return word
 }
 
@@ -125,5 +135,6 @@ func DecodeWorkReport(word common.Hash) (report WorkReport) {
 	for index, field := range report.listFields() {
 		*field = int64(int32(binary.BigEndian.Uint32(word[4*index:])))
 	}
+	report.ParallelClasses = binary.BigEndian.Uint32(word[len(word)-4:])
 	return report
 }

@@ -91,6 +91,6 @@ func TestSerialWorkIsTheDurationOfTheSchedule(t *testing.T) {
 
 func TestWorkReportEncodingKeepsAnOverdraft(t *testing.T) {
 	limit := getMeteredRules(t).MaxBudget
-	report := protocol.WorkReport{Paid: limit.Scale(2), Remaining: limit.Scale(-1), ElapsedMilliseconds: 1<<31 - 1}
+	report := protocol.WorkReport{Paid: limit.Scale(2), Remaining: limit.Scale(-1), ElapsedMilliseconds: 1<<31 - 1, ParallelClasses: 1<<31 + 1}
 	require.Equal(t, report, protocol.DecodeWorkReport(report.Encode()))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 func requireEqualJSON(t *testing.T, expected, actual any) {
@@ -158,9 +159,9 @@ func TestFeeMethods(t *testing.T) {
 	require.EqualValues(t, 1, history.OldestBlock.Int64())
 	requireEqualJSON(t, [][]int{{0, 0, 0, 0}, {10, 20, 30, 40}}, history.Reward)
 	require.Equal(t, []*big.Int{block.BaseFee(), next.BaseFee()}, history.BaseFee[1:])
-	require.Equal(t, []float64{0, 84_000 / float64(block.GasLimit())}, history.GasUsedRatio)
+	require.Equal(t, []float64{0, float64(protocol.GetCurrentRules().ComputeAccrualMicroseconds(block.GetWorkReport().Paid)) / 1000 / executiontest.BlockInterval}, history.GasUsedRatio)
 	require.Len(t, mustSucceed(node.client.FeeHistory(ctx, 1<<40, nil, nil))(t).GasUsedRatio, 3)
-	require.Equal(t, 2*block.BaseFee().Int64()+suggestedTip, mustSucceed(node.client.SuggestGasPrice(ctx))(t).Int64())
+	require.Equal(t, 2*block.BaseFee().Int64()+idleTip, mustSucceed(node.client.SuggestGasPrice(ctx))(t).Int64())
 }
 
 func TestLogFilterForms(t *testing.T) {

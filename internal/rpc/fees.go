@@ -8,22 +8,20 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
-	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// suggestedTip is in wei. Inclusion needs no tip, but clients add it to their fee cap, where it is
-// the margin for a rise of the base fee, which falls to a few wei on an idle chain.
-const suggestedTip = params.GWei / 1000
-
 // MaxPriorityFeePerGas implements eth_maxPriorityFeePerGas.
-func (ethAPI) MaxPriorityFeePerGas() hexutil.Uint64 { return suggestedTip }
+func (api ethAPI) MaxPriorityFeePerGas() *hexutil.Big {
+	tip, _ := api.server.suggestTip(api.server.takeSnapshot())
+	return (*hexutil.Big)(tip)
+}
 
-// GasPrice implements eth_gasPrice: twice the latest base fee, plus suggestedTip. Clients estimate gas
+// GasPrice implements eth_gasPrice: twice the latest base fee, plus the suggested tip. Clients estimate gas
 // with it at the latest block, and several blocks may raise the base fee before the transaction's own.
 func (api ethAPI) GasPrice(ctx context.Context) (json.RawMessage, error) {
 	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
@@ -31,8 +29,9 @@ func (api ethAPI) GasPrice(ctx context.Context) (json.RawMessage, error) {
 		if err != nil {
 			return nil, err
 		}
+		tip, _ := api.server.suggestTip(chain)
 		price := new(big.Int).Lsh(header.BaseFee, 1)
-		return (*hexutil.Big)(price.Add(price, big.NewInt(suggestedTip))), nil
+		return (*hexutil.Big)(price.Add(price, tip)), nil
 	})
 }
 
@@ -54,6 +53,10 @@ func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64
 		if err != nil {
 			return nil, requireBlock(newestID, err)
 		}
+		rules, err := getChildRules(chain, newest)
+		if err != nil {
+			return nil, err
+		}
 		end := newest.Number.Uint64() + 1
 		oldest := end - min(uint64(blockCount), maxFeeHistoryBlocks, end)
 		history := &feeHistoryJSON{OldestBlock: hexutil.Uint64(oldest), GasUsedRatios: []float64{}}
@@ -62,9 +65,35 @@ func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64
 				return nil, err
 			}
 		}
-		history.BaseFees = append(history.BaseFees, (*hexutil.Big)(eip1559.CalcBaseFee(api.server.chainConfig, newest.Header)))
+		history.BaseFees = append(history.BaseFees, (*hexutil.Big)(execution.ComputeNextBaseFee(rules, newest)))
+		if tip, isCongested := api.server.suggestTip(chain); isCongested && newest.Payload.Height+maxTipWindowBlocks > chain.latest {
+			history.raiseRewards(tip)
+		}
 		return history, ctx.Err()
 	})
+}
+
+func getChildRules(chain snapshot, parent *execution.Header) (*protocol.Rules, error) {
+	if parent.Payload.Height == chain.latest {
+		return protocol.GetCurrentRules(), nil
+	}
+	child, err := chain.executed.GetHeader(parent.Payload.Height + 1)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.GetRules(child.Payload.RulesVersion)
+}
+
+// raiseRewards serves clients such as Foundry, which tip a low percentile of the last rewards. In a
+// congestion that would only equal the tip of the load that does not fit.
+func (h *feeHistoryJSON) raiseRewards(minTip *big.Int) {
+	for _, rewards := range h.Rewards {
+		for index, reward := range rewards {
+			if reward.ToInt().Cmp(minTip) < 0 {
+				rewards[index] = (*hexutil.Big)(minTip)
+			}
+		}
+	}
 }
 
 func validatePercentiles(percentiles []float64) error {
@@ -80,7 +109,11 @@ func (h *feeHistoryJSON) appendBlock(chain snapshot, id pinapi.BlockID, percenti
 		return err
 	}
 	h.BaseFees = append(h.BaseFees, (*hexutil.Big)(header.BaseFee))
-	h.GasUsedRatios = append(h.GasUsedRatios, float64(header.GasUsed)/float64(header.GasLimit))
+	usedRatio := float64(header.GasUsed) / float64(header.GasLimit)
+	if report := header.GetWorkReport(); report.ElapsedMilliseconds > 0 {
+		usedRatio = computeBudgetShare(report.Paid, report.ElapsedMilliseconds)
+	}
+	h.GasUsedRatios = append(h.GasUsedRatios, usedRatio)
 	if len(percentiles) == 0 {
 		return nil
 	}

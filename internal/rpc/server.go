@@ -22,7 +22,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
-	"github.com/ethereum/go-ethereum/params"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -101,10 +100,10 @@ type Config struct {
 
 // Server is the JSON-RPC endpoint of one node.
 type Server struct {
-	config      Config
-	chainConfig *params.ChainConfig
-	listener    *net.TCPListener
-	transport   *jsonrpc.Server
+	config    Config
+	tips      tipOracle
+	listener  *net.TCPListener
+	transport *jsonrpc.Server
 	// startingHeight is the executed height at the start of the node.
 	startingHeight protocol.Height
 
@@ -133,7 +132,6 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		config:           config,
-		chainConfig:      execution.NewChainConfig(config.Network),
 		startingHeight:   config.Chain.Head().Load().Height(),
 		workers:          fairshare.NewPool(countReadWorkers()),
 		subscriptions:    fairshare.NewQuota(maxSubscriptions, 0),

@@ -42,7 +42,9 @@ func TestBlockThatSpendsAllGasOnLogsIsServedWithinTheLimits(t *testing.T) {
 			Nonce: nonce, Gas: params.MaxTxGas, GasFeeCap: big.NewInt(executiontest.GasFeeCap), To: &logger,
 		}))
 	}
-	payload := h.source.NewPayload(h.source.GetHeadPayload(), nil, transactions...).Seal()
+	unmetered := h.source.NewPayload(h.source.GetHeadPayload(), nil, transactions...)
+	unmetered.RulesVersion = 1
+	payload := unmetered.Seal()
 	expected := h.source.ExecutePayload(payload)
 	require.Greater(t, uint64(len(execution.EncodeBlock(expected))), h.source.Network.Limits.Gas/params.LogDataGas*9/10)
 

@@ -97,7 +97,7 @@ type payloadSource struct {
 
 func (s *payloadSource) buildPayloads(b *testing.B, plan *Plan, blockCount, transactionCount int) (payloads []*protocol.SealedPayload) {
 	// The pin never moves, so all blocks must fit within Dolmen Lend's limit on its age.
-	const blockIntervalMilliseconds = 10
+	const blockIntervalMilliseconds = 400
 	getNextArrival, stop := iter.Pull(plan.listTransactions)
 	defer stop()
 	for range blockCount {
@@ -131,7 +131,7 @@ func BenchmarkExecuteMission(b *testing.B) {
 	logger := slog.New(slog.DiscardHandler)
 	mission, err := scenario.ReadFile("../../../scenarios/mission.toml", scenario.Overrides{})
 	require.NoError(b, err)
-	mission.Dataset.UnspentOutputCount, mission.Duration.Duration = 4_000_000, time.Hour
+	mission.Dataset.UnspentOutputCount, mission.Dataset.WatchlistCount, mission.Duration.Duration = 4_000_000, 20_000, time.Hour
 	data, err := dataset.Open(b.Context(), cmp.Or(*datasetDirectory, b.TempDir()), dataset.Config{Dataset: mission.Dataset, ValidatorCount: 1}, logger, func(*dataset.Dataset) {})
 	require.NoError(b, err)
 	network, err := protocol.LoadNetwork(data.Directory().GenesisPath())
@@ -162,7 +162,10 @@ func BenchmarkExecuteMission(b *testing.B) {
 		{"Mix", 750, 2 << 30, func(*scenario.Load) {}},
 		{"SkewedAudits", 750, 2 << 30, func(load *scenario.Load) { load.Queries.Skew = 1 }},
 		{"UniformSenders", 750, 2 << 30, func(load *scenario.Load) { load.Clients.AccountSkew = 0 }},
-		{"NoAudits", 3000, 2 << 30, func(load *scenario.Load) { load.Mix.Audit = 0 }},
+		{"NoAudits", 2000, 2 << 30, func(load *scenario.Load) { load.Mix.Audit = 0 }},
+		{"Peak", 1000, 2 << 30, func(load *scenario.Load) { load.Queries = mission.Load.Queries }},
+		{"Dense", 300, 2 << 30, func(load *scenario.Load) { load.Queries.PerTransaction, load.Mix.Audit = 50_000.0/300, 8 }},
+		{"Plain", 300, 2 << 30, func(load *scenario.Load) { load.Mix = scenario.Mix{Plain: 1} }},
 		{"SmallCache", 750, 64 << 20, func(*scenario.Load) {}},
 	} {
 		b.Run(workload.name, func(b *testing.B) {

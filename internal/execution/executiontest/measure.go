@@ -21,6 +21,7 @@ func MeasureExecution(b *testing.B, chain *execution.Chain, payloads []*protocol
 	var (
 		durations                        []time.Duration
 		gasUsed, queryCount, failedCount uint64
+		work                             protocol.Work
 	)
 	chain.WaitForPreload()
 	b.ResetTimer()
@@ -33,6 +34,7 @@ func MeasureExecution(b *testing.B, chain *execution.Chain, payloads []*protocol
 			require.NoError(b, err)
 			require.Empty(b, block.Skipped)
 			gasUsed, queryCount = gasUsed+block.GasUsed(), queryCount+block.QueryCount
+			work = work.Add(block.GetWorkReport().Paid)
 			for _, receipt := range block.Receipts {
 				failedCount += types.ReceiptStatusSuccessful - receipt.Status
 			}
@@ -43,8 +45,16 @@ func MeasureExecution(b *testing.B, chain *execution.Chain, payloads []*protocol
 	blockCount := float64(len(payloads))
 	b.ReportMetric(1000*durations[len(durations)/2].Seconds(), "p50-ms")
 	b.ReportMetric(1000*durations[len(durations)-1].Seconds(), "max-ms")
-	b.ReportMetric(1000*(readCPUTime(b)-initialCPUTime).Seconds()/blockCount, "cpu-ms")
+	cpuTime := readCPUTime(b) - initialCPUTime
+	b.ReportMetric(1000*cpuTime.Seconds()/blockCount, "cpu-ms")
+	b.ReportMetric(float64(cpuTime)/float64(work.Total), "cpu-ns/work")
+	b.ReportMetric(float64(b.Elapsed())/float64(work.Serial), "ns/serial-work")
 	b.ReportMetric(float64(gasUsed)/1e6/blockCount, "Mgas")
+	// The chain time in which each component of a block's work accrues.
+	rate := protocol.GetCurrentRules().WorkPerMillisecond.Scale(int64(len(payloads)))
+	b.ReportMetric(float64(work.Total)/float64(rate.Total), "total-budget-ms")
+	b.ReportMetric(float64(work.Serial)/float64(rate.Serial), "serial-budget-ms")
+	b.ReportMetric(float64(work.Bytes)/float64(rate.Bytes), "byte-budget-ms")
 	b.ReportMetric(float64(queryCount)/blockCount, "queries")
 	b.ReportMetric(float64(failedCount)/blockCount, "failures")
 	b.ReportMetric(float64(b.Elapsed())/float64(gasUsed), "ns/gas")

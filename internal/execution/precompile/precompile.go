@@ -34,6 +34,8 @@ type Call struct {
 type Contract struct {
 	// Trace, if set, receives each call that Summary.Digest covers. It must not retain the slices.
 	Trace func(Call)
+	// Precompiles is the map of all precompiles that the EVM uses.
+	Precompiles vm.PrecompiledContracts
 
 	evm     *vm.EVM
 	view    external.View
@@ -57,9 +59,10 @@ type Contract struct {
 // caller keeps ownership of view.
 func Install(evm *vm.EVM, view external.View, records system.Records) *Contract {
 	contract := &Contract{evm: evm, view: view, records: records, slots: newSlotReader(evm.StateDB), digest: sha256.New()}
-	precompiles := vm.ActivePrecompiledContracts(evm.GetRules())
-	precompiles[system.Address] = contract
-	evm.SetPrecompiles(precompiles)
+	contract.Precompiles = vm.ActivePrecompiledContracts(evm.GetRules())
+	contract.Precompiles[system.Address] = contract
+	contract.Precompiles[pointEvaluationAddress] = pointEvaluation{contract.Precompiles[pointEvaluationAddress]}
+	evm.SetPrecompiles(contract.Precompiles)
 	evm.StateDB = warmingStateDB{evm.StateDB}
 	return contract
 }
@@ -82,6 +85,14 @@ func (*Contract) RequiredGas(input []byte) uint64 {
 		return baseGas
 	}
 	return baseGas + query.method.itemGas*uint64(query.itemCount)
+}
+
+// CountItems returns the number of lookups that input asks for, or 0 if it is malformed.
+func CountItems(input []byte) int {
+	if query, isValid := parseQuery(input); isValid {
+		return query.itemCount
+	}
+	return 0
 }
 
 // Run implements vm.PrecompiledContract.

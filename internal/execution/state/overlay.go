@@ -13,13 +13,15 @@ import (
 type Overlay struct {
 	reader  *reader
 	readErr error
+	// monitor is nil unless the transaction runs ahead of its turn.
+	monitor *ReadMonitor
 
 	// words has every word that the transaction accessed outside ReadSlots, also in reverted frames.
 	words table[overlayWord]
 	// lastIndex is the most recently loaded entry. The EVM names a slot three times for one SLOAD.
 	lastIndex int
-	// slotHashes has the key hash of each slot that ReadSlots did not find in words. slotKeys is its buffer.
-	slotHashes []uint32
+	// slotRanges has the arguments of ReadSlots. slotKeys is its buffer.
+	slotRanges []keyRange
 	slotKeys   []wordKey
 	codeByHash map[common.Hash][]byte
 	journal    []journalEntry
@@ -66,7 +68,7 @@ func (o *Overlay) CheckReads() error { return o.readErr }
 func (o *Overlay) Reset() {
 	o.words.removeAll()
 	clear(o.codeByHash)
-	o.journal, o.revisions, o.slotHashes = o.journal[:0], o.revisions[:0], o.slotHashes[:0]
+	o.journal, o.revisions, o.slotRanges, o.monitor = o.journal[:0], o.revisions[:0], o.slotRanges[:0], nil
 	o.logs, o.refund, o.precompiles, o.hasSelfDestruct, o.isStorageReplaced = nil, 0, nil, false, nil
 }
 
@@ -93,6 +95,9 @@ func (o *Overlay) loadWord(kind wordKind, address *common.Address, slot *common.
 					o.readErr = cmp.Or(o.readErr, err)
 				}
 				word.current = word.original
+				if kind != kindBalance { // Only GetBalance depends on one.
+					o.monitor.addReads(key)
+				}
 			}
 		}
 	}

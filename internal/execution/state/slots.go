@@ -29,10 +29,10 @@ func (o *Overlay) ReadSlots(address common.Address, firstSlot common.Hash, value
 	for index := range keys {
 		if word := o.words.findValue(&keys[index]); word != nil {
 			values[index] = word.current
-		} else {
-			o.slotHashes = append(o.slotHashes, keys[index].hash)
 		}
 	}
+	o.slotRanges = append(o.slotRanges, keyRange{keys[0], uint32(len(keys))})
+	o.monitor.addReads(keys...)
 }
 
 // advanceSlot adds distance to the slot of k, modulo 2^256.

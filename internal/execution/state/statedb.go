@@ -58,6 +58,9 @@ func (o *Overlay) Empty(address common.Address) bool {
 // GetBalance implements vm.StateDB.
 func (o *Overlay) GetBalance(address common.Address) *uint256.Int {
 	word := o.loadField(kindBalance, &address)
+	if isPrepared := o.precompiles != nil; isPrepared && !word.isObserved {
+		o.monitor.addReads(o.words.entries[o.lastIndex].key)
+	}
 	word.isObserved = true
 	return new(uint256.Int).SetBytes32(word.current[:])
 }

@@ -2,14 +2,12 @@ package state
 
 import (
 	"maps"
-	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
-	"github.com/pinchain/pinchain/internal/execution/abiword"
 	"github.com/pinchain/pinchain/internal/execution/state/lthash"
 )
 
@@ -21,21 +19,14 @@ type Effects struct {
 	writes []entry[overlayWord]
 	// codes has the code of each non-zero code hash in writes, in order.
 	codes [][]byte
-	// readHashes has the key hash of each word that was only read.
-	readHashes []uint32
-}
-
-// AssumeNonce makes a transaction that has not started see nonce as that of sender, whose earlier
-// transactions may be missing from the state. Transition.ValidateEffects checks the assumption.
-func (o *Overlay) AssumeNonce(sender common.Address, nonce uint64) {
-	word := o.loadField(kindNonce, &sender)
-	word.original, word.current = abiword.FromUint(nonce), abiword.FromUint(nonce)
+	// reads covers each word that was only read.
+	reads []keyRange
 }
 
 // ExtractEffects overwrites effects with those of the finalized transaction, and resets o.
 func (o *Overlay) ExtractEffects(effects *Effects) {
-	*effects = Effects{Logs: o.logs, writes: effects.writes[:0], readHashes: effects.readHashes[:0]}
-	effects.readHashes = append(slices.Grow(effects.readHashes, len(o.slotHashes)+len(o.words.entries)), o.slotHashes...)
+	*effects = Effects{Logs: o.logs, writes: effects.writes[:0], reads: effects.reads[:0]}
+	effects.reads = append(slices.Grow(effects.reads, len(o.slotRanges)+len(o.words.entries)), o.slotRanges...)
 	for index := range o.words.entries {
 		accessed := &o.words.entries[index]
 		switch kind, word := accessed.key.getKind(), &accessed.value; {
@@ -46,7 +37,7 @@ func (o *Overlay) ExtractEffects(effects *Effects) {
 				effects.codes = append(effects.codes, o.codeByHash[word.current])
 			}
 		case !isCommutative(accessed):
-			effects.readHashes = append(effects.readHashes, accessed.key.hash)
+			effects.reads = append(effects.reads, keyRange{accessed.key, 1})
 		}
 	}
 	o.Reset()
@@ -96,45 +87,7 @@ func (t *Transition) Fork(overlayCount int) []*Overlay {
 	return overlays
 }
 
-// ValidateSender reports whether sender now has the given nonce, and a balance of at least cost.
-func (t *Transition) ValidateSender(sender common.Address, nonce uint64, cost *big.Int) (bool, error) {
-	overlay := t.NewOverlay()
-	isValid := overlay.GetNonce(sender) == nonce && overlay.GetBalance(sender).CmpBig(cost) >= 0
-	return isValid, overlay.CheckReads()
-}
-
-// ValidateEffects reports whether a transaction that was accepted in an overlay of Fork, and that passes
-// ValidateSender, would have the same effects now. A collision of key hashes can cause a false negative,
-// but nothing causes a false positive.
-func (t *Transition) ValidateEffects(effects *Effects) (bool, error) {
-	if slices.ContainsFunc(effects.readHashes, t.hasWriteSinceFork) {
-		return false, nil
-	}
-	var current common.Hash
-	for index := range effects.writes {
-		if write := &effects.writes[index]; !isCommutative(write) {
-			if err := t.reader.readWord(&write.key, &current); err != nil || current != write.value.original {
-				return false, err
-			}
-		}
-	}
-	return true, nil
-}
-
-func (t *Transition) hasWriteSinceFork(keyHash uint32) bool {
-	if !t.layer.mayContainHash(keyHash) {
-		return false
-	}
-	changes := &t.layer.changes
-	for link := changes.getFirstLink(keyHash); link != 0; link = changes.entries[link-1].next {
-		if changed := &changes.entries[link-1]; changed.key.hash == keyHash && !changed.value.isForked {
-			return true
-		}
-	}
-	return false
-}
-
-// ApplyEffects applies effects that come from an overlay of NewOverlay, or passed ValidateEffects.
+// ApplyEffects applies effects that come from an overlay of NewOverlay, or passed IsIndependent.
 func (t *Transition) ApplyEffects(effects *Effects) {
 	codes := effects.codes
 	for index := range effects.writes {

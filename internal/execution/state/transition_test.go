@@ -54,15 +54,13 @@ func TestValidationRejectsOnlyRealConflicts(t *testing.T) {
 		payFee(direct)
 		test.runFirst(direct)
 		transition.ApplyEffects(extractEffects(direct))
-		forked.AssumeNonce(sender, 1)
+		forked.AssumeSender(sender, 1, big.NewInt(cost), nil)
 		payFee(forked)
 		test.runSecond(forked)
 		effects := extractEffects(forked)
 		isPayable, err := transition.ValidateSender(sender, 1, big.NewInt(cost))
 		require.NoError(t, err)
-		isValid, err := transition.ValidateEffects(effects)
-		require.NoError(t, err)
-		isValid = isValid && isPayable
+		isValid := isPayable && transition.IsIndependent(effects, sender)
 		require.Equal(t, test.isValid, isValid, name)
 		if isValid {
 			transition.ApplyEffects(effects)

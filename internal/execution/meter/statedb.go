@@ -1,0 +1,130 @@
+package meter
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	warmAccessGas = int64(params.WarmStorageReadCostEIP2929)
+	// maxUnchargedGas bounds the gas that one opcode replaces while its gas is computed, before the EVM charges
+	// it: that of a call of a cold account which delegates to another.
+	maxUnchargedGas = 2 * int64(params.ColdAccountAccessCostEIP2929)
+	// keccakRateBytes is the input of one Keccak permutation.
+	keccakRateBytes = 136
+)
+
+// Snapshot implements vm.StateDB.
+func (m *Meter) Snapshot() int {
+	m.addComputation(m.rates.Frame)
+	id := m.Overlay.Snapshot()
+	if !m.hasTopSnapshot {
+		m.topSnapshot, m.hasTopSnapshot = id, true
+	}
+	return id
+}
+
+// RevertToSnapshot implements vm.StateDB. The frame may have failed for lack of the gas of its last opcode.
+func (m *Meter) RevertToSnapshot(id int) {
+	m.replacedGas = max(m.confirmedGas, m.replacedGas-maxUnchargedGas)
+	m.confirmedGas = m.replacedGas
+	m.Overlay.RevertToSnapshot(id)
+}
+
+// AddressInAccessList implements vm.StateDB. The EVM calls it to compute the gas of an opcode that names an account.
+func (m *Meter) AddressInAccessList(address common.Address) bool {
+	isWarm := m.Overlay.AddressInAccessList(address)
+	if !isWarm {
+		m.replacedGas += int64(params.ColdAccountAccessCostEIP2929) - warmAccessGas
+		m.addReads(1, m.rates.ColdAccount)
+	}
+	return isWarm
+}
+
+// SlotInAccessList implements vm.StateDB. The EVM calls it to compute the gas of SLOAD and SSTORE.
+func (m *Meter) SlotInAccessList(address common.Address, slot common.Hash) (hasAddress, hasSlot bool) {
+	m.replacedGas += warmAccessGas
+	m.addComputation(m.rates.SlotAccess)
+	if hasAddress, hasSlot = m.Overlay.SlotInAccessList(address, slot); !hasSlot {
+		m.replacedGas += int64(params.ColdSloadCostEIP2929) - warmAccessGas
+		m.addReads(1, m.rates.ColdSlot)
+	}
+	return hasAddress, hasSlot
+}
+
+// SetState implements vm.StateDB.
+func (m *Meter) SetState(address common.Address, slot, value common.Hash) common.Hash {
+	if current, original := m.GetStateAndCommittedState(address, slot); current == original && value != original {
+		gas := params.SstoreResetGasEIP2200 - params.ColdSloadCostEIP2929
+		if original == (common.Hash{}) {
+			gas = params.SstoreSetGasEIP2200
+		}
+		m.replacedGas += int64(gas) - warmAccessGas
+		m.addWork(m.rates.SlotChange)
+		m.addInOrderComputation(m.rates.AppliedChange)
+	}
+	m.addComputation(m.rates.WordWrite)
+	return m.Overlay.SetState(address, slot, value)
+}
+
+// SetTransientState implements vm.StateDB.
+func (m *Meter) SetTransientState(address common.Address, slot, value common.Hash) {
+	m.addComputation(m.rates.WordWrite)
+	m.Overlay.SetTransientState(address, slot, value)
+}
+
+// GetBalance implements vm.StateDB.
+func (m *Meter) GetBalance(address common.Address) *uint256.Int {
+	m.addComputation(m.rates.BalanceRead)
+	return m.Overlay.GetBalance(address)
+}
+
+// ReadSlots is state.Overlay.ReadSlots.
+func (m *Meter) ReadSlots(address common.Address, firstSlot common.Hash, values []common.Hash) {
+	m.addReads(int64(len(values)), m.rates.QuerySlot)
+	m.Overlay.ReadSlots(address, firstSlot, values)
+}
+
+// GetCode implements vm.StateDB. A canceled EVM gets no code, because it stops only at a jump.
+func (m *Meter) GetCode(address common.Address) []byte {
+	if m.evm.Cancelled() {
+		return nil
+	}
+	code := m.Overlay.GetCode(address)
+	if len(code) == 0 {
+		return nil
+	}
+	if _, isLoaded := m.loadedContracts[address]; !isLoaded {
+		m.loadedContracts[address] = struct{}{}
+		m.codeBytes += int64(len(code))
+		m.addComputation(min(int64(len(code)), max(0, m.codeBytes-m.rates.FreeCodeBytes)) / m.rates.CodeBytesPerUnit)
+	}
+	return code
+}
+
+// GetCodeSize implements vm.StateDB.
+func (m *Meter) GetCodeSize(address common.Address) int { return len(m.GetCode(address)) }
+
+// SetCode implements vm.StateDB.
+func (m *Meter) SetCode(address common.Address, code []byte, reason tracing.CodeChangeReason) []byte {
+	m.addWork(protocol.Work{Bytes: int64(len(code))})
+	return m.Overlay.SetCode(address, code, reason)
+}
+
+// AddLog implements vm.StateDB.
+func (m *Meter) AddLog(log *types.Log) {
+	topicCount, dataBytes := int64(len(log.Topics)), int64(len(log.Data))
+	m.replacedGas += int64(params.LogGas) + topicCount*int64(params.LogTopicGas) + dataBytes*int64(params.LogDataGas)
+	m.addWork(m.rates.Log.Scale(1 + topicCount).Add(m.rates.LogByte.Scale(dataBytes)))
+	m.Overlay.AddLog(log)
+}
+
+// AddPreimage implements vm.StateDB. The EVM calls it after each KECCAK256.
+func (m *Meter) AddPreimage(_ common.Hash, preimage []byte) {
+	m.addComputation(m.rates.KeccakBlock * int64(1+len(preimage)/keccakRateBytes))
+}

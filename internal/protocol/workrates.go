@@ -1,0 +1,82 @@
+package protocol
+
+import "github.com/ethereum/go-ethereum/common"
+
+// WorkRates are the prices of the work meter, in the unit of Work.Total. Gas that none of them replaces
+// counts as work of the same amount. BenchmarkWorkSurvey compares them with measured times.
+type WorkRates struct {
+	// Transaction and SkippedEntry apply once to an entry of a payload, and EntryByte to each of its bytes.
+	Transaction, SkippedEntry, EntryByte Work
+	// Authorization applies to each one of an EIP-7702 transaction.
+	Authorization Work
+	// DiscountedGas is the plain gas of a transaction that counts half. Short transactions are mostly cheap opcodes.
+	DiscountedGas int64
+	// Frame, BalanceRead and WordWrite are added to the gas of a call or creation, of reading a balance, and of SSTORE or TSTORE.
+	Frame, BalanceRead, WordWrite int64
+	// SlotAccess applies to each SLOAD and SSTORE, and ColdSlot and ColdAccount as defined by EIP-2929.
+	SlotAccess, ColdSlot, ColdAccount int64
+	// SlotChange applies to an SSTORE that changes a slot's original value.
+	SlotChange Work
+	// Log applies to a log's address and to each of its topics.
+	Log, LogByte Work
+	// ValidatedRead and AppliedChange are serial also for a transaction that runs ahead of its turn.
+	ValidatedRead, AppliedChange int64
+	// KeccakBlock is added to the gas of KECCAK256 for each 136 bytes.
+	KeccakBlock int64
+	// A transaction's contracts cost one unit for each CodeBytesPerUnit of their code beyond FreeCodeBytes.
+	FreeCodeBytes, CodeBytesPerUnit int64
+	// Query applies to a call of the external chain precompile, QueryItem to each item of it, and
+	// QuerySlot to each item that it reads from storage.
+	Query, QueryItem, QuerySlot int64
+	// PrecompilePercent has the work of each standard precompile, as a percentage of its gas.
+	PrecompilePercent map[common.Address]int64
+	// RepricingThreshold is the work of standard precompiles in one transaction from which on their gas equals
+	// their work. Otherwise a transaction could use its gas limit twice: once as work, and once as plain gas.
+	RepricingThreshold int64
+}
+
+var version2Rates = WorkRates{
+	Transaction:        Work{Total: 9000, Serial: 500, Bytes: 200},
+	SkippedEntry:       Work{Total: 8000, Serial: 500},
+	EntryByte:          Work{Total: 2, Bytes: 1},
+	Authorization:      Work{Total: 9000, Serial: 8000, Bytes: 200},
+	DiscountedGas:      4096,
+	Frame:              25,
+	BalanceRead:        2,
+	WordWrite:          25,
+	SlotAccess:         10,
+	ColdSlot:           50,
+	ColdAccount:        200,
+	SlotChange:         Work{Total: 500, Bytes: 100},
+	Log:                Work{Total: 150, Serial: 20, Bytes: 36},
+	LogByte:            Work{Total: 2, Serial: 1, Bytes: 1},
+	ValidatedRead:      1,
+	AppliedChange:      20,
+	KeccakBlock:        20,
+	FreeCodeBytes:      64 << 10,
+	CodeBytesPerUnit:   4,
+	Query:              80,
+	QueryItem:          70,
+	QuerySlot:          15,
+	RepricingThreshold: 4_000_000,
+	PrecompilePercent: map[common.Address]int64{
+		{19: 0x01}: 200, // ECREC
+		{19: 0x02}: 100, // SHA256
+		{19: 0x03}: 100, // RIPEMD160
+		{19: 0x04}: 100, // ID
+		{19: 0x05}: 200, // MODEXP
+		{19: 0x06}: 200, // BN254_ADD
+		{19: 0x07}: 125, // BN254_MUL
+		{19: 0x08}: 100, // BN254_PAIRING
+		{19: 0x09}: 200, // BLAKE2F
+		{19: 0x0a}: 300, // KZG_POINT_EVALUATION
+		{19: 0x0b}: 150, // BLS12_G1ADD
+		{19: 0x0c}: 550, // BLS12_G1MSM
+		{19: 0x0d}: 150, // BLS12_G2ADD
+		{19: 0x0e}: 550, // BLS12_G2MSM
+		{19: 0x0f}: 150, // BLS12_PAIRING_CHECK
+		{19: 0x10}: 125, // BLS12_MAP_FP_TO_G1
+		{19: 0x11}: 100, // BLS12_MAP_FP2_TO_G2
+		{18: 0x01}: 150, // P256VERIFY
+	},
+}
