@@ -1,0 +1,52 @@
+#!/bin/bash
+# Records the stored devnet of upgrade_test.go: loans, a deep reorg, and a kill under load.
+# Usage: record-devnet.sh RELEASED_PINCHAIN ARCHIVE.tar.zst
+# It needs cast, curl, jq and zstd.
+set -euo pipefail
+pinchain=$(realpath "$1") archive=$(realpath "$2") scratch=$(mktemp -d)
+cd "$scratch"
+
+wait_until() {
+  for _ in {1..600}; do "$@" >/dev/null 2>&1 && return || sleep 0.1; done
+  echo "timeout: $*" >&2 && return 1
+}
+call_rpc() {
+  curl -sS --json "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"$1\",\"params\":[${2:-}]}" "$ETH_RPC_URL" | jq -ce .result
+}
+has_status() { call_rpc pin_getStatus | jq -e "$1"; }
+has_deep_reorg() { call_rpc pin_getReorgs 0,8 | jq -e 'any(.deep)'; }
+
+"$pinchain" devnet --rpc '' --outputs 100 --custodian >devnet.log &
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$scratch"' EXIT
+wait_until grep 'The devnet is ready' devnet.log
+ETH_RPC_URL=$(jq -r '.rpc_urls[0]' devnet/endpoints.json)
+export ETH_RPC_URL
+"$pinchain" sim set --block-interval 400ms --fork-rate 0 --transactions-per-block 2
+
+for account in 0 1 2; do
+  "$pinchain" sim pay "$("$pinchain" lend address --account $account | grep -o 'bcrt1[0-9a-z]*')" 1
+done
+for account in 0 1 2; do wait_until "$pinchain" lend borrow 1000 --account $account; done
+"$pinchain" sim reorg 10
+wait_until has_deep_reorg
+wait_until has_status '.superfinalHeight > 0'
+# This creation code hashes 32 KB 16 times. The work meter would fail it at this gas limit.
+cast send --private-key "$(cat devnet/accounts/3.key)" --gas-limit 160000 --create "0x$(printf '6180005f20%.0s' {1..16})" --json |
+  jq -r .transactionHash >acknowledged.txt
+
+for account in 1 2; do
+  while "$pinchain" lend borrow 2 --account $account --timeout 3s && "$pinchain" lend repay 1 --account $account --timeout 3s; do :; done >>acknowledged.txt &
+done
+sleep 3
+for hash in $(grep -o '0x[0-9a-f]\{64\}' acknowledged.txt); do
+  jq -cn --argjson receipt "$(call_rpc eth_getTransactionReceipt "\"$hash\"")" --argjson proof "$(call_rpc pin_getReceiptProof "\"$hash\"")" '$ARGS.named'
+done | jq -cs . >receipts.json
+
+# One validator stops first, so that the disks end at different heights.
+mapfile -t validator_pids < <(awk '/^validator-/ { print $3 }' devnet.log)
+kill -KILL "${validator_pids[3]}"
+sleep 1.5
+kill -KILL "${validator_pids[@]:0:3}"
+kill $(jobs -p) 2>/dev/null || true
+wait
+tar --exclude=node.log --exclude=custodian.log --sort=name --owner=0 --group=0 -c devnet receipts.json acknowledged.txt | zstd -19 --long=24 -fo "$archive"
