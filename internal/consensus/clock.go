@@ -13,13 +13,13 @@ import (
 type ClockError struct {
 	// Delay is the time until the vote is permitted. It is 0 if IsStale.
 	Delay time.Duration
-	// IsStale is set if the timestamp is too old, so that the vote is never permitted.
+	// IsStale is set if the timestamp or the rules version is too old, so that the vote is never permitted.
 	IsStale bool
 }
 
 func (e *ClockError) Error() string {
 	if e.IsStale {
-		return "the timestamp is too old for a payload with transactions"
+		return "the rules version, or the timestamp of a payload with transactions, is too old"
 	}
 	return fmt.Sprintf("the timestamp is ahead of the local clock and delays the vote by %s", e.Delay)
 }

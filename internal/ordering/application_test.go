@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/payloadlog"
@@ -104,7 +105,7 @@ func TestVerifyPayloadEnforcesHeaderRulesAndLimits(t *testing.T) {
 	}{
 		"tolerated skew":   {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead - 1 }, nil},
 		"any declared gas": {setTransactions(2, math.MaxUint64, 0), nil},
-		"unmetered rules":  {func(p *protocol.Payload) { p.RulesVersion = 1 }, errkind.ErrInvalid},
+		"unmetered rules":  {func(p *protocol.Payload) { p.RulesVersion = 1 }, errkind.ErrUnavailable},
 		"future timestamp": {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead }, errkind.ErrUnavailable},
 		"equal timestamp":  {func(p *protocol.Payload) { p.Timestamp-- }, errkind.ErrInvalid},
 		"rules version":    {func(p *protocol.Payload) { p.RulesVersion++ }, errkind.ErrInvalid},
@@ -125,6 +126,18 @@ func TestVerifyPayloadEnforcesHeaderRulesAndLimits(t *testing.T) {
 		require.ErrorIs(t, application.VerifyPayload(t.Context(), nil, payload.Seal().Encoding), test.expectedError, name)
 		require.Equal(t, test.expectedError == nil, len(services.speculated) == 1, name)
 	}
+}
+
+func TestPayloadOfEarlierRulesIsValidWithoutAVoteUntilTheVersionRises(t *testing.T) {
+	application, _ := newApplication(t, 0)
+	verifyChild := func(parent *protocol.SealedPayload) error {
+		child := parent.NewChild(parent.Timestamp + 1)
+		child.RulesVersion = protocol.GenesisRulesVersion
+		return application.VerifyPayload(t.Context(), parent.Encoding, child.Seal().Encoding)
+	}
+	genesis := application.Network.GenesisPayload()
+	require.Equal(t, &consensus.ClockError{IsStale: true}, verifyChild(genesis))
+	require.ErrorIs(t, verifyChild(genesis.NewChild(genesis.Timestamp+1).Seal()), errkind.ErrInvalid)
 }
 
 func TestPinFailureStopsTheVoteAndTheDelivery(t *testing.T) {

@@ -22,6 +22,9 @@ const (
 // GetVoteDelay returns how long a validator whose clock reads now must wait before it votes for payload, whose
 // parent has parentTimestamp. If isStale, it must not vote at all. The delay is capped at an hour.
 func GetVoteDelay(parentTimestamp protocol.Timestamp, payload *protocol.Payload, now protocol.Timestamp) (delay time.Duration, isStale bool) {
+	if payload.RulesVersion < protocol.RulesVersion { // Only the certificates of an earlier release carry such a payload.
+		return 0, true
+	}
 	if payload.Timestamp <= now {
 		return 0, now-payload.Timestamp > maxTimestampAge && len(payload.Transactions) > 0
 	}

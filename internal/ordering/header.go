@@ -9,6 +9,9 @@ import (
 func CheckHeader(parent *protocol.SealedPayload, header protocol.PayloadHeader) error {
 	expected := parent.NewChild(header.Timestamp).PayloadHeader
 	expected.Pin = header.Pin
+	if header.RulesVersion == parent.RulesVersion { // Stored history has earlier versions.
+		expected.RulesVersion = header.RulesVersion
+	}
 	if header != expected {
 		return errkind.Invalidf("payload header is %+v, expected %+v", header, expected)
 	}

@@ -32,7 +32,7 @@ func installJunkPayloads(l *liar, told *counter) {
 		var count, byteCount, gas uint64
 		for ; count < limits.TransactionCount; count++ {
 			if count == uint64(len(p.Transactions)) {
-				p.Transactions = append(p.Transactions, l.buildJunkTransaction(params.TxGas))
+				p.Transactions = append(p.Transactions, l.buildJunkTransaction())
 			}
 			gasLimit, _ := execution.ReadGasLimit(p.Transactions[count]) // Each has passed this check before.
 			byteCount, gas = byteCount+uint64(len(p.Transactions[count])), gas+gasLimit
@@ -48,9 +48,7 @@ func installJunkPayloads(l *liar, told *counter) {
 // installInvalidPayloads breaks one validity rule in each payload.
 func installInvalidPayloads(l *liar, told *counter) {
 	edits := []func(*proposal){
-		func(p *proposal) { // The sum of the gas limits overflows.
-			p.Transactions = [][]byte{l.buildJunkTransaction(params.TxGas), l.buildJunkTransaction(math.MaxUint64)}
-		},
+		func(p *proposal) { p.RulesVersion++ },
 		func(p *proposal) { p.encoding = slices.Concat(p.Seal().Encoding, []byte{0}) },
 		func(p *proposal) { p.Transactions = [][]byte{[]byte("not a transaction")} },
 		func(p *proposal) { p.Timestamp = p.parent.Timestamp },
@@ -65,10 +63,10 @@ func installInvalidPayloads(l *liar, told *counter) {
 }
 
 // buildJunkTransaction returns a transfer whose signature either is invalid or recovers an unfunded sender.
-func (l *liar) buildJunkTransaction(gasLimit uint64) []byte {
+func (l *liar) buildJunkTransaction() []byte {
 	random := drawHash()
 	transaction := &types.DynamicFeeTx{
-		ChainID: new(big.Int).SetUint64(l.network.ChainID), Gas: gasLimit, GasFeeCap: big.NewInt(params.Ether), To: new(common.Address),
+		ChainID: new(big.Int).SetUint64(l.network.ChainID), Gas: params.TxGas, GasFeeCap: big.NewInt(params.Ether), To: new(common.Address),
 		R: new(big.Int).SetBytes(random[:]), S: new(big.Int).SetBytes(random[1:]),
 	}
 	return append([]byte{types.DynamicFeeTxType}, protocol.MustEncodeRLP(transaction)...)
