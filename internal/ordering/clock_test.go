@@ -30,7 +30,7 @@ func TestGetVoteDelayAppliesBothBounds(t *testing.T) {
 		"minimum step from an old parent":   {timestamp: 1, transactionCount: 1, expectedStale: true},
 		"old without transactions":          {timestamp: 2},
 	} {
-		payload := &protocol.Payload{PayloadHeader: protocol.PayloadHeader{Timestamp: test.timestamp}, Transactions: make([][]byte, test.transactionCount)}
+		payload := &protocol.Payload{PayloadHeader: protocol.PayloadHeader{RulesVersion: protocol.RulesVersion, Timestamp: test.timestamp}, Transactions: make([][]byte, test.transactionCount)}
 		delay, isStale := GetVoteDelay(test.parentTimestamp, payload, now)
 		require.Equal(t, test.expectedDelay, delay, name)
 		require.Equal(t, test.expectedStale, isStale, name)
