@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/liar"
+	"github.com/pinchain/pinchain/internal/costtest"
 	"github.com/pinchain/pinchain/internal/process"
 )
 
@@ -127,6 +128,9 @@ func (n *lyingNetwork) checkHonestValidators() {
 		require.Empty(t, reorgs, "the pin stays on the external chain")
 	}
 	require.NotContains(t, n.readHonestLogs(), "level=ERROR")
+	for line := range strings.Lines(n.readHonestLogs()) {
+		require.Less(t, len(line), 2*costtest.MaxErrorBytes, "length of the log line %.200s", line)
+	}
 	process.Stop(n.process)
 	require.ErrorContains(t, n.process.ExitError(), "exit status 0")
 	counts, err := liar.ReadEvidence(n.getConfigPath(liarIndex))
@@ -142,6 +146,8 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 		"underlagged_pin":        "signature does not match the pinchain/pin-attestation",
 		"backward_pin":           "the parent's pin",
 		"invalid_payloads":       "exceeds the payload's limit",
+		"extreme_payloads":       "payload header has",
+		"extreme_messages":       "dropped an invalid message",
 		"junk_payloads":          "",
 		"twins":                  "signed conflicting votes",
 		"equivocating_proposals": "signed conflicting votes",

@@ -30,6 +30,8 @@ var installers = map[string]func(*liar, *counter){
 	"junk_payloads":          installJunkPayloads,
 	"costly_payloads":        installCostlyPayloads,
 	"invalid_payloads":       installInvalidPayloads,
+	"extreme_payloads":       installExtremePayloads,
+	"extreme_messages":       installExtremeMessages,
 	"censorship":             installCensorship,
 	"false_checkpoint_votes": installFalseCheckpointVotes,
 	"false_receipts":         installFalseReceipts,
