@@ -27,6 +27,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		"genesis", v.network.GenesisHash, "rpc", v.server.Address())
 	services := map[string]func(context.Context) error{
 		"p2p":        v.mesh.Run,
+		"clock":      v.clock.Run,
 		"observer":   v.observer.Run,
 		"mempool":    v.pool.Run,
 		"consensus":  v.runConsensus,

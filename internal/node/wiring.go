@@ -23,6 +23,7 @@ import (
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/mempool"
 	"github.com/pinchain/pinchain/internal/metrics"
+	"github.com/pinchain/pinchain/internal/networktime"
 	"github.com/pinchain/pinchain/internal/ordering"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/payloadlog"
@@ -45,6 +46,7 @@ type validator struct {
 	// signer and anchors are nil on a follower.
 	signer *quorum.Signer
 	mesh   *p2p.Mesh
+	clock  *networktime.Clock
 
 	observer     *observer.Observer
 	pins         *pin.Service
@@ -158,6 +160,9 @@ func (v *validator) closeStores() (err error) {
 }
 
 func (v *validator) wireServices() (err error) {
+	v.clock = networktime.New(networktime.Config{
+		ValidatorSet: v.network.ValidatorSet, Mesh: v.mesh, ReadLocalClock: v.config.readClock, Logger: v.getLogger("clock"),
+	})
 	v.metrics = metrics.NewRecorder(v.config.readClock)
 	v.pins = pin.NewService(pin.Config{
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Observer: v.observer, Finalized: v.payloads.Last(), Logger: v.getLogger("pin"),
@@ -173,7 +178,7 @@ func (v *validator) wireServices() (err error) {
 	}
 	v.syncer = v.newSyncer()
 	v.application = &ordering.Application{
-		Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: measuredExecutor{v.chain, v.metrics}, Now: v.config.readClock,
+		Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: measuredExecutor{v.chain, v.metrics}, Now: v.clock.Now,
 	}
 	v.engine, err = v.hooks.NewEngine(v.getParts())
 	if err != nil {
