@@ -50,6 +50,17 @@ func TestShippedScenariosAreDeterministicAndStayWithinF(t *testing.T) {
 	})
 }
 
+func TestEveryShippedScenarioHasAValidSchedule(t *testing.T) {
+	paths, err := filepath.Glob("../../../scenarios/*.toml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		s, err := scenario.ReadFile(path, scenario.Overrides{})
+		require.NoError(t, err)
+		require.NoError(t, CheckScenario(s), path)
+	}
+}
+
 func TestRandomFaultsOverlapAndUseEveryChoice(t *testing.T) {
 	schedule, err := parseSchedule(t, `{kind="random", group="all", duration="60s", mean_gap="1s", min_duration="4s", max_duration="8s",`+
 		` recovery="2s", choices=[{kind="kill"}, {kind="pause"}, {kind="cut"}]}`)
