@@ -63,13 +63,12 @@ type machine struct {
 	lastWork     protocol.TransactionWork
 	checkContext func() error
 	stopWatcher  func() bool
-	newSuccessor func() *machine
 }
 
 // newMachine returns a machine that stops when ctx ends. The caller must call releaseResources.
 func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *machine {
 	height := protocol.Height(e.header.Number.Uint64())
-	m := &machine{overlay: overlay, checkContext: ctx.Err, newSuccessor: func() *machine { return e.newMachine(ctx, overlay) }}
+	m := &machine{overlay: overlay, checkContext: ctx.Err}
 	var stateDB vm.StateDB = overlay
 	if e.rules.IsMetered {
 		m.meter = meter.New(e.rules.Rates, overlay)
@@ -138,10 +137,6 @@ func (m *machine) runTransaction(message *core.Message, remainingGas uint64, res
 	m.overlay.ExtractEffects(&result.effects)
 	result.err, result.rejection, result.queries = m.checkResults(), rejection, m.queries.TakeSummary()
 	result.work = m.lastWork
-	if m.Cancelled() && result.err == nil { // The meter has canceled the EVM, which cannot run again.
-		m.releaseResources()
-		*m = *m.newSuccessor()
-	}
 	if rejection != nil {
 		return
 	}

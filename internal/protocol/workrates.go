@@ -30,8 +30,11 @@ type WorkRates struct {
 	Query, QueryItem, QuerySlot int64
 	// PrecompilePercent has the work of each standard precompile, as a percentage of its gas.
 	PrecompilePercent map[common.Address]int64
-	// RepricingThreshold is the work of standard precompiles in one transaction from which on their gas equals
-	// their work. Otherwise a transaction could use its gas limit twice: once as work, and once as plain gas.
+	// MaxSurcharge is the most by which a transaction's work may exceed its gas at any time. Plain gas is known only
+	// afterwards, so a transaction could otherwise use its gas limit twice: once as plain gas, and once as other work.
+	MaxSurcharge int64
+	// RepricingThreshold is the work of standard precompiles in one transaction beyond which their gas equals
+	// their work, so that they stay within MaxSurcharge.
 	RepricingThreshold int64
 }
 
@@ -43,7 +46,7 @@ var version2Rates = WorkRates{
 	DiscountedGas:      4096,
 	Frame:              25,
 	BalanceRead:        2,
-	WordWrite:          25,
+	WordWrite:          35,
 	SlotAccess:         10,
 	ColdSlot:           50,
 	ColdAccount:        200,
@@ -58,7 +61,8 @@ var version2Rates = WorkRates{
 	Query:              80,
 	QueryItem:          70,
 	QuerySlot:          15,
-	RepricingThreshold: 4_000_000,
+	MaxSurcharge:       4_000_000,
+	RepricingThreshold: 3_000_000,
 	PrecompilePercent: map[common.Address]int64{
 		{19: 0x01}: 200, // ECREC
 		{19: 0x02}: 100, // SHA256

@@ -8,19 +8,21 @@ package meter
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// ErrOutOfWork is the failure of a transaction whose work exceeds its gas limit.
-var ErrOutOfWork = fmt.Errorf("%w: the metered work exceeds the gas limit", vm.ErrOutOfGas)
+// ErrOutOfWork is the failure of a transaction whose work exceeds its gas limit, or protocol.WorkRates.MaxSurcharge.
+var ErrOutOfWork = fmt.Errorf("%w: the metered work exceeds the gas limit or the maximum surcharge", vm.ErrOutOfGas)
 
 // Meter is the vm.StateDB of one EVM. It is not safe for concurrent use.
 type Meter struct {
@@ -29,12 +31,14 @@ type Meter struct {
 	evm   *vm.EVM
 	// loadedContracts has the accounts whose code is in counts.codeBytes.
 	loadedContracts map[common.Address]struct{}
+	// balance is the result of GetBalance.
+	balance uint256.Int
 	counts
 }
 
 // counts describes the current transaction.
 type counts struct {
-	gasLimit int64
+	gasLimit, maxSurcharge int64
 	// work excludes plain gas, which is known only after the transaction.
 	work protocol.Work
 	// inOrderWork is the part of work.Serial that no worker can do.
@@ -49,22 +53,24 @@ type counts struct {
 	// topSnapshot precedes the outermost frame, and follows the purchase of gas and the nonce change.
 	topSnapshot    int
 	hasTopSnapshot bool
+	// isRunning is set during core.ApplyMessage.
+	isRunning bool
 }
 
 // New returns a meter on overlay. The caller must call Attach before ApplyMessage.
 func New(rates *protocol.WorkRates, overlay *state.Overlay) *Meter {
-	return &Meter{Overlay: overlay, rates: rates, loadedContracts: make(map[common.Address]struct{}), counts: counts{gasLimit: maxGasLimit}}
+	return &Meter{Overlay: overlay, rates: rates, loadedContracts: make(map[common.Address]struct{})}
 }
 
-// maxGasLimit applies outside a transaction.
-const maxGasLimit = 1 << 62
-
 // ApplyMessage is core.ApplyMessage with the larger of gas and work as the gas used. The returned work may exceed
-// the gas limit; its Parallel is all that a worker could do. After ErrOutOfWork the EVM may be canceled.
+// the gas limit; its Parallel is all that a worker could do.
 func (m *Meter) ApplyMessage(message *core.Message, gasPool *core.GasPool) (*core.ExecutionResult, protocol.TransactionWork, error) {
-	m.counts = counts{gasLimit: int64(min(message.GasLimit, maxGasLimit))}
+	m.counts = counts{gasLimit: int64(min(message.GasLimit, math.MaxInt64)), maxSurcharge: m.rates.MaxSurcharge}
+	if message.GasLimit > params.MaxTxGas { // Only a call outside a block has such a limit.
+		m.maxSurcharge = m.gasLimit
+	}
 	clear(m.loadedContracts)
-	result, err := core.ApplyMessage(m.evm, message, gasPool)
+	result, isAborted, err := m.runMessage(message, gasPool)
 	if err != nil {
 		return nil, protocol.TransactionWork{}, err
 	}
@@ -75,10 +81,28 @@ func (m *Meter) ApplyMessage(message *core.Message, gasPool *core.GasPool) (*cor
 	m.addIntrinsicWork(message)
 	plainGas := max(0, int64(result.MaxUsedGas-intrinsicGas)-m.replacedGas)
 	m.addComputation(plainGas - min(plainGas, m.rates.DiscountedGas)/2)
-	m.chargeWork(message, result)
+	m.chargeWork(message, result, isAborted || m.work.Total > m.gasLimit)
 	work := protocol.TransactionWork{Work: m.work, Parallel: m.work.Serial - m.inOrderWork}
 	work.Serial = m.inOrderWork
 	return result, work, nil
+}
+
+// abortSignal unwinds the EVM to runMessage. EVM.Cancel takes effect only at a jump, and code needs none to use all its gas.
+type abortSignal struct{}
+
+// runMessage reports an aborted run as a success that used all gas.
+func (m *Meter) runMessage(message *core.Message, gasPool *core.GasPool) (result *core.ExecutionResult, isAborted bool, err error) {
+	m.isRunning = true
+	defer func() {
+		m.isRunning = false
+		if value := recover(); value == (abortSignal{}) {
+			result, isAborted = &core.ExecutionResult{UsedGas: message.GasLimit, MaxUsedGas: message.GasLimit}, true
+		} else if value != nil {
+			panic(value)
+		}
+	}()
+	result, err = core.ApplyMessage(m.evm, message, gasPool)
+	return result, false, err
 }
 
 func (m *Meter) addIntrinsicWork(message *core.Message) {
@@ -91,11 +115,11 @@ func (m *Meter) addIntrinsicWork(message *core.Message) {
 	m.addReads(keyCount, m.rates.ColdSlot)
 }
 
-// chargeWork makes the sender pay for the work beyond the gas of result, and fails a message whose gas limit is too low for that.
-func (m *Meter) chargeWork(message *core.Message, result *core.ExecutionResult) {
+// chargeWork makes the sender pay for the work beyond the gas of result. If isOutOfWork, it also fails the message.
+func (m *Meter) chargeWork(message *core.Message, result *core.ExecutionResult, isOutOfWork bool) {
 	chargedGas := max(result.UsedGas, uint64(min(m.work.Total, m.gasLimit)))
 	unpaidGas, untippedGas := chargedGas-result.UsedGas, chargedGas-result.UsedGas
-	if m.work.Total > m.gasLimit {
+	if isOutOfWork {
 		if !result.Failed() { // This also undoes the refund of unused gas, and the tip.
 			m.Overlay.RevertToSnapshot(m.topSnapshot)
 			unpaidGas, untippedGas = 0, chargedGas
@@ -112,10 +136,11 @@ func (m *Meter) chargeWork(message *core.Message, result *core.ExecutionResult) 
 	result.UsedGas, result.MaxUsedGas = chargedGas, max(result.MaxUsedGas, chargedGas)
 }
 
-// addWork stops the EVM at its next jump once the gas limit is exceeded.
+// addWork does not return to a running frame if a limit is exceeded, or if the EVM is canceled.
 func (m *Meter) addWork(work protocol.Work) {
-	if m.work = m.work.Add(work); m.work.Total > m.gasLimit {
-		m.evm.Cancel()
+	m.work = m.work.Add(work)
+	if (m.work.Total > m.gasLimit || m.work.Total-m.replacedGas > m.maxSurcharge || m.evm.Cancelled()) && m.isRunning && m.hasTopSnapshot {
+		panic(abortSignal{})
 	}
 }
 

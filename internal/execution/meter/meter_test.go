@@ -97,6 +97,14 @@ func TestTransactionAfterOneThatTheMeterStoppedRunsToItsEnd(t *testing.T) {
 	require.Len(t, block.Receipts[1].Logs, 1)
 }
 
+func TestCodeWithoutJumpsStopsAtTheMaximumSurcharge(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, workload{code: bytes.Repeat(program.New().Push(32768).Op(vm.PUSH0, vm.KECCAK256, vm.POP).Bytes(), 2700)}, 1)
+	block := h.ExecuteBlock(nil, signCall(h, 0, target, params.MaxTxGas, nil))
+	require.Equal(t, types.ReceiptStatusFailed, block.Receipts[0].Status)
+	require.InEpsilon(t, int64(params.MaxTxGas)+protocol.GetCurrentRules().Rates.MaxSurcharge, block.Works[0].Total, 0.001)
+}
+
 func TestFrameThatCannotPayForAColdReadDoesNotLowerTheWork(t *testing.T) {
 	t.Parallel()
 	for _, w := range listOpcodeWorkloads() {
@@ -144,5 +152,5 @@ func TestWorkOfEveryOperationIsStable(t *testing.T) {
 		block := h.ExecuteBlock(nil, signCall(h, 0, common.Address{0xb1, byte(index), byte(index >> 8)}, gasLimit, w.input))
 		fmt.Fprintln(digest, w.name, block.Works[0], block.Receipts[0].Status)
 	}
-	require.Equal(t, "45ede42cac7c17e76eff10bfea8221ff1e1034e798372a42ea831e55ccd9d931", common.Bytes2Hex(digest.Sum(nil)))
+	require.Equal(t, "fd3f6cd75f3fedaabec23f3458c8d62b394808efabe80062dd35e7bf0f9a8e77", common.Bytes2Hex(digest.Sum(nil)))
 }

@@ -26,30 +26,28 @@ type meteredPrecompile struct {
 }
 
 func (p *meteredPrecompile) RequiredGas(input []byte) uint64 {
-	gas := p.PrecompiledContract.RequiredGas(input)
-	if p.meter.precompileWork < p.meter.rates.RepricingThreshold {
-		return gas
-	}
-	return max(gas, uint64(p.computeStandardWork(input)))
+	gas, _ := p.computePrice(input)
+	return gas
 }
 
-// computeStandardWork returns 0 for the external chain precompile.
-func (p *meteredPrecompile) computeStandardWork(input []byte) int64 {
-	return int64(min(p.PrecompiledContract.RequiredGas(input), math.MaxUint32)) * p.workPercent / 100
+// computePrice returns a standardWork of 0 for the external chain precompile.
+func (p *meteredPrecompile) computePrice(input []byte) (gas uint64, standardWork int64) {
+	gas = p.PrecompiledContract.RequiredGas(input)
+	standardWork = int64(min(gas, math.MaxUint32)) * p.workPercent / 100
+	if p.meter.precompileWork+standardWork > p.meter.rates.RepricingThreshold {
+		gas = max(gas, uint64(standardWork))
+	}
+	return gas, standardWork
 }
 
 func (p *meteredPrecompile) Run(input []byte) ([]byte, error) {
-	m, gas := p.meter, int64(p.RequiredGas(input))
-	work := p.computeStandardWork(input)
+	m := p.meter
+	gas, work := p.computePrice(input)
 	m.precompileWork += work
 	if _, isQuery := p.PrecompiledContract.(*precompile.Contract); isQuery {
 		work = m.rates.Query + m.rates.QueryItem*int64(precompile.CountItems(input))
 	}
-	// A call that the gas limit does not cover is not run, so it counts only as far as it fails the transaction.
-	m.replacedGas += gas
-	if m.addComputation(min(work, max(0, m.gasLimit+1-m.work.Total))); m.evm.Cancelled() {
-		// Any other error would consume the call's gas, which would count as work.
-		return nil, vm.ErrExecutionReverted
-	}
+	m.replacedGas += int64(gas)
+	m.addComputation(work)
 	return p.PrecompiledContract.Run(input)
 }

@@ -78,10 +78,10 @@ func (m *Meter) SetTransientState(address common.Address, slot, value common.Has
 	m.Overlay.SetTransientState(address, slot, value)
 }
 
-// GetBalance implements vm.StateDB.
+// GetBalance implements vm.StateDB. The result is valid until the next call: an allocation would double the time of SELFBALANCE.
 func (m *Meter) GetBalance(address common.Address) *uint256.Int {
 	m.addComputation(m.rates.BalanceRead)
-	return m.Overlay.GetBalance(address)
+	return m.ReadBalance(address, &m.balance)
 }
 
 // ReadSlots is state.Overlay.ReadSlots.
@@ -90,11 +90,8 @@ func (m *Meter) ReadSlots(address common.Address, firstSlot common.Hash, values 
 	m.Overlay.ReadSlots(address, firstSlot, values)
 }
 
-// GetCode implements vm.StateDB. A canceled EVM gets no code, because it stops only at a jump.
+// GetCode implements vm.StateDB.
 func (m *Meter) GetCode(address common.Address) []byte {
-	if m.evm.Cancelled() {
-		return nil
-	}
 	code := m.Overlay.GetCode(address)
 	if len(code) == 0 {
 		return nil

@@ -1,10 +1,12 @@
 package meter_test
 
 import (
+	"math/big"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
@@ -55,7 +57,11 @@ func BenchmarkCostliestBlock(b *testing.B) {
 				var longest time.Duration
 				for range b.N {
 					h := newHarness(b, w, 4)
-					transactions := append(signCalls(h, fittingCount, target, gasLimit, w.input), signCall(h, 0, target, params.MaxTxGas, w.input))
+					transactions := signCalls(h, fittingCount, target, gasLimit, w.input)
+					// Its value makes the last transaction depend on the earlier ones of its sender.
+					transactions = append(transactions, h.SignTransaction(h.Accounts[0], &types.LegacyTx{
+						Nonce: h.Accounts[0].Nonce, Gas: params.MaxTxGas, GasPrice: big.NewInt(executiontest.GasFeeCap), To: &target, Value: common.Big1, Data: w.input,
+					}))
 					start := time.Now()
 					require.Empty(b, h.ExecuteBlock(nil, transactions...).Skipped)
 					longest = max(longest, time.Since(start))

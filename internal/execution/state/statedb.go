@@ -57,12 +57,17 @@ func (o *Overlay) Empty(address common.Address) bool {
 
 // GetBalance implements vm.StateDB.
 func (o *Overlay) GetBalance(address common.Address) *uint256.Int {
+	return o.ReadBalance(address, new(uint256.Int))
+}
+
+// ReadBalance is GetBalance with the result in balance, which it returns.
+func (o *Overlay) ReadBalance(address common.Address, balance *uint256.Int) *uint256.Int {
 	word := o.loadField(kindBalance, &address)
 	if isPrepared := o.precompiles != nil; isPrepared && !word.isObserved {
 		o.monitor.addReads(o.words.entries[o.lastIndex].key)
 	}
 	word.isObserved = true
-	return new(uint256.Int).SetBytes32(word.current[:])
+	return balance.SetBytes32(word.current[:])
 }
 
 // AddBalance implements vm.StateDB. It does not observe the balance, so it returns zero in place of the
