@@ -18,8 +18,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/metrics"
@@ -48,11 +46,12 @@ type Config struct {
 	LendPath string
 
 	// Client is connected to this node.
-	Client              *client.Client
-	Headers             *headertree.Tree
-	ListAttestedHeaders func() []chainhash.Hash
-	ListConnectedPeers  func() []quorum.ValidatorIndex
-	ReadLatencies       func() metrics.Latencies
+	Client  *client.Client
+	Headers *headertree.Tree
+	// FetchPeerTips returns an external tip or nil for each validator.
+	FetchPeerTips      func(context.Context) []*headertree.Node
+	ListConnectedPeers func() []quorum.ValidatorIndex
+	ReadLatencies      func() metrics.Latencies
 }
 
 type server struct {
@@ -62,6 +61,7 @@ type server struct {
 	overview       []byte
 	overviewError  error
 	overviewExpiry time.Time
+	reorgs         reorgHistory
 }
 
 // NewHandler returns the handler of the page at "/", its assets, and "/api/".

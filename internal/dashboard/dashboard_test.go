@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -11,12 +12,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/ethereum/go-ethereum/common"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/metrics"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/quorum"
@@ -33,13 +35,14 @@ func (n *syncingNode) GetStatus() pinapi.NodeStatus {
 func newTestHandler(t *testing.T, node any) http.Handler {
 	network, methods := protocoltest.NewFixture(t, 1).Network, ethrpc.NewServer()
 	require.NoError(t, methods.RegisterName("pin", node))
+	require.NoError(t, methods.RegisterName("eth", node))
 	connection := client.NewClient(ethrpc.DialInProc(methods), client.NewVerifier(network))
 	t.Cleanup(connection.Close)
 	return NewHandler(Config{
 		Network: network, ValidatorNames: []string{"alice"}, LendPath: filepath.Join(t.TempDir(), "lend.json"),
 		Client: connection, Headers: newTestTree(t).Tree, ReadLatencies: metrics.NewRecorder(time.Now).ReadLatencies,
-		ListAttestedHeaders: func() []chainhash.Hash { return make([]chainhash.Hash, 1) },
-		ListConnectedPeers:  func() []quorum.ValidatorIndex { return nil },
+		FetchPeerTips:      func(context.Context) []*headertree.Node { return make([]*headertree.Node, 1) },
+		ListConnectedPeers: func() []quorum.ValidatorIndex { return nil },
 	})
 }
 
@@ -113,4 +116,47 @@ func TestThroughputCoversOnlyCompleteSeconds(t *testing.T) {
 	require.Empty(t, sumThroughput(buildBlocks(1000, 1200)))
 	require.Equal(t, []throughputSample{{2, 6, 10}, {}, {1, 3, 5}}, sumThroughput(buildBlocks(900, 1000, 1999, 3500, 4000)))
 	require.Len(t, sumThroughput(buildBlocks(0, 1e12)), maxThroughputSeconds)
+}
+
+// prunedNode knows no local transaction. An external one has as many confirmations as its first byte says.
+type prunedNode struct{}
+
+type prunedError struct{}
+
+func (prunedError) Error() string  { return "ask a node that keeps all history" }
+func (prunedError) ErrorCode() int { return pinapi.CodeHistoryPruned }
+
+func (prunedNode) GetTransactionReceipt(common.Hash) (any, error) { return nil, prunedError{} }
+
+func (prunedNode) GetConfirmations(txids []common.Hash, _ pinapi.BlockID) pinapi.ConfirmationsAtPin {
+	return pinapi.ConfirmationsAtPin{Confirmations: []uint32{uint32(txids[0][0])}}
+}
+
+func TestPrunedNodeGivesAPermanentErrorAndStillFindsExternalTransactions(t *testing.T) {
+	handler := newTestHandler(t, prunedNode{})
+	response := getPage(handler, "/api/lookup?query="+common.Hash{0, 1}.Hex())
+	require.Equal(t, http.StatusGone, response.Code)
+	require.Contains(t, response.Body.String(), prunedError{}.Error())
+	require.Contains(t, getPage(handler, "/api/lookup?query="+common.Hash{7}.Hex()).Body.String(), `["Confirmations","7"]`)
+}
+
+func TestDeepReorgsStayListedBehindAnyNumberOfShallowOnes(t *testing.T) {
+	var records []pinapi.Reorg
+	for index := range uint64(2500) {
+		records = append(records, pinapi.Reorg{Index: index, Deep: index < 10})
+	}
+	var history reorgHistory
+	var readCount uint64
+	readPage := func(_ context.Context, firstIndex, count uint64) ([]pinapi.Reorg, error) {
+		require.LessOrEqual(t, count, uint64(pinapi.MaxPageLength))
+		readCount += count
+		return records[firstIndex:][:count], nil
+	}
+	for _, totalCount := range []uint64{20, 2500} {
+		listed, err := history.listReorgs(t.Context(), readPage, totalCount)
+		require.NoError(t, err)
+		require.Equal(t, records[2:10], listed[:maxListedReorgs])
+		require.Equal(t, records[totalCount-maxListedReorgs:totalCount], listed[maxListedReorgs:])
+		require.Equal(t, totalCount, readCount)
+	}
 }

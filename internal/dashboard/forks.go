@@ -21,9 +21,6 @@ const (
 	// pin. Elsewhere only the ends of each branch are, so a fork of any depth fits.
 	recentHeightCount = 24
 	pinnedHeightCount = 8
-	// maxAttestationLag is the number of blocks by which an attestation may trail the pin before
-	// its validator counts as behind. The pin waits only for a quorum.
-	maxAttestationLag = 2
 )
 
 // branch is a run of external blocks that no earlier branch contains. The first has the
@@ -46,18 +43,20 @@ type block struct {
 type validatorState string
 
 const (
-	stateAttesting     validatorState = "attesting"
+	stateFollowing validatorState = "following"
+	// stateUnknownBranch means that the validator reported no tip, or one beyond maxBranches.
 	stateUnknownBranch validatorState = "unknown"
-	stateBehind        validatorState = "behind"
-	stateDisconnected  validatorState = "disconnected"
+	// stateBehind means that the tip is an ancestor of the pin.
+	stateBehind       validatorState = "behind"
+	stateDisconnected validatorState = "disconnected"
 )
 
 type validator struct {
 	Name  string         `json:"name"`
 	State validatorState `json:"state"`
-	// BranchIndex and AttestedHeight are meaningful only with stateAttesting.
-	BranchIndex    int             `json:"branchIndex"`
-	AttestedHeight external.Height `json:"attestedHeight"`
+	// BranchIndex is meaningful only with stateFollowing, and TipHeight also with stateBehind.
+	BranchIndex int             `json:"branchIndex"`
+	TipHeight   external.Height `json:"tipHeight"`
 }
 
 // forkGraph selects the part of the header tree that the page draws.
@@ -68,26 +67,22 @@ type forkGraph struct {
 	pin *headertree.Node
 	// tips and forks have one entry for each branch. The first fork is nil.
 	tips, forks  []*headertree.Node
-	anchorByNode map[*headertree.Node]*pinapi.Anchor
+	anchorByHash map[chainhash.Hash]*pinapi.Anchor
 }
 
-// newForkGraph prefers the branches of observerTip, pin and attestedHashes, then the highest others.
-func newForkGraph(tree *headertree.Tree, observerTip, pin pinapi.ExternalBlock, attestedHashes []chainhash.Hash) *forkGraph {
-	g := &forkGraph{tree: tree, anchorByNode: make(map[*headertree.Node]*pinapi.Anchor)}
+// newForkGraph prefers the branches of observerTip, pin and validatorTips, then the highest others.
+// An element of validatorTips may be nil, or a node outside tree.
+func newForkGraph(tree *headertree.Tree, observerTip, pin pinapi.ExternalBlock, validatorTips []*headertree.Node) *forkGraph {
+	g := &forkGraph{tree: tree, anchorByHash: make(map[chainhash.Hash]*pinapi.Anchor)}
 	tip := cmp.Or(g.getNode(observerTip.Hash), tree.Genesis())
 	g.observerHeight, g.pin = tip.Height(), g.getNode(pin.Hash)
 	g.tips, g.forks = []*headertree.Node{tip}, []*headertree.Node{nil}
 
 	recentTips := tree.ListTips(max(tip.Height()+1, recentHeightCount) - recentHeightCount)
 	slices.SortFunc(recentTips, compareHighestFirst)
-	var attested []*headertree.Node
-	for _, hash := range attestedHashes {
-		if node := tree.Get(hash); node != nil && !g.isBehindPin(node) {
-			attested = append(attested, node)
-		}
-	}
-	slices.SortFunc(attested, compareHighestFirst)
-	for _, node := range slices.Concat([]*headertree.Node{cmp.Or(g.pin, tip)}, attested, recentTips) {
+	reported := slices.DeleteFunc(slices.Clone(validatorTips), func(node *headertree.Node) bool { return node == nil })
+	slices.SortFunc(reported, compareHighestFirst)
+	for _, node := range slices.Concat([]*headertree.Node{cmp.Or(g.pin, tip)}, reported, recentTips) {
 		if len(g.tips) == maxBranches || g.findBranch(node) >= 0 {
 			continue
 		}
@@ -109,7 +104,7 @@ func (g *forkGraph) getNode(displayHash common.Hash) *headertree.Node {
 }
 
 func (g *forkGraph) isBehindPin(node *headertree.Node) bool {
-	return g.pin != nil && node.Height()+maxAttestationLag < g.pin.Height()
+	return g.pin != nil && node.Height() < g.pin.Height() && g.pin.Contains(node)
 }
 
 // findBranch returns the index of the branch that has node, or -1.
@@ -150,8 +145,8 @@ func (g *forkGraph) addAnchors(anchors []pinapi.Anchor, reorgs []pinapi.Reorg) {
 			}
 			descendant = g.getNode(reorgs[index].OldPin.Hash)
 		}
-		if descendant != nil {
-			g.anchorByNode[descendant.Ancestor(external.Height(anchor.ExternalHeight))] = &anchor
+		if descendant != nil && external.Height(anchor.ExternalHeight) <= descendant.Height() {
+			g.anchorByHash[descendant.Ancestor(external.Height(anchor.ExternalHeight)).Hash()] = &anchor
 		}
 	}
 }
@@ -194,7 +189,7 @@ func (g *forkGraph) listBranches() []branch {
 }
 
 func (g *forkGraph) describeBlock(node *headertree.Node) block {
-	described := block{ExternalBlock: convertNode(node), Anchor: g.anchorByNode[node]}
+	described := block{ExternalBlock: convertNode(node), Anchor: g.anchorByHash[node.Hash()]}
 	if g.pin != nil && g.pin.Contains(node) {
 		described.Confirmations = g.pin.Ref().CountConfirmations(node.Height())
 	}
@@ -205,19 +200,19 @@ func convertNode(node *headertree.Node) pinapi.ExternalBlock {
 	return pinapi.ExternalBlock{Height: uint32(node.Height()), Hash: external.ToDisplayOrder(node.Hash())}
 }
 
-func (g *forkGraph) classifyValidators(names []string, attestedHashes []chainhash.Hash, connected []quorum.ValidatorIndex) []validator {
+func (g *forkGraph) classifyValidators(names []string, validatorTips []*headertree.Node, connected []quorum.ValidatorIndex) []validator {
 	validators := make([]validator, len(names))
 	for index, name := range names {
-		entry, attested := validator{Name: name}, g.tree.Get(attestedHashes[index])
+		entry, tip := validator{Name: name}, validatorTips[index]
 		switch {
 		case !slices.Contains(connected, quorum.ValidatorIndex(index)):
 			entry.State = stateDisconnected
-		case attestedHashes[index] == chainhash.Hash{}, attested != nil && g.isBehindPin(attested):
-			entry.State = stateBehind
-		case attested == nil || g.findBranch(attested) < 0:
+		case tip == nil || g.findBranch(tip) < 0:
 			entry.State = stateUnknownBranch
+		case g.isBehindPin(tip):
+			entry.State, entry.TipHeight = stateBehind, tip.Height()
 		default:
-			entry.State, entry.BranchIndex, entry.AttestedHeight = stateAttesting, g.findBranch(attested), attested.Height()
+			entry.State, entry.BranchIndex, entry.TipHeight = stateFollowing, g.findBranch(tip), tip.Height()
 		}
 		validators[index] = entry
 	}

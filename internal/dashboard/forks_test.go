@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
-	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -34,20 +33,20 @@ func (tree testTree) extendBranch(parent *headertree.Node, count int) *headertre
 	return nodes[count-1]
 }
 
-func TestValidatorsAreGroupedByAttestedBranch(t *testing.T) {
+func TestValidatorsAreGroupedByTheBranchOfTheirTip(t *testing.T) {
 	tree := newTestTree(t)
 	pin := tree.extendBranch(tree.Genesis(), 10)
 	ownTip, otherTip := tree.extendBranch(pin, 60), tree.extendBranch(pin, 5)
-	attested := []chainhash.Hash{ownTip.Ancestor(42).Hash(), otherTip.Ancestor(12).Hash(), {1}, pin.Ancestor(7).Hash(), {}, pin.Hash()}
-	graph := newForkGraph(tree.Tree, convertNode(ownTip), convertNode(pin), attested)
+	tips := []*headertree.Node{ownTip.Ancestor(42), otherTip.Ancestor(12), nil, pin.Ancestor(7), tree.extendBranch(pin.Ancestor(2), 1), pin}
+	graph := newForkGraph(tree.Tree, convertNode(ownTip), convertNode(pin), tips)
 	require.Equal(t, []validator{
-		{State: stateAttesting, BranchIndex: 0, AttestedHeight: 42},
-		{State: stateAttesting, BranchIndex: 1, AttestedHeight: 12},
+		{State: stateFollowing, BranchIndex: 0, TipHeight: 42},
+		{State: stateFollowing, BranchIndex: 1, TipHeight: 12},
 		{State: stateUnknownBranch},
-		{State: stateBehind},
-		{State: stateBehind},
+		{State: stateBehind, TipHeight: 7},
+		{State: stateFollowing, BranchIndex: 2, TipHeight: 3},
 		{State: stateDisconnected},
-	}, graph.classifyValidators(make([]string, len(attested)), attested, []quorum.ValidatorIndex{0, 1, 2, 3, 4}))
+	}, graph.classifyValidators(make([]string, len(tips)), tips, []quorum.ValidatorIndex{0, 1, 2, 3, 4}))
 }
 
 func TestOrphanedAnchorIsDrawnOnTheOldBranch(t *testing.T) {
@@ -75,7 +74,7 @@ func TestBranchesOfAnyTreeAreBoundedDisjointAndConnected(t *testing.T) {
 			tips = append(tips, tree.extendBranch(drawNode(), rapid.IntRange(1, 40).Draw(t, "length")))
 		}
 		observerTip, pin := convertNode(drawNode()), convertNode(drawNode())
-		branches := newForkGraph(tree.Tree, observerTip, pin, []chainhash.Hash{drawNode().Hash(), drawNode().Hash()}).listBranches()
+		branches := newForkGraph(tree.Tree, observerTip, pin, []*headertree.Node{drawNode(), drawNode()}).listBranches()
 
 		require.LessOrEqual(t, len(branches), maxBranches)
 		var listed []pinapi.ExternalBlock

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
@@ -58,9 +59,12 @@ func (s *server) lookUpQuery(ctx context.Context, query string) (*lookupResult, 
 
 func (s *server) lookUpTransaction(ctx context.Context, hash common.Hash) (*lookupResult, error) {
 	receipt, err := s.Client.TransactionReceipt(ctx, hash)
-	if errors.Is(err, ethereum.NotFound) {
-		return s.lookUpExternalTransaction(ctx, hash)
-	} else if err != nil {
+	switch {
+	case errors.Is(err, ethereum.NotFound):
+		return s.lookUpExternalTransaction(ctx, hash, queryError{http.StatusNotFound, fmt.Sprintf("transaction %s is in no finalized block", hash)})
+	case client.IsPruned(err):
+		return s.lookUpExternalTransaction(ctx, hash, queryError{http.StatusGone, err.Error()})
+	case err != nil:
 		return nil, err
 	}
 	finality, err := s.Client.GetFinality(ctx, pinapi.AtHeight(receipt.BlockNumber.Uint64()))
@@ -83,14 +87,15 @@ func (s *server) lookUpTransaction(ctx context.Context, hash common.Hash) (*look
 	return result, nil
 }
 
-func (s *server) lookUpExternalTransaction(ctx context.Context, txid common.Hash) (*lookupResult, error) {
+// lookUpExternalTransaction extends localFailure, the result for the local chain, if txid is not found either.
+func (s *server) lookUpExternalTransaction(ctx context.Context, txid common.Hash, localFailure queryError) (*lookupResult, error) {
 	answer, err := s.Client.GetConfirmations(ctx, []common.Hash{txid}, pinapi.AtLatest())
 	if err != nil {
 		return nil, err
 	}
 	if answer.Confirmations[0] == 0 {
-		return nil, queryError{http.StatusNotFound, fmt.Sprintf(
-			"transaction %s is in no finalized block, and has no unspent or recently spent output at pin %d", txid, answer.Pin.Height)}
+		localFailure.message += fmt.Sprintf("; on the external chain it has no unspent or recently spent output at pin %d", answer.Pin.Height)
+		return nil, localFailure
 	}
 	result := &lookupResult{Title: fmt.Sprintf("External transaction %x", txid[:])}
 	result.addRow("Confirmations", answer.Confirmations[0])

@@ -3,8 +3,6 @@ package dashboard
 import (
 	"context"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/metrics"
@@ -12,7 +10,6 @@ import (
 )
 
 const (
-	maxListedReorgs  = 8
 	maxListedAnchors = 96
 	// maxSummarizedBlocks covers one minute at 10 blocks a second.
 	maxSummarizedBlocks  = 640
@@ -30,6 +27,8 @@ type overview struct {
 	Branches          []branch          `json:"branches"`
 	Validators        []validator       `json:"validators"`
 	Latencies         metrics.Latencies `json:"latencies"`
+	// Lending is zero while the node is syncing.
+	Lending lendingStatus `json:"lending"`
 	// Reorgs and Throughput are oldest first, and empty while the node is syncing.
 	Reorgs     []pinapi.Reorg     `json:"reorgs"`
 	Throughput []throughputSample `json:"throughput"`
@@ -45,6 +44,7 @@ type throughputSample struct {
 }
 
 func (s *server) buildOverview(ctx context.Context) (*overview, error) {
+	tips := s.FetchPeerTips(ctx) // First, because it can take a second.
 	status, err := s.Client.GetStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -58,35 +58,39 @@ func (s *server) buildOverview(ctx context.Context) (*overview, error) {
 	var anchors []pinapi.Anchor
 	var blocks []pinapi.BlockSummary
 	if !status.Syncing {
-		if result.Reorgs, err = readLastPage(ctx, s.Client.GetReorgs, status.Pin.ReorgCount, maxListedReorgs); err != nil {
+		if result.Reorgs, err = s.reorgs.listReorgs(ctx, s.Client.GetReorgs, status.Pin.ReorgCount); err != nil {
 			return nil, err
 		}
 		if anchors, err = readLastPage(ctx, s.Client.GetAnchors, status.AnchorCount, maxListedAnchors); err != nil {
 			return nil, err
 		}
-		if blocks, err = readLastPage(ctx, s.Client.GetBlockSummaries, status.CertifiedHeight+1, maxSummarizedBlocks); err != nil {
+		if result.Lending, err = s.readLendingStatus(ctx); err != nil {
+			result.Lending.Error = err.Error()
+		}
+		blockCount := status.CertifiedHeight + 1
+		retainedCount := blockCount - min(status.Sync.FirstRetainedHeight, blockCount)
+		if blocks, err = readLastPage(ctx, s.Client.GetBlockSummaries, blockCount, min(retainedCount, maxSummarizedBlocks)); err != nil {
 			result.ThroughputError = err.Error()
 		}
 	}
 	result.Throughput = sumThroughput(blocks)
 
-	attestedHashes := make([]chainhash.Hash, len(s.ValidatorNames))
-	copy(attestedHashes, s.ListAttestedHeaders())
-	graph := newForkGraph(s.Headers, status.ObserverTip, status.Pin.ExternalBlock, attestedHashes)
+	connected := s.ListConnectedPeers()
+	if self := status.ValidatorIndex; self >= 0 {
+		connected = append(connected, quorum.ValidatorIndex(self))
+		tips[self] = s.Headers.Get(external.FromDisplayOrder(status.ObserverTip.Hash))
+	}
+	graph := newForkGraph(s.Headers, status.ObserverTip, status.Pin.ExternalBlock, tips)
 	graph.addAnchors(anchors, result.Reorgs)
 	result.Branches = graph.listBranches()
-	connected := s.ListConnectedPeers()
-	if status.ValidatorIndex >= 0 {
-		connected = append(connected, quorum.ValidatorIndex(status.ValidatorIndex))
-	}
-	result.Validators = graph.classifyValidators(s.ValidatorNames, attestedHashes, connected)
+	result.Validators = graph.classifyValidators(s.ValidatorNames, tips, connected)
 	return result, nil
 }
 
+type pageReader[Record any] = func(ctx context.Context, firstIndex, count uint64) ([]Record, error)
+
 // readLastPage returns up to limit records from the end of a list of totalCount.
-func readLastPage[Record any](
-	ctx context.Context, readPage func(ctx context.Context, firstIndex, count uint64) ([]Record, error), totalCount, limit uint64,
-) ([]Record, error) {
+func readLastPage[Record any](ctx context.Context, readPage pageReader[Record], totalCount, limit uint64) ([]Record, error) {
 	count := min(totalCount, limit)
 	return readPage(ctx, totalCount-count, count)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/mempool"
 	"github.com/pinchain/pinchain/internal/metrics"
 	"github.com/pinchain/pinchain/internal/ordering"
+	"github.com/pinchain/pinchain/internal/peertips"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -23,11 +24,12 @@ import (
 func (v *validator) wireMonitoring() error {
 	connection := client.NewClient(v.server.DialInProcess(), client.NewVerifier(v.network))
 	v.openedStores = append(v.openedStores, clientCloser{connection})
+	tips := peertips.New(v.mesh, len(v.network.Validators), v.observer.Headers(), v.observer.Tip().Load)
 	v.pages.Handle("GET /", dashboard.NewHandler(dashboard.Config{
 		Network: v.network, Version: Version, ValidatorNames: v.validatorNames,
 		LendPath: layout.Directory(filepath.Dir(v.config.GenesisFile)).LendPath(),
 		Client:   connection, Headers: v.observer.Headers(), ReadLatencies: v.metrics.ReadLatencies,
-		ListAttestedHeaders: v.pins.ListAttestedHeaders, ListConnectedPeers: v.mesh.ListConnectedPeers,
+		FetchPeerTips: tips.FetchTips, ListConnectedPeers: v.mesh.ListConnectedPeers,
 	}))
 	metricsPages := &v.pages
 	if v.config.MetricsAddress != "" {

@@ -29,6 +29,7 @@ const (
 	ChannelCheckpointSignature   ChannelID = 11
 	ChannelPruneLimit            ChannelID = 12
 	ChannelLateDigests           ChannelID = 13
+	ChannelExternalTip           ChannelID = 14
 	ChannelClock                 ChannelID = 15
 	ChannelConsensusVote         ChannelID = 16
 	ChannelConsensusBlock        ChannelID = 17

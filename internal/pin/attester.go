@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -36,15 +34,12 @@ type Attester struct {
 	votes   *quorum.Pool[protocol.PinAttestation]
 	// ownVotes covers the successors that the last call of Attest found.
 	ownVotes []Vote
-	// lastAttested has the header of each validator's last vote. No decision depends on it.
-	lastAttested []chainhash.Hash
 }
 
 // NewAttester returns an attester that holds no votes.
 func NewAttester(network *protocol.Network, signer *quorum.Signer, tree *headertree.Tree) *Attester {
 	votes := quorum.NewPool[protocol.PinAttestation](network.ValidatorSet, votesPerValidator)
-	lastAttested := make([]chainhash.Hash, network.ValidatorSet.Size())
-	return &Attester{network: network, signer: signer, tree: tree, votes: votes, lastAttested: lastAttested}
+	return &Attester{network: network, signer: signer, tree: tree, votes: votes}
 }
 
 // Attest signs the successors of the finalized pin on the chain of tip, and returns the votes
@@ -73,7 +68,6 @@ func (a *Attester) OwnVotes() []Vote { return a.ownVotes }
 // AddVote records a vote. It reports whether this vote is the header's (f+1)-th, which shows that
 // an honest validator holds the branch and that it is worth fetching.
 func (a *Attester) AddVote(signer quorum.ValidatorIndex, vote Vote) bool {
-	a.lastAttested[signer] = vote.Attestation.HeaderHash
 	return a.votes.AddVote(vote.Attestation, signer, vote.Signature) &&
 		a.votes.VoteCount(vote.Attestation) == a.network.ValidatorSet.WeakQuorum()
 }

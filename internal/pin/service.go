@@ -3,7 +3,6 @@ package pin
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -97,14 +96,6 @@ func (s *Service) StorePin(payload *protocol.Payload) error {
 		return nil
 	}
 	return s.config.Observer.AddCertifiedHeaders(payload.PinProof.DecodeHeaders())
-}
-
-// ListAttestedHeaders returns the header that each validator last claimed to attest, by validator
-// index, or the zero hash if it has sent no attestation. The signatures may be unverified.
-func (s *Service) ListAttestedHeaders() []chainhash.Hash {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Clone(s.attester.lastAttested)
 }
 
 func (s *Service) receiveVotes(signer quorum.ValidatorIndex, message []byte) {

@@ -175,9 +175,9 @@ function drawBranch(overview, branchIndex, validatorCount, layout) {
 
 /** @param {Overview} overview */
 export function renderForks(overview) {
-  const attesting = overview.validators.filter((validator) => validator.state === "attesting");
+  const following = overview.validators.filter((validator) => validator.state === "following");
   const validatorCounts = overview.branches.map(
-    (_, index) => attesting.filter(({ branchIndex }) => branchIndex === index).length,
+    (_, index) => following.filter(({ branchIndex }) => branchIndex === index).length,
   );
   const layout = computeLayout(
     overview.branches,

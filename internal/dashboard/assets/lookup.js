@@ -1,5 +1,5 @@
 /** @import {LookupResult} from "./types.js" */
-import { describeError, fetchJson } from "./api.js";
+import { describeError, fetchJson, startPolling } from "./api.js";
 import { createElement, getElement, setContent } from "./dom.js";
 
 /** @param {string} query */
@@ -14,19 +14,26 @@ async function fetchResultElements(query) {
   }
 }
 
-/** Handles the lookup form. Emptying the field closes the result. */
+/** Handles the lookup form. A result stays current while it is open, and any edit of the query closes it. */
 export function connectLookupForm() {
   const input = /** @type {HTMLInputElement} */ (getElement("lookup-query"));
   const result = getElement("lookup-result");
+  let controller = new AbortController();
   input.addEventListener("input", () => {
-    if (input.value === "") result.hidden = true;
+    controller.abort();
+    setContent("lookup-result");
+    result.hidden = true;
   });
-  getElement("lookup-form").addEventListener("submit", async (event) => {
+  getElement("lookup-form").addEventListener("submit", (event) => {
     event.preventDefault();
-    const query = input.value;
-    const elements = await fetchResultElements(query);
-    if (input.value !== query) return;
-    setContent("lookup-result", ...elements);
+    controller.abort();
+    controller = new AbortController();
+    const [query, signal] = [input.value, controller.signal];
+    setContent("lookup-result", createElement("p", { class: "note" }, "Looking up…"));
     result.hidden = false;
+    startPolling(async () => {
+      const elements = await fetchResultElements(query);
+      if (!signal.aborted) setContent("lookup-result", ...elements);
+    }, signal);
   });
 }

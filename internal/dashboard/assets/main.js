@@ -1,13 +1,13 @@
 /** @import {Overview} from "./types.js" */
-import { describeError, fetchJson } from "./api.js";
+import { describeError, fetchJson, startPolling } from "./api.js";
 import { renderForks } from "./forks.js";
 import { LatencyWindow, renderLatency } from "./latency.js";
 import { connectLookupForm } from "./lookup.js";
-import { renderHeader, renderReorgs, renderState, renderTiles } from "./summary.js";
+import { renderNodeState, renderStates } from "./state.js";
+import { renderHeader, renderReorgs, renderTiles } from "./summary.js";
 import { computeRates, renderThroughput } from "./throughput.js";
 import { renderValidators } from "./validators.js";
 
-const pollIntervalMs = 1000;
 const rateWindowSeconds = 10;
 const latencyWindow = new LatencyWindow();
 
@@ -15,6 +15,7 @@ const latencyWindow = new LatencyWindow();
 function renderOverview(overview) {
   const latency = latencyWindow.addSample(overview.status.clockMs, overview.latencies);
   renderHeader(overview);
+  renderNodeState(overview);
   renderTiles(overview, computeRates(overview.throughput.slice(-rateWindowSeconds)), latency.receipt);
   renderForks(overview);
   renderValidators(overview);
@@ -25,17 +26,9 @@ function renderOverview(overview) {
 
 /** @param {unknown} error */
 function renderFailure(error) {
-  renderState("unreachable", [`The node does not answer, so these values are old: ${describeError(error)}`]);
-}
-
-/** A hidden page sends no request. */
-async function pollOverview() {
-  try {
-    if (!document.hidden) await fetchJson("api/overview").then(renderOverview, renderFailure);
-  } finally {
-    setTimeout(pollOverview, pollIntervalMs);
-  }
+  const warning = `The node does not answer, so these values are old: ${describeError(error)}`;
+  renderStates([{ label: "unreachable", severity: "failed", warning }]);
 }
 
 connectLookupForm();
-pollOverview();
+startPolling(() => fetchJson("api/overview").then(renderOverview, renderFailure));

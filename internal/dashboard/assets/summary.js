@@ -1,49 +1,20 @@
-// The header, the warnings, the row of main values and the reorg table.
+// The header, the row of main values and the reorg table.
 
 /** @import {Overview, Reorg} from "./types.js" */
-import { createElement, createTable, getElement, setContent } from "./dom.js";
+import { createElement, createTable, setContent } from "./dom.js";
 import { formatCount, formatDuration, formatNumber } from "./format.js";
+import { isPinStalled } from "./state.js";
 
 /** The blocks by which the pin may trail the lagged tip before it is highlighted. */
 const maxPinDelay = 2;
 
-/** @type {(state: "ready" | "syncing" | "unreachable", warnings: string[]) => void} */
-export function renderState(state, warnings) {
-  setContent("state", state);
-  setContent("warning", warnings.join("\n"));
-  getElement("state").className = `badge ${state}`;
-  getElement("warning").hidden = warnings.length === 0;
-  getElement("overview").classList.toggle("stale", state !== "ready");
-}
-
 /** @param {Overview} overview */
-function listWarnings({ status, throughputError }) {
-  const warnings = [];
-  if (status.syncing) {
-    warnings.push(
-      `This node is catching up or cut off, so these values may be old. It has executed ${status.executedHeight} of ` +
-        `${status.orderedHeight} finalized blocks, and indexed ${status.observerTip.height} of ${status.observerHeaderHeight} external blocks. ` +
-        `Stage: ${status.sync.stage}${status.sync.secondsLeft === null ? "" : `, ${status.sync.secondsLeft} s left`}.`,
-    );
-  } else if (status.anchorPublisher.balance === 0) {
-    warnings.push(`The anchor wallet is empty. Fund ${status.anchorPublisher.address} on the external chain.`);
-  }
-  if (status.anchoredHeight < status.superfinalHeight) {
-    warnings.push("A deep reorg removed anchors, and may have removed credited deposits. Superfinal blocks stay superfinal.");
-  }
-  if (status.externalPeerCount === 0) warnings.push("This node reaches none of its external peers.");
-  if (status.anchorConflictCount > 0) warnings.push("A certified anchor contradicts this chain. See pin_getAnchorConflicts.");
-  if (throughputError) warnings.push(`Throughput is not available: ${throughputError}`);
-  return warnings;
-}
-
-/** @param {Overview} overview */
-export function renderHeader(overview) {
-  const { status, validators, externalNetwork, version } = overview;
+export function renderHeader({ status, validators, externalNetwork, version }) {
   const name = validators[status.validatorIndex]?.name ?? "follower";
+  const { firstRetainedHeight } = status.sync;
+  const history = firstRetainedHeight > 0 ? ` · pruned below block ${formatNumber(firstRetainedHeight)}` : "";
   document.title = `Pinchain: ${name}`;
-  setContent("identity", `${name} · chain ID ${status.chainId} · ${externalNetwork} · v${version}`);
-  renderState(status.syncing ? "syncing" : "ready", listWarnings(overview));
+  setContent("identity", `${name} · chain ID ${status.chainId} · ${externalNetwork} · v${version}${history}`);
 }
 
 /** @type {(label: string, value: string, note: string, isHighlighted?: boolean) => HTMLElement} */
@@ -61,7 +32,8 @@ function createTile(label, value, note, isHighlighted = false) {
  * @param {{blocks: number, transactions: number, queries: number}} rates Per second.
  * @param {{median?: number, p99?: number}} receiptLatency In seconds.
  */
-export function renderTiles({ status, pinLag }, rates, receiptLatency) {
+export function renderTiles(overview, rates, receiptLatency) {
+  const { status, pinLag } = overview;
   const pinDistance = status.observerTip.height - status.pin.height;
   const pinNote = `${formatCount(Math.abs(pinDistance), "block")} ${pinDistance < 0 ? "above" : "below"} the tip`;
   const isAnchorOrphaned = status.anchoredHeight < status.superfinalHeight;
@@ -75,7 +47,7 @@ export function renderTiles({ status, pinLag }, rates, receiptLatency) {
     "tiles",
     createTile("Finalized block", formatNumber(status.certifiedHeight), `${formatNumber(rates.blocks)} blocks/s`),
     createTile("Superfinal block", formatNumber(status.superfinalHeight), superfinalNote, isAnchorOrphaned),
-    createTile("Pin", formatNumber(status.pin.height), pinNote, pinDistance > pinLag + maxPinDelay),
+    createTile("Pin", formatNumber(status.pin.height), pinNote, pinDistance > pinLag + maxPinDelay || isPinStalled(overview)),
     createTile("External tip", formatNumber(status.observerTip.height), peerNote, status.externalPeerCount === 0),
     createTile("Transactions/s", formatNumber(rates.transactions), `${formatNumber(rates.queries)} queries/s`),
     createTile("Receipt p99", formatDuration(receiptLatency.p99), latencyNote),
@@ -93,9 +65,12 @@ function createReorgCells({ deep, depth, localHeight, forkPoint, oldPin, newPin 
 /** @param {Overview} overview */
 export function renderReorgs({ reorgs, status }) {
   const { reorgCount } = status.pin;
-  setContent("reorg-count", reorgs.length < reorgCount ? `last ${reorgs.length} of ${formatNumber(reorgCount)}` : "");
+  setContent(
+    "reorg-count",
+    reorgs.length < reorgCount ? `${reorgs.length} of ${formatNumber(reorgCount)}: the latest, and the last deep ones` : "",
+  );
   if (reorgs.length === 0) {
-    const text = status.syncing ? "Not available while the node is syncing." : "The pin has never switched branch.";
+    const text = status.syncing ? "Not available while the node refuses reads." : "The pin has never switched branch.";
     setContent("reorgs", createElement("p", { class: "note" }, text));
     return;
   }

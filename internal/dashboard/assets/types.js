@@ -1,11 +1,11 @@
-// The replies of the node. overview.go, forks.go and lookup.go define them.
+// The replies of the node. overview.go, forks.go, lending.go and lookup.go define them.
 
 /** @typedef {{height: number, hash: string}} ExternalBlock */
 /** @typedef {{localHeight: number, txid: string, orphaned: boolean}} Anchor */
 /** @typedef {ExternalBlock & {confirmations: number, anchor: Anchor | null}} Block */
 /** @typedef {{fork: ExternalBlock | null, blocks: Block[]}} Branch */
-/** @typedef {"attesting" | "unknown" | "behind" | "disconnected"} ValidatorState */
-/** @typedef {{name: string, state: ValidatorState, branchIndex: number, attestedHeight: number}} Validator */
+/** @typedef {"following" | "unknown" | "behind" | "disconnected"} ValidatorState */
+/** @typedef {{name: string, state: ValidatorState, branchIndex: number, tipHeight: number}} Validator */
 /** @typedef {{count: number, cumulativeCounts: number[]}} Histogram */
 /** @typedef {{startMs: number, bucketSeconds: number[], receipt: Histogram, stages: Record<string, Histogram>}} Latencies */
 /** @typedef {{blockCount: number, transactionCount: number, queryCount: number}} ThroughputSample */
@@ -36,10 +36,21 @@
  * @property {ExternalBlock & {reorgCount: number}} pin
  * @property {ExternalBlock} observerTip
  * @property {number} observerHeaderHeight
- * @property {{stage: string, secondsLeft: number | null}} sync
+ * @property {{state: string, stage: string, secondsLeft: number | null, firstRetainedHeight: number}} sync
+ * @property {number} validatorPeerCount
  * @property {number} externalPeerCount
  * @property {number} clockMs
  * @property {{address: string, balance: number}} anchorPublisher
+ */
+
+/**
+ * @typedef {object} LendingStatus
+ * @property {boolean} isDeployed
+ * @property {number} pinAgeSeconds
+ * @property {number} maxPinAgeSeconds
+ * @property {boolean} isPriceStale
+ * @property {boolean} isPaused
+ * @property {string} error
  */
 
 /**
@@ -53,6 +64,7 @@
  * @property {Branch[]} branches
  * @property {Validator[]} validators
  * @property {Latencies} latencies
+ * @property {LendingStatus} lending
  * @property {Reorg[]} reorgs
  * @property {ThroughputSample[]} throughput
  * @property {string} throughputError

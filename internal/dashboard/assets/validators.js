@@ -7,7 +7,7 @@ const maxNamedValidators = 16;
 
 const labelByState = {
   unknown: "Branch unknown to this node",
-  behind: "No recent attestation",
+  behind: "On the pinned chain, below the pin",
   disconnected: "Not connected to this node",
 };
 
@@ -17,7 +17,7 @@ function createValidator({ validators, status }, validator) {
   const isSelf = index === status.validatorIndex;
   const details = [`${validator.name}, index ${index}`];
   if (isSelf) details.push("this node");
-  if (validator.state === "attesting") details.push(`attests height ${validator.attestedHeight}`);
+  if (validator.tipHeight > 0) details.push(`tip at height ${validator.tipHeight}`);
   const text = validators.length <= maxNamedValidators ? validator.name : String(index);
   return createElement("li", { class: isSelf ? "self" : "", title: details.join(", ") }, text);
 }
@@ -26,7 +26,7 @@ function createValidator({ validators, status }, validator) {
 export function renderValidators(overview) {
   const { validators, quorum } = overview;
   const branchGroups = overview.branches.map((_, index) => {
-    const members = validators.filter((validator) => validator.state === "attesting" && validator.branchIndex === index);
+    const members = validators.filter((validator) => validator.state === "following" && validator.branchIndex === index);
     const note = members.length >= quorum ? "a quorum" : `${quorum - members.length} short of a quorum`;
     return { label: `Branch ${formatBranchName(index)}`, className: `branch branch-${index}`, members, notes: [note] };
   });

@@ -33,10 +33,10 @@ async function fetchOverview(page) {
 
 /**
  * Mines `count` blocks, and waits until the page shows the pin 3 blocks below the new tip.
- * @type {(page: Page, devnet: Devnet, count: number) => Promise<void>}
+ * @type {(page: Page, devnet: Devnet, count: number, ...flags: string[]) => Promise<void>}
  */
-async function mineAndPin(page, devnet, count) {
-  const tipHeight = Number(/(\d+):[0-9a-f]{64}/.exec(await devnet.runCommand("sim", "mine", String(count)))?.[1]);
+async function mineAndPin(page, devnet, count, ...flags) {
+  const tipHeight = Number(/(\d+):[0-9a-f]{64}/.exec(await devnet.runCommand("sim", "mine", String(count), ...flags))?.[1]);
   await waitForElement(page, ".tile", `Pin${(tipHeight - 3).toLocaleString("en-US")}3 blocks below`);
 }
 
@@ -89,6 +89,57 @@ async function checkLookups(page, devnet) {
   const account = findHexValue(await devnet.runCommand("lend", "position"), 40);
   await checkLookup(page, account, /Collateral1.5 coinDebt2000.*credited/);
   await saveScreenshot(page, "loan");
+
+  await checkLookup(page, transactionHash, "Finalityfinalized");
+  await devnet.runCommand("sim", "set", "--paused=false", "--block-interval", "500ms");
+  await waitForElement(page, "#lookup-result", "Finalitysuperfinal").finally(() => devnet.runCommand("sim", "set", "--paused"));
+  await mineAndPin(page, devnet, 1);
+}
+
+/** @type {PageTest} */
+async function checkSlowLookup(page) {
+  const [fastHash, slowHash] = ["aa".repeat(32), "bb".repeat(32)];
+  await page.route(`**/api/lookup?query=${fastHash}`, (route) =>
+    route.fulfill({ json: { title: "Transaction", rows: [["Finality", "superfinal"]] } }),
+  );
+  await page.route(`**/api/lookup?query=${slowHash}`, () => {});
+  await checkLookup(page, fastHash, "superfinal");
+  await page.getByRole("searchbox").fill(slowHash);
+  assert.equal(await page.locator("#lookup-result").isVisible(), false);
+  await page.getByRole("button", { name: "Look up" }).click();
+  await setTimeout(2500); // Two refresh intervals of the first result.
+  assert.doesNotMatch(await page.locator("#lookup-result").innerText(), /superfinal/);
+}
+
+/** @type {PageTest} */
+async function checkStalledPin(page, devnet) {
+  await waitForElement(page, "#state.degraded", "pin stalled");
+  await waitForElement(page, "#warning", "Dolmen Lend refuses claims, loans and releases");
+  await waitForElement(page, ".tile.highlighted", "3 blocks below the tip");
+  await assert.rejects(devnet.runCommand("lend", "borrow", "1"), /the pin last moved/);
+  await saveScreenshot(page, "stalled-pin");
+  await mineAndPin(page, devnet, 1);
+  await waitForElement(page, "#state.ready", "ready");
+  await devnet.runCommand("lend", "pause");
+  await waitForElement(page, "#state.degraded", "lending paused");
+  await devnet.runCommand("lend", "unpause");
+}
+
+/**
+ * Edits the reply, because a devnet reaches these states only after minutes or under load.
+ * @type {PageTest}
+ */
+async function checkRareStates(page) {
+  const overview = await fetchOverview(page);
+  await page.route("**/api/overview", (route) => route.fulfill({ json: overview }));
+  for (const state of ["backlog", "lagging", "syncing", "stalled"]) {
+    overview.status.syncing = state === "syncing" || state === "stalled";
+    overview.status.sync.state = state;
+    await waitForElement(page, "#state:not(.ready)", state);
+  }
+  Object.assign(overview.status.sync, { stage: "history_pruned", firstRetainedHeight: 2048 });
+  await waitForElement(page, "#state.failed", "history pruned");
+  await waitForElement(page, "#identity", "pruned below block 2,048");
 }
 
 /** @type {PageTest} */
@@ -117,13 +168,16 @@ async function checkSplit(page, devnet) {
 }
 
 /**
- * One attestation is fewer than f+1, so the node does not fetch the minority's branch.
+ * One attestation is fewer than f+1, so the observer does not fetch the minority's branch.
  * @type {PageTest}
  */
 async function checkSmallMinority(page, devnet) {
-  await devnet.runCommand("sim", "split", "--fork-depth", "3", "validator-3");
-  await waitForElement(page, "#validators .unknown", "1 of 4validator-3");
-  await devnet.runCommand("sim", "mine", "3", "--group", "0");
+  await devnet.runCommand("sim", "split", "validator-3");
+  await devnet.runCommand("sim", "mine", "2", "--group", "1");
+  await mineAndPin(page, devnet, 12, "--group", "0");
+  await waitForElement(page, "#validators .branch-1", "1 of 4, 2 short of a quorumvalidator-3");
+  await waitForElement(page, "#forks .branch-label", "B: 1 validator");
+  await saveScreenshot(page, "minority");
   await devnet.runCommand("sim", "heal");
   await mineAndPin(page, devnet, 1);
   await waitForElement(page, "#validators .branch-0", "4 of 4");
@@ -147,6 +201,19 @@ async function checkDeepReorg(page, devnet) {
   await saveScreenshot(page, "omitted-heights");
 }
 
+/** @type {PageTest} */
+async function checkDeepReorgStaysListed(page, devnet) {
+  const { reorgCount } = (await fetchOverview(page)).status.pin;
+  for (let addedCount = 1; addedCount <= 9; addedCount++) {
+    await devnet.runCommand("sim", "reorg", "5");
+    await page.waitForResponse(async (response) => {
+      return response.url().endsWith("api/overview") && (await response.json()).status.pin.reorgCount === reorgCount + addedCount;
+    });
+  }
+  await waitForElement(page, "#reorg-count", `of ${reorgCount + 9}`);
+  assert.deepEqual(await page.locator("#reorgs td:has(.deep) + td").allInnerTexts(), ["57", "19"]);
+}
+
 /**
  * Replaces the reply's validators, because 150 processes do not fit every test machine.
  * @type {PageTest}
@@ -156,9 +223,9 @@ async function checkLargeValidatorSet(page) {
   overview.quorum = 100;
   overview.validators = Array.from({ length: 150 }, (_, index) => ({
     name: `validator-${index}`,
-    state: index % 30 === 11 ? "disconnected" : "attesting",
+    state: index % 30 === 11 ? "disconnected" : "following",
     branchIndex: index < 105 ? 0 : 1,
-    attestedHeight: overview.status.pin.height,
+    tipHeight: overview.status.pin.height,
   }));
   await page.route("**/api/overview", (route) => route.fulfill({ json: overview }));
   await waitForElement(page, "#validators .branch-0", "101 of 150, a quorum");
@@ -169,7 +236,9 @@ async function checkLargeValidatorSet(page) {
 }
 
 /** @type {PageTest} */
-async function checkHiddenPageSendsNothing(page) {
+async function checkHiddenPageSendsNothing(page, devnet) {
+  await mineAndPin(page, devnet, 1);
+  await checkLookup(page, "ab".repeat(32), "is in no finalized block");
   await waitForElement(page, "#state", "ready");
   const requestCount = await page.evaluate(async () => {
     Object.defineProperty(document, "hidden", { value: true });
@@ -186,7 +255,8 @@ async function checkFailures(page, devnet) {
   process.kill(devnet.validatorPids[3], "SIGKILL");
   await waitForElement(page, "#validators .disconnected", "validator-3");
   process.kill(devnet.validatorPids[2], "SIGKILL");
-  await waitForElement(page, "#warning", "catching up or cut off");
+  await waitForElement(page, "#state.failed", "no quorum");
+  await waitForElement(page, "#warning", "reaches 2 validators, itself included, and a block needs 3");
   await saveScreenshot(page, "no-quorum");
   process.kill(devnet.validatorPids[0], "SIGKILL");
   await waitForElement(page, "#state", "unreachable");
@@ -203,11 +273,15 @@ test("the dashboard of a devnet", async (context) => {
     context.test(name, () => visitDashboard(browser, devnet.urls[0], (page) => check(page, devnet), options));
 
   await runSubtest("shows the tip, the pin, anchors and heights", checkHealthyNetwork);
-  await runSubtest("looks up transactions, outputs and loans", checkLookups);
+  await runSubtest("looks up transactions, outputs and loans, and updates an open result", checkLookups);
+  await runSubtest("never shows an earlier result under a new query", checkSlowLookup);
+  await runSubtest("names each state in which the node is behind", checkRareStates);
+  await runSubtest("is not green while loans are refused", checkStalledPin);
   await runSubtest("keeps markup in queries and names as text", checkMarkupStaysText);
   await runSubtest("groups validators by branch during a split", checkSplit);
   await runSubtest("shows a minority on a branch that the node lacks", checkSmallMinority);
   await runSubtest("shows deep reorgs and their orphaned anchors", checkDeepReorg);
+  await runSubtest("lists deep reorgs behind many shallow ones", checkDeepReorgStaysListed);
   await runSubtest("fits 150 validators", checkLargeValidatorSet);
   await runSubtest("fits a narrow screen", checkLargeValidatorSet, {
     viewport: { width: 400, height: 800 },
