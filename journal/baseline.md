@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `fe7363d2c1c2dea7ba62ac2011eb5ce38a0c0954`, tagged `baseline`, is the first whole version, on stock parts: CometBFT, a Pebble output index, and
+Commit `fe7363d2c1c2dea7ba62ac2011eb5ce38a0c0954` is the baseline: the first whole version, on stock parts: CometBFT, a Pebble output index, and
 go-ethereum's `state.StateDB` on pathdb. Later speed claims are measured against it.
 
 ## Configuration

@@ -1,6 +1,6 @@
 # The output index on Pebble
 
-Sorted shards later replaced Pebble as the base: see [output-index-shards.md](output-index-shards.md). The command below runs at the tag `baseline`.
+Sorted shards later replaced Pebble as the base: see [output-index-shards.md](output-index-shards.md). The command below runs at commit `fe7363d`.
 
 ## Problem
 
