@@ -73,10 +73,12 @@ type NodeStatus struct {
 	ValidatorPeerCount   int           `json:"validatorPeerCount"`
 	ExternalPeerCount    int           `json:"externalPeerCount"`
 	// Term numbers the terms of the leaders. Leader and NextLeader are the validator indexes of the current
-	// leader and its successor. Each is absent if the node does not know it, or if leaders rotate with each block.
+	// leader and its successor. Each is absent on a follower, and before consensus has started.
 	Term       uint64 `json:"term,omitempty"`
 	Leader     *int   `json:"leader,omitempty"`
 	NextLeader *int   `json:"nextLeader,omitempty"`
+	// TermEndCause is why the previous term ended. It is absent if the node has seen no term end.
+	TermEndCause string `json:"termEndCause,omitempty"`
 	// ClockMs is the node's wall-clock time, in milliseconds since the Unix epoch.
 	ClockMs int64 `json:"clockMs"`
 	// AnchorPublisher describes this validator's own anchors and wallet.
@@ -90,6 +92,8 @@ type ValidatorActivity struct {
 	VotedHeight      uint64 `json:"votedHeight"`
 	ProposedHeight   uint64 `json:"proposedHeight"`
 	CheckpointHeight uint64 `json:"checkpointHeight"`
+	// SuccessionIndex is 0 for the leader, 1 for its successor, and so on. Each new leader shuffles this order.
+	SuccessionIndex int `json:"successionIndex"`
 }
 
 // ExternalBlock identifies a block of the external chain.
@@ -238,8 +242,9 @@ type Equivocation struct {
 
 // ConsensusVote is a signed vote of the consensus protocol.
 type ConsensusVote struct {
-	// Kind is "notarize", "nullify" or "finalize". With "nullify", Height and Digest are zero.
+	// Kind is "notarize", "nullify" or "finalize". A nullify vote covers the views from Height to just below View.
 	Kind   string      `json:"kind"`
+	View   uint64      `json:"view"`
 	Height uint64      `json:"height"`
 	Digest common.Hash `json:"digest"`
 	// Signature is an uncompressed BLS12-381 G1 point.

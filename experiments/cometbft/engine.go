@@ -77,6 +77,9 @@ func (e *Engine) NextLeaders(count int) []quorum.ValidatorIndex {
 	return e.schedule.listNextLeaders(count)
 }
 
+// GetLeadership implements consensus.Engine. CometBFT has no terms.
+func (*Engine) GetLeadership() consensus.Leadership { return consensus.Leadership{} }
+
 // ListActivity implements consensus.Engine, and reports none.
 func (e *Engine) ListActivity() []consensus.Activity {
 	return make([]consensus.Activity, e.config.Network.ValidatorSet.Size())

@@ -25,7 +25,6 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/bench/template"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
-	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -101,7 +100,7 @@ func (h *host) planRun() (err error) {
 		return err
 	}
 	h.verifier = client.NewVerifier(network)
-	if h.schedule, err = fault.BuildSchedule(h.scenario, node.ListLeaderOrder(network)); err != nil {
+	if h.schedule, err = fault.BuildSchedule(h.scenario, nil); err != nil {
 		return err
 	}
 	h.Logger.Info("the dataset is ready", "genesis", h.verifier.GenesisHash())

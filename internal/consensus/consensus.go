@@ -4,6 +4,7 @@ package consensus
 
 import (
 	"context"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -35,9 +36,11 @@ type Application interface {
 type Engine interface {
 	// Run takes part in consensus until ctx ends, when it returns nil, or until a local failure.
 	Run(ctx context.Context) error
-	// NextLeaders returns up to count distinct validators that are expected to propose next,
-	// soonest first. It is safe for concurrent use, also before Run, and never blocks.
+	// NextLeaders returns up to count distinct validators: the current leader, and then its
+	// successors. It is safe for concurrent use, also before Run, and never blocks.
 	NextLeaders(count int) []quorum.ValidatorIndex
+	// GetLeadership is safe for concurrent use.
+	GetLeadership() Leadership
 	// ListEvidence returns one proof for each validator that was seen to equivocate, by validator
 	// index. It is safe for concurrent use.
 	ListEvidence() ([]Evidence, error)
@@ -47,6 +50,38 @@ type Engine interface {
 	Close() error
 }
 
+// Cause is a reason to end a term.
+type Cause string
+
+// docs/consensus.md defines the causes.
+const (
+	CauseTimeout     Cause = "timeout"
+	CauseTransaction Cause = "transaction"
+	CausePin         Cause = "pin"
+	CauseAnchor      Cause = "anchor"
+	CauseInvalid     Cause = "invalid"
+	CauseUnreachable Cause = "unreachable"
+	CauseResigned    Cause = "resigned"
+	CausePlanned     Cause = "planned"
+	// CauseUnknown means that a quorum complained before this validator had a cause of its own.
+	CauseUnknown Cause = "unknown"
+)
+
+// Duty is something that the leader must include in a block, and that is not finalized yet.
+type Duty struct {
+	Cause Cause
+	// Wait is the time since this validator reported it to the leader.
+	Wait time.Duration
+}
+
+// Leadership describes the current term. It is zero if the engine does not know of one.
+type Leadership struct {
+	Term              uint64
+	Leader, Successor quorum.ValidatorIndex
+	// EndCause is why the previous term ended. It is empty if this node has seen no term end.
+	EndCause Cause
+}
+
 // Activity is a validator's part in the blocks that an engine has delivered since its start.
 type Activity struct {
 	// VotedHeight is the last height whose finalization has the validator's vote.
@@ -54,7 +89,7 @@ type Activity struct {
 	ProposedHeight protocol.Height
 }
 
-// Evidence holds two verified votes of Signer that no honest validator casts in one view.
+// Evidence holds two verified votes of Signer that no honest validator casts both of.
 type Evidence struct {
 	Signer quorum.ValidatorIndex
 	View   uint64
@@ -64,7 +99,8 @@ type Evidence struct {
 // Vote is a signed consensus vote in readable form.
 type Vote struct {
 	Kind string
-	// Height and Digest identify the block, if the vote is for one.
+	// View, Height and Digest are the signed fields.
+	View      uint64
 	Height    protocol.Height
 	Digest    common.Hash
 	Signature quorum.Signature

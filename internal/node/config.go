@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/rpc"
 	"github.com/pinchain/pinchain/internal/statesync"
 )
@@ -48,6 +49,7 @@ type PeerConfig struct {
 // ConsensusConfig configures the consensus engine.
 type ConsensusConfig struct {
 	BlockInterval configfile.Duration `toml:"block_interval" comment:"The target time between two proposals. Use one value on all validators."`
+	TermDuration  configfile.Duration `toml:"term_duration"  comment:"The time after which a working leader is replaced. Use one value on all validators."`
 }
 
 // ExternalConfig configures the observer.
@@ -70,18 +72,21 @@ type CacheConfig struct {
 
 // DefaultConfig returns the values of the keys that a file may omit.
 func DefaultConfig() Config {
+	settings := leadership.DefaultSettings()
 	return Config{
 		GenesisFile:      "genesis.json",
 		KeyFile:          "key.json",
 		DataDirectory:    "data",
 		DerivedDirectory: "derived",
 		LogFormat:        logFormatText,
-		Consensus:        ConsensusConfig{BlockInterval: configfile.Duration{Duration: 200 * time.Millisecond}},
-		RPC:              RPCConfig{ListenAddress: rpc.DefaultListenAddress},
-		State:            StateConfig{History: HistorySpan{100 * time.Second}},
-		Cache:            CacheConfig{StateMiB: 2048},
-		Sync:             statesync.DefaultSettings(),
-		Anchor:           publisher.DefaultSettings(),
+		Consensus: ConsensusConfig{
+			BlockInterval: configfile.Duration{Duration: settings.BlockInterval}, TermDuration: configfile.Duration{Duration: settings.TermDuration},
+		},
+		RPC:    RPCConfig{ListenAddress: rpc.DefaultListenAddress},
+		State:  StateConfig{History: HistorySpan{100 * time.Second}},
+		Cache:  CacheConfig{StateMiB: 2048},
+		Sync:   statesync.DefaultSettings(),
+		Anchor: publisher.DefaultSettings(),
 	}
 }
 
@@ -113,6 +118,8 @@ func (c Config) validate() error {
 		return errors.New("validators.listen_address is missing")
 	case c.Consensus.BlockInterval.Duration <= 0:
 		return fmt.Errorf("consensus.block_interval is %s, expected a positive duration", c.Consensus.BlockInterval)
+	case c.Consensus.TermDuration.Duration <= 0:
+		return fmt.Errorf("consensus.term_duration is %s, expected a positive duration", c.Consensus.TermDuration)
 	case c.isFollower() && c.Sync.Route == statesync.RouteSnapshot:
 		return errors.New(`sync.route is "snapshot", but a follower can only replay`)
 	case len(c.External.Peers) == 0:

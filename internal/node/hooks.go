@@ -3,12 +3,13 @@ package node
 import (
 	"context"
 	"log/slog"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external/observer"
@@ -44,6 +45,9 @@ type Parts struct {
 	Pool        *mempool.Pool
 	Chain       *execution.Chain
 	Checkpoints *checkpoint.Tracker
+	// Collectors is nil on a follower.
+	Collectors     *collectors.Service
+	FindOldestDuty func() consensus.Duty
 	// Server is nil in Hooks.NewEngine.
 	Server *rpc.Server
 	Logger *slog.Logger
@@ -52,9 +56,11 @@ type Parts struct {
 // NewEngine returns the node's consensus engine, which orders the payloads of parts.Application.
 func NewEngine(parts Parts) (consensus.Engine, error) {
 	config := simplex.Config{
-		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh, BlockInterval: parts.Config.Consensus.BlockInterval.Duration,
+		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh,
+		Settings:       leadership.Settings{BlockInterval: parts.Config.Consensus.BlockInterval.Duration, TermDuration: parts.Config.Consensus.TermDuration.Duration},
+		ListCollectors: parts.Collectors.ListCollectors, FindOldestDuty: parts.FindOldestDuty,
 		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
-		Application: parts.Application, ObserveFailedView: func(time.Duration) { parts.Pool.ObserveLeaderChange() }, Logger: parts.Logger.With("component", "consensus"),
+		Application: parts.Application, ObserveLeaderChange: parts.Pool.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
 	}
 	if parts.Config.isFollower() {
 		return simplex.NewFollower(config), nil
@@ -62,15 +68,15 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	return simplex.Open(config)
 }
 
-// ListLeaderOrder returns the first rotation of the consensus engine's leaders.
-func ListLeaderOrder(network *protocol.Network) []quorum.ValidatorIndex {
-	return simplex.ComputeLeaderOrder(network)
+func (v *validator) findOldestDuty() consensus.Duty {
+	return consensus.Duty{Cause: consensus.CauseTransaction, Wait: v.pool.GetInclusionWait()}
 }
 
 func (v *validator) getParts() Parts {
 	return Parts{
 		Config: v.config, Network: v.network, Keys: v.keys, Signer: v.signer, Mesh: v.mesh, Observer: v.observer,
 		Application: v.application, Pool: v.pool, Chain: v.chain, Checkpoints: v.checkpoints, Server: v.server, Logger: v.logger,
+		Collectors: v.collectors, FindOldestDuty: v.findOldestDuty,
 	}
 }
 

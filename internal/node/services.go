@@ -43,7 +43,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		"hook":       v.runHookService,
 	}
 	if !v.config.isFollower() {
-		services["pin"], services["anchor"] = v.pins.Run, v.anchors.Run
+		services["pin"], services["anchor"], services["collectors"] = v.pins.Run, v.anchors.Run, v.collectors.Run
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for name, run := range services {

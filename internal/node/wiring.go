@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bodyexchange"
 	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/mempool"
@@ -43,10 +44,11 @@ type validator struct {
 	network *protocol.Network
 	keys    protocol.ValidatorKeys
 	self    quorum.ValidatorIndex
-	// signer and anchors are nil on a follower.
-	signer *quorum.Signer
-	mesh   *p2p.Mesh
-	clock  *networktime.Clock
+	// signer, collectors and anchors are nil on a follower.
+	signer     *quorum.Signer
+	mesh       *p2p.Mesh
+	collectors *collectors.Service
+	clock      *networktime.Clock
 
 	observer     *observer.Observer
 	pins         *pin.Service
@@ -95,6 +97,9 @@ func (v *validator) loadIdentity() (err error) {
 		Network: v.network, Self: v.self, Identity: v.keys.Identity, FollowerKeys: v.config.Follower.AllowedKeys, Logger: v.getLogger("p2p"),
 		ListenAddress: v.config.Validators.ListenAddress, PeerAddresses: v.config.Validators.PeerAddresses, Hooks: v.hooks.Mesh,
 	})
+	if err == nil && !v.config.isFollower() {
+		v.collectors = collectors.NewService(v.mesh, v.network.ValidatorSet.Size(), v.self)
+	}
 	return err
 }
 
@@ -190,7 +195,7 @@ func (v *validator) wireServices() (err error) {
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
 		Pages: &v.pages, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: certifiedChain{v.checkpoints, v.readiness}, Pool: v.pool, Observer: v.getHistory(), Mesh: v.mesh,
-		ListEvidence: v.engine.ListEvidence, GetSyncStatus: v.syncer.GetStatus,
+		ListEvidence: v.engine.ListEvidence, GetLeadership: v.engine.GetLeadership, GetSyncStatus: v.syncer.GetStatus,
 	})
 	return err
 }
@@ -229,6 +234,11 @@ func (v *validator) listValidators() (validators []pinapi.ValidatorActivity) {
 	}
 	for _, peer := range v.mesh.ListConnectedPeers() {
 		validators[peer].Connected = true
+	}
+	if !v.config.isFollower() {
+		for index, leader := range v.engine.NextLeaders(len(validators)) {
+			validators[leader].SuccessionIndex = index
+		}
 	}
 	return validators
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-// wireVersion names the frame format.
-const wireVersion = 1
+// wireVersion names the formats of frames and messages.
+const wireVersion = 2
 
 // authenticator maps TLS sessions to validators. A certificate is only a container for an identity
 // key, whose possession the handshake proves. The ALPN protocol name carries the wire version, the

@@ -36,6 +36,7 @@ const (
 	ChannelConsensusSync         ChannelID = 18
 	ChannelConsensusFollow       ChannelID = 19
 	ChannelLatestCertificate     ChannelID = 20
+	ChannelProbe                 ChannelID = 21
 )
 
 // maxReceiveQueueBytes bounds one peer's messages that wait for the handler of one bulk channel.

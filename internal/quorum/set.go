@@ -134,3 +134,13 @@ func (s *Signer) Index() ValidatorIndex { return s.index }
 func (s *Signer) Sign(statement Statement) Signature {
 	return s.signMessage(s.set.encodeMessage(statement))
 }
+
+// SignCompressed is Sign in the encoding of a certificate, which is unique for each signer and statement.
+func (s *Signer) SignCompressed(statement Statement) CompressedSignature {
+	return s.set.scheme.Aggregate([]*Signature{new(s.Sign(statement))})
+}
+
+// VerifyCompressed is VerifyVote for a result of SignCompressed.
+func (s *Set) VerifyCompressed(statement Statement, signer ValidatorIndex, signature CompressedSignature) bool {
+	return int(signer) < s.Size() && s.scheme.Verify(s.encodeMessage(statement), signature, []ValidatorIndex{signer})
+}

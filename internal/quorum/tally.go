@@ -84,6 +84,9 @@ func (t *Tally) discardSuspectVotes() {
 	})
 }
 
+// HasVote reports whether a vote of signer is recorded. It is false again once that vote has proved forged.
+func (t *Tally) HasVote(signer ValidatorIndex) bool { return t.votes[signer] != nil }
+
 // VoteCount returns the number of recorded votes, which may include unverified ones.
 func (t *Tally) VoteCount() int { return len(t.votes) }
 

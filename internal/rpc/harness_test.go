@@ -22,6 +22,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/external"
@@ -98,6 +99,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 		Now:     func() time.Time { return time.UnixMilli(1234) },
 		Network: node.Network, Self: 1, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,
 		Chain: node.Chain, Checkpoints: node, Pool: node.pool, Observer: node, Mesh: mesh, Logger: logger,
+		GetLeadership:      func() consensus.Leadership { return consensus.Leadership{} },
 		GetSyncStatus:      func() pinapi.SyncStatus { return pinapi.SyncStatus{Stage: pinapi.StageWaiting} },
 		GetPublisherStatus: func() pinapi.PublisherStatus { return pinapi.PublisherStatus{Balance: 77} },
 		Pages:              http.NotFoundHandler(),

@@ -91,6 +91,11 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 		if validatorIndex >= config.Network.ValidatorSet.Size() {
 			validatorIndex = -1 // A follower.
 		}
+		var leader, nextLeader *int
+		leadership := config.GetLeadership()
+		if leadership.Term > 0 {
+			leader, nextLeader = new(int(leadership.Leader)), new(int(leadership.Successor))
+		}
 		observed := config.Observer.GetStatus()
 		return pinapi.NodeStatus{
 			GenesisHash:          config.Network.GenesisHash,
@@ -113,6 +118,10 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 			ObserverHeaderHeight: uint32(observed.HeaderHeight),
 			ValidatorPeerCount:   len(config.Mesh.ListConnectedPeers()),
 			ExternalPeerCount:    observed.PeerCount,
+			Term:                 leadership.Term,
+			Leader:               leader,
+			NextLeader:           nextLeader,
+			TermEndCause:         string(leadership.EndCause),
 			ClockMs:              config.Now().UnixMilli(),
 			AnchorPublisher:      config.GetPublisherStatus(),
 		}, nil
@@ -136,7 +145,7 @@ func (api pinAPI) GetEquivocations(ctx context.Context) (json.RawMessage, error)
 			equivocations[index] = pinapi.Equivocation{ValidatorIndex: int(evidence.Signer), View: evidence.View}
 			for position, vote := range evidence.Votes {
 				equivocations[index].Votes[position] = pinapi.ConsensusVote{
-					Kind: vote.Kind, Height: uint64(vote.Height), Digest: vote.Digest, Signature: vote.Signature[:],
+					Kind: vote.Kind, View: vote.View, Height: uint64(vote.Height), Digest: vote.Digest, Signature: vote.Signature[:],
 				}
 			}
 		}

@@ -87,13 +87,15 @@ type Config struct {
 	ObserveSubmission func(receivedAt time.Time, submission *mempool.Submission, err error)
 
 	// Finalized is the last ordered payload. It only shows progress.
-	Finalized      *watch.Value[*protocol.SealedPayload]
-	Chain          *execution.Chain
-	Checkpoints    Checkpoints
-	Pool           *mempool.Pool
-	Observer       Observer
-	Mesh           Mesh
-	ListEvidence   func() ([]consensus.Evidence, error)
+	Finalized    *watch.Value[*protocol.SealedPayload]
+	Chain        *execution.Chain
+	Checkpoints  Checkpoints
+	Pool         *mempool.Pool
+	Observer     Observer
+	Mesh         Mesh
+	ListEvidence func() ([]consensus.Evidence, error)
+	// GetLeadership is consensus.Engine.GetLeadership.
+	GetLeadership  func() consensus.Leadership
 	ListValidators func() []pinapi.ValidatorActivity
 	Logger         *slog.Logger
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,9 +17,10 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 200, "number of seeds of TestRandomFaults")
-	isTracing = flag.Bool("effects", false, "print every effect and fault of TestRandomFaults")
+	firstSeed   = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
+	seedCount   = flag.Uint64("seeds", 200, "number of seeds of TestRandomFaults")
+	isTracing   = flag.Bool("effects", false, "print every effect and fault of TestRandomFaults")
+	stopPattern = flag.String("stop-at", "^$", "skip the remaining seeds after a failure that matches this pattern")
 )
 
 func TestRandomFaults(t *testing.T) {
@@ -25,11 +28,18 @@ func TestRandomFaults(t *testing.T) {
 	if *isTracing {
 		trace = os.Stdout
 	}
+	var isStopped atomic.Bool
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, simulation.RunSeed(seed, trace),
-				"replay: go test ./test/consensus -run TestRandomFaults -seed %d -seeds 1 -effects", seed)
+			if isStopped.Load() {
+				t.Skip("another seed has failed")
+			}
+			err := simulation.RunSeed(seed, trace)
+			if err != nil && regexp.MustCompile(*stopPattern).MatchString(err.Error()) {
+				isStopped.Store(true)
+			}
+			require.NoError(t, err, "replay: go test ./test/consensus -run TestRandomFaults -seed %d -seeds 1 -effects", seed)
 		})
 	}
 }

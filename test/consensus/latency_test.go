@@ -2,16 +2,14 @@ package consensus
 
 import (
 	"flag"
-	"fmt"
-	"math"
 	"math/rand/v2"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex/simulation"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -22,8 +20,8 @@ const (
 )
 
 var (
-	isMeasuring    = flag.Bool("measure", false, "run TestMeasureLatency and TestCompareDesigns, which print simulated figures")
-	blockInterval  = flag.Duration("interval", 200*time.Millisecond, "block interval of the simulated regions")
+	isMeasuring    = flag.Bool("measure", false, "run TestMeasureLatency, which prints simulated figures")
+	blockInterval  = flag.Duration("interval", 100*time.Millisecond, "block interval of the simulated regions")
 	maxDirectBytes = flag.Int("direct-bytes", 3<<20, "largest total upload of a leader that is not coded")
 )
 
@@ -33,7 +31,7 @@ func startRegions(t *testing.T) *simulation.Simulation {
 	roundTripMilliseconds := [3][3]time.Duration{{1, 40, 150}, {40, 1, 110}, {150, 110, 1}}
 	getRegion := func(index quorum.ValidatorIndex) int { return min(int(index)/64, 1) + int(index)/(64+49) }
 	s := simulation.New(simulation.Config{
-		Seed: *firstSeed, ValidatorCount: validatorCount, BlockInterval: *blockInterval, MaxDirectBytes: *maxDirectBytes,
+		Seed: *firstSeed, ValidatorCount: validatorCount, Settings: leadership.Settings{BlockInterval: *blockInterval, TermDuration: time.Hour}, MaxDirectBytes: *maxDirectBytes,
 		GetDelay: func(from, to quorum.ValidatorIndex) time.Duration {
 			return roundTripMilliseconds[getRegion(from)][getRegion(to)] * time.Millisecond / 2
 		},
@@ -70,14 +68,14 @@ func measureWindow(t *testing.T, s *simulation.Simulation, name string, duration
 func TestAdjacentLeadersFailAtOnce(t *testing.T) {
 	s := startRegions(t)
 	require.Less(t, measureWindow(t, s, "healthy", 3*time.Second).P99, time.Second)
-	crashValidators(s, s.ListLeaders()[:faultyCount])
+	crashValidators(s, s.GetLeaders().Leaders[:faultyCount])
 	require.Less(t, measureWindow(t, s, "onset", 3*time.Second).MaxBlockGap, 1500*time.Millisecond)
 	require.Less(t, measureWindow(t, s, "steady", 5*time.Second).P99, 800*time.Millisecond)
 }
 
 func TestAdjacentLeadersVoteButNeverPropose(t *testing.T) {
 	s := startRegions(t)
-	for _, index := range s.ListLeaders()[1:4] {
+	for _, index := range s.GetLeaders().Leaders[:3] {
 		s.SetLie(index, simulation.NeverPropose)
 	}
 	require.Less(t, measureWindow(t, s, "three failed views", 3*time.Second).MaxBlockGap, 1400*time.Millisecond)
@@ -97,7 +95,7 @@ func TestMeasureLatency(t *testing.T) {
 	for name, injectFault := range map[string]func(*simulation.Simulation){
 		"healthy":       func(*simulation.Simulation) {},
 		"random down":   func(s *simulation.Simulation) { crashValidators(s, listRandomValidators()) },
-		"adjacent down": func(s *simulation.Simulation) { crashValidators(s, s.ListLeaders()[:faultyCount]) },
+		"adjacent down": func(s *simulation.Simulation) { crashValidators(s, s.GetLeaders().Leaders[:faultyCount]) },
 		"region down": func(s *simulation.Simulation) {
 			for offset := range quorum.ValidatorIndex(faultyCount) {
 				s.CrashValidator(64 + offset)
@@ -119,33 +117,6 @@ func TestMeasureLatency(t *testing.T) {
 				measureWindow(t, s, "40-60 s", 20*time.Second)
 				measureWindow(t, s, "60-90 s", 30*time.Second)
 			}
-		})
-	}
-}
-
-// TestCompareDesigns runs TestMeasureLatency with other parameters, and with the other ways to skip
-// failed leaders as mutations.
-func TestCompareDesigns(t *testing.T) {
-	if !*isMeasuring {
-		t.Skip("needs -measure")
-	}
-	const skipCondition = "len(upcoming) < skipLeadCount"
-	for name, design := range map[string]struct {
-		skipCondition, faults, argument string
-	}{
-		"timeouts only":    {"false", "random|adjacent", "-v"},
-		"nullify on entry": {"view == m.view", "random|adjacent", "-v"},
-		"direct dispersal": {skipCondition, "healthy|random", fmt.Sprint("-direct-bytes=", math.MaxInt32)},
-		"interval 50 ms":   {skipCondition, "healthy|random", "-interval=50ms"},
-		"interval 150 ms":  {skipCondition, "healthy|random", "-interval=150ms"},
-		"interval 300 ms":  {skipCondition, "healthy|random", "-interval=300ms"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			output, err := runMutated(t, mutation{"consensus/simplex/leaders.go", skipCondition, design.skipCondition},
-				"-v", "-run", "TestMeasureLatency/("+design.faults+")", "-measure", design.argument)
-			require.NoError(t, err, output)
-			t.Log("\n" + strings.Join(regexp.MustCompile("simulated .*").FindAllString(output, -1), "\n"))
 		})
 	}
 }

@@ -38,6 +38,7 @@ func runMutated(t *testing.T, m mutation, testArguments ...string) (output strin
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	const votingFile = "consensus/simplex/voting.go"
 	for name, test := range map[string]struct {
 		mutation
 		expectedViolation string
@@ -47,28 +48,56 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			`with 99 votes, expected at least 100`,
 		},
 		"finalize after nullify": {
-			mutation{"consensus/simplex/votes.go", " || own.conflictsWith(ballot)", ""},
+			mutation{votingFile, "	if m.isTermEnded() {\n		return\n	}\n", `if m.isTermEnded() {
+				if ballot := (Ballot{Finalize, m.notarized.BlockRef}); ballot.View > m.finalized.View && m.blocks[ballot.BlockRef] != nil && !m.hasSigned(ballot) {
+					m.logOwnVote(&Vote{ballot, m.signer.Sign(ballot.Statement())})
+				}
+				return
+			};`},
 			`signed conflicting votes: \(finalize .*\) after \(nullify`,
 		},
+		"nullify below an own finalize vote": {
+			mutation{votingFile, "m.castVote(NewNullifyBallot(m.notarized.View+1", "m.signed.finalizedView = 0; m.castVote(NewNullifyBallot(m.finalized.View+1"},
+			`signed conflicting votes: \(nullify .*\) after \(finalize`,
+		},
 		"vote sent before its fsync": {
-			mutation{"consensus/simplex/votes.go", "m.logOwnVote(vote)", "m.logOwnVote(vote); m.broadcastVotes([]*Vote{vote})"},
+			mutation{votingFile, "m.logOwnVote(vote)", "m.logOwnVote(vote); m.sendVotes([]*Vote{vote})"},
 			`before the fsync`,
 		},
 		"skipped view without a nullification": {
-			mutation{"consensus/simplex/proposal.go", " && m.findMissingNullification(header) == 0", ""},
+			mutation{votingFile, "header.Parent.View+1 == header.View && ", ""},
 			`without a nullification`,
 		},
+		"new term that skips more than its nullification": {
+			mutation{votingFile, " && m.areSkippedViewsNullified(header)", ""},
+			`without a nullification`,
+		},
+		"vote for the child of a competing block": {
+			mutation{votingFile, " && r.ownVotes[Notarize].BlockRef == ref", ""},
+			`without a notarization of the parent or a vote for it`,
+		},
+		"pipeline deeper than a restart assumes": {
+			mutation{votingFile, "pipelineDepth = 5", "pipelineDepth = 6"},
+			`within the pipeline depth`,
+		},
+		"unverified seed": {
+			mutation{"consensus/simplex/candidates.go", "(header.View.startsTerm() && ", "(false && "},
+			`without a valid seed`,
+		},
+		"nullify without complaints": {
+			mutation{"consensus/simplex/complaints.go", "m.castVote(NewComplainBallot(term + distance))", "m.castVote(NewNullifyBallot(m.notarized.View+1, term+1))"},
+			`without a complaint certificate`,
+		},
 		"voting at once after a start": {
-			mutation{"consensus/simplex/machine.go", "newRecovery()", "recovery{}"},
+			mutation{"consensus/simplex/machine.go", "recovery{isActive: true}", "recovery{}"},
 			`signed conflicting votes`,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			// These are the default seeds, with only one of the slow runs of 150 validators.
-			output, err := runMutated(t, test.mutation, "-run", "TestRandomFaults", "-skip", "TestRandomFaults/^(100|150|200)$")
+			output, err := runMutated(t, test.mutation, "-run", "TestRandomFaults", "-stop-at", test.expectedViolation, "-skip", "TestRandomFaults/^(100|150|200)$")
 			require.Error(t, err, output)
 			require.Regexp(t, "safety violation .*"+test.expectedViolation, output)
-			t.Logf("%d seeds report a safety violation", strings.Count(output, "safety violation"))
 		})
 	}
 }

@@ -1,18 +1,14 @@
 package liar
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
-
-// A view lasts at most two block intervals and 200 ms, without backoff. A late proposal leaves after two
-// block intervals and lateProposalOffset, which is around or after the timeout for its header.
-const lateProposalOffset = 100 * time.Millisecond
 
 // installEquivocatingProposals sends each half of the peers the shards of a different valid payload.
 func installEquivocatingProposals(l *liar, told *counter) {
@@ -67,21 +63,10 @@ func installWithheldProposals(l *liar, told *counter) {
 	l.addProposalLie(told, func(simplex.Header, *protocol.SealedPayload) {})
 }
 
-// installLateProposals proposes too late for a timely view.
+// installLateProposals delays each proposal by half of the timeout.
 func installLateProposals(l *liar, told *counter) {
-	var view atomic.Uint64
-	var enteredAt atomic.Int64
-	l.editUpdates(told, func(update *simplex.Update) bool {
-		if view.Swap(uint64(update.View)) != uint64(update.View) {
-			enteredAt.Store(time.Now().UnixNano())
-		}
-		return false
-	})
 	l.addProposalLie(told, func(header simplex.Header, payload *protocol.SealedPayload) {
-		delay := 2*l.config.Consensus.BlockInterval.Duration + lateProposalOffset
-		if view.Load() == uint64(header.View) {
-			delay -= time.Since(time.Unix(0, enteredAt.Load()))
-		}
+		delay := leadership.Settings{BlockInterval: l.config.Consensus.BlockInterval.Duration}.GetBaseTimeout() / 2
 		time.AfterFunc(delay, func() { l.dispersePayload(header, payload.Encoding, l.listPeers()) })
 	})
 }
@@ -96,7 +81,7 @@ func installEquivocatingVotes(l *liar, told *counter) {
 				other, finalize := vote.Ballot, vote.Ballot
 				other.Digest[0]++
 				finalize.Kind = simplex.Finalize
-				update.Votes = append(update.Votes, l.signBallot(other), l.signBallot(finalize), l.signBallot(simplex.NewNullifyBallot(vote.View)))
+				update.Votes = append(update.Votes, l.signBallot(other), l.signBallot(finalize), l.signBallot(simplex.NewNullifyBallot(vote.View, vote.View.Term()+1)))
 			}
 		}
 		return len(update.Votes) > honestCount
@@ -108,8 +93,8 @@ func installEquivocatingVotes(l *liar, told *counter) {
 func installForgedVotes(l *liar, told *counter) {
 	l.editUpdates(told, func(update *simplex.Update) bool {
 		// A peer ignores the votes that follow a forged certificate, so the two alternate.
-		if (update.View+simplex.View(l.signer.Index()))%2 == 0 && len(update.Certificates) > 0 {
-			update.Certificates[0].View++
+		if (update.DeliveredHeight+protocol.Height(l.signer.Index()))%2 == 0 && len(update.Certificates) > 0 {
+			update.Certificates[0].View += simplex.GetFirstView(1)
 			return true
 		}
 		for _, vote := range update.Votes {

@@ -44,13 +44,12 @@ type liar struct {
 	twin         *twin
 
 	// These come from the node.
-	stopping    <-chan struct{}
-	network     *protocol.Network
-	signer      *quorum.Signer
-	observer    pin.Observer
-	decoder     *simplex.Decoder
-	codec       *dispersal.Codec
-	leaderOrder []quorum.ValidatorIndex
+	stopping <-chan struct{}
+	network  *protocol.Network
+	signer   *quorum.Signer
+	observer pin.Observer
+	decoder  *simplex.Decoder
+	codec    *dispersal.Codec
 	// unfilteredSends bypasses sendFilters, so that one lie cannot suppress the messages of another.
 	unfilteredSends map[p2p.ChannelID]p2p.SendFunc
 }
@@ -84,7 +83,6 @@ func (l *liar) runNode(ctx context.Context) error {
 func (l *liar) newEngine(parts node.Parts) (consensus.Engine, error) {
 	l.network, l.signer, l.observer = parts.Network, parts.Signer, parts.Observer
 	l.decoder, l.codec = simplex.NewDecoder(l.network), dispersal.NewCodec(l.network.ValidatorSet)
-	l.leaderOrder = simplex.ComputeLeaderOrder(l.network)
 	return l.proposer.newEngine(parts)
 }
 

@@ -69,7 +69,7 @@ func (l *liar) findOwnHeader(message simplex.Message) (header *simplex.Header) {
 	case *simplex.ProposalShard:
 		header = &message.Header
 	}
-	if header == nil || l.leaderOrder[header.View%simplex.View(len(l.leaderOrder))] != l.signer.Index() {
+	if header == nil || header.Leader != l.signer.Index() {
 		return nil
 	}
 	return header

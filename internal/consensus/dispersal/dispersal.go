@@ -159,17 +159,19 @@ func (a *Assembler) AddShard(shard Shard) bool {
 	return a.shardCount >= a.codec.dataShardCount
 }
 
-// DecodePayload returns the payload. The error wraps errkind.ErrInvalid if the committed shards
-// are not the encoding of any payload.
-func (a *Assembler) DecodePayload() ([]byte, error) {
+// DecodePayload returns the payload and the shard at index. The error wraps errkind.ErrInvalid if
+// the committed shards are not the encoding of any payload.
+func (a *Assembler) DecodePayload(index quorum.ValidatorIndex) ([]byte, Shard, error) {
 	if encoder := a.codec.encoder; encoder != nil {
 		if err := encoder.ReconstructData(a.contents); err != nil {
 			panic(fmt.Sprintf("decode from %d shards: %v", a.shardCount, err))
 		}
 	}
 	payload := slices.Concat(a.contents[:a.codec.dataShardCount]...)[:a.commitment.PayloadBytes]
-	if err := a.codec.VerifyPayload(a.commitment, payload); err != nil {
-		return nil, err
+	contents := a.codec.computeCodeword(payload)
+	tree := buildMerkleTree(contents)
+	if root := tree.getRoot(); root != a.commitment.Root {
+		return nil, Shard{}, errkind.Invalidf("decoded payload has root %x, expected %x", root, a.commitment.Root)
 	}
-	return payload, nil
+	return payload, Shard{Index: index, Data: contents[index], Proof: tree.buildProof(int(index))}, nil
 }

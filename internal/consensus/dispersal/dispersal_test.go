@@ -34,7 +34,11 @@ func decodeFromPrefix(codec *Codec, commitment Commitment, shards []Shard) ([]by
 			break
 		}
 	}
-	return assembler.DecodePayload()
+	payload, rebuilt, err := assembler.DecodePayload(0)
+	if err != nil {
+		return nil, err
+	}
+	return payload, codec.VerifyShard(commitment, rebuilt)
 }
 
 func TestParityShardsRebuildThePayloadForEverySetSize(t *testing.T) {

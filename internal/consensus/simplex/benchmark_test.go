@@ -9,15 +9,15 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
-// BenchmarkView measures the machine's thread for one view of 150 validators, with BLS signatures
+// BenchmarkView measures a collector's machine thread for one view of 150 validators, with BLS signatures
 // and a coded payload of 0.5 MB.
 func BenchmarkView(b *testing.B) {
 	fixture := protocoltest.NewFixture(b, 150)
-	order := ComputeLeaderOrder(fixture.Network)
-	h := &harness{t: b, network: fixture.Network, signers: fixture.Signers, decoder: NewDecoder(fixture.Network), self: order[0], peers: order[1:]}
-	h.restartAndRecover()
+	h := newHarnessInTermZero(b, fixture.Network, fixture.Signers)
+	h.startTerm(1)
+	nullification := h.machine.nullification
 	commitment, shards := h.decoder.codec.EncodePayload(make([]byte, 500_000))
-	signed := h.signHeader(Header{View: 1, Payload: commitment})
+	signed := h.signHeader(h.newHeader(firstView, genesisRef, commitment))
 	var events []Event
 	for _, peer := range h.peers {
 		events = append(events, Received{peer, &ProposalShard{signed, shards[peer]}})
@@ -29,7 +29,7 @@ func BenchmarkView(b *testing.B) {
 	}
 	var elapsed time.Duration
 	for b.Loop() {
-		h.log = nil
+		h.log = []Record{{Certificate: nullification}}
 		h.restartAndRecover()
 		start := time.Now()
 		for _, event := range events {

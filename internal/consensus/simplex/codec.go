@@ -13,8 +13,8 @@ import (
 
 const (
 	// maxMessageVotes and maxMessageCertificates bound the lists in an Update or a RecoveryReply.
-	maxMessageVotes        = 1024
-	maxMessageCertificates = 64
+	maxMessageVotes        = 2 * maxTermVotes
+	maxMessageCertificates = int(voteKindCount)
 	// maxSegmentHeaders bounds a Segment, and so a run of blocks with no finalization of their own.
 	maxSegmentHeaders = 16384
 
@@ -78,7 +78,15 @@ func (d *Decoder) validateBlock(header Header, payload []byte) error {
 }
 
 func validateBallot(ballot Ballot) error {
-	if ballot.Kind >= voteKindCount || ballot.View == 0 || (ballot.Kind == Nullify && ballot != NewNullifyBallot(ballot.View)) {
+	isValid := ballot.View > 0
+	switch ballot.Kind {
+	case Notarize, Finalize:
+	case Nullify:
+		isValid = isValid && ballot == NewNullifyBallot(ballot.FirstNullifiedView(), ballot.View.Term())
+	default:
+		isValid = isValid && ballot == NewComplainBallot(ballot.View.Term())
+	}
+	if !isValid {
 		return errkind.Invalidf("malformed ballot of kind %d in view %d", uint8(ballot.Kind), ballot.View)
 	}
 	return nil
@@ -102,14 +110,20 @@ func validateBallots(certificates []*Certificate, votes []*Vote) error {
 	return nil
 }
 
-func (*RecoveryRequest) validate(*Decoder) error    { return nil }
-func (*CertificateRequest) validate(*Decoder) error { return nil }
-func (*BlockRequest) validate(*Decoder) error       { return nil }
-func (u *Update) validate(*Decoder) error           { return validateBallots(u.Certificates, u.Votes) }
+func (*RecoveryRequest) validate(*Decoder) error { return nil }
+func (*BlockRequest) validate(*Decoder) error    { return nil }
+func (u *Update) validate(*Decoder) error        { return validateBallots(u.Certificates, u.Votes) }
 
 func (r *RecoveryReply) validate(*Decoder) error { return validateBallots(r.Certificates, r.Votes) }
-func (p *Proposal) validate(d *Decoder) error    { return d.validateBlock(p.Header, p.Payload) }
 func (b *Block) validate(d *Decoder) error       { return d.validateBlock(b.Header, b.Payload) }
+
+// validate refuses a coded payload, whose check would cost a hash for each validator however short it is.
+func (p *Proposal) validate(d *Decoder) error {
+	if p.Header.Payload.IsCoded {
+		return errkind.Invalidf("whole proposal with a coded payload")
+	}
+	return d.validateBlock(p.Header, p.Payload)
+}
 
 func (p *ProposalShard) validate(d *Decoder) error {
 	if err := d.validateHeader(p.Header); err != nil {

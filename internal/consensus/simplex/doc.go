@@ -6,8 +6,11 @@
 // runs it on fakes.
 //
 // Invariants:
-//   - A validator signs at most one ballot of each kind in a view, and never both finalize and nullify.
-//   - It notarizes a block only if the parent is notarized and every view between them is nullified.
+//   - A validator votes to notarize at most one block in a view, and never both to finalize and to nullify a view.
+//   - It notarizes a block only if every view since the parent is nullified, and the parent is
+//     notarized or, in the view just before, has its own vote.
+//   - It notarizes at most pipelineDepth views above a certificate, which bounds the votes on a lost disk.
+//   - Leaders and deadlines come from package leadership, through complaints.go. No safety rule depends on them.
 //   - A vote is sent or counted only once it is on disk, with its block and the certificates before it.
 //   - A payload is delivered only once its finalization is on disk.
 //   - A finalized block stays in the log until this validator, or one in every quorum, delivered it.

@@ -4,18 +4,18 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
-// Config describes one validator's engine. All fields but RetainedBlocks and ObserveFailedView are required.
+// Config describes one validator's engine. All fields but RetainedBlocks are required.
 type Config struct {
 	Network *protocol.Network
 	Signer  *quorum.Signer
@@ -23,24 +23,26 @@ type Config struct {
 	// Directory, on FS, holds the write-ahead log, the finalizations and the evidence.
 	FS        vfs.FS
 	Directory string
-	// BlockInterval is the target time between proposals. All validators use the same value.
-	BlockInterval time.Duration
+	leadership.Settings
+	// ListCollectors is collectors.Service.ListCollectors.
+	ListCollectors func(round uint64) []quorum.ValidatorIndex
 	// RetainedBlocks is how many delivered blocks keep their header and finalization. 0 keeps all.
 	RetainedBlocks uint64
 	Application    consensus.Application
-	// ObserveFailedView is called when an expected leader's view ends without a block. It must not block.
-	ObserveFailedView func(duration time.Duration)
-	Logger            *slog.Logger
+	// FindOldestDuty returns the zero Duty if there is none.
+	FindOldestDuty func() consensus.Duty
+	// ObserveLeaderChange is called after the term or the result of NextLeaders has changed. It must not block.
+	ObserveLeaderChange func()
+	Logger              *slog.Logger
 }
 
 // Engine runs a Machine on a real clock, network and disk. Run may be called once.
 type Engine struct {
-	config      Config
-	store       *store
-	transport   *transport
-	leaderOrder []quorum.ValidatorIndex
-	nextLeaders watch.Value[[]quorum.ValidatorIndex]
-	activity    watch.Value[[]consensus.Activity]
+	config    Config
+	store     *store
+	transport *transport
+	leaders   watch.Value[ReportLeaders]
+	activity  watch.Value[[]consensus.Activity]
 	// deliveredHeight is 0 until the first delivery.
 	deliveredHeight watch.Value[protocol.Height]
 }
@@ -54,10 +56,8 @@ func Open(config Config) (*Engine, error) {
 		return nil, err
 	}
 	store.archiveRetention.HeightCount = config.RetainedBlocks
-	order := ComputeLeaderOrder(config.Network)
-	e := &Engine{config: config, store: store, transport: newTransport(config), leaderOrder: order}
-	e.nextLeaders.Store(slices.Concat(order[1:], order[:1]))
-	e.activity.Store(make([]consensus.Activity, len(order)))
+	e := &Engine{config: config, store: store, transport: newTransport(config)}
+	e.activity.Store(make([]consensus.Activity, config.Network.ValidatorSet.Size()))
 	openFollowerService(config, e.serveFollower)
 	return e, nil
 }
@@ -71,8 +71,19 @@ func (e *Engine) Close() error { return e.store.db.Close() }
 
 // NextLeaders implements consensus.Engine.
 func (e *Engine) NextLeaders(count int) []quorum.ValidatorIndex {
-	leaders := e.nextLeaders.Load()
+	leaders := e.leaders.Load().Leaders
 	return slices.Clone(leaders[:min(count, len(leaders))])
+}
+
+// GetLeadership implements consensus.Engine.
+func (e *Engine) GetLeadership() consensus.Leadership {
+	report := e.leaders.Load()
+	if len(report.Leaders) == 0 {
+		return consensus.Leadership{}
+	}
+	return consensus.Leadership{
+		Term: uint64(report.Term), Leader: report.Leaders[0], Successor: report.Leaders[1%len(report.Leaders)], EndCause: report.EndCause,
+	}
 }
 
 // ListEvidence implements consensus.Engine.
@@ -82,7 +93,7 @@ func (e *Engine) ListEvidence() ([]consensus.Evidence, error) {
 		return nil, err
 	}
 	convertVote := func(vote Vote) consensus.Vote {
-		return consensus.Vote{Kind: vote.Kind.String(), Height: vote.Height, Digest: vote.Digest, Signature: vote.Signature}
+		return consensus.Vote{Kind: vote.Kind.String(), View: uint64(vote.View), Height: vote.Height, Digest: vote.Digest, Signature: vote.Signature}
 	}
 	var converted []consensus.Evidence
 	for _, evidence := range stored {
@@ -103,7 +114,9 @@ func (e *Engine) recordActivity(segment *Segment) {
 		activity[signer].VotedHeight = segment.Finalization.Height
 	}
 	for _, header := range segment.Headers {
-		activity[e.leaderOrder[header.View%View(len(e.leaderOrder))]].ProposedHeight = header.Height()
+		if header.View.Term() > 0 {
+			activity[header.Leader].ProposedHeight = header.Height()
+		}
 	}
 	e.activity.Store(activity)
 }

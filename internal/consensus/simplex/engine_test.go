@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -106,8 +108,10 @@ func newTestCluster(t *testing.T, validatorCount int) *testCluster {
 func (c *testCluster) openEngine(index int) *Engine {
 	engine, err := Open(Config{
 		Network: c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
-		Directory: testDirectory, BlockInterval: 10 * time.Millisecond, Application: c.validators[index].chain, Logger: discardLogger,
-		RetainedBlocks: testRetainedBlocks,
+		Directory: testDirectory, Application: c.validators[index].chain, Logger: discardLogger,
+		RetainedBlocks: testRetainedBlocks, Settings: leadership.Settings{BlockInterval: 10 * time.Millisecond, TermDuration: 100 * time.Millisecond},
+		ListCollectors: collectors.NewSingletonGroups(len(c.validators)).ListCollectors,
+		FindOldestDuty: func() consensus.Duty { return consensus.Duty{} }, ObserveLeaderChange: func() {},
 	})
 	require.NoError(c.t, err)
 	return engine
@@ -204,18 +208,20 @@ func TestBlockIsDeliveredOnlyAfterItsFinalizationIsOnDisk(t *testing.T) {
 func TestPruningTheLogKeepsEvidenceAndLaterViews(t *testing.T) {
 	engine := newTestCluster(t, 1).openEngine(0)
 	defer engine.Close()
-	records := []Record{{Vote: &Vote{Ballot: NewNullifyBallot(1)}}, {Vote: &Vote{Ballot: NewNullifyBallot(2)}}}
+	records := []Record{{Vote: &Vote{Ballot: NewNullifyBallot(1, 1)}}, {Vote: &Vote{Ballot: NewNullifyBallot(1, 2)}}, {Vote: &Vote{Ballot: NewNullifyBallot(2, 2)}}}
 	evidence := Evidence{Signer: 7, First: *records[0].Vote, Second: Vote{Ballot: Ballot{Finalize, BlockRef{View: 1, Height: 1}}}}
 	require.NoError(t, engine.store.writeEvidence(evidence))
 	require.NoError(t, engine.store.writeLog(WriteLog{Records: records}))
-	require.NoError(t, engine.store.writeLog(WriteLog{PruneBelow: 2}))
+	require.NoError(t, engine.store.writeLog(WriteLog{PruneBelow: secondTermView}))
 
 	remaining, err := readValues[Record](engine.store, logPrefix)
 	require.NoError(t, err)
 	require.Equal(t, records[1:], remaining)
 	listed, err := engine.ListEvidence()
 	require.NoError(t, err)
-	require.Equal(t, []consensus.Evidence{{Signer: 7, View: 1, Votes: [2]consensus.Vote{{Kind: "nullify"}, {Kind: "finalize", Height: 1}}}}, listed)
+	require.Equal(t, []consensus.Evidence{{Signer: 7, View: 1 << 32, Votes: [2]consensus.Vote{
+		{Kind: "nullify", View: 1 << 32, Height: 1}, {Kind: "finalize", View: 1, Height: 1},
+	}}}, listed)
 }
 
 func TestFullQueueIsBackpressure(t *testing.T) {
@@ -232,5 +238,24 @@ func TestFullQueueIsBackpressure(t *testing.T) {
 	require.Eventually(t, func() bool { return len(transport.controlEvents) == controlQueueLength }, testTimeout, time.Millisecond)
 	for nonce := range uint64(messageCount) {
 		require.Equal(t, Received{1, &RecoveryRequest{nonce}}, <-transport.controlEvents)
+	}
+}
+
+func TestOnlyRequestedBlocksAndSegmentsAreDecoded(t *testing.T) {
+	engine := newTestCluster(t, 2).openEngine(0)
+	defer engine.Close()
+	transport, h := engine.transport, newHarness(t, 4)
+	transport.isStarted.Store(true)
+	block, ref := h.newBlock(1, genesisRef, "a")
+	for request, reply := range map[Message]Message{&BlockRequest{ref}: block, &SegmentRequest{1, 1}: h.buildSegment(1)} {
+		transport.receiveMessage(transport.blockChannel, 1, EncodeMessage(reply))
+		require.Empty(t, transport.payloadEvents)
+		transport.sendMessage(request, 1)
+		channel, _ := transport.getRoute(reply)
+		for range 2 {
+			transport.receiveMessage(channel, 1, EncodeMessage(reply))
+		}
+		require.Len(t, transport.payloadEvents, 1)
+		<-transport.payloadEvents
 	}
 }

@@ -1,8 +1,8 @@
 package simplex
 
 import (
-	"time"
-
+	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -21,6 +21,12 @@ type Received struct {
 
 // Connected reports a new link, before which messages to Peer may have been lost.
 type Connected struct{ Peer quorum.ValidatorIndex }
+
+// Disconnected reports that the link to Peer has closed.
+type Disconnected struct{ Peer quorum.ValidatorIndex }
+
+// DutyPolled carries the application's oldest duty. It is due every DutyPollInterval.
+type DutyPolled struct{ Duty consensus.Duty }
 
 // LogSynced completes a WriteLog.
 type LogSynced struct{}
@@ -47,6 +53,8 @@ type Skipped struct{ Height protocol.Height }
 func (Tick) isEvent()            {}
 func (Received) isEvent()        {}
 func (Connected) isEvent()       {}
+func (Disconnected) isEvent()    {}
+func (DutyPolled) isEvent()      {}
 func (LogSynced) isEvent()       {}
 func (PayloadBuilt) isEvent()    {}
 func (PayloadVerified) isEvent() {}
@@ -59,6 +67,12 @@ type Effect interface{ isEffect() }
 // Send transmits a message to another validator. It may be lost.
 type Send struct {
 	To      quorum.ValidatorIndex
+	Message Message
+}
+
+// Multicast is a Send to each of To but the sender.
+type Multicast struct {
+	To      []quorum.ValidatorIndex
 	Message Message
 }
 
@@ -93,18 +107,16 @@ type Deliver struct{ Segment *Segment }
 // ReportEvidence publishes the first equivocation of a validator since the start.
 type ReportEvidence struct{ Evidence Evidence }
 
-// ReportLeaders publishes the distinct validators that are expected to propose next, soonest first.
-type ReportLeaders struct{ Leaders []quorum.ValidatorIndex }
-
-// ReportFailedView announces that a view was nullified although this validator expected a block.
-type ReportFailedView struct {
-	View     View
-	Leader   quorum.ValidatorIndex
-	Duration time.Duration
-	Cause    string
+// ReportLeaders publishes the current term, or the one that is about to start.
+type ReportLeaders struct {
+	Term leadership.Term
+	// Leaders holds the leader of Term, and then its successors.
+	Leaders []quorum.ValidatorIndex
+	// EndCause is why the previous term ended.
+	EndCause consensus.Cause
 }
 
-// ReportRecovery announces that this validator casts every kind of vote from View on.
+// ReportRecovery announces that this validator votes from View on.
 type ReportRecovery struct {
 	View View
 	// IsStalled is set if the network could not advance without this validator, which therefore
@@ -112,13 +124,13 @@ type ReportRecovery struct {
 	IsStalled bool
 }
 
-func (Send) isEffect()             {}
-func (Broadcast) isEffect()        {}
-func (WriteLog) isEffect()         {}
-func (BuildPayload) isEffect()     {}
-func (VerifyPayload) isEffect()    {}
-func (Deliver) isEffect()          {}
-func (ReportEvidence) isEffect()   {}
-func (ReportLeaders) isEffect()    {}
-func (ReportFailedView) isEffect() {}
-func (ReportRecovery) isEffect()   {}
+func (Send) isEffect()           {}
+func (Broadcast) isEffect()      {}
+func (WriteLog) isEffect()       {}
+func (BuildPayload) isEffect()   {}
+func (VerifyPayload) isEffect()  {}
+func (Deliver) isEffect()        {}
+func (ReportEvidence) isEffect() {}
+func (ReportLeaders) isEffect()  {}
+func (Multicast) isEffect()      {}
+func (ReportRecovery) isEffect() {}

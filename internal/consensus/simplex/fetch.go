@@ -8,21 +8,15 @@ import (
 )
 
 const (
-	// fetchDelay precedes the first request for an item, which is usually in transit already.
-	// It doubles with each attempt, up to the retry interval.
+	// fetchDelay precedes the first request for a block, which is usually in transit already.
+	// It doubles with each attempt, up to retryInterval.
 	fetchDelay = 40 * time.Millisecond
 	// maxFetchFanout bounds the peers that one attempt asks. Attempt k asks k peers.
 	maxFetchFanout = 4
 )
 
-// missingItem is a certified block, or else the certificates from firstView on.
-type missingItem struct {
-	block     BlockRef
-	firstView View
-}
-
 type fetchAttempt struct {
-	item    missingItem
+	ref     BlockRef
 	fanout  int
 	retryAt time.Duration
 }
@@ -33,49 +27,41 @@ type fetchState struct {
 	lastParent BlockRef
 }
 
-// listMissingItems returns what this validator needs to propose, vote, leave its view and deliver.
-func (m *Machine) listMissingItems() []missingItem {
-	var items []missingItem
+// listMissingBlocks returns the certified blocks that this validator needs to propose, vote and deliver.
+// They are fetched in parallel, because a round trip can take longer than the block interval.
+func (m *Machine) listMissingBlocks() (refs []BlockRef) {
 	addBlock := func(ref BlockRef) {
-		if _, found := m.findParentPayload(ref); !found && !slices.Contains(items, missingItem{block: ref}) {
-			items = append(items, missingItem{block: ref})
+		if _, found := m.findParentPayload(ref); !found && !slices.Contains(refs, ref) {
+			refs = append(refs, ref)
 		}
 	}
 	addBlock(m.notarized.BlockRef)
 	if ref := m.delivery.missingBlock; ref.Height >= m.delivery.lowestRetainedHeight {
 		addBlock(ref)
 	}
-	r := m.getRound(m.view)
-	if r.hasTimedOut {
-		items = append(items, missingItem{firstView: m.view})
+	for view := subtractOrZero(m.notarized.View, retainedViews); view < m.notarized.View; view++ {
+		if notarization := m.getCertificate(Notarize, view); notarization != nil && notarization.Height > m.delivery.queuedHeight {
+			addBlock(notarization.BlockRef)
+		}
 	}
-	if len(r.candidates) == 0 || r.candidates[0].Header.Parent.View < m.finalized.View {
-		return items
+	if r := m.rounds[m.getBaseView()+1]; r != nil && len(r.candidates) > 0 && m.isNotarized(r.candidates[0].Header.Parent) {
+		addBlock(r.candidates[0].Header.Parent)
 	}
-	header := r.candidates[0].Header
-	if view := m.findMissingNullification(header); view != 0 {
-		items = append(items, missingItem{firstView: view})
-	}
-	if m.isNotarized(header.Parent) {
-		addBlock(header.Parent)
-	} else if header.Parent.View > m.finalized.View {
-		items = append(items, missingItem{firstView: header.Parent.View})
-	}
-	return items
+	return refs
 }
 
 func (m *Machine) fetchMissing() {
 	var attempts []fetchAttempt
-	for _, item := range m.listMissingItems() {
-		attempt := fetchAttempt{item: item, retryAt: m.now + fetchDelay}
-		if index := m.fetch.findAttempt(item); index >= 0 {
+	for _, ref := range m.listMissingBlocks() {
+		attempt := fetchAttempt{ref: ref, retryAt: m.now + fetchDelay}
+		if index := m.fetch.findAttempt(ref); index >= 0 {
 			attempt = m.fetch.attempts[index]
-		} else if item == (missingItem{block: m.fetch.lastParent}) {
+		} else if ref == m.fetch.lastParent {
 			attempt.retryAt = m.now
 		}
 		if attempt.retryAt <= m.now {
 			attempt.fanout = min(attempt.fanout+1, maxFetchFanout)
-			attempt.retryAt = m.now + min(fetchDelay<<attempt.fanout, m.timing.getRetryInterval())
+			attempt.retryAt = m.now + min(fetchDelay<<attempt.fanout, retryInterval)
 			m.sendRequests(attempt)
 		}
 		m.wakeAt(attempt.retryAt)
@@ -84,32 +70,24 @@ func (m *Machine) fetchMissing() {
 	m.fetch.attempts = attempts
 }
 
-func (f *fetchState) findAttempt(item missingItem) int {
-	return slices.IndexFunc(f.attempts, func(attempt fetchAttempt) bool { return attempt.item == item })
+func (f *fetchState) findAttempt(ref BlockRef) int {
+	return slices.IndexFunc(f.attempts, func(attempt fetchAttempt) bool { return attempt.ref == ref })
 }
 
-// sendRequests prefers peers that vote and are past the item's view. The last request of a full
-// fanout goes to any peer, because that knowledge may be stale.
+// sendRequests prefers the signers of the highest notarization. The last request of a full fanout
+// goes to any peer, because the signers may have failed since.
 func (m *Machine) sendRequests(attempt fetchAttempt) {
-	var request Message = &BlockRequest{attempt.item.block}
-	lowestView := attempt.item.block.View
-	if view := attempt.item.firstView; view != 0 {
-		request, lowestView = &CertificateRequest{view}, view+1
-		// The leader holds every certificate that its proposal needs.
-		if leader := m.leaders.getLeader(m.view); view < m.view && leader != m.self {
-			m.emit(Send{leader, request})
-		}
-	}
+	signers := m.notarized.Votes.ListSigners()
 	for index := range attempt.fanout {
-		m.sendToRandomPeer(request, func(peer quorum.ValidatorIndex) bool {
-			return index == maxFetchFanout-1 || (m.peers[peer].view >= lowestView && !m.leaders.records[peer].isSilent)
+		m.sendToRandomPeer(&BlockRequest{attempt.ref}, func(peer quorum.ValidatorIndex) bool {
+			return index == maxFetchFanout-1 || (slices.Contains(signers, peer) && !m.peers[peer].isDisconnected)
 		})
 	}
 }
 
 // handleFetchedBlock accepts a block only if its digest is one that a certificate covers.
 func (m *Machine) handleFetchedBlock(block *Block) {
-	if ref := block.Header.ComputeRef(); m.fetch.findAttempt(missingItem{block: ref}) >= 0 || m.isNotarized(ref) {
+	if ref := block.Header.ComputeRef(); m.fetch.findAttempt(ref) >= 0 || m.isNotarized(ref) {
 		m.fetch.lastParent = block.Header.Parent
 		m.logBlock(ref, block)
 	}
@@ -119,19 +97,4 @@ func (m *Machine) serveBlock(from quorum.ValidatorIndex, request *BlockRequest) 
 	if block := m.blocks[request.Ref]; block != nil && m.reserveReply(from, len(block.Payload)) {
 		m.emit(Send{from, block})
 	}
-}
-
-func (m *Machine) serveCertificates(from quorum.ValidatorIndex, request *CertificateRequest) {
-	if !m.reserveReply(from, 0) {
-		return
-	}
-	certificates := m.listLatestCertificates()
-	for view := max(request.FirstView, m.finalized.View+1); view < m.view && len(certificates)+2 <= maxMessageCertificates; view++ {
-		for _, kind := range []VoteKind{Notarize, Nullify} {
-			if certificate := m.getCertificate(kind, view); certificate != nil {
-				certificates = append(certificates, certificate)
-			}
-		}
-	}
-	m.emit(Send{from, m.buildUpdate(certificates, nil)})
 }

@@ -126,6 +126,9 @@ func (f *Follower) NextLeaders(count int) []quorum.ValidatorIndex {
 	return peers[:min(count, len(peers))]
 }
 
+// GetLeadership implements consensus.Engine. A follower takes no part in terms.
+func (*Follower) GetLeadership() consensus.Leadership { return consensus.Leadership{} }
+
 // ListEvidence implements consensus.Engine. A follower sees no single votes.
 func (*Follower) ListEvidence() ([]consensus.Evidence, error) { return nil, nil }
 

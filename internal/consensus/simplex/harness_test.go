@@ -8,26 +8,36 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 	"github.com/pinchain/pinchain/internal/quorum/quorumtest"
 )
 
-// initialTimeout is the view timeout of a machine that has measured nothing.
-const initialTimeout = 2 * (initialViewDuration + jitterMargin)
+const (
+	// initialTimeout and stageTimeout are those of the default settings.
+	initialTimeout = 500 * time.Millisecond
+	stageTimeout   = 300 * time.Millisecond
+	// firstView starts term 1, and secondTermView term 2.
+	firstView, secondTermView = View(1) << viewBitsPerTerm, View(2) << viewBitsPerTerm
+)
 
-// harness scripts the peers of one machine, whose validator leads the views that are multiples of n.
+var genesisRef = BlockRef{}
+
+// harness scripts the peers of one machine. Until a block is notarized, its validator is the leader of term n.
 type harness struct {
 	t       testing.TB
 	network *protocol.Network
 	signers []*quorum.Signer
 	decoder *Decoder
 	self    quorum.ValidatorIndex
-	// peers holds the leaders of the views from 1 to n-1.
+	// peers holds the leaders of the terms from 1 to n-1, until a block is notarized.
 	peers []quorum.ValidatorIndex
 
 	machine *Machine
+	groups  collectors.Groups
 	now     time.Duration
 	log     []Record
 	// effects holds all effects since the last restart.
@@ -37,12 +47,20 @@ type harness struct {
 	verdict       error
 }
 
-// newHarness returns a harness whose machine votes in view 1.
+// newHarness returns a harness whose machine votes in firstView.
 func newHarness(t testing.TB, validatorCount int) *harness {
 	set, signers := quorumtest.NewSet(validatorCount)
-	network := &protocol.Network{ValidatorSet: set}
-	order := ComputeLeaderOrder(network)
-	h := &harness{t: t, network: network, signers: signers, decoder: NewDecoder(network), self: order[0], peers: order[1:]}
+	h := newHarnessInTermZero(t, &protocol.Network{ValidatorSet: set}, signers)
+	h.startTerm(1)
+	return h
+}
+
+func newHarnessInTermZero(t testing.TB, network *protocol.Network, signers []*quorum.Signer) *harness {
+	h := &harness{t: t, network: network, signers: signers, decoder: NewDecoder(network)}
+	h.groups = collectors.NewSingletonGroups(len(signers))
+	h.restartMachine()
+	order := listEffects[ReportLeaders](h)[0].Leaders
+	h.peers, h.self = order[:len(order)-1], order[len(order)-1]
 	h.restartAndRecover()
 	return h
 }
@@ -51,6 +69,7 @@ func (h *harness) restartMachine() {
 	h.effects = nil
 	h.machine = NewMachine(MachineConfig{
 		Network: h.network, Signer: h.signers[h.self], Codec: h.decoder.codec, MaxDirectBytes: 1 << 20, Seed: uint64(h.now), Records: h.log,
+		Settings: leadership.DefaultSettings(), ListCollectors: func(round uint64) []quorum.ValidatorIndex { return h.groups.ListCollectors(round) },
 	}, h.now)
 	h.stepMachine(Tick{})
 }
@@ -110,7 +129,7 @@ func (h *harness) signVote(signer quorum.ValidatorIndex, ballot Ballot) *Vote {
 
 func (h *harness) receiveVotes(ballot Ballot, signers ...quorum.ValidatorIndex) {
 	for _, signer := range signers {
-		h.receiveMessage(signer, &Update{View: ballot.View, Votes: []*Vote{h.signVote(signer, ballot)}})
+		h.receiveMessage(signer, &Update{Votes: []*Vote{h.signVote(signer, ballot)}})
 	}
 }
 
@@ -124,28 +143,49 @@ func (h *harness) signCertificate(ballot Ballot) *Certificate {
 }
 
 func (h *harness) receiveCertificate(ballot Ballot) {
-	h.receiveMessage(h.peers[0], &Update{View: ballot.View + 1, Certificates: []*Certificate{h.signCertificate(ballot)}})
+	h.receiveMessage(h.peers[0], &Update{Certificates: []*Certificate{h.signCertificate(ballot)}})
 }
 
-func (h *harness) nullifyViews(first, last View) {
-	for view := first; view <= last; view++ {
-		h.receiveCertificate(NewNullifyBallot(view))
+func (h *harness) startTerm(term leadership.Term) {
+	h.receiveCertificate(NewNullifyBallot(h.machine.notarized.View+1, term))
+}
+
+// newHeader names the leader that the machine expects, or else the first peer.
+func (h *harness) newHeader(view View, parent BlockRef, payload dispersal.Commitment) Header {
+	header := Header{View: view, Parent: parent, Payload: payload}
+	if term := view.Term(); term > 0 {
+		var isKnown bool
+		if header.Leader, isKnown = h.machine.findLeader(term); !isKnown {
+			header.Leader = h.peers[0]
+		}
+		header.Seed = leadership.SignSeed(h.signers[header.Leader], term)
 	}
+	return header
 }
 
-func newBlock(view View, parent BlockRef, payload string) (*Block, BlockRef) {
-	block := &Block{Header{View: view, Parent: parent, Payload: dispersal.CommitDirect([]byte(payload))}, []byte(payload)}
+func (h *harness) newBlock(view View, parent BlockRef, payload string) (*Block, BlockRef) {
+	block := &Block{h.newHeader(view, parent, dispersal.CommitDirect([]byte(payload))), []byte(payload)}
 	return block, block.Header.ComputeRef()
 }
 
 func (h *harness) signHeader(header Header) SignedHeader {
-	return SignedHeader{header, h.signVote(h.machine.leaders.getLeader(header.View), Ballot{Notarize, header.ComputeRef()}).Signature}
+	return SignedHeader{header, h.signVote(header.Leader, Ballot{Notarize, header.ComputeRef()}).Signature}
 }
 
 func (h *harness) receiveProposal(view View, parent BlockRef, payload string) BlockRef {
-	block, ref := newBlock(view, parent, payload)
-	h.receiveMessage(h.machine.leaders.getLeader(view), &Proposal{h.signHeader(block.Header), block.Payload})
+	block, ref := h.newBlock(view, parent, payload)
+	require.NotEqual(h.t, h.self, block.Header.Leader)
+	h.receiveMessage(block.Header.Leader, &Proposal{h.signHeader(block.Header), block.Payload})
 	return ref
+}
+
+// findPeerTerm returns the first term after the current one that a peer leads.
+func (h *harness) findPeerTerm() leadership.Term {
+	term := h.machine.getTerm() + 1
+	if leader, _ := h.machine.findLeader(term); leader == h.self {
+		term++
+	}
+	return term
 }
 
 // buildSegment returns a finalized chain with one block in each view from 1 to blockCount.
@@ -153,7 +193,7 @@ func (h *harness) buildSegment(blockCount int) *Segment {
 	segment, last := &Segment{}, BlockRef{}
 	for view := range View(blockCount) {
 		var block *Block
-		block, last = newBlock(view+1, last, fmt.Sprint("payload ", view+1))
+		block, last = h.newBlock(view+1, last, fmt.Sprint("payload ", view+1))
 		segment.Headers, segment.Payloads = append(segment.Headers, block.Header), append(segment.Payloads, block.Payload)
 	}
 	segment.Finalization = h.signCertificate(Ballot{Finalize, last})
@@ -176,6 +216,8 @@ func listSent[T Message](h *harness) (matches []T) {
 		switch effect := effect.(type) {
 		case Send:
 			message = effect.Message
+		case Multicast:
+			message = effect.Message
 		case Broadcast:
 			message = effect.Message
 		}
@@ -186,11 +228,11 @@ func listSent[T Message](h *harness) (matches []T) {
 	return matches
 }
 
-// listSentBallots returns the distinct ballots of view for which the machine sent a vote.
-func (h *harness) listSentBallots(view View) (ballots []Ballot) {
+// listSentBallots returns the distinct ballots of kind for which the machine sent a vote.
+func (h *harness) listSentBallots(kind VoteKind) (ballots []Ballot) {
 	for _, update := range listSent[*Update](h) {
 		for _, vote := range update.Votes {
-			if vote.View == view && !slices.Contains(ballots, vote.Ballot) {
+			if vote.Kind == kind && !slices.Contains(ballots, vote.Ballot) {
 				ballots = append(ballots, vote.Ballot)
 			}
 		}

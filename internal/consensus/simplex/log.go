@@ -1,5 +1,10 @@
 package simplex
 
+import (
+	"cmp"
+	"slices"
+)
+
 const (
 	// maxBufferedRecords is how many certificates wait for a vote or a block to share its fsync.
 	maxBufferedRecords = 64
@@ -24,20 +29,13 @@ type logBuffer struct {
 	// Records below obsoleteBelow may be deleted, and those below prunedBelow have been.
 	obsoleteBelow, prunedBelow View
 
-	// unannounced holds the new certificates. They travel with the next votes, which halves the
-	// number of messages, or alone if isAnnouncementDue and no vote is waiting.
-	unannounced       []*Certificate
+	// isAnnouncementDue is set after a certificate of a leader change. The latest certificates travel
+	// with the next votes, or alone if no vote is waiting.
 	isAnnouncementDue bool
 }
 
-func (l *logBuffer) appendCertificate(certificate *Certificate) {
-	l.next.records = append(l.next.records, Record{Certificate: certificate})
-	l.unannounced = append(l.unannounced, certificate)
-	l.unannounced = l.unannounced[max(0, len(l.unannounced)-maxMessageCertificates):]
-}
-
 func (m *Machine) logOwnVote(vote *Vote) {
-	m.getRound(vote.View).ownVotes[vote.Kind] = vote
+	m.recordOwnVote(vote)
 	m.log.next.records = append(m.log.next.records, Record{Vote: vote})
 	m.log.next.votes = append(m.log.next.votes, vote)
 	m.scheduleRules()
@@ -64,7 +62,7 @@ func (m *Machine) flushLog() {
 	}
 	isVoteWaiting := l.writing != nil && len(l.writing.votes)+len(l.next.votes) > 0
 	if l.isAnnouncementDue && !isVoteWaiting {
-		m.broadcastVotes(nil)
+		m.announceCertificates(nil)
 	}
 }
 
@@ -72,36 +70,44 @@ func (m *Machine) handleLogSynced() {
 	batch := m.log.writing
 	m.log.writing = nil
 	m.effects = append(m.effects, batch.proposal...)
-	if len(batch.votes) > 0 {
-		m.broadcastVotes(batch.votes)
-	}
+	m.sendVotes(batch.votes)
 	for _, vote := range batch.votes {
-		if vote.View > m.finalized.View {
-			m.addVote(m.self, vote)
-		}
+		m.countDurableVote(vote)
 	}
 	m.scheduleRules()
 }
 
-func (m *Machine) broadcastVotes(votes []*Vote) {
-	m.emit(Broadcast{m.buildUpdate(m.log.unannounced, votes)})
-	m.log.unannounced, m.log.isAnnouncementDue = nil, false
+func (m *Machine) countDurableVote(vote *Vote) {
+	if vote.View <= m.finalized.View {
+		return
+	}
+	if !vote.Kind.isForBlock() {
+		m.resend.durableTermVotes = appendTermVote(m.resend.durableTermVotes, vote)
+	}
+	m.addVote(m.self, vote)
 }
 
-// replayLog derives the view from the highest certificates, so the order of records is irrelevant.
+// replayLog accepts records in any order. It ignores the nullifications of single views that release
+// 0.1.0 logged: they only forbid finalize votes in term 0, and this release casts none there.
 func (m *Machine) replayLog(records []Record) {
+	isCurrent := func(ballot Ballot) bool { return ballot.Kind != Nullify || ballot.View.Term() > 0 }
+	var votes []*Vote
 	for _, record := range records {
-		if record.Certificate != nil {
-			m.applyCertificate(record.Certificate)
-		} else if record.Block != nil {
+		switch {
+		case record.Block != nil:
 			m.blocks[record.Block.Header.ComputeRef()] = record.Block
+		case record.Certificate != nil && isCurrent(record.Certificate.Ballot) && m.needsCertificate(record.Certificate.Ballot):
+			m.applyCertificate(record.Certificate)
+		case record.Vote != nil && isCurrent(record.Vote.Ballot):
+			votes = append(votes, record.Vote)
 		}
 	}
-	for _, record := range records {
-		if vote := record.Vote; vote != nil {
-			m.getRound(vote.View).ownVotes[vote.Kind] = vote
-			m.addVote(m.self, vote)
-		}
+	m.leaders.monitoredTerm = m.getTerm()
+	slices.SortFunc(votes, func(a, b *Vote) int {
+		return cmp.Or(cmp.Compare(a.View, b.View), cmp.Compare(a.Height, b.Height), cmp.Compare(a.Kind, b.Kind))
+	})
+	for _, vote := range votes {
+		m.recordOwnVote(vote)
+		m.countDurableVote(vote)
 	}
-	m.advanceView()
 }

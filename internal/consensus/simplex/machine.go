@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -18,8 +19,9 @@ type MachineConfig struct {
 	Network *protocol.Network
 	Signer  *quorum.Signer
 	Codec   *dispersal.Codec
-	// BlockInterval is the target time between proposals.
-	BlockInterval time.Duration
+	leadership.Settings
+	// ListCollectors is collectors.Groups.ListCollectors on the current groups.
+	ListCollectors func(round uint64) []quorum.ValidatorIndex
 	// MaxDirectBytes is the most that a leader uploads, to all peers together, without coding.
 	MaxDirectBytes int
 	// Seed determines nonces and the choice of peers. It must differ between starts.
@@ -41,25 +43,21 @@ type Machine struct {
 	codec          *dispersal.Codec
 	aggregator     *quorum.Aggregator
 	random         *rand.Rand
+	listCollectors func(round uint64) []quorum.ValidatorIndex
 
 	now time.Duration
 	// deadline is when applyRules must run next. An event that may enable a rule sets it to now.
 	deadline time.Duration
 	effects  []Effect
 
-	// view is the lowest view above notarized that has no nullification.
-	view      View
-	enteredAt time.Duration
-	// proposalDueAt is when the leader of view should start to build: on entry, or after the pacing delay.
-	proposalDueAt time.Duration
-	// timeoutAt is when view is nullified, and after that when the next rebroadcast is due.
-	timeoutAt time.Duration
-	// rounds holds the views from getLowestView on.
+	// rounds holds the views that were in the window, from getLowestView on.
 	rounds map[View]*round
 	// finalized is the highest finalization, and notarized the highest notarization or finalization.
-	// Both start as a placeholder for the genesis block.
-	finalized, notarized *Certificate
-	highestCertifiedView View
+	// nullification and complaints are those for the highest term; among nullifications, the one that covers most.
+	// Each starts as a placeholder with view 0, which is the view of the genesis block.
+	finalized, notarized, nullification, complaints *Certificate
+	tallies                                         map[Ballot]*quorum.Tally
+	signed                                          signedBallots
 	// blocks holds the blocks that are in the log.
 	blocks map[BlockRef]*Block
 	// applicationCallCount is the number of incomplete BuildPayload and VerifyPayload effects.
@@ -68,8 +66,9 @@ type Machine struct {
 	clearBansAt time.Duration
 
 	peers    []peerState
-	leaders  *leaderTracker
-	timing   *timing
+	leaders  leaderState
+	pace     pace
+	resend   resendState
 	log      logBuffer
 	recovery recovery
 	fetch    fetchState
@@ -82,14 +81,15 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 	set, random := config.Network.ValidatorSet, rand.New(rand.NewPCG(config.Seed, 0))
 	m := &Machine{
 		set: set, signer: config.Signer, self: config.Signer.Index(), maxDirectBytes: config.MaxDirectBytes,
-		codec: config.Codec, aggregator: quorum.NewAggregator(set), random: random,
+		codec: config.Codec, aggregator: quorum.NewAggregator(set), random: random, listCollectors: config.ListCollectors,
 		now: now, deadline: now,
 		rounds: make(map[View]*round), blocks: make(map[BlockRef]*Block),
-		finalized: &Certificate{}, notarized: &Certificate{},
+		finalized: &Certificate{}, notarized: &Certificate{}, nullification: &Certificate{}, complaints: &Certificate{},
+		tallies:  make(map[Ballot]*quorum.Tally),
 		peers:    make([]peerState, set.Size()),
-		leaders:  newLeaderTracker(config.Network, config.Signer.Index()),
-		timing:   newTiming(set.Size(), config.BlockInterval),
-		recovery: newRecovery(),
+		leaders:  newLeaderState(config, now),
+		pace:     pace{voteAt: -noDeadline},
+		recovery: recovery{isActive: true},
 		delivery: deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
 		syncer:   NewSyncer(set, set.Size(), random),
 	}
@@ -109,8 +109,14 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case Received:
 		m.handleMessage(event.From, event.Message)
 	case Connected:
+		m.peers[event.Peer].isDisconnected = false
 		m.emit(Send{event.Peer, m.buildResendUpdate()})
 		m.sendRecoveryRequest(event.Peer)
+	case Disconnected:
+		m.peers[event.Peer].isDisconnected = true
+		m.scheduleRules()
+	case DutyPolled:
+		m.handleDuty(event.Duty)
 	case LogSynced:
 		m.handleLogSynced()
 	case PayloadBuilt:
@@ -132,16 +138,14 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 // applyRules does everything that the state allows. Each rule is idempotent, and registers the
 // time at which it must run again through isDue or wakeAt.
 func (m *Machine) applyRules() {
-	m.advanceView()
 	m.advanceRecovery()
-	if m.notarized.Kind == Notarize && m.notarized.View > 0 {
-		m.voteInRound(m.getRound(m.notarized.View))
-	}
-	m.checkTimeout()
-	m.clearBansIfStalled()
-	m.voteInRound(m.getRound(m.view))
+	m.followSuccession()
+	m.checkLeader()
+	m.nullifyEndedTerms()
+	m.voteForBlocks()
 	m.requestPayload()
-	m.skipExcludedLeaders()
+	m.resendIfWaiting()
+	m.clearBansIfStalled()
 	m.deliverBlocks()
 	m.fetchMissing()
 	m.flushLog()
@@ -152,19 +156,16 @@ func (m *Machine) handleMessage(from quorum.ValidatorIndex, message Message) {
 	if _, isRecoveryRequest := message.(*RecoveryRequest); m.isBanned(from) && !isRecoveryRequest {
 		return
 	}
+	m.peers[from].heardAt = m.now
 	switch message := message.(type) {
 	case *Update:
 		m.handleUpdate(from, message)
-	case *Proposal:
-		m.handleProposal(from, message)
-	case *ProposalShard:
-		m.handleShard(from, message)
+	case proposalPart:
+		m.handleProposalPart(from, message)
 	case *RecoveryRequest:
 		m.serveRecovery(from, message)
 	case *RecoveryReply:
 		m.handleRecoveryReply(from, message)
-	case *CertificateRequest:
-		m.serveCertificates(from, message)
 	case *BlockRequest:
 		m.serveBlock(from, message)
 	case *Block:
@@ -188,84 +189,4 @@ func (m *Machine) isDue(deadline time.Duration) bool {
 		m.wakeAt(deadline)
 	}
 	return deadline <= m.now
-}
-
-// advanceView enters the view that the certificates allow. A nullification of a later view is not
-// enough, because validators vote for it ahead of time.
-func (m *Machine) advanceView() {
-	view := max(m.view, m.notarized.View+1)
-	for m.getCertificate(Nullify, view) != nil {
-		view++
-	}
-	if view == m.view {
-		return
-	}
-	if m.view > m.recovery.resumedView {
-		m.assessLeader()
-	}
-	m.view, m.enteredAt, m.timeoutAt = view, m.now, m.now+m.timing.getViewTimeout()
-	m.proposalDueAt = max(m.now, m.timing.getProposalTime(m.notarized.Height+1))
-	m.log.isAnnouncementDue = true
-	m.leaders.scheduleSilenceCheck(m.now, m.timing.getVoteSpread())
-}
-
-// assessLeader records the outcome of the view that is ending.
-func (m *Machine) assessLeader() {
-	r := m.getRound(m.view)
-	duration := m.now - m.enteredAt - r.getTransferTime()
-	// The nullification of a failed view may arrive just before this validator's own timeout.
-	isNullified, isSkipped := m.notarized.View < m.view, r.ownVotes[Nullify] != nil && !r.hasTimedOut && !r.isLeaderFaulty
-	if isNullified && !isSkipped {
-		m.emit(ReportFailedView{View: m.view, Leader: m.leaders.getLeader(m.view), Duration: m.now - m.enteredAt, Cause: r.describeFailure()})
-	}
-	if duration > m.timing.getSlowThreshold() || r.isLeaderFaulty || (isNullified && !isSkipped && duration > m.timing.getVoteSpread()) {
-		m.leaders.recordFailure(m.view, m.now)
-	} else if m.notarized.View == m.view {
-		m.leaders.recordSuccess(m.view)
-	}
-	if m.notarized.View == m.view {
-		// While notarized blocks are not finalized, some validator is still timing out.
-		if m.notarized.Height <= m.finalized.Height+maxFinalizationLag {
-			m.timing.reduceBackoff(duration)
-		}
-		m.timing.recordViewDuration(m.leaders.getLeader(m.view), duration)
-	}
-}
-
-// isStalled reports whether more views have passed without a finalization than faulty leaders explain.
-func (m *Machine) isStalled() bool { return m.view > m.finalized.View+m.leaders.skipHorizon }
-
-// getTimeoutTime limits each stage of the proposal of r, so that a leader that sends no header, or
-// no valid payload after it, does not use the whole view timeout.
-func (m *Machine) getTimeoutTime(r *round) time.Duration {
-	timeoutAt := m.timeoutAt
-	switch {
-	case r.hasTimedOut:
-	case !r.hasProposal():
-		timeoutAt = min(timeoutAt, m.proposalDueAt+m.timing.getStageTimeout())
-	case len(r.candidates) > 0 && !r.candidates[0].isValid:
-		timeoutAt = min(timeoutAt, max(m.enteredAt, r.candidates[0].receivedAt)+m.timing.getStageTimeout())
-	}
-	return timeoutAt + r.getTransferTime()
-}
-
-// checkTimeout gives up on the current view, and then repeats what peers need to leave it.
-func (m *Machine) checkTimeout() {
-	r := m.getRound(m.view)
-	if !m.isDue(m.getTimeoutTime(r)) {
-		return
-	}
-	if r.hasTimedOut || r.ownVotes[Nullify] != nil {
-		m.emit(Broadcast{m.buildResendUpdate()})
-	}
-	if !r.hasTimedOut {
-		r.hasTimedOut = true
-		m.leaders.scheduleSilenceCheck(m.now, m.timing.getVoteSpread())
-		// Without a proposal the leader is the likely cause.
-		if r.hasProposal() || m.isStalled() {
-			m.timing.increaseBackoff(m.isStalled())
-		}
-	}
-	m.timeoutAt = m.now + m.timing.getRetryInterval()
-	m.wakeAt(m.timeoutAt)
 }

@@ -20,7 +20,6 @@ const (
 	typeUpdate messageType = iota
 	typeRecoveryRequest
 	typeRecoveryReply
-	typeCertificateRequest
 	typeBlockRequest
 	typeProposal
 	typeProposalShard
@@ -29,12 +28,12 @@ const (
 	typeSegment
 )
 
-// Update carries the sender's position, its own votes and any certificates.
+// Update carries the sender's own votes and any certificates.
 type Update struct {
-	View            View
 	DeliveredHeight protocol.Height
-	// IsAbstaining is set while the sender's recovery keeps it from leading. Its votes are then old ones.
-	IsAbstaining bool
+	// IsWaiting is set if the sender sees no progress. Certificates then holds all of its latest
+	// ones, and a peer that has newer ones replies with them.
+	IsWaiting    bool
 	Certificates []*Certificate
 	Votes        []*Vote
 }
@@ -48,17 +47,12 @@ type RecoveryRequest struct {
 // RecoveryReply holds the sender's latest certificates and the votes that it has from the requester.
 type RecoveryReply struct {
 	Nonce uint64
-	// IsRecovering is set if the sender does not vote to finalize yet either.
+	// IsRecovering is set if the sender does not vote yet either.
 	IsRecovering bool
 	// IsStalled is set if the sender has seen no progress for as long as would start its own stall poll.
 	IsStalled    bool
 	Certificates []*Certificate
 	Votes        []*Vote
-}
-
-// CertificateRequest asks for an Update with the latest certificates and those from FirstView on.
-type CertificateRequest struct {
-	FirstView View
 }
 
 // BlockRequest asks for a recent Block.
@@ -105,26 +99,24 @@ func (s *Segment) FirstHeight() protocol.Height { return s.Headers[0].Height() }
 // LastHeight returns the height of the last payload.
 func (s *Segment) LastHeight() protocol.Height { return s.Headers[len(s.Payloads)-1].Height() }
 
-func (*Update) getType() messageType             { return typeUpdate }
-func (*RecoveryRequest) getType() messageType    { return typeRecoveryRequest }
-func (*RecoveryReply) getType() messageType      { return typeRecoveryReply }
-func (*CertificateRequest) getType() messageType { return typeCertificateRequest }
-func (*BlockRequest) getType() messageType       { return typeBlockRequest }
-func (*Proposal) getType() messageType           { return typeProposal }
-func (*ProposalShard) getType() messageType      { return typeProposalShard }
-func (*Block) getType() messageType              { return typeBlock }
-func (*SegmentRequest) getType() messageType     { return typeSegmentRequest }
-func (*Segment) getType() messageType            { return typeSegment }
+func (*Update) getType() messageType          { return typeUpdate }
+func (*RecoveryRequest) getType() messageType { return typeRecoveryRequest }
+func (*RecoveryReply) getType() messageType   { return typeRecoveryReply }
+func (*BlockRequest) getType() messageType    { return typeBlockRequest }
+func (*Proposal) getType() messageType        { return typeProposal }
+func (*ProposalShard) getType() messageType   { return typeProposalShard }
+func (*Block) getType() messageType           { return typeBlock }
+func (*SegmentRequest) getType() messageType  { return typeSegmentRequest }
+func (*Segment) getType() messageType         { return typeSegment }
 
 var messageConstructors = [...]func() Message{
-	typeUpdate:             func() Message { return new(Update) },
-	typeRecoveryRequest:    func() Message { return new(RecoveryRequest) },
-	typeRecoveryReply:      func() Message { return new(RecoveryReply) },
-	typeCertificateRequest: func() Message { return new(CertificateRequest) },
-	typeBlockRequest:       func() Message { return new(BlockRequest) },
-	typeProposal:           func() Message { return new(Proposal) },
-	typeProposalShard:      func() Message { return new(ProposalShard) },
-	typeBlock:              func() Message { return new(Block) },
-	typeSegmentRequest:     func() Message { return new(SegmentRequest) },
-	typeSegment:            func() Message { return new(Segment) },
+	typeUpdate:          func() Message { return new(Update) },
+	typeRecoveryRequest: func() Message { return new(RecoveryRequest) },
+	typeRecoveryReply:   func() Message { return new(RecoveryReply) },
+	typeBlockRequest:    func() Message { return new(BlockRequest) },
+	typeProposal:        func() Message { return new(Proposal) },
+	typeProposalShard:   func() Message { return new(ProposalShard) },
+	typeBlock:           func() Message { return new(Block) },
+	typeSegmentRequest:  func() Message { return new(SegmentRequest) },
+	typeSegment:         func() Message { return new(Segment) },
 }

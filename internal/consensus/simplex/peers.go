@@ -15,12 +15,17 @@ const (
 	replyBytesPerSecond = 64 << 20
 	replyBurst          = time.Second
 	// minReplyBytes is the least that a reply is charged.
-	minReplyBytes = maxMessageCertificates * maxItemBytes
+	minReplyBytes = maxControlMessageBytes
 )
 
 type peerState struct {
-	// view is what the peer last claimed.
-	view        View
+	// heardAt is the time of the peer's last message.
+	heardAt        time.Duration
+	isDisconnected bool
+	// lastVotes holds the peer's latest vote of each kind, unverified.
+	lastVotes [voteKindCount]*Vote
+	// deferred holds the peer's latest proposals and shards whose leader could not be checked yet.
+	deferred    []proposalPart
 	bannedUntil time.Duration
 	// repliesPaidAt is when the peer's share will have covered the replies so far.
 	repliesPaidAt  time.Duration
@@ -46,7 +51,7 @@ func (m *Machine) clearBansIfStalled() {
 	m.wakeAt(m.clearBansAt)
 }
 
-func (m *Machine) postponeBanClearing() { m.clearBansAt = m.now + m.timing.getBaseTimeout() }
+func (m *Machine) postponeBanClearing() { m.clearBansAt = m.now + m.leaders.monitor.GetBaseTimeout() }
 
 // reserveReply reports whether the share of peer allows a reply with payloadBytes, and charges it.
 func (m *Machine) reserveReply(peer quorum.ValidatorIndex, payloadBytes int) bool {

@@ -1,26 +1,18 @@
 package simplex
 
 import (
-	"math"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-const unknownView = View(math.MaxUint64)
-
-// recovery restricts a validator's votes after a start, because its disk may be old or empty.
+// recovery withholds a validator's votes after a start, because its disk may be old or empty.
 // A first poll of a quorum bounds the views in which a lost vote can exist. The validator waits
-// until the network has passed them, unless a further poll shows that it does not advance.
+// until the network has finalized a later one, unless a further poll shows that it does not advance.
 type recovery struct {
 	isActive bool
-	// firstSafeView is the lowest view for a vote of any kind. It is unknownView until the first poll ends.
-	firstSafeView View
-	// Once a view from barrierView on is finalized, every lost vote above it is a nullify vote, with
-	// which only a finalize vote conflicts. It is unknownView until the first poll ends.
+	// barrierView is the view from which a finalization makes every lost vote harmless. It is 0 until the first poll ends.
 	barrierView View
-	// resumedView is the first view in which this validator could vote, or unknownView.
-	resumedView View
 	// supportedView is the highest view with f+1 notarize votes for one block.
 	supportedView View
 	// stallAt is when the network counts as stalled, unless it makes progress. Peers ask for it, so it outlasts the recovery.
@@ -35,27 +27,14 @@ type poll struct {
 	nonce                         uint64
 	hasReplied                    map[quorum.ValidatorIndex]bool
 	recoveringCount, stalledCount int
-}
-
-func newRecovery() recovery {
-	return recovery{isActive: true, firstSafeView: unknownView, barrierView: unknownView, resumedView: unknownView}
-}
-
-// canVote reports whether this validator knows every vote of its own that conflicts with a vote of kind in view.
-func (m *Machine) canVote(kind VoteKind, view View) bool {
-	r := &m.recovery
-	return view > m.finalized.View &&
-		((!r.isActive && view >= r.firstSafeView) || (kind != Finalize && m.finalized.View >= r.barrierView))
+	// ownVotes holds the unverified votes of each reply.
+	ownVotes [][]*Vote
 }
 
 func (m *Machine) advanceRecovery() {
-	r := &m.recovery
-	if m.canVote(Notarize, m.view) {
-		r.resumedView = min(r.resumedView, m.view)
-	}
-	switch {
+	switch r := &m.recovery; {
 	case !r.isActive:
-	case m.view >= r.firstSafeView:
+	case r.barrierView > 0 && m.finalized.View >= r.barrierView:
 		m.finishRecovery(false)
 	case r.poll != nil && len(r.poll.hasReplied) >= m.set.Quorum():
 		m.finishPoll()
@@ -66,7 +45,7 @@ func (m *Machine) advanceRecovery() {
 		for peer := range quorum.ValidatorIndex(len(m.peers)) {
 			m.sendRecoveryRequest(peer)
 		}
-		r.pollAt = m.now + m.timing.getRetryInterval()
+		r.pollAt = m.now + retryInterval
 		m.scheduleRules()
 	}
 }
@@ -74,50 +53,61 @@ func (m *Machine) advanceRecovery() {
 func (m *Machine) finishPoll() {
 	r := &m.recovery
 	// Up to f replies may be false. The others must report a stall, or leave too few voters for a quorum.
-	if r.firstSafeView != unknownView || r.poll.stalledCount > m.set.MaxFaulty() ||
+	if r.barrierView > 0 || r.poll.stalledCount > m.set.MaxFaulty() ||
 		r.poll.recoveringCount-m.set.MaxFaulty() > m.set.Size()-m.set.Quorum() {
-		r.firstSafeView = 0
+		for _, votes := range r.poll.ownVotes {
+			m.adoptVotes(votes)
+		}
 		m.finishRecovery(true)
 		return
 	}
-	// A lost vote is at most one view above a certificate, or one horizon above a finalization. An
-	// honest signer of that certificate has replied. It signed either in its current view, which
-	// is at most highestCertifiedView+1, or at most one horizon above its finalized view.
-	r.firstSafeView = m.highestCertifiedView + m.leaders.skipHorizon + 2
-	// By the same argument no view above highestCertifiedView+1 was notarized. So this validator
-	// entered a view above barrierView only through nullifications, which a finalization rules out.
-	r.barrierView = m.highestCertifiedView + 2
+	// An honest signer of every earlier notarization has replied, and voted at most pipelineDepth views
+	// above its certificates. A lost vote is at most pipelineDepth views above such a notarization.
+	r.barrierView = m.getBaseView() + 2*pipelineDepth
 	m.postponeStallPoll()
 	m.scheduleRules()
 }
 
+// adoptVotes stops at a bad signature, for which the peer is not to blame: it does not verify the
+// votes that it returns, and this validator may have sent them while it was faulty.
+func (m *Machine) adoptVotes(votes []*Vote) {
+	for _, vote := range votes {
+		if vote.View <= m.finalized.View || !m.isBallotInWindow(vote.Ballot) || m.hasSigned(vote.Ballot) {
+			continue
+		}
+		if !m.verifyVote(m.self, vote) {
+			return
+		}
+		m.logOwnVote(vote)
+	}
+}
+
 // recordProgress postpones the stall poll for a finalization. A nullification counts only while no
 // block with an honest vote awaits finalization: validators that never vote for a block can still
-// complete the quorum that nullifies its view. A notarization leaves one timeout for the finalization.
+// complete the quorum that ends its term. A notarization leaves one timeout for the finalization.
 func (m *Machine) recordProgress(certificate *Certificate) {
 	switch r := &m.recovery; {
 	case certificate.Kind == Notarize:
-		r.stallAt = min(r.stallAt, m.now+m.timing.getViewTimeout())
+		r.stallAt = min(r.stallAt, m.now+m.leaders.monitor.GetTimeout())
 		r.pollAt = min(r.pollAt, r.stallAt)
-	case certificate.Kind == Finalize || max(m.notarized.View, r.supportedView) <= m.finalized.View:
+	case certificate.Kind == Finalize, certificate.Kind == Nullify && max(m.notarized.View, r.supportedView) <= m.finalized.View:
 		m.postponeStallPoll()
 	}
 }
 
 // postponeStallPoll cancels any poll but the first, because the network has advanced. The delay
-// lets the view of a failed leader time out and be nullified.
+// lets the others replace a failed leader.
 func (m *Machine) postponeStallPoll() {
 	r := &m.recovery
-	r.stallAt = m.now + m.timing.getViewTimeout()*3/2
-	if r.isActive && r.firstSafeView != unknownView {
+	r.stallAt = m.now + 2*m.leaders.monitor.GetTimeout()
+	if r.isActive && r.barrierView > 0 {
 		r.poll, r.pollAt = nil, r.stallAt
 	}
 }
 
 func (m *Machine) finishRecovery(isStalled bool) {
-	r := &m.recovery
-	r.isActive, r.poll, r.resumedView = false, nil, min(r.resumedView, m.view)
-	m.emit(ReportRecovery{View: m.view, IsStalled: isStalled})
+	m.recovery.isActive, m.recovery.poll = false, nil
+	m.emit(ReportRecovery{View: m.getBaseView() + 1, IsStalled: isStalled})
 }
 
 func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {
@@ -127,11 +117,10 @@ func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {
 }
 
 func (m *Machine) serveRecovery(from quorum.ValidatorIndex, request *RecoveryRequest) {
-	m.leaders.recordRestart(from, m.now, m.timing.getBaseTimeout())
 	if m.reserveReply(from, 0) {
 		m.emit(Send{from, &RecoveryReply{
 			Nonce: request.Nonce, IsRecovering: m.recovery.isActive, IsStalled: m.now >= m.recovery.stallAt,
-			Certificates: m.listLatestCertificates(), Votes: m.listRecentVotes(from),
+			Certificates: m.listLatestCertificates(), Votes: m.listRecentVotes(from, m.peers[from].lastVotes[Nullify]),
 		}})
 	}
 }
@@ -142,17 +131,7 @@ func (m *Machine) handleRecoveryReply(from quorum.ValidatorIndex, reply *Recover
 		return
 	}
 	m.receiveCertificates(from, reply.Certificates)
-	for _, vote := range reply.Votes {
-		if r := m.rounds[vote.View]; vote.View <= m.finalized.View || (r != nil && r.ownVotes[vote.Kind] != nil) {
-			continue
-		}
-		if !m.verifyVote(m.self, vote) {
-			m.banPeer(from)
-			return
-		}
-		m.logOwnVote(vote)
-	}
-	p.hasReplied[from] = true
+	p.hasReplied[from], p.ownVotes = true, append(p.ownVotes, reply.Votes)
 	if reply.IsRecovering {
 		p.recoveringCount++
 	}

@@ -4,63 +4,39 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 )
 
-// retainedViews is how many views below the finalized one still accept shards and yield evidence.
-const retainedViews = 8
+const (
+	// retainedViews is how many views below the finalized one still accept shards and yield evidence.
+	retainedViews = 8
+	// windowViews is how far from this validator's certificates a peer's message may allocate a round.
+	windowViews = 4 * pipelineDepth
+)
 
-// round is the state of one view.
+// round is the state of one view. Its arrays use only the kinds Notarize and Finalize.
 type round struct {
 	view View
 	// votes holds the first vote of each kind by signer, unverified. This validator's are durable.
-	votes   [][voteKindCount]*Vote
-	tallies map[Ballot]*quorum.Tally
+	votes [][voteKindCount]*Vote
 	// ownVotes holds what this validator has signed, durable or not.
 	ownVotes     [voteKindCount]*Vote
 	certificates [voteKindCount]*Certificate
 	// candidates holds up to maxCandidates proposals in order of arrival.
-	candidates []*candidate
-	// payloadBytes is the size of the proposal, once it is known.
-	payloadBytes uint32
-
-	hasRequestedPayload, hasRelayedShard, hasTimedOut bool
-	// isLeaderFaulty is set once the leader has signed an invalid proposal, or two proposals.
-	isLeaderFaulty bool
+	candidates      []*candidate
+	hasRelayedShard bool
 }
 
 // candidate is a proposal with a verified leader signature.
 type candidate struct {
 	SignedHeader
-	ref        BlockRef
-	receivedAt time.Duration
+	ref BlockRef
 	// assembler is nil once the payload is known or has proved undecodable.
 	assembler *dispersal.Assembler
 	block     *Block
 	// verifyAt is when to ask the application; noDeadline during the call and after a verdict.
 	verifyAt time.Duration
 	isValid  bool
-}
-
-// hasProposal covers this validator's own proposal too, which is never a candidate.
-func (r *round) hasProposal() bool { return len(r.candidates) > 0 || r.hasRequestedPayload }
-
-// getTransferTime returns the part of the view's duration that the size of its proposal explains.
-func (r *round) getTransferTime() time.Duration {
-	return time.Duration(r.payloadBytes) * payloadByteTime
-}
-
-// describeFailure names the first stage that the leader did not complete.
-func (r *round) describeFailure() string {
-	switch {
-	case r.isLeaderFaulty:
-		return "invalid proposal"
-	case !r.hasProposal():
-		return "no proposal"
-	case r.ownVotes[Notarize] == nil:
-		return "no valid payload"
-	}
-	return "too few votes"
 }
 
 func (r *round) findCandidate(ref BlockRef) *candidate {
@@ -76,7 +52,7 @@ func (r *round) findCandidate(ref BlockRef) *candidate {
 func (m *Machine) getRound(view View) *round {
 	r := m.rounds[view]
 	if r == nil {
-		r = &round{view: view, votes: make([][voteKindCount]*Vote, m.set.Size()), tallies: make(map[Ballot]*quorum.Tally)}
+		r = &round{view: view, votes: make([][voteKindCount]*Vote, m.set.Size())}
 		m.rounds[view] = r
 	}
 	return r
@@ -84,12 +60,18 @@ func (m *Machine) getRound(view View) *round {
 
 func (m *Machine) getLowestView() View { return subtractOrZero(m.finalized.View, retainedViews) }
 
-// getHighestView leaves room for the early nullify votes of a peer that is one horizon ahead.
-func (m *Machine) getHighestView() View { return m.view + 2*m.leaders.skipHorizon }
-
 // isInWindow reports whether a single peer's message may allocate state for view.
 func (m *Machine) isInWindow(view View) bool {
-	return view >= m.getLowestView() && view <= m.getHighestView()
+	isNear := func(center View) bool { return max(view, center)-min(view, center) <= windowViews }
+	return view >= m.getLowestView() && (isNear(m.notarized.View) || isNear(GetFirstView(m.getTargetTerm())))
+}
+
+// isBallotInWindow reports whether a single peer's vote may allocate state for ballot.
+func (m *Machine) isBallotInWindow(ballot Ballot) bool {
+	if ballot.Kind.isForBlock() {
+		return m.isInWindow(ballot.View)
+	}
+	return ballot.View.Term() <= m.getTargetTerm()+leadership.Term(m.set.WeakQuorum()) && (ballot.Kind == Complain || m.isInWindow(ballot.FirstNullifiedView()))
 }
 
 func (m *Machine) getCertificate(kind VoteKind, view View) *Certificate {

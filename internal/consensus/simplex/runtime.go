@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/quorum"
 )
 
 const (
@@ -55,7 +57,7 @@ func (r *runtime) run(ctx context.Context) error {
 	}
 	machine := NewMachine(MachineConfig{
 		Network: r.config.Network, Signer: r.config.Signer, Codec: r.transport.decoder.codec,
-		BlockInterval: r.config.BlockInterval, MaxDirectBytes: maxDirectBytes,
+		Settings: r.config.Settings, ListCollectors: r.config.ListCollectors, MaxDirectBytes: maxDirectBytes,
 		Seed: rand.Uint64(), Records: records, DeliveredHeight: deliveredHeight,
 	}, 0)
 	r.transport.isStarted.Store(true)
@@ -67,7 +69,33 @@ func (r *runtime) run(ctx context.Context) error {
 	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.deliveries, r.deliverSegment) })
 	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.evidence, r.recordEvidence) })
 	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.transport.segmentRequests, r.serveSegment) })
+	group.Go(func() error { return r.pollEnvironment(ctx) })
 	return group.Wait()
+}
+
+// pollEnvironment reports the oldest duty and each change of a link. It has its own goroutine,
+// because the application may hold a lock for long.
+func (r *runtime) pollEnvironment(ctx context.Context) error {
+	isDisconnected := make([]bool, r.config.Network.ValidatorSet.Size())
+	for concurrency.Sleep(ctx, DutyPollInterval) {
+		events, connected := []Event{DutyPolled{r.config.FindOldestDuty()}}, r.config.Mesh.ListConnectedPeers()
+		for peer := range quorum.ValidatorIndex(len(isDisconnected)) {
+			_, isConnected := slices.BinarySearch(connected, peer)
+			if isConnected && isDisconnected[peer] {
+				events = append(events, Connected{peer})
+			} else if !isConnected && !isDisconnected[peer] {
+				events = append(events, Disconnected{peer})
+			}
+			isDisconnected[peer] = !isConnected
+		}
+		for _, event := range events {
+			select {
+			case r.transport.controlEvents <- event:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
 }
 
 func (r *runtime) runMachine(ctx context.Context, machine *Machine) error {
@@ -100,7 +128,9 @@ func (r *runtime) runMachine(ctx context.Context, machine *Machine) error {
 func (r *runtime) performEffect(effect Effect) {
 	switch effect := effect.(type) {
 	case Send:
-		r.transport.sendMessage(effect.To, effect.Message)
+		r.transport.sendMessage(effect.Message, effect.To)
+	case Multicast:
+		r.transport.sendMessage(effect.Message, effect.To...)
 	case Broadcast:
 		r.transport.broadcastMessage(effect.Message)
 	case WriteLog:
@@ -112,12 +142,11 @@ func (r *runtime) performEffect(effect Effect) {
 	case ReportEvidence:
 		r.evidence <- effect.Evidence
 	case ReportLeaders:
-		r.nextLeaders.Store(effect.Leaders)
-	case ReportFailedView:
-		r.config.Logger.Info("view failed", "view", effect.View, "leader", effect.Leader, "duration", effect.Duration, "cause", effect.Cause)
-		if r.config.ObserveFailedView != nil {
-			r.config.ObserveFailedView(effect.Duration)
+		if effect.Term != r.leaders.Load().Term {
+			r.config.Logger.Info("term started", "term", effect.Term, "leader", effect.Leaders[0], "cause", effect.EndCause)
 		}
+		r.leaders.Store(effect)
+		r.config.ObserveLeaderChange()
 	case ReportRecovery:
 		r.config.Logger.Info("consensus recovery finished", "view", effect.View, "network_stalled", effect.IsStalled)
 	}
@@ -187,7 +216,7 @@ func (r *runtime) serveSegment(ctx context.Context, event Event) error {
 	if err != nil {
 		return fmt.Errorf("serve finalized blocks: %w", err)
 	}
-	byteCount := r.transport.sendMessage(received.From, segment)
+	byteCount := r.transport.sendMessage(segment, received.From)
 	concurrency.Sleep(ctx, time.Duration(byteCount)*time.Second/segmentBytesPerSecond)
 	return nil
 }

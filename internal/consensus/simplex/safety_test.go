@@ -8,17 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/quorum/quorumtest"
 )
-
-var genesisRef = BlockRef{}
 
 func TestCertificateNeedsTheQuorumOfEveryValidatorCount(t *testing.T) {
 	for validatorCount, expected := range map[int]int{3: 2, 4: 3, 5: 4, 6: 4, 7: 5, 8: 6, 9: 6, 148: 99, 149: 100, 150: 100} {
 		h := newHarness(t, validatorCount)
-		h.receiveVotes(NewNullifyBallot(1), h.peers[:expected-1]...)
-		require.Equal(t, View(1), h.machine.view, "%d validators", validatorCount)
-		h.receiveVotes(NewNullifyBallot(1), h.peers[expected-1])
-		require.Equal(t, View(2), h.machine.view, "%d validators", validatorCount)
+		h.receiveVotes(NewNullifyBallot(1, 2), h.peers[:expected-1]...)
+		require.EqualValues(t, 1, h.machine.getTerm(), "%d validators", validatorCount)
+		h.receiveVotes(NewNullifyBallot(1, 2), h.peers[expected-1])
+		require.EqualValues(t, 2, h.machine.getTerm(), "%d validators", validatorCount)
 	}
 }
 
@@ -29,76 +29,112 @@ func TestNoPathSignsBothFinalizeAndNullify(t *testing.T) {
 	} {
 		t.Run("nullify first, "+name, func(t *testing.T) {
 			h := newHarness(t, 4)
-			ref := h.receiveProposal(1, genesisRef, "a")
-			h.advanceClock(initialTimeout + payloadByteTime)
+			ref := h.receiveProposal(firstView, genesisRef, "a")
+			h.receiveCertificate(NewComplainBallot(2))
 			interrupt(h)
 			h.receiveCertificate(Ballot{Notarize, ref})
 			h.advanceClock(5 * initialTimeout)
-			require.ElementsMatch(t, []Ballot{{Notarize, ref}, NewNullifyBallot(1)}, h.listSentBallots(1))
+			require.Subset(t, h.listSentBallots(Nullify), []Ballot{NewNullifyBallot(1, 2), NewNullifyBallot(firstView+1, 2)})
+			require.Empty(t, h.listSentBallots(Finalize))
 		})
+		// The parent has no notarization of its own, and must not be skipped.
 		t.Run("finalize first, "+name, func(t *testing.T) {
 			h := newHarness(t, 4)
-			ref := h.receiveProposal(1, genesisRef, "a")
+			h.effects = nil
+			ref := h.receiveProposal(firstView+1, h.receiveProposal(firstView, genesisRef, "a"), "b")
 			h.receiveCertificate(Ballot{Notarize, ref})
 			interrupt(h)
-			h.receiveVotes(NewNullifyBallot(1), h.peers[:2]...)
+			h.receiveCertificate(NewComplainBallot(2))
+			h.receiveVotes(NewNullifyBallot(1, 2), h.peers[:2]...)
 			h.advanceClock(5 * initialTimeout)
-			require.ElementsMatch(t, []Ballot{{Notarize, ref}, {Finalize, ref}}, h.listSentBallots(1))
+			require.Equal(t, []Ballot{{Finalize, ref}}, h.listSentBallots(Finalize))
+			require.Equal(t, []Ballot{NewNullifyBallot(firstView+2, 2)}, h.listSentBallots(Nullify))
 		})
 	}
 	t.Run("after pruning", func(t *testing.T) {
 		h := newHarness(t, 4)
-		h.advanceClock(initialTimeout)
-		_, tip := newBlock(101, genesisRef, "tip")
+		block, ref := h.newBlock(firstView, genesisRef, "a")
+		h.receiveCertificate(NewComplainBallot(2))
+		_, tip := h.newBlock(secondTermView+100, genesisRef, "tip")
 		h.receiveCertificate(Ballot{Finalize, tip})
 		h.advanceClock(initialTimeout)
-		require.False(t, slices.ContainsFunc(h.log, func(record Record) bool { return record.View() == 1 }))
+		require.False(t, slices.ContainsFunc(h.log, func(record Record) bool { return record.View() <= secondTermView }))
 		h.restartAndRecover()
-		h.receiveCertificate(Ballot{Notarize, h.receiveProposal(1, genesisRef, "a")})
-		require.Empty(t, h.listSentBallots(1))
+		h.receiveMessage(h.peers[0], &Proposal{h.signHeader(block.Header), block.Payload})
+		h.receiveCertificate(Ballot{Notarize, ref})
+		require.Empty(t, append(h.listSentBallots(Notarize), h.listSentBallots(Finalize)...))
 	})
 }
 
-func TestProposalThatSkipsViewsNeedsEachNullification(t *testing.T) {
+func TestProposalThatSkipsViewsNeedsANullificationOfEach(t *testing.T) {
 	h := newHarness(t, 7)
-	h.nullifyViews(1, 1)
-	h.receiveCertificate(Ballot{Notarize, h.receiveProposal(2, genesisRef, "skipped")})
-	h.nullifyViews(3, 3)
-	ref := h.receiveProposal(4, genesisRef, "a")
-	require.Empty(t, h.listSentBallots(4))
-	h.nullifyViews(2, 2)
-	require.Equal(t, []Ballot{{Notarize, ref}}, h.listSentBallots(4))
+	h.receiveCertificate(NewNullifyBallot(firstView+1, 2))
+	ref := h.receiveProposal(secondTermView, genesisRef, "a")
+	require.Empty(t, h.listSentBallots(Notarize))
+	h.receiveCertificate(NewNullifyBallot(1, 2))
+	require.Equal(t, []Ballot{{Notarize, ref}}, h.listSentBallots(Notarize))
+	h.receiveProposal(secondTermView+2, ref, "skips a view of its own term")
+	require.Len(t, h.listSentBallots(Notarize), 1)
+}
+
+func TestFirstBlockOfATermNeedsANotarizedParent(t *testing.T) {
+	h := newHarness(t, 7)
+	parent := h.receiveProposal(firstView, genesisRef, "voted")
+	h.startTerm(2)
+	h.receiveProposal(secondTermView, parent, "a")
+	require.Equal(t, []Ballot{{Notarize, parent}}, h.listSentBallots(Notarize))
+}
+
+func TestPipelineFollowsOwnVotesUpToItsDepth(t *testing.T) {
+	h := newHarness(t, 4)
+	var chain []Ballot
+	for parent := genesisRef; len(chain) < pipelineDepth+2; {
+		parent = h.receiveProposal(firstView+View(len(chain)), parent, "a")
+		chain = append(chain, Ballot{Notarize, parent})
+	}
+	require.Equal(t, chain[:pipelineDepth], h.listSentBallots(Notarize))
+	h.receiveCertificate(chain[0])
+	require.Equal(t, chain[:pipelineDepth+1], h.listSentBallots(Notarize))
+}
+
+func TestChildOfACompetingBlockWaitsForItsNotarization(t *testing.T) {
+	h := newHarness(t, 4)
+	voted, competing := h.receiveProposal(firstView, genesisRef, "a"), h.receiveProposal(firstView, genesisRef, "b")
+	child := h.receiveProposal(firstView+1, competing, "c")
+	require.Equal(t, []Ballot{{Notarize, voted}}, h.listSentBallots(Notarize))
+	h.receiveCertificate(Ballot{Notarize, competing})
+	require.Equal(t, []Ballot{{Notarize, voted}, {Notarize, child}}, h.listSentBallots(Notarize))
 }
 
 func TestSignerCountsOnceAcrossLogAndNetwork(t *testing.T) {
-	h := newHarness(t, 4)
-	h.advanceClock(initialTimeout)
+	h, ballot := newHarness(t, 4), NewNullifyBallot(1, 2)
+	h.receiveCertificate(NewComplainBallot(2))
 	h.restartMachine()
-	h.answerPoll(RecoveryReply{IsRecovering: true, Votes: []*Vote{h.signVote(h.self, NewNullifyBallot(1))}})
-	h.receiveVotes(NewNullifyBallot(1), h.peers[0], h.peers[0])
-	require.Equal(t, View(1), h.machine.view)
-	h.receiveVotes(NewNullifyBallot(1), h.peers[1])
-	require.Equal(t, View(2), h.machine.view)
+	h.answerPoll(RecoveryReply{IsRecovering: true, Votes: []*Vote{h.signVote(h.self, ballot)}})
+	h.receiveVotes(ballot, h.peers[0], h.peers[0])
+	require.EqualValues(t, 1, h.machine.getTerm())
+	h.receiveVotes(ballot, h.peers[1])
+	require.EqualValues(t, 2, h.machine.getTerm())
 }
 
 func TestRestartResumesFromHighestViewAndNeverProposesTwice(t *testing.T) {
 	h := newHarness(t, 4)
-	h.nullifyViews(1, 3)
+	h.startTerm(4)
 	require.Len(t, listSent[*Proposal](h), 1)
-	h.receiveCertificate(Ballot{Notarize, h.receiveProposal(1, genesisRef, "late")})
-	require.Equal(t, View(1), h.log[len(h.log)-1].View())
+	slices.Reverse(h.log)
 
 	h.advanceClock(time.Millisecond)
 	h.restartAndRecover()
-	require.Equal(t, View(4), h.machine.view)
+	require.EqualValues(t, 4, h.machine.getTerm())
+	require.Equal(t, []Ballot{NewComplainBallot(5)}, h.listSentBallots(Complain), "it resigns at once")
 	h.advanceClock(initialTimeout)
 	require.Empty(t, listSent[*Proposal](h))
 }
 
 func TestVotedBlockDoesNotMaskCertifiedBlock(t *testing.T) {
 	h := newHarness(t, 4)
-	h.receiveProposal(1, genesisRef, "voted")
-	certified, ref := newBlock(1, genesisRef, "certified")
+	h.receiveProposal(firstView, genesisRef, "voted")
+	certified, ref := h.newBlock(firstView, genesisRef, "certified")
 	h.receiveCertificate(Ballot{Finalize, ref})
 	h.advanceClock(fetchDelay)
 	require.Contains(t, listSent[*BlockRequest](h), &BlockRequest{ref})
@@ -108,9 +144,9 @@ func TestVotedBlockDoesNotMaskCertifiedBlock(t *testing.T) {
 
 func TestFetchedBlockIsCheckedAgainstItsCertificate(t *testing.T) {
 	h := newHarness(t, 4)
-	certified, ref := newBlock(1, genesisRef, "certified")
+	certified, ref := h.newBlock(firstView, genesisRef, "certified")
 	h.receiveCertificate(Ballot{Finalize, ref})
-	other, _ := newBlock(1, genesisRef, "different")
+	other, _ := h.newBlock(firstView, genesisRef, "different")
 	h.receiveMessage(h.peers[0], other)
 	require.Empty(t, h.listDelivered())
 	require.Empty(t, h.machine.blocks)
@@ -120,109 +156,62 @@ func TestFetchedBlockIsCheckedAgainstItsCertificate(t *testing.T) {
 
 func TestVoteAndProposalWaitForFsync(t *testing.T) {
 	h := newHarness(t, 4)
-	h.isDiskStalled = true
-	ref := h.receiveProposal(1, genesisRef, "a")
+	h.isDiskStalled, h.effects = true, nil
+	ref := h.receiveProposal(firstView, genesisRef, "a")
 	h.receiveVotes(Ballot{Notarize, ref}, h.peers[1])
-	require.Equal(t, View(1), h.machine.view, "an own vote must not complete a certificate before it is durable")
+	require.Zero(t, h.machine.notarized.View, "an own vote must not complete a certificate before it is durable")
+	h.receiveCertificate(NewComplainBallot(4))
 	h.advanceClock(5 * initialTimeout)
-	require.Empty(t, h.listSentBallots(1))
-	h.nullifyViews(1, 3)
+	for kind := range voteKindCount {
+		require.Empty(t, h.listSentBallots(kind))
+	}
+	h.startTerm(4)
 	require.Len(t, listEffects[BuildPayload](h), 1)
 	require.Empty(t, listSent[*Proposal](h))
 }
 
-func TestInconsistentShardsNullifyTheViewAtOnce(t *testing.T) {
-	h := newHarness(t, 4)
-	contents := [][]byte{make([]byte, 64), make([]byte, 64), make([]byte, 64), slices.Repeat([]byte{1}, 64)}
-	commitment, shards := dispersal.CommitShards(100, contents)
-	for _, shard := range shards[:2] {
-		h.receiveMessage(h.peers[0], &ProposalShard{h.signHeader(Header{View: 1, Payload: commitment}), shard})
-	}
-	require.Equal(t, []Ballot{NewNullifyBallot(1)}, h.listSentBallots(1))
-}
-
 func TestEvidenceNeedsTwoValidSignatures(t *testing.T) {
 	h := newHarness(t, 4)
-	first, second := h.receiveProposal(1, genesisRef, "a"), h.receiveProposal(1, genesisRef, "b")
-	h.receiveMessage(h.peers[1], &Update{Votes: []*Vote{h.signVote(h.peers[1], Ballot{Finalize, first}), {Ballot: NewNullifyBallot(1)}}})
-	leader := h.peers[0]
-	expected := Evidence{leader, *h.signVote(leader, Ballot{Notarize, first}), *h.signVote(leader, Ballot{Notarize, second})}
-	require.Equal(t, []ReportEvidence{{expected}}, listEffects[ReportEvidence](h))
+	first, second := h.receiveProposal(firstView, genesisRef, "a"), h.receiveProposal(firstView, genesisRef, "b")
+	leader, forger, voter := h.peers[0], h.peers[1], h.peers[2]
+	finalize, nullify := Ballot{Finalize, first}, NewNullifyBallot(firstView, 2)
+	h.receiveMessage(forger, &Update{Votes: []*Vote{h.signVote(forger, finalize), {Ballot: nullify}}})
+	for _, ballot := range []Ballot{finalize, NewNullifyBallot(firstView+1, 2), NewComplainBallot(2), nullify} {
+		h.receiveVotes(ballot, voter)
+	}
+	require.Equal(t, []ReportEvidence{
+		{Evidence{leader, *h.signVote(leader, Ballot{Notarize, first}), *h.signVote(leader, Ballot{Notarize, second})}},
+		{Evidence{voter, *h.signVote(voter, finalize), *h.signVote(voter, nullify)}},
+	}, listEffects[ReportEvidence](h))
 }
 
-func TestRecoverySkipsEveryViewThatCouldHoldALostVote(t *testing.T) {
-	h := newHarness(t, 4)
-	h.restartMachine()
-	_, tip := newBlock(20, genesisRef, "tip")
-	h.answerPoll(RecoveryReply{Certificates: []*Certificate{h.signCertificate(Ballot{Finalize, tip})}})
-	lastUnsafeView := tip.View + h.machine.leaders.skipHorizon + 1
-	for view := tip.View + 1; view <= lastUnsafeView; view++ {
-		h.advanceClock(2 * initialTimeout)
-		h.nullifyViews(view, view)
-	}
-	h.receiveCertificate(Ballot{Notarize, h.receiveProposal(tip.View+1, tip, "late")})
-	h.advanceClock(4 * initialTimeout)
-	for view := range lastUnsafeView + 1 {
-		require.Empty(t, h.listSentBallots(view))
-	}
-	require.NotEmpty(t, h.listSentBallots(lastUnsafeView+1))
+func TestHeaderOfTheFirstReleaseKeepsItsEncoding(t *testing.T) {
+	payload := dispersal.CommitDirect([]byte("a"))
+	released := struct {
+		View    View
+		Parent  BlockRef
+		Payload dispersal.Commitment
+	}{7, BlockRef{View: 5, Height: 3}, payload}
+	require.Equal(t, protocol.MustEncodeRLP(released), protocol.MustEncodeRLP(Header{View: 7, Parent: released.Parent, Payload: payload}))
 }
 
-func TestRecoveryWithholdsOnlyFinalizeVotesAfterANewFinalization(t *testing.T) {
-	h := newHarness(t, 7)
-	h.restartMachine()
-	h.answerPoll(RecoveryReply{})
-	var parent BlockRef
-	for view := View(1); view <= h.machine.leaders.skipHorizon+2; view++ {
-		if h.machine.leaders.getLeader(view) == h.self {
-			parent = listSent[*Proposal](h)[0].Header.ComputeRef()
-		} else {
-			parent = h.receiveProposal(view, parent, "a")
-		}
-		h.receiveCertificate(Ballot{Notarize, parent})
-		h.receiveCertificate(Ballot{Finalize, parent})
-		var expected []Ballot
-		if view > 2 {
-			expected = append(expected, Ballot{Notarize, parent})
-		}
-		if view > h.machine.leaders.skipHorizon+1 {
-			expected = append(expected, Ballot{Finalize, parent})
-		}
-		require.Equal(t, expected, h.listSentBallots(view), "view %d", view)
+// Another validator may have finalized the block, for which this one holds only its own vote.
+func TestVotesOfTheFirstReleaseStayBinding(t *testing.T) {
+	set, signers := quorumtest.NewSet(4)
+	h := newHarnessInTermZero(t, &protocol.Network{ValidatorSet: set}, signers)
+	block, ref := h.newBlock(7, genesisRef, "a")
+	skip := Ballot{Nullify, BlockRef{View: 9}}
+	h.log = []Record{
+		{Block: block},
+		{Certificate: h.signCertificate(Ballot{Notarize, ref})},
+		{Vote: h.signVote(h.self, Ballot{Finalize, ref})},
+		{Vote: h.signVote(h.self, skip)},
+		{Certificate: h.signCertificate(skip)},
 	}
-}
-
-func TestRecoveryInAStalledNetworkKeepsAdoptedVotes(t *testing.T) {
-	h := newHarness(t, 4)
-	_, lost := newBlock(1, genesisRef, "lost")
-	h.restartMachine()
-	h.answerPoll(RecoveryReply{Votes: []*Vote{h.signVote(h.self, Ballot{Notarize, lost})}})
-	h.receiveProposal(1, genesisRef, "other")
-	h.advanceClock(time.Minute)
-	require.Empty(t, listEffects[ReportRecovery](h), "a validator that is cut off must not assume a stall")
-	h.answerPoll(RecoveryReply{})
-	require.Equal(t, []ReportRecovery{{View: 1, IsStalled: true}}, listEffects[ReportRecovery](h))
-	require.ElementsMatch(t, []Ballot{{Notarize, lost}, NewNullifyBallot(1)}, h.listSentBallots(1))
-}
-
-func TestRecoveryIgnoresStaleAndForgedReplies(t *testing.T) {
-	h := newHarness(t, 4)
-	h.restartMachine()
-	for _, peer := range h.peers {
-		h.receiveMessage(peer, &RecoveryReply{Nonce: h.machine.recovery.poll.nonce + 1, IsRecovering: true})
-	}
-	h.answerPoll(RecoveryReply{IsRecovering: true, Votes: []*Vote{{Ballot: NewNullifyBallot(1)}}})
-	require.Empty(t, listEffects[ReportRecovery](h))
-	require.Empty(t, h.log)
-}
-
-func TestFalseRecoveryClaimsDoNotEndRecovery(t *testing.T) {
-	h := newHarness(t, 4)
-	h.restartMachine()
-	nonce := h.machine.recovery.poll.nonce
-	for index, peer := range h.peers {
-		h.receiveMessage(peer, &RecoveryReply{Nonce: nonce, IsRecovering: index == 0, IsStalled: index == 0})
-	}
-	require.Nil(t, h.machine.recovery.poll)
-	require.Empty(t, listEffects[ReportRecovery](h))
+	h.restartAndRecover()
+	h.advanceClock(initialTimeout)
+	require.Equal(t, []Ballot{{Finalize, ref}}, h.listSentBallots(Finalize))
+	require.Equal(t, []Ballot{NewNullifyBallot(8, 1)}, h.listSentBallots(Nullify))
+	h.receiveVotes(Ballot{Finalize, ref}, h.peers[:2]...)
+	require.Equal(t, []string{"a"}, h.listDelivered())
 }

@@ -22,6 +22,8 @@ import (
 //	| 'l' | view | 'b' | digest, 32 |  Record with a block
 //	| 'l' | view | 'c' | vote kind |   Record with a certificate
 //	| 'l' | view | 'v' | vote kind |   Record with an own vote
+//
+// The key of a nullification or nullify vote ends with its first nullified view.
 const (
 	archivePrefix  = 'a'
 	evidencePrefix = 'e'
@@ -53,13 +55,20 @@ func encodeKey[T ~uint64](prefix byte, number T) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(number))
 }
 
+func appendBallotKey(key []byte, ballot Ballot) []byte {
+	if key = append(key, byte(ballot.Kind)); ballot.Kind == Nullify {
+		return binary.BigEndian.AppendUint64(key, uint64(ballot.FirstNullifiedView()))
+	}
+	return key
+}
+
 func encodeRecordKey(record Record) []byte {
 	key := encodeKey(logPrefix, record.View())
 	switch {
 	case record.Vote != nil:
-		return append(key, 'v', byte(record.Vote.Kind))
+		return appendBallotKey(append(key, 'v'), record.Vote.Ballot)
 	case record.Certificate != nil:
-		return append(key, 'c', byte(record.Certificate.Kind))
+		return appendBallotKey(append(key, 'c'), record.Certificate.Ballot)
 	default:
 		return append(append(key, 'b'), record.Block.Header.ComputeRef().Digest.Bytes()...)
 	}

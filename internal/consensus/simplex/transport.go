@@ -1,7 +1,6 @@
 package simplex
 
 import (
-	"log/slog"
 	"sync/atomic"
 
 	"github.com/pinchain/pinchain/internal/p2p"
@@ -11,19 +10,21 @@ import (
 
 const (
 	// controlQueueLength and payloadQueueLength bound the messages that wait for the machine.
-	// A full queue blocks the sender's link.
-	controlQueueLength = 1024
+	// A full queue blocks the sender's link, and blocked links take turns. So a flood delays another
+	// peer's message by at most one queue.
+	controlQueueLength = 256
 	payloadQueueLength = 64
 )
 
 // transport carries decoded messages between the mesh and the runtime.
 type transport struct {
 	decoder *Decoder
-	logger  *slog.Logger
 	// Segments have a channel of their own, so that catch-up never fills the queue of the shards.
 	voteChannel, blockChannel, syncChannel *p2p.Channel
 
 	controlEvents, payloadEvents, segmentRequests chan Event
+	// openRequestCounts holds the unanswered requests to each peer. Only a requested block or segment is decoded.
+	openRequestCounts []atomic.Int32
 	// isStarted is unset before Run. Messages are dropped then, so that they do not block the links.
 	isStarted atomic.Bool
 	stopped   chan struct{}
@@ -31,9 +32,9 @@ type transport struct {
 
 func newTransport(config Config) *transport {
 	t := &transport{
-		decoder: NewDecoder(config.Network), logger: config.Logger, stopped: make(chan struct{}),
+		decoder: NewDecoder(config.Network), stopped: make(chan struct{}),
 		controlEvents: make(chan Event, controlQueueLength), payloadEvents: make(chan Event, payloadQueueLength),
-		segmentRequests: make(chan Event),
+		segmentRequests: make(chan Event), openRequestCounts: make([]atomic.Int32, config.Network.ValidatorSet.Size()),
 	}
 	openChannel := func(id p2p.ChannelID, maxMessageBytes int) (channel *p2p.Channel) {
 		return config.Mesh.OpenChannel(p2p.ChannelConfig{
@@ -73,12 +74,12 @@ func (t *transport) getRoute(message Message) (*p2p.Channel, chan<- Event) {
 }
 
 func (t *transport) receiveMessage(channel *p2p.Channel, from quorum.ValidatorIndex, encoding []byte) {
-	if !t.isStarted.Load() {
+	if !t.isStarted.Load() || !t.admitReply(from, encoding) {
 		return
 	}
 	message, err := t.decoder.DecodeMessage(encoding)
 	if err != nil {
-		t.logger.Debug("dropped a malformed consensus message", "peer", from, "error", err)
+		channel.ReportInvalid(from, err)
 		return
 	}
 	if expected, queue := t.getRoute(message); channel == expected {
@@ -89,11 +90,24 @@ func (t *transport) receiveMessage(channel *p2p.Channel, from quorum.ValidatorIn
 	}
 }
 
+// admitReply reports whether encoding is no block or segment, or closes a request to its sender.
+func (t *transport) admitReply(from quorum.ValidatorIndex, encoding []byte) bool {
+	if len(encoding) == 0 || (messageType(encoding[0]) != typeBlock && messageType(encoding[0]) != typeSegment) {
+		return true
+	}
+	return t.openRequestCounts[from].Load() > 0 && t.openRequestCounts[from].Add(-1) >= 0
+}
+
 // sendMessage returns the size of the encoding.
-func (t *transport) sendMessage(to quorum.ValidatorIndex, message Message) int {
+func (t *transport) sendMessage(message Message, recipients ...quorum.ValidatorIndex) int {
 	channel, _ := t.getRoute(message)
 	encoding := EncodeMessage(message)
-	channel.Send(to, encoding)
+	for _, to := range recipients {
+		if kind := message.getType(); kind == typeBlockRequest || kind == typeSegmentRequest {
+			t.openRequestCounts[to].Add(1)
+		}
+		channel.Send(to, encoding)
+	}
 	return len(encoding)
 }
 

@@ -3,16 +3,34 @@ package simplex
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-// View numbers the leaders' turns, from 1. A view adds at most one block to the chain.
+// View numbers the proposals, from 1. A view adds at most one block to the chain.
+//
+//	| term, 32 bits | position in the term, 32 bits |
+//
+// Term 0 holds the views of release 0.1.0, in which every view had another leader. It has always ended.
 type View uint64
+
+const viewBitsPerTerm = 32
+
+// GetFirstView returns the view of the first block of term.
+func GetFirstView(term leadership.Term) View { return View(term) << viewBitsPerTerm }
+
+// Term returns the term that contains v.
+func (v View) Term() leadership.Term { return leadership.Term(v >> viewBitsPerTerm) }
+
+func (v View) startsTerm() bool { return v == GetFirstView(v.Term()) }
+
+func (v View) String() string { return fmt.Sprintf("%d.%d", v.Term(), uint32(v)) }
 
 // BlockRef identifies a block. The zero value is the genesis block.
 type BlockRef struct {
@@ -27,6 +45,9 @@ type Header struct {
 	View    View
 	Parent  BlockRef
 	Payload dispersal.Commitment
+	// Leader and Seed are constant within a term, and absent in term 0.
+	Leader quorum.ValidatorIndex `rlp:"optional"`
+	Seed   leadership.Seed       `rlp:"optional"`
 }
 
 // Height returns the height of the block.
@@ -49,25 +70,40 @@ type VoteKind uint8
 const (
 	// Notarize asserts that the block is valid and on the signer's disk.
 	Notarize VoteKind = iota
-	// Nullify asserts that the signer will never vote to finalize in the view.
+	// Nullify asserts that the signer never votes to finalize in a range of views.
 	Nullify
 	// Finalize asserts that the block is notarized and that the signer will never nullify the view.
 	Finalize
+	// Complain asks to end all terms below a view. It restricts no other vote.
+	Complain
 	voteKindCount
 )
 
-var voteDomains = [voteKindCount]string{"pinchain/simplex/notarize", "pinchain/simplex/nullify", "pinchain/simplex/finalize"}
+var voteKindNames = [voteKindCount]string{"notarize", "nullify", "finalize", "complain"}
 
-func (k VoteKind) String() string { return [voteKindCount]string{"notarize", "nullify", "finalize"}[k] }
+func (k VoteKind) String() string { return voteKindNames[k] }
 
-// Ballot is the subject of a vote. With Nullify, Height and Digest are zero.
+func (k VoteKind) isForBlock() bool { return k == Notarize || k == Finalize }
+
+// Ballot is the subject of a vote. With Nullify and Complain, View is the first view of the new term and
+// Digest is zero. Height is then the first nullified view, or zero in a complaint.
 type Ballot struct {
 	Kind VoteKind
 	BlockRef
 }
 
-// NewNullifyBallot returns the ballot that skips view.
-func NewNullifyBallot(view View) Ballot { return Ballot{Kind: Nullify, BlockRef: BlockRef{View: view}} }
+// NewNullifyBallot returns the ballot that skips the views from first to the start of term.
+func NewNullifyBallot(first View, term leadership.Term) Ballot {
+	return Ballot{Nullify, BlockRef{View: GetFirstView(term), Height: protocol.Height(first)}}
+}
+
+// NewComplainBallot returns the ballot that asks for term to start.
+func NewComplainBallot(term leadership.Term) Ballot {
+	return Ballot{Complain, BlockRef{View: GetFirstView(term)}}
+}
+
+// FirstNullifiedView requires that b.Kind is Nullify.
+func (b Ballot) FirstNullifiedView() View { return View(b.Height) }
 
 // Statement returns what a validator signs, under a domain that names the kind:
 //
@@ -75,15 +111,18 @@ func NewNullifyBallot(view View) Ballot { return Ballot{Kind: Nullify, BlockRef:
 func (b Ballot) Statement() quorum.Statement {
 	body := binary.BigEndian.AppendUint64(make([]byte, 0, 48), uint64(b.View))
 	body = binary.BigEndian.AppendUint64(body, uint64(b.Height))
-	return quorum.Statement{Domain: voteDomains[b.Kind], Body: append(body, b.Digest[:]...)}
+	return quorum.Statement{Domain: "pinchain/simplex/" + b.Kind.String(), Body: append(body, b.Digest[:]...)}
 }
 
-// conflictsWith reports whether no honest validator signs both ballots, which are of one view.
+// conflictsWith reports whether no honest validator signs both ballots.
 func (b Ballot) conflictsWith(other Ballot) bool {
-	if b.Kind == other.Kind {
-		return b != other
+	switch {
+	case b.Kind == Nullify && other.Kind == Finalize:
+		return b.FirstNullifiedView() <= other.View && other.View < b.View
+	case b.Kind == Finalize && other.Kind == Nullify:
+		return other.conflictsWith(b)
 	}
-	return b.Kind != Notarize && other.Kind != Notarize
+	return b.Kind == other.Kind && b.View == other.View && b.Kind.isForBlock() && b != other
 }
 
 // Vote is a signed ballot. The context identifies the signer.
@@ -92,7 +131,7 @@ type Vote struct {
 	Signature quorum.Signature
 }
 
-// Certificate holds q votes for a ballot: a notarization, a nullification or a finalization.
+// Certificate holds q votes for a ballot: a notarization, a nullification, a finalization or a complaint certificate.
 type Certificate struct {
 	Ballot
 	Votes quorum.Certificate

@@ -7,14 +7,44 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-type signerView struct {
-	signer quorum.ValidatorIndex
-	view   simplex.View
+// ballotSet finds the conflicts among the ballots of one signer, or among the certified ones.
+type ballotSet struct {
+	byView map[simplex.View][]simplex.Ballot
+	byKind map[simplex.VoteKind][]simplex.Ballot
+}
+
+func newBallotSet() *ballotSet {
+	return &ballotSet{make(map[simplex.View][]simplex.Ballot), make(map[simplex.VoteKind][]simplex.Ballot)}
+}
+
+func (s *ballotSet) containsBallot(ballot simplex.Ballot) bool {
+	return slices.Contains(s.byView[ballot.View], ballot)
+}
+
+// addBallot returns the earlier ballots that conflict with ballot.
+func (s *ballotSet) addBallot(ballot simplex.Ballot) (conflicting []simplex.Ballot) {
+	groups := [][]simplex.Ballot{s.byView[ballot.View]}
+	switch ballot.Kind {
+	case simplex.Nullify:
+		groups = append(groups, s.byKind[simplex.Finalize])
+	case simplex.Finalize:
+		groups = append(groups, s.byKind[simplex.Nullify])
+	}
+	for _, group := range groups {
+		for _, other := range group {
+			if areConflicting(other, ballot) {
+				conflicting = append(conflicting, other)
+			}
+		}
+	}
+	s.byView[ballot.View], s.byKind[ballot.Kind] = append(s.byView[ballot.View], ballot), append(s.byKind[ballot.Kind], ballot)
+	return conflicting
 }
 
 type finalizedPayload struct {
@@ -25,12 +55,13 @@ type finalizedPayload struct {
 
 // checker holds the global history against which each effect is checked.
 type checker struct {
+	set        *quorum.Set
 	quorumSize int
 	// ballots and voteCounts cover every vote that was durable or sent.
-	ballots    map[signerView][]simplex.Ballot
+	ballots    []*ballotSet
 	voteCounts map[simplex.Ballot]int
 	// certified holds the ballots with quorumSize votes.
-	certified map[simplex.View][]simplex.Ballot
+	certified *ballotSet
 	headers   map[simplex.BlockRef]simplex.Header
 	// chain holds the delivered payloads from height 1 on.
 	chain []finalizedPayload
@@ -38,11 +69,15 @@ type checker struct {
 	hasEvidence map[quorum.ValidatorIndex]bool
 }
 
-func newChecker(validatorCount int) *checker {
+func newChecker(set *quorum.Set) *checker {
+	validatorCount := set.Size()
 	c := &checker{
-		ballots: make(map[signerView][]simplex.Ballot), voteCounts: make(map[simplex.Ballot]int),
-		certified: make(map[simplex.View][]simplex.Ballot), headers: make(map[simplex.BlockRef]simplex.Header),
+		set: set, voteCounts: make(map[simplex.Ballot]int),
+		certified: newBallotSet(), headers: make(map[simplex.BlockRef]simplex.Header),
 		hasEvidence: make(map[quorum.ValidatorIndex]bool),
+	}
+	for range validatorCount {
+		c.ballots = append(c.ballots, newBallotSet())
 	}
 	// The least size at which two groups overlap in at least a third of the validators.
 	for 3*(2*c.quorumSize-validatorCount) < validatorCount {
@@ -75,6 +110,8 @@ func (c *checker) checkEffect(h *host, effect simplex.Effect) error {
 	switch effect := effect.(type) {
 	case simplex.Send:
 		return c.checkMessage(h, effect.Message)
+	case simplex.Multicast:
+		return c.checkMessage(h, effect.Message)
 	case simplex.Broadcast:
 		if _, isRelayed := effect.Message.(*simplex.ProposalShard); !isRelayed {
 			return c.checkMessage(h, effect.Message)
@@ -91,7 +128,7 @@ func (c *checker) checkMessage(h *host, message simplex.Message) error {
 	certificates, ballots := listSignedContent(message)
 	for _, ballot := range ballots {
 		// An adopted vote was public before, and its block was on the lost disk.
-		needsBlock := ballot.Kind != simplex.Nullify && !h.hasLostDisk && h.lie == NoLie
+		needsBlock := isForBlock(ballot) && !h.hasLostDisk && h.lie == NoLie
 		isDurable := h.disk.hasVote(ballot) && (!needsBlock || h.disk.hasBlock(ballot.BlockRef))
 		if !isDurable && !h.disk.hasFinalizationAbove(ballot.View) {
 			return fmt.Errorf("sent vote (%s) before the fsync of the vote and its block", formatBallot(ballot))
@@ -117,8 +154,8 @@ func (c *checker) checkCertificate(certificate *simplex.Certificate) error {
 }
 
 func (c *checker) checkEvidence(evidence simplex.Evidence) error {
-	signed := c.ballots[signerView{evidence.Signer, evidence.First.View}]
-	if !slices.Contains(signed, evidence.First.Ballot) || !slices.Contains(signed, evidence.Second.Ballot) ||
+	signed := c.ballots[evidence.Signer]
+	if !signed.containsBallot(evidence.First.Ballot) || !signed.containsBallot(evidence.Second.Ballot) ||
 		!areConflicting(evidence.First.Ballot, evidence.Second.Ballot) {
 		return fmt.Errorf("reported false evidence against validator %d", evidence.Signer)
 	}
@@ -140,59 +177,85 @@ func (c *checker) checkDurableRecords(h *host, records []simplex.Record) (err er
 	return err
 }
 
-func areConflicting(a, b simplex.Ballot) bool {
-	return (a.Kind == b.Kind && a.Digest != b.Digest) ||
-		(a.Kind == simplex.Nullify && b.Kind == simplex.Finalize) || (a.Kind == simplex.Finalize && b.Kind == simplex.Nullify)
+func isForBlock(ballot simplex.Ballot) bool {
+	return ballot.Kind == simplex.Notarize || ballot.Kind == simplex.Finalize
 }
 
-func findConflict(earlier []simplex.Ballot, ballot simplex.Ballot) error {
-	for _, other := range earlier {
-		if areConflicting(other, ballot) {
-			return fmt.Errorf("(%s) after (%s)", formatBallot(ballot), formatBallot(other))
-		}
-	}
-	return nil
+func nullifiesView(ballot simplex.Ballot, view simplex.View) bool {
+	return ballot.Kind == simplex.Nullify && ballot.FirstNullifiedView() <= view && view < ballot.View
+}
+
+func areConflicting(a, b simplex.Ballot) bool {
+	return (a.Kind == b.Kind && a.View == b.View && a.Digest != b.Digest) ||
+		(a.Kind == simplex.Finalize && nullifiesView(b, a.View)) || (b.Kind == simplex.Finalize && nullifiesView(a, b.View))
+}
+
+// isVoid reports whether ballot nullifies a finalized view, so that it can never be certified.
+func (c *checker) isVoid(ballot simplex.Ballot) bool {
+	return slices.ContainsFunc(c.certified.byKind[simplex.Finalize], func(finalized simplex.Ballot) bool { return nullifiesView(ballot, finalized.View) })
 }
 
 // checkVote records that h has signed ballot.
 func (c *checker) checkVote(h *host, ballot simplex.Ballot) error {
-	key := signerView{h.index, ballot.View}
-	if slices.Contains(c.ballots[key], ballot) {
+	if c.ballots[h.index].containsBallot(ballot) {
 		return nil
 	}
-	if err := findConflict(c.ballots[key], ballot); err != nil && !h.mayEquivocate() {
-		return fmt.Errorf("signed conflicting votes: %w", err)
+	if conflicting := slices.DeleteFunc(c.ballots[h.index].addBallot(ballot), func(earlier simplex.Ballot) bool {
+		return h.mayEquivocate() || (h.hasLostDisk && c.isVoid(earlier))
+	}); len(conflicting) > 0 {
+		return fmt.Errorf("signed conflicting votes: (%s) after (%s)", formatBallot(ballot), formatBallot(conflicting[0]))
 	}
-	c.ballots[key] = append(c.ballots[key], ballot)
 	if c.voteCounts[ballot]++; c.voteCounts[ballot] == c.quorumSize {
-		if err := findConflict(c.certified[ballot.View], ballot); err != nil {
-			return fmt.Errorf("completed conflicting quorums: %w", err)
+		if conflicting := c.certified.addBallot(ballot); len(conflicting) > 0 {
+			return fmt.Errorf("completed conflicting quorums: (%s) after (%s)", formatBallot(ballot), formatBallot(conflicting[0]))
 		}
-		c.certified[ballot.View] = append(c.certified[ballot.View], ballot)
 	}
 	if h.lie != NoLie {
 		return nil
 	}
-	return c.checkJustification(ballot)
-}
-
-func (c *checker) checkJustification(ballot simplex.Ballot) error {
-	notarized := ballot.BlockRef
-	switch ballot.Kind {
-	case simplex.Nullify:
-		return nil
-	case simplex.Notarize:
-		notarized = c.headers[ballot.BlockRef].Parent
-	}
-	if notarized.View > 0 && c.voteCounts[simplex.Ballot{Kind: simplex.Notarize, BlockRef: notarized}] < c.quorumSize {
-		return fmt.Errorf("signed (%s) without a notarization of view %d", formatBallot(ballot), notarized.View)
-	}
-	for view := notarized.View + 1; view < ballot.View; view++ {
-		if c.voteCounts[simplex.NewNullifyBallot(view)] < c.quorumSize {
-			return fmt.Errorf("signed (%s) without a nullification of view %d", formatBallot(ballot), view)
-		}
+	if missing := c.findMissingJustification(h, ballot); missing != "" {
+		return fmt.Errorf("signed (%s) without %s", formatBallot(ballot), missing)
 	}
 	return nil
+}
+
+func (c *checker) isNotarized(ref simplex.BlockRef) bool {
+	return ref.View == 0 || c.certified.containsBallot(simplex.Ballot{Kind: simplex.Notarize, BlockRef: ref})
+}
+
+func (c *checker) findMissingJustification(h *host, ballot simplex.Ballot) string {
+	switch term := ballot.View.Term(); {
+	case ballot.Kind == simplex.Notarize:
+		return c.findMissingAncestry(h, c.headers[ballot.BlockRef])
+	case ballot.Kind == simplex.Finalize && !c.isNotarized(ballot.BlockRef):
+		return "a notarization"
+	case ballot.Kind == simplex.Nullify && term > 1 && !c.certified.containsBallot(simplex.NewComplainBallot(term)):
+		return "a complaint certificate"
+	}
+	return ""
+}
+
+func (c *checker) findMissingAncestry(h *host, header simplex.Header) string {
+	const pipelineDepth = 5
+	parent, firstView := header.Parent, simplex.GetFirstView(header.View.Term())
+	coversSkippedViews := func(ballot simplex.Ballot) bool {
+		return nullifiesView(ballot, parent.View+1) && ballot.View >= header.View
+	}
+	isWithinDepth := header.View < firstView+pipelineDepth
+	for view := header.View - pipelineDepth; view <= header.View; view++ {
+		isWithinDepth = isWithinDepth || slices.ContainsFunc(c.certified.byView[view], isForBlock)
+	}
+	switch {
+	case header.View > parent.View+1 && !slices.ContainsFunc(c.certified.byKind[simplex.Nullify], coversSkippedViews):
+		return "a nullification of the skipped views"
+	case !c.isNotarized(parent) && (header.View == firstView || !c.ballots[h.index].containsBallot(simplex.Ballot{Kind: simplex.Notarize, BlockRef: parent})):
+		return "a notarization of the parent or a vote for it"
+	case !isWithinDepth:
+		return "a notarization within the pipeline depth"
+	case !leadership.VerifySeed(c.set, header.Leader, header.View.Term(), header.Seed):
+		return "a valid seed"
+	}
+	return ""
 }
 
 // checkDelivery checks that all validators deliver one chain, in which the pin never moves backward.

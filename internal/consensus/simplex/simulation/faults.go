@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -42,7 +43,12 @@ func newRandomized(seed uint64, validatorCount int, trace io.Writer) *Simulation
 	regionCount, regionDelay := 1+random.IntN(3), drawElement(random, 5*ms, 20*ms, 75*ms, 250*ms)
 	return New(Config{
 		Seed: seed, ValidatorCount: validatorCount, Trace: trace,
-		BlockInterval: drawElement(random, 100*ms, 200*ms, 400*ms), MaxDirectBytes: drawElement(random, 0, 0, 1<<20, 1<<24),
+		Settings: leadership.Settings{
+			BlockInterval: drawElement(random, 100*ms, 200*ms, 400*ms),
+			// Short terms let Byzantine validators lead.
+			TermDuration: drawElement(random, ms, 500*ms, 2*time.Second, time.Hour),
+		},
+		MaxDirectBytes: drawElement(random, 0, 0, 1<<20, 1<<24),
 		GetDelay: func(from, to quorum.ValidatorIndex) time.Duration {
 			if int(from)%regionCount == int(to)%regionCount {
 				return ms

@@ -1,9 +1,9 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -40,9 +40,11 @@ type process struct {
 	host    *host
 	machine *simplex.Machine
 	application
-	nextLeaders []quorum.ValidatorIndex
+	leaders     simplex.ReportLeaders
+	locator     *collectors.Locator
+	groups      collectors.Groups
 	undelivered []*simplex.Segment
-	// recovery is nil until the validator casts every kind of vote.
+	// recovery is nil until the validator votes.
 	recovery *simplex.ReportRecovery
 	// tickAt is the time of the earliest queued tick, if it is in the future.
 	tickAt, deliveryIdleAt time.Duration
@@ -61,14 +63,35 @@ func (s *Simulation) startHost(h *host) {
 		return
 	}
 	s.writeTrace("validator %d starts at height %d", h.index, h.disk.getHeight())
-	p := &process{Simulation: s, host: h, machine: simplex.NewMachine(simplex.MachineConfig{
-		Network: s.network, Signer: s.signers[h.index], Codec: s.codec,
-		BlockInterval: s.config.BlockInterval, MaxDirectBytes: s.config.MaxDirectBytes / payloadScale,
-		Seed: s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: h.disk.getHeight(),
-	}, s.now)}
+	p := &process{
+		Simulation: s, host: h, locator: collectors.NewLocator(len(s.signers), h.index, s.now), groups: collectors.NewSingletonGroups(len(s.signers)),
+	}
+	p.machine = simplex.NewMachine(simplex.MachineConfig{
+		Network: s.network, Signer: s.signers[h.index], Codec: s.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / payloadScale,
+		ListCollectors: func(round uint64) []quorum.ValidatorIndex { return p.groups.ListCollectors(round) },
+		Seed:           s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: h.disk.getHeight(),
+	}, s.now)
 	h.process = p
 	p.startApplication()
 	p.stepAfter(0, simplex.Tick{})
+	p.runAfter(0, (*process).sendProbes)
+	p.runAfter(0, (*process).pollDuty)
+}
+
+func (p *process) sendProbes() {
+	p.locator.SendProbes(p.now, func(to quorum.ValidatorIndex, probe collectors.Probe) {
+		if p.host.lie == SilentCollector { // It joins another group in the eyes of each peer.
+			probe.Group = min(drawElement(p.random, p.groups...)[0], p.host.index)
+		}
+		p.transmit(p.host, to, 0, func(peer *process) { peer.locator.AddProbe(peer.now, p.host.index, probe) })
+	})
+	p.groups = p.locator.BuildGroups(p.now)
+	p.runAfter(collectors.ProbeInterval, (*process).sendProbes)
+}
+
+func (p *process) pollDuty() {
+	p.stepMachine(simplex.DutyPolled{Duty: p.findOldestDuty()})
+	p.runAfter(simplex.DutyPollInterval, (*process).pollDuty)
 }
 
 func (s *Simulation) shuffleRecords(records []simplex.Record) []simplex.Record {
@@ -87,11 +110,14 @@ func (s *Simulation) connectHost(h *host) {
 // CrashValidator stops a validator for the rest of the run.
 func (s *Simulation) CrashValidator(index quorum.ValidatorIndex) { s.crashHost(s.hosts[index]) }
 
-// ListLeaders returns all validators in the leader order, from the one that validator 0 expects next.
-func (s *Simulation) ListLeaders() []quorum.ValidatorIndex {
-	order := simplex.ComputeLeaderOrder(s.network)
-	next := slices.Index(order, s.hosts[0].process.nextLeaders[0])
-	return slices.Concat(order[next:], order[:next])
+// GetLeaders returns the report for the highest term that a running, honest validator has reached.
+func (s *Simulation) GetLeaders() (latest simplex.ReportLeaders) {
+	for _, h := range s.hosts {
+		if h.process != nil && h.lie == NoLie && h.process.leaders.Term > latest.Term {
+			latest = h.process.leaders
+		}
+	}
+	return latest
 }
 
 func (s *Simulation) crashHost(h *host) {
@@ -124,9 +150,11 @@ func (p *process) stepMachine(event simplex.Event) {
 func (p *process) performEffect(effect simplex.Effect) {
 	switch effect := effect.(type) {
 	case simplex.Send:
-		p.sendMessage(p.host, effect.To, p.falsifyMessage(effect.Message))
+		p.sendMessage(p.host, p.falsifyMessage(effect.Message), effect.To)
+	case simplex.Multicast:
+		p.sendMessage(p.host, p.falsifyMessage(effect.Message), effect.To...)
 	case simplex.Broadcast:
-		p.sendMessage(p.host, allPeers, p.falsifyMessage(effect.Message))
+		p.sendMessage(p.host, p.falsifyMessage(effect.Message), p.selectRecipients(effect.Message)...)
 	case simplex.WriteLog:
 		p.writeLog(effect)
 	case simplex.BuildPayload:
@@ -138,7 +166,8 @@ func (p *process) performEffect(effect simplex.Effect) {
 	case simplex.Deliver:
 		p.deliverSegment(effect.Segment)
 	case simplex.ReportLeaders:
-		p.nextLeaders = effect.Leaders
+		p.leaders = effect
+		p.sendFalseComplaints()
 	case simplex.ReportRecovery:
 		p.recovery = &effect
 		p.host.isVoteLossExposed = p.host.isVoteLossExposed || (effect.IsStalled && p.host.hasLostDisk)

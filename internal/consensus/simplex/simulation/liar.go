@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -19,7 +20,7 @@ const (
 	NoLie Lie = iota
 	// ProposeTwice sends two proposals to different peers.
 	ProposeTwice
-	// Equivocate is ProposeTwice, and also casts every kind of vote in each view and signs false checkpoints.
+	// Equivocate proposes two chains, casts every kind of vote in each view and signs false checkpoints.
 	Equivocate
 	// RunTwin runs a second host with the same key.
 	RunTwin
@@ -41,6 +42,18 @@ const (
 	MisleadFetches
 	// WithholdPayload sends only the header of its proposal, lateHeaderDelay after its turn.
 	WithholdPayload
+	// SilentCollector sends no certificate, and displaces honest collectors by naming different groups.
+	SilentCollector
+	// SelectiveCollector sends each certificate to one random peer.
+	SelectiveCollector
+	// ComplainFalsely complains about every leader, votes to nullify its term, and casts no other vote.
+	ComplainFalsely
+	// HideBlock sends its proposals to a bare quorum without its successors, and serves no block.
+	HideBlock
+	// SkipView leaves out a view of its term, and proposes on the parent of the block in that view.
+	SkipView
+	// ChooseSeed proposes with a seed that is not its signature.
+	ChooseSeed
 	lieCount
 )
 
@@ -76,10 +89,22 @@ func (p *process) proposePayload(request simplex.BuildPayload) {
 
 // sendFalseProposal reports whether the lie replaces the machine's proposal.
 func (p *process) sendFalseProposal(request simplex.BuildPayload, payload []byte) bool {
-	header := simplex.Header{View: request.View, Parent: request.Parent}
+	header := simplex.Header{
+		View: request.View, Parent: request.Parent, Leader: p.host.index, Seed: leadership.SignSeed(p.signers[p.host.index], request.View.Term()),
+	}
 	switch p.host.lie {
-	case ProposeTwice, Equivocate:
+	case ProposeTwice:
 		p.sendProposals(header, payload, p.buildPayload(request.ParentPayload))
+	case Equivocate:
+		p.sendCompetingChain(header, request.ParentPayload)
+		return false
+	case SkipView:
+		header.View++
+		p.sendProposals(header, payload)
+		return false
+	case ChooseSeed:
+		header.Seed[0]++
+		p.sendProposals(header, payload)
 	case SkipParent:
 		if request.Parent.Height == 0 {
 			return false
@@ -100,6 +125,44 @@ func (p *process) sendFalseProposal(request simplex.BuildPayload, payload []byte
 	return true
 }
 
+// sendCompetingChain sends a block to random peers before the machine's own proposal, and its child to all.
+func (p *process) sendCompetingChain(header simplex.Header, parentPayload []byte) {
+	payload := p.buildPayload(parentPayload)
+	header.Payload = dispersal.CommitDirect(payload)
+	proposal := &simplex.Proposal{SignedHeader: p.signHeader(header), Payload: payload}
+	for peer := range quorum.ValidatorIndex(len(p.signers)) {
+		p.runAfter(drawElement(p.random, 0, p.config.BlockInterval), func(p *process) { p.sendMessage(p.host, proposal, peer) })
+	}
+	header.Parent = header.ComputeRef()
+	header.View++
+	p.sendProposals(header, p.buildPayload(payload))
+}
+
+// selectRecipients returns the recipients of a broadcast.
+func (p *process) selectRecipients(message simplex.Message) []quorum.ValidatorIndex {
+	switch message := message.(type) {
+	case *simplex.Update:
+		if p.host.lie == SelectiveCollector && len(message.Certificates) > 0 {
+			return []quorum.ValidatorIndex{drawElement(p.random, p.hosts...).index}
+		}
+	case *simplex.Proposal:
+		if p.host.lie == HideBlock {
+			return p.leaders.Leaders[len(p.signers)-p.network.ValidatorSet.Quorum()+1:]
+		}
+	}
+	return []quorum.ValidatorIndex{allPeers}
+}
+
+func (p *process) sendFalseComplaints() {
+	if p.host.lie == ComplainFalsely {
+		term := p.leaders.Term
+		p.sendMessage(p.host, &simplex.Update{Votes: []*simplex.Vote{
+			p.signBallot(simplex.NewComplainBallot(term + 1)), p.signBallot(simplex.NewComplainBallot(term + 2)),
+			p.signBallot(simplex.NewNullifyBallot(simplex.GetFirstView(term), term+1)),
+		}}, allPeers)
+	}
+}
+
 // sendProposals sends each peer one of payloads, at random.
 func (p *process) sendProposals(header simplex.Header, payloads ...[]byte) {
 	var proposals []simplex.Message
@@ -108,7 +171,7 @@ func (p *process) sendProposals(header simplex.Header, payloads ...[]byte) {
 		proposals = append(proposals, &simplex.Proposal{SignedHeader: p.signHeader(header), Payload: payload})
 	}
 	for peer := range quorum.ValidatorIndex(len(p.signers)) {
-		p.sendMessage(p.host, peer, drawElement(p.random, proposals...))
+		p.sendMessage(p.host, drawElement(p.random, proposals...), peer)
 	}
 }
 
@@ -122,7 +185,7 @@ func (p *process) sendBadShards(header simplex.Header, payload []byte) {
 	header.Payload, shards = dispersal.CommitShards(uint32(len(payload)), contents)
 	signed := p.signHeader(header)
 	for _, shard := range shards {
-		p.sendMessage(p.host, shard.Index, &simplex.ProposalShard{SignedHeader: signed, Shard: shard})
+		p.sendMessage(p.host, &simplex.ProposalShard{SignedHeader: signed, Shard: shard}, shard.Index)
 	}
 }
 
@@ -131,10 +194,11 @@ func (p *process) sendLateHeader(header simplex.Header, payload []byte) {
 	var shards []dispersal.Shard
 	header.Payload, shards = p.codec.EncodePayload(payload)
 	message := &simplex.ProposalShard{SignedHeader: p.signHeader(header), Shard: shards[p.host.index]}
-	p.runAfter(lateHeaderDelay, func(p *process) { p.sendMessage(p.host, allPeers, message) })
+	p.runAfter(lateHeaderDelay, func(p *process) { p.sendMessage(p.host, message, allPeers) })
 }
 
 func (p *process) signHeader(header simplex.Header) simplex.SignedHeader {
+	p.checker.headers[header.ComputeRef()] = header
 	vote := p.signBallot(simplex.Ballot{Kind: simplex.Notarize, BlockRef: header.ComputeRef()})
 	return simplex.SignedHeader{Header: header, Signature: vote.Signature}
 }
@@ -147,6 +211,19 @@ func (p *process) signBallot(ballot simplex.Ballot) *simplex.Vote {
 // falsifyMessage returns message, or a modified copy.
 func (p *process) falsifyMessage(message simplex.Message) simplex.Message {
 	lie := p.host.lie
+	switch message := message.(type) {
+	case *simplex.Update:
+		if lie == SilentCollector {
+			return &simplex.Update{Votes: message.Votes}
+		}
+		if lie == ComplainFalsely {
+			return &simplex.Update{}
+		}
+	case *simplex.Block:
+		if lie == HideBlock {
+			return &simplex.Update{}
+		}
+	}
 	if lie != Equivocate && lie != ForgeSignatures && lie != MisleadFetches {
 		return message
 	}
@@ -166,7 +243,7 @@ func (p *process) falsifyUpdate(update *simplex.Update) {
 		for _, vote := range slices.Clone(update.Votes) {
 			if vote.Kind == simplex.Notarize {
 				update.Votes = append(update.Votes,
-					p.signBallot(simplex.NewNullifyBallot(vote.View)), p.signBallot(simplex.Ballot{Kind: simplex.Finalize, BlockRef: vote.BlockRef}))
+					p.signBallot(simplex.NewNullifyBallot(vote.View, vote.View.Term()+1)), p.signBallot(simplex.Ballot{Kind: simplex.Finalize, BlockRef: vote.BlockRef}))
 			}
 		}
 	case p.host.index%2 == 0:
@@ -175,7 +252,7 @@ func (p *process) falsifyUpdate(update *simplex.Update) {
 		}
 	default:
 		for _, certificate := range update.Certificates {
-			certificate.View++
+			certificate.View += simplex.GetFirstView(1)
 		}
 	}
 }
@@ -187,7 +264,7 @@ func falsifyFetchData(message simplex.Message) {
 	}
 	switch message := message.(type) {
 	case *simplex.Update:
-		message.View, message.DeliveredHeight, message.Certificates = math.MaxUint64, math.MaxUint64, nil
+		message.DeliveredHeight, message.Certificates = math.MaxUint64, nil
 	case *simplex.RecoveryReply:
 		message.Certificates, message.Votes = nil, nil
 	case *simplex.Block:

@@ -60,7 +60,7 @@ func (s *Simulation) drawCopyCount(from, to *host) int {
 }
 
 // sendMessage passes message through the production codec, once for all its recipients.
-func (s *Simulation) sendMessage(from *host, to quorum.ValidatorIndex, message simplex.Message) {
+func (s *Simulation) sendMessage(from *host, message simplex.Message, recipients ...quorum.ValidatorIndex) {
 	encoding := simplex.EncodeMessage(message)
 	decoded, err := s.decoder.DecodeMessage(encoding)
 	if err != nil {
@@ -78,7 +78,9 @@ func (s *Simulation) sendMessage(from *host, to quorum.ValidatorIndex, message s
 	if request, isRequest := decoded.(*simplex.SegmentRequest); isRequest {
 		receive = func(p *process) { p.serveSegment(from.index, request) }
 	}
-	s.transmit(from, to, bulkBytes, receive)
+	for _, to := range recipients {
+		s.transmit(from, to, bulkBytes, receive)
+	}
 }
 
 func (s *Simulation) countPayloadBytes(message simplex.Message) (byteCount int) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -25,7 +26,7 @@ const genesisTimestamp = 1_700_000_000_000
 type Config struct {
 	Seed           uint64
 	ValidatorCount int
-	BlockInterval  time.Duration
+	leadership.Settings
 	MaxDirectBytes int
 
 	// GetDelay returns the one-way delay of a link, to which up to Jitter is added.
@@ -68,9 +69,9 @@ func New(config Config) *Simulation {
 	set, signers := quorumtest.NewSet(config.ValidatorCount)
 	s := &Simulation{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), signers: signers, external: newExternalChain()}
 	genesis := protocol.NewGenesis(1, genesisTimestamp, external.Regtest, s.external.tree.Genesis().Ref(), nil)
-	s.network = &protocol.Network{Genesis: *genesis, GenesisHash: [32]byte{byte(config.Seed)}, ValidatorSet: set}
+	s.network = &protocol.Network{Genesis: *genesis, GenesisHash: [32]byte{byte(config.Seed), byte(config.Seed >> 8)}, ValidatorSet: set}
 	s.decoder, s.codec = simplex.NewDecoder(s.network), dispersal.NewCodec(set)
-	s.payloads, s.checker = newPayloadRegistry(s.network), newChecker(config.ValidatorCount)
+	s.payloads, s.checker = newPayloadRegistry(s.network), newChecker(set)
 	for index := range signers {
 		s.addHost(quorum.ValidatorIndex(index))
 	}

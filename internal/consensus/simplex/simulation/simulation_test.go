@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -20,7 +21,7 @@ const testBlockInterval = 200 * time.Millisecond
 func startUniform(t *testing.T, seed uint64, validatorCount int) *Simulation {
 	t.Helper()
 	s := New(Config{
-		Seed: seed, ValidatorCount: validatorCount, BlockInterval: testBlockInterval,
+		Seed: seed, ValidatorCount: validatorCount, Settings: leadership.Settings{BlockInterval: testBlockInterval, TermDuration: time.Hour},
 		GetDelay: func(_, _ quorum.ValidatorIndex) time.Duration { return 20 * time.Millisecond },
 		Jitter:   5 * time.Millisecond, SyncTime: 2 * time.Millisecond, PayloadTime: 2 * time.Millisecond,
 	})
@@ -50,8 +51,9 @@ func TestLiarsCostNothingInSteadyState(t *testing.T) {
 	for _, lie := range []Lie{NeverPropose, ProposeLate, ProposeInvalidPayload, ProposeBadShards, SkipParent, Equivocate, ForgeSignatures} {
 		t.Run(fmt.Sprint(lie), func(t *testing.T) {
 			s := startUniform(t, 1, 7)
-			s.SetLie(1, lie)
-			s.SetLie(2, lie)
+			for _, index := range s.GetLeaders().Leaders[:2] {
+				s.SetLie(index, lie)
+			}
 			require.NoError(t, s.RunFor(5*time.Second))
 			require.Less(t, measureWindow(t, s, 10*time.Second).MaxBlockGap, testBlockInterval*5/4)
 		})
@@ -61,9 +63,12 @@ func TestLiarsCostNothingInSteadyState(t *testing.T) {
 func TestEquivocationYieldsEvidence(t *testing.T) {
 	for _, lie := range []Lie{Equivocate, RunTwin} {
 		s := startUniform(t, 1, 4)
-		s.SetLie(2, lie)
+		leaders := s.GetLeaders().Leaders
+		s.SetLie(leaders[1], lie)
+		require.NoError(t, s.RunFor(3*time.Second))
+		s.restartHost(s.hosts[leaders[0]], 0)
 		require.NoError(t, s.RunFor(10*time.Second))
-		require.Equal(t, map[quorum.ValidatorIndex]bool{2: true}, s.checker.hasEvidence)
+		require.Equal(t, map[quorum.ValidatorIndex]bool{leaders[1]: true}, s.checker.hasEvidence)
 	}
 }
 
@@ -76,7 +81,7 @@ func TestTimeoutsAdaptToTheNetwork(t *testing.T) {
 
 	s.config.GetDelay = getFastDelay
 	require.NoError(t, s.RunFor(20*time.Second))
-	s.CrashValidator(s.ListLeaders()[0])
+	s.CrashValidator(s.GetLeaders().Leaders[0])
 	require.Less(t, measureWindow(t, s, 5*time.Second).MaxBlockGap, time.Second)
 }
 
@@ -96,7 +101,7 @@ func TestLostDiskCausesNoConflictingVoteWhileOthersRun(t *testing.T) {
 // The validators whose clocks are behind vote to nullify, and not to notarize. They lead last.
 func TestNullificationsDoNotHideThatARestartedValidatorIsNeeded(t *testing.T) {
 	s := startUniform(t, 1, 31)
-	leaders := s.ListLeaders()
+	leaders := s.GetLeaders().Leaders
 	for _, index := range leaders[s.network.ValidatorSet.Quorum():] {
 		s.hosts[index].clockOffset = -time.Hour
 	}
@@ -104,16 +109,42 @@ func TestNullificationsDoNotHideThatARestartedValidatorIsNeeded(t *testing.T) {
 	require.Less(t, measureWindow(t, s, 3*time.Second).MaxBlockGap, 2*time.Second)
 }
 
-func TestRestartedValidatorLeadsLongBeforeItsRecoveryEnds(t *testing.T) {
+func TestValidatorWithAnEmptyDiskCanLeadAfterFifteenBlocks(t *testing.T) {
 	s := startUniform(t, 1, 31)
-	restarted := s.hosts[s.ListLeaders()[12]]
-	s.replaceDisk(restarted, newDisk(), 0)
-	require.NoError(t, s.RunFor(15*testBlockInterval))
-	require.Nil(t, restarted.process.recovery)
-	order := simplex.ComputeLeaderOrder(s.network)
-	require.True(t, slices.ContainsFunc(slices.Collect(maps.Values(restarted.disk.archive)), func(entry simplex.ArchiveEntry) bool {
-		return entry.Header.View > 15 && order[int(entry.Header.View)%len(order)] == restarted.index
+	leaders := s.GetLeaders().Leaders
+	s.replaceDisk(s.hosts[leaders[1]], newDisk(), 0)
+	require.NoError(t, s.RunFor(12*testBlockInterval))
+	s.CrashValidator(leaders[0])
+	require.NoError(t, s.RunFor(3*testBlockInterval))
+	require.True(t, slices.ContainsFunc(slices.Collect(maps.Values(s.hosts[leaders[1]].disk.archive)), func(entry simplex.ArchiveEntry) bool {
+		return entry.Header.Height() > 15 && entry.Header.Leader == leaders[1]
 	}))
+}
+
+// Never more than f validators are faulty at a time: f send bad signatures and are repaired, and then others crash.
+func TestValidatorsThatForgedVotesRejoinAfterTheirRepair(t *testing.T) {
+	for _, validatorCount := range []int{4, 31} {
+		s := startUniform(t, 1, validatorCount)
+		faultyCount, report, forged := s.network.ValidatorSet.MaxFaulty(), s.GetLeaders(), &simplex.Update{}
+		for offset := range simplex.View(15) {
+			ref := simplex.BlockRef{View: simplex.GetFirstView(report.Term) + simplex.View(len(s.checker.chain)) + offset}
+			for _, ballot := range []simplex.Ballot{
+				{Kind: simplex.Notarize, BlockRef: ref}, simplex.NewNullifyBallot(ref.View, report.Term+1), simplex.NewComplainBallot(report.Term + 1),
+			} {
+				forged.Votes = append(forged.Votes, &simplex.Vote{Ballot: ballot})
+			}
+		}
+		for _, h := range s.hosts[:faultyCount] {
+			s.sendMessage(h, forged, allPeers)
+			s.restartHost(h, 0)
+		}
+		require.NoError(t, s.RunFor(time.Second))
+		for _, h := range s.hosts[faultyCount : 2*faultyCount] {
+			s.crashHost(h)
+		}
+		require.NoError(t, s.RunFor(10*time.Second))
+		require.Less(t, measureWindow(t, s, time.Second).MaxBlockGap, 2*testBlockInterval)
+	}
 }
 
 func TestValidatorVotesBeforeItHasCaughtUp(t *testing.T) {

@@ -11,11 +11,13 @@ func formatEffect(effect simplex.Effect) string {
 	switch effect := effect.(type) {
 	case simplex.Send:
 		return fmt.Sprintf("send to %d: %s", effect.To, formatMessage(effect.Message))
+	case simplex.Multicast:
+		return fmt.Sprintf("send to %d: %s", effect.To, formatMessage(effect.Message))
 	case simplex.Broadcast:
 		return "broadcast " + formatMessage(effect.Message)
 	case simplex.Deliver:
 		return fmt.Sprintf("deliver %d..%d", effect.Segment.FirstHeight(), effect.Segment.LastHeight())
-	case simplex.ReportLeaders, simplex.ReportFailedView, simplex.ReportRecovery:
+	case simplex.ReportLeaders, simplex.ReportRecovery:
 		return fmt.Sprintf("%T%+v", effect, effect)
 	default:
 		return fmt.Sprintf("%T", effect)
@@ -36,5 +38,8 @@ func formatMessage(message simplex.Message) string {
 }
 
 func formatBallot(ballot simplex.Ballot) string {
-	return fmt.Sprintf("%s view %d height %d %x", ballot.Kind, ballot.View, ballot.Height, ballot.Digest[:3])
+	if ballot.Kind == simplex.Nullify {
+		return fmt.Sprintf("nullify views %s to %s", ballot.FirstNullifiedView(), ballot.View)
+	}
+	return fmt.Sprintf("%s view %s height %d %x", ballot.Kind, ballot.View, ballot.Height, ballot.Digest[:3])
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -13,7 +14,7 @@ const (
 	// submitInterval spaces the sampled transactions. They add no bytes to a payload.
 	submitInterval = 10 * time.Millisecond
 	// The forwarding model follows package mempool, with its retry after two blocks as a fixed time.
-	leaderFanout         = 3
+	leaderFanout         = 2
 	forwardRetryInterval = 500 * time.Millisecond
 )
 
@@ -78,7 +79,7 @@ func (p *process) forwardTransaction(forwarded *transaction) {
 	}
 	receive := func(leader *process) { forwarded.holders = append(forwarded.holders, leader.host.index) }
 	receive(p)
-	for _, leader := range p.nextLeaders[:min(len(p.nextLeaders), leaderFanout)] {
+	for _, leader := range p.leaders.Leaders[:min(len(p.leaders.Leaders), leaderFanout)] {
 		p.transmit(p.host, leader, 0, receive)
 	}
 	p.runAfter(forwardRetryInterval, func(p *process) { p.forwardTransaction(forwarded) })
@@ -109,3 +110,5 @@ func (p *process) issueReceipts() {
 		return pending.hasReceipt
 	})
 }
+
+func (*process) findOldestDuty() consensus.Duty { return consensus.Duty{} }

@@ -1,0 +1,219 @@
+package simplex
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+const (
+	// DutyPollInterval is the time between two DutyPolled events.
+	DutyPollInterval = 50 * time.Millisecond
+	// retryInterval is the time between rebroadcasts, and so bounds the recovery after a partition.
+	retryInterval = 400 * time.Millisecond
+)
+
+// leaderState connects the machine to package leadership.
+type leaderState struct {
+	genesisHash common.Hash
+	monitor     *leadership.Monitor
+	// succession comes from the highest notarized block whose header was known, which is at successionView.
+	succession     *leadership.Succession
+	successionView View
+	// endCause is why the term before monitoredTerm ended.
+	monitoredTerm leadership.Term
+	endCause      consensus.Cause
+	// broadcastAt is the last start of a term or of a wait, around which every working validator sends to everyone.
+	broadcastAt time.Duration
+	reported    ReportLeaders
+}
+
+func newLeaderState(config MachineConfig, now time.Duration) leaderState {
+	return leaderState{
+		genesisHash: config.Network.GenesisHash,
+		monitor:     leadership.NewMonitor(config.Settings, config.Network.ValidatorSet.MaxFaulty(), now),
+	}
+}
+
+// findLeader fails while the header that determines the leader of term is missing.
+func (m *Machine) findLeader(term leadership.Term) (leader quorum.ValidatorIndex, isKnown bool) {
+	s := m.leaders.succession
+	if s == nil || s.FirstTerm != m.notarized.View.Term() || term < max(s.FirstTerm, 1) {
+		return 0, false
+	}
+	return s.GetLeader(term), true
+}
+
+func (m *Machine) isExpectedLeader(header Header) bool {
+	leader, isKnown := m.findLeader(header.View.Term())
+	return isKnown && leader == header.Leader
+}
+
+// followSuccession takes the leaders from the highest notarized block, and reports a change.
+func (m *Machine) followSuccession() {
+	l, ref := &m.leaders, m.notarized.BlockRef
+	hasChanged := l.succession == nil || l.successionView != ref.View
+	switch header := m.findHeader(ref); {
+	case !hasChanged:
+	case ref.View.Term() == 0: // Such a block has no leader and no seed.
+		l.succession = new(leadership.NewSuccession(m.set.Size(), 0, quorum.MaxValidators, slices.Concat(l.genesisHash[:], ref.Digest[:])))
+	case l.succession != nil && l.succession.FirstTerm == ref.View.Term():
+	case header == nil:
+		return
+	default:
+		l.succession = new(leadership.NewSuccession(m.set.Size(), ref.View.Term(), header.Leader, header.Seed[:]))
+	}
+	term := m.getTargetTerm()
+	if !hasChanged && term == l.reported.Term {
+		return
+	}
+	l.successionView = ref.View
+	if leaders := l.succession.ListLeaders(term); term != l.reported.Term || !slices.Equal(leaders, l.reported.Leaders) {
+		l.reported = ReportLeaders{Term: term, Leaders: leaders, EndCause: l.endCause}
+		m.emit(l.reported)
+	}
+	m.retryDeferredParts()
+}
+
+// observeCertificate passes the progress that a new certificate shows to the monitor.
+func (m *Machine) observeCertificate(certificate *Certificate) {
+	l := &m.leaders
+	if l.monitoredTerm > 0 && m.getTargetTerm() > l.monitoredTerm {
+		l.endCause = cmp.Or(l.monitor.GetCause(), consensus.CauseUnknown)
+	}
+	if m.isTermEnded() {
+		return
+	}
+	if term := m.getTerm(); term != l.monitoredTerm {
+		l.monitoredTerm, l.broadcastAt = term, m.now
+		l.monitor.StartTerm(m.now)
+	}
+	if certificate.View.Term() != l.monitoredTerm || !certificate.Kind.isForBlock() {
+		return
+	}
+	if m.findCandidate(certificate.BlockRef) == nil {
+		l.monitor.RecordProposal(m.now, false)
+	}
+	if l.monitor.RecordNotarization(m.now); certificate.Kind == Finalize {
+		l.monitor.RecordFinalization(m.now)
+	}
+}
+
+func (m *Machine) observeProposal(view View) {
+	if view.Term() == m.leaders.monitoredTerm {
+		m.leaders.monitor.RecordProposal(m.now, view == m.notarized.View+1)
+	}
+}
+
+// hasPendingProposal reports whether the next view has a proposal, so that any delay lies with the voters.
+func (m *Machine) hasPendingProposal() bool {
+	r := m.rounds[m.getBaseView()+1]
+	return (r != nil && len(r.candidates) > 0) || m.pace.requestedView > m.getBaseView()
+}
+
+// detectResignation checks no signature, because the link authenticates signer.
+func (m *Machine) detectResignation(signer quorum.ValidatorIndex, ballot Ballot) {
+	term := m.getTerm()
+	if leader, isKnown := m.findLeader(term); isKnown && signer == leader && ballot == NewComplainBallot(term+1) {
+		m.leaders.monitor.RecordResignation(m.now)
+		m.scheduleRules()
+	}
+}
+
+func (m *Machine) handleDuty(duty consensus.Duty) {
+	if monitor := m.leaders.monitor; monitor.GetCause() == "" {
+		if monitor.RecordDuty(m.now, duty); monitor.GetCause() != "" {
+			m.scheduleRules()
+		}
+	}
+}
+
+func (m *Machine) reportInvalidProposal(view View) {
+	if view.Term() == m.leaders.monitoredTerm {
+		m.leaders.monitor.RecordCause(consensus.CauseInvalid)
+		m.scheduleRules()
+	}
+}
+
+// getProgressTime returns the time from which the timeout runs.
+func (m *Machine) getProgressTime() time.Duration {
+	var payloadBytes uint32
+	if m.pace.lastProposal.View > m.finalized.View {
+		payloadBytes = m.pace.lastProposal.Payload.PayloadBytes
+	}
+	for view, r := range m.rounds {
+		if view > m.finalized.View && view.Term() == m.leaders.monitoredTerm && len(r.candidates) > 0 {
+			payloadBytes = max(payloadBytes, r.candidates[0].Header.Payload.PayloadBytes)
+		}
+	}
+	return m.leaders.monitor.GetProgressTime(payloadBytes)
+}
+
+// checkLeader complains about the current leader if there is a cause, and then about each
+// unreachable successor.
+func (m *Machine) checkLeader() {
+	if m.isTermEnded() {
+		return
+	}
+	monitor, term := m.leaders.monitor, m.getTerm()
+	switch {
+	case m.isUnableToLead():
+		monitor.RecordCause(consensus.CauseResigned)
+	case m.isLeaderUnreachable(term):
+		monitor.RecordCause(consensus.CauseUnreachable)
+	case m.isDue(m.getProgressTime() + monitor.GetTimeout()), !m.hasPendingProposal() && m.isDue(monitor.GetProposalDeadline()):
+		monitor.RecordCause(consensus.CauseTimeout)
+	}
+	if monitor.GetCause() == "" {
+		return
+	}
+	// Validators that differ on the length of the run still agree on a power of two.
+	for distance := leadership.Term(1); ; distance++ {
+		isLast := int(distance) > m.set.MaxFaulty() || !m.isLeaderUnreachable(term+distance)
+		if isLast || distance&(distance-1) == 0 {
+			m.castVote(NewComplainBallot(term + distance))
+		}
+		if isLast {
+			return
+		}
+	}
+}
+
+// isUnableToLead reports whether this validator leads, but has restarted since its first proposal or may not vote yet.
+func (m *Machine) isUnableToLead() bool {
+	first := GetFirstView(m.getTerm())
+	if !m.isExpectedLeader(Header{View: first, Leader: m.self}) || m.pace.lastProposal.View >= first {
+		return false
+	}
+	return m.notarized.View >= first || m.hasSigned(Ballot{Notarize, BlockRef{View: first}}) || (m.recovery.isActive && m.recovery.barrierView > 0)
+}
+
+// isLeaderUnreachable concludes nothing from silence unless a quorum was heard: this validator may be the one that is cut off.
+func (m *Machine) isLeaderUnreachable(term leadership.Term) bool {
+	leader, isKnown := m.findLeader(term)
+	if !isKnown || leader == m.self || m.recovery.isActive {
+		return false
+	}
+	if m.peers[leader].isDisconnected {
+		return true
+	}
+	l := &m.leaders
+	margin := l.monitor.GetTimeout() / 3
+	wasHeard := func(peer peerState) bool { return peer.heardAt >= l.broadcastAt-margin }
+	if wasHeard(m.peers[leader]) || !m.isDue(l.broadcastAt+margin) {
+		return false
+	}
+	heardCount := 1
+	for _, peer := range m.peers {
+		if wasHeard(peer) {
+			heardCount++
+		}
+	}
+	return heardCount >= m.set.Quorum()
+}
