@@ -28,9 +28,10 @@ const (
 type sweep struct {
 	// reorgCount is that of the pin before the first page.
 	reorgCount uint64
-	startTime  time.Time
-	nextIndex  int
-	totals     lend.Totals
+	// duration excludes the time between rounds.
+	duration  time.Duration
+	nextIndex int
+	totals    lend.Totals
 	// nextSweepTime is zero until the sweep has ended.
 	nextSweepTime time.Time
 }
@@ -48,13 +49,15 @@ func (c *custodian) sweepPositions(ctx context.Context, s session) error {
 		if last != nil && last.reorgCount == s.pin.ReorgCount && time.Now().Before(last.nextSweepTime) {
 			return nil
 		}
-		s.sweep = &sweep{reorgCount: s.pin.ReorgCount, startTime: time.Now()}
+		s.sweep = &sweep{reorgCount: s.pin.ReorgCount}
 	}
 	for range sweepPagesPerRound {
+		startTime := time.Now()
 		positions, err := s.book.ListPositions(ctx, s.lend.Reader, s.sweep.nextIndex)
 		if err != nil {
 			return err
 		}
+		s.sweep.duration += time.Since(startTime)
 		for _, position := range positions {
 			s.sweep.totals.AddPosition(position)
 			if slices.ContainsFunc(position.Deposits, hasChanged) || slices.ContainsFunc(position.Deposits, isImpaired) {
@@ -62,7 +65,7 @@ func (c *custodian) sweepPositions(ctx context.Context, s session) error {
 			}
 		}
 		if s.sweep.nextIndex += len(positions); len(positions) < lend.PositionPageLength {
-			s.sweep.nextSweepTime = time.Now().Add(minSweepInterval + sweepIdleFactor*time.Since(s.sweep.startTime))
+			s.sweep.nextSweepTime = time.Now().Add(minSweepInterval + sweepIdleFactor*s.sweep.duration)
 			c.status.totals, c.status.isBookIncomplete = &s.sweep.totals, !s.book.IsComplete()
 			break
 		}

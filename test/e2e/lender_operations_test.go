@@ -49,7 +49,10 @@ func (n *lenderNetwork) followDeposit() string {
 	requireStatus("unclaimed")
 	n.runLend("claim", outpoint)
 	requireStatus("credited")
-	require.Contains(t, n.runLend("find", dust, "--blocks", "0"), "status: too small")
+	// With these flags only the loan book knows account 0.
+	flags := []string{"find", "--blocks", "0", "--account", "1", "--deployment", n.directory.LendPath()}
+	require.Contains(t, n.runLend(append(flags, dust)...), "key version 0 status: too small")
+	require.Contains(t, n.runLend(append(flags, address)...), "key version 0 status: credited")
 	require.Contains(t, n.runFailingLend("find", txid[1:]), "is not a txid")
 	return outpoint
 }

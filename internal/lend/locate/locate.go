@@ -3,12 +3,12 @@
 package locate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/btcutil/v2"
@@ -25,7 +25,7 @@ import (
 // probedOutputCount is the number of outputs of a transaction that the node is asked for, beside those that the scan finds.
 const probedOutputCount = 256
 
-// Query selects outputs by Txid, or else by Scripts.
+// Query selects outputs by Txid, or else by Scripts, which are those of one account.
 type Query struct {
 	Txid *chainhash.Hash
 	// Vout restricts Txid to one output, unless it is nil.
@@ -54,35 +54,31 @@ type Config struct {
 type search struct {
 	Config
 	query             Query
+	schemes           []lend.DepositScheme
 	ownerByScriptHash map[[sha256.Size]byte]*Owner
 	outputs           map[wire.OutPoint]*Output
+	hasReadBook       bool
 }
 
 // FindOutputs returns the outputs that match query. Of a transaction that pays a known deposit
 // address, it omits the other outputs.
 func FindOutputs(ctx context.Context, config Config, query Query) ([]*Output, error) {
-	s := &search{config, query, make(map[[sha256.Size]byte]*Owner), make(map[wire.OutPoint]*Output)}
-	if err := s.scanChain(ctx); err != nil {
+	schemes, err := config.Reader.ListDepositSchemes()
+	if err != nil {
 		return nil, err
 	}
-	if err := s.readLoanBook(ctx); err != nil {
-		return nil, err
+	s := &search{config, query, schemes, make(map[[sha256.Size]byte]*Owner), make(map[wire.OutPoint]*Output), false}
+	for _, account := range s.Accounts {
+		s.addAccount(account)
 	}
-	if query.Vout != nil {
-		s.addOutput(wire.OutPoint{Hash: *query.Txid, Index: *query.Vout})
-	} else if query.Txid != nil {
-		for vout := range uint32(probedOutputCount) {
-			s.addOutput(wire.OutPoint{Hash: *query.Txid, Index: vout})
-		}
-	}
-	outputs := slices.SortedFunc(maps.Values(s.outputs), func(a, b *Output) int {
-		return cmp.Or(cmp.Compare(a.Height, b.Height), strings.Compare(a.Outpoint.Hash.String(), b.Outpoint.Hash.String()), cmp.Compare(a.Outpoint.Index, b.Outpoint.Index))
-	})
-	for _, output := range outputs {
-		if err := s.classifyOutput(ctx, output); err != nil {
+	for _, runStep := range []func(context.Context) error{s.scanChain, s.addNodeOutputs, s.classifyOutputs} {
+		if err := runStep(ctx); err != nil {
 			return nil, err
 		}
 	}
+	outputs := slices.SortedFunc(maps.Values(s.outputs), func(a, b *Output) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), bytes.Compare(a.Outpoint.Hash[:], b.Outpoint.Hash[:]), cmp.Compare(a.Outpoint.Index, b.Outpoint.Index))
+	})
 	hasDeposit := query.Txid != nil && slices.ContainsFunc(outputs, func(o *Output) bool { return o.Owner != nil })
 	return slices.DeleteFunc(outputs, func(o *Output) bool { return o.Stage == Unknown || (hasDeposit && o.Owner == nil) }), nil
 }
@@ -94,30 +90,57 @@ func (s *search) addOutput(outpoint wire.OutPoint) *Output {
 	return s.outputs[outpoint]
 }
 
-// readLoanBook adds the credited outputs of any age, and learns the deposit addresses.
-func (s *search) readLoanBook(ctx context.Context) error {
-	schemes, err := s.Reader.ListDepositSchemes()
+func (s *search) addAccount(account common.Address) {
+	for _, scheme := range s.schemes {
+		s.ownerByScriptHash[sha256.Sum256(scheme.BuildOutputScript(account))] = &Owner{account, scheme.KeyVersion}
+	}
+}
+
+// findOwner returns nil for a script of no known account. It reads the whole loan book only for a
+// script that belongs to none of Accounts.
+func (s *search) findOwner(ctx context.Context, scriptHash [sha256.Size]byte) (_ *Owner, err error) {
+	if s.ownerByScriptHash[scriptHash] == nil && !s.hasReadBook {
+		s.hasReadBook = true
+		err = lend.NewBook(nil).VisitPositions(ctx, s.Reader, func(p lend.Position) { s.addAccount(p.Account) })
+	}
+	return s.ownerByScriptHash[scriptHash], err
+}
+
+// addNodeOutputs adds the outputs that the node may know at any age: those of Txid, or the credits of Scripts.
+func (s *search) addNodeOutputs(ctx context.Context) error {
+	if s.query.Txid != nil {
+		for vout := range uint32(probedOutputCount) {
+			s.addOutput(wire.OutPoint{Hash: *s.query.Txid, Index: *cmp.Or(s.query.Vout, &vout)})
+		}
+		return nil
+	}
+	owner, err := s.findOwner(ctx, sha256.Sum256(s.query.Scripts[0]))
+	if err != nil || owner == nil {
+		return err
+	}
+	addDeposit := func(d contracts.DepositView) {
+		if d.Account == owner.Account && int(d.KeyVersion) < len(s.schemes) &&
+			s.query.matchesOutput(lend.GetOutpoint(d), s.schemes[d.KeyVersion].BuildOutputScript(d.Account)) {
+			s.addOutput(lend.GetOutpoint(d))
+		}
+	}
+	position, err := s.Reader.GetPosition(ctx, owner.Account)
 	if err != nil {
 		return err
 	}
-	addAccount := func(account common.Address, deposits ...contracts.DepositView) {
-		for _, scheme := range schemes {
-			script := scheme.BuildOutputScript(account)
-			s.ownerByScriptHash[sha256.Sum256(script)] = &Owner{account, scheme.KeyVersion}
-			for _, deposit := range deposits {
-				if outpoint := lend.GetOutpoint(deposit); deposit.KeyVersion == scheme.KeyVersion && s.query.matchesOutput(outpoint, script) {
-					s.addOutput(outpoint)
-				}
-			}
+	for _, deposit := range position.Deposits {
+		addDeposit(deposit)
+	}
+	return s.Reader.VisitPayouts(ctx, 0, func(_ uint64, p contracts.PayoutView) { addDeposit(p.Deposit) })
+}
+
+func (s *search) classifyOutputs(ctx context.Context) error {
+	for _, output := range s.outputs {
+		if err := s.classifyOutput(ctx, output); err != nil {
+			return err
 		}
 	}
-	for _, account := range s.Accounts {
-		addAccount(account)
-	}
-	if err := lend.NewBook(s.Accounts).VisitPositions(ctx, s.Reader, func(p lend.Position) { addAccount(p.Account, p.Deposits...) }); err != nil {
-		return err
-	}
-	return s.Reader.VisitPayouts(ctx, 0, func(_ uint64, p contracts.PayoutView) { addAccount(p.Deposit.Account, p.Deposit) })
+	return nil
 }
 
 func (s *search) scanChain(ctx context.Context) error {

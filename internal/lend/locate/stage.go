@@ -84,8 +84,11 @@ func (s *search) classifyOutput(ctx context.Context, o *Output) (err error) {
 		return err
 	}
 	parameters, err := s.Reader.GetParameters(ctx)
+	if err != nil {
+		return err
+	}
 	isRetired := false
-	if o.Owner = s.ownerByScriptHash[o.scriptHash]; o.Owner != nil && err == nil {
+	if o.Owner, err = s.findOwner(ctx, o.scriptHash); o.Owner != nil && err == nil {
 		isRetired, err = s.Reader.IsKeyRetired(ctx, o.Owner.KeyVersion)
 	}
 	switch {

@@ -108,13 +108,12 @@ func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	for outpoint := range s.isCredited {
+	for outpoint := range s.credits {
 		if _, isFound := s.outputs[outpoint]; !isFound {
 			s.outputs[outpoint] = nil
 		}
 	}
 	report := Report{Tip: tip.Ref(), AccountCount: s.accountCount, IsBookComplete: book.IsComplete()}
-	// States are read after the scan, so the payout of every payment that it saw is in the book.
 	for outpoint, found := range s.outputs {
 		entry, err := comparison{config, s, tip.Height()}.compareOutput(ctx, outpoint, found)
 		if err != nil {
@@ -132,8 +131,12 @@ func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 
 // compareOutput takes nil for an output that is not on the scanned chain. It returns nil for the
 // output of an unmined migration, whose coins the entry of its input has.
-func (c comparison) compareOutput(ctx context.Context, outpoint wire.OutPoint, found *output) (*Entry, error) {
-	deposit, err := c.Reader.GetDeposit(ctx, outpoint)
+func (c comparison) compareOutput(ctx context.Context, outpoint wire.OutPoint, found *output) (_ *Entry, err error) {
+	deposit, isCredited := c.credits[outpoint]
+	if !isCredited || found == nil || found.spend != nil {
+		// This read follows the scan, so the payout of every payment that the scan saw is in the book.
+		deposit, err = c.Reader.GetDeposit(ctx, outpoint)
+	}
 	if found != nil && lend.IsRevert(err, "UnknownDeposit") {
 		if found.spend != nil {
 			return &Entry{outpoint, found.account, found.value, SpentWithoutPayout}, nil

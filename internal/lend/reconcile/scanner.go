@@ -28,7 +28,8 @@ type output struct {
 
 // scanner collects the credited outputs, all others that pay a known account, and the anchors.
 type scanner struct {
-	isCredited map[wire.OutPoint]bool
+	// credits holds each deposit as it was before the scan.
+	credits map[wire.OutPoint]contracts.DepositView
 	// isSuccessor holds the outputs of migrations.
 	isSuccessor     map[wire.OutPoint]bool
 	accountByScript map[string]common.Address
@@ -44,7 +45,7 @@ func newScanner(ctx context.Context, config Config, book *lend.Book) (*scanner, 
 		return nil, err
 	}
 	s := &scanner{
-		isCredited: make(map[wire.OutPoint]bool), isSuccessor: make(map[wire.OutPoint]bool), accountByScript: make(map[string]common.Address),
+		credits: make(map[wire.OutPoint]contracts.DepositView), isSuccessor: make(map[wire.OutPoint]bool), accountByScript: make(map[string]common.Address),
 		outputs: make(map[wire.OutPoint]*output), anchors: verify.New(config.Network, &verify.State{}),
 	}
 	addAccount := func(account common.Address, deposits ...contracts.DepositView) {
@@ -52,7 +53,7 @@ func newScanner(ctx context.Context, config Config, book *lend.Book) (*scanner, 
 			s.accountByScript[string(scheme.BuildOutputScript(account))] = account
 		}
 		for _, deposit := range deposits {
-			s.isCredited[lend.GetOutpoint(deposit)] = true
+			s.credits[lend.GetOutpoint(deposit)] = deposit
 		}
 	}
 	for _, account := range config.Accounts {
@@ -85,7 +86,8 @@ func (s *scanner) ConnectBlock(height external.Height, block *btcutil.Block) {
 		}
 		for vout, created := range transaction.MsgTx().TxOut {
 			outpoint := wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}
-			if account, paysAccount := s.accountByScript[string(created.PkScript)]; s.isCredited[outpoint] || paysAccount {
+			_, isCredited := s.credits[outpoint]
+			if account, paysAccount := s.accountByScript[string(created.PkScript)]; isCredited || paysAccount {
 				s.outputs[outpoint] = &output{value: uint64(created.Value), account: account, height: height}
 			}
 		}
