@@ -70,6 +70,11 @@ func (c *Client) GetValidators(ctx context.Context) ([]pinapi.ValidatorActivity,
 	return callMethod[[]pinapi.ValidatorActivity](ctx, c, "pin_getValidators")
 }
 
+// GetExternalHealth returns the state of the node's connection to the external chain.
+func (c *Client) GetExternalHealth(ctx context.Context) (pinapi.ExternalHealth, error) {
+	return callMethod[pinapi.ExternalHealth](ctx, c, "pin_getExternalHealth")
+}
+
 // GetEquivocations returns the node's evidence against each validator that it saw equivocate.
 func (c *Client) GetEquivocations(ctx context.Context) ([]pinapi.Equivocation, error) {
 	return callMethod[[]pinapi.Equivocation](ctx, c, "pin_getEquivocations")

@@ -1,5 +1,5 @@
 # Prometheus rules for nodes that are scraped as job "pinchain". The thresholds on the external chain
-# suit 2-second external blocks: scale them for a slower chain.
+# scale with its block interval.
 groups:
   - name: pinchain
     rules:
@@ -43,16 +43,32 @@ groups:
           summary: The node reaches none of its external peers.
           runbook: docs/operations.md#stalled-pin
 
-      - alert: PinchainExternalTipStalled
-        expr: changes(pinchain_external_tip_height[2m]) == 0
-        for: 1m
+      - alert: PinchainExternalPeerRolledBack
+        expr: pinchain_external_peer_problems{kind="rolled_back"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: An external peer has left a block for a chain without more work.
+          runbook: docs/observer.md#fork-choice
+
+      - alert: PinchainExternalPeerProblem
+        expr: pinchain_external_peer_problems{kind!="rolled_back"} > 0
+        for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The external tip has not moved for 3 minutes.
+          summary: An external peer has the problem {{ $labels.kind }}.
+          runbook: docs/observer.md#peers
+
+      # One gap in 160,000 exceeds 12 intervals, which on Bitcoin is one in three years.
+      - alert: PinchainExternalTipStalled
+        expr: pinchain_external_tip_age_seconds > clamp_min(12 * pinchain_external_block_interval_seconds, 180)
+        labels: { severity: warning }
+        annotations:
+          summary: The external tip has not moved for {{ $value | humanizeDuration }}.
           runbook: docs/operations.md#stalled-pin
 
+      # The default pin_lag, plus the blocks of 30 s.
       - alert: PinchainPinStalled
-        expr: pinchain_external_tip_height - pinchain_pin_height > 18
+        expr: pinchain_external_tip_height - pinchain_pin_height > 3 + clamp_min(30 / pinchain_external_block_interval_seconds, 1)
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -67,11 +83,13 @@ groups:
           runbook: docs/operations.md#deep-reorg
 
       - alert: PinchainSuperfinalityStalled
-        expr: changes(pinchain_superfinal_height[5m]) == 0
+        expr: >-
+          changes(pinchain_superfinal_height[5m]) == 0 and delta(pinchain_external_tip_height[5m]) > 24
+          or changes(pinchain_superfinal_height[5h]) == 0 and delta(pinchain_external_tip_height[5h]) > 24
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: No block has become superfinal for 7 minutes.
+          summary: No block has become superfinal for 24 external blocks and 7 minutes.
           runbook: docs/operations.md#empty-anchor-wallet
 
       - alert: PinchainAnchorWalletLow

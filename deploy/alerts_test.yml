@@ -9,6 +9,7 @@ tests:
       - { series: pinchain_ready, values: 1x60 }
       - { series: pinchain_finalized_height, values: 0+75x60 }
       - { series: pinchain_superfinal_height, values: 0+75x60 }
+      - { series: pinchain_external_block_interval_seconds, values: 2x60 }
       - { series: pinchain_external_tip_height, values: 103+7x60 }
       - { series: pinchain_pin_height, values: 100+7x60 }
       - { series: pinchain_external_peers, values: 3x60 }
@@ -41,6 +42,7 @@ tests:
     interval: 15s
     input_series:
       - { series: pinchain_deep_reorgs_total, values: 0x30 1x30 }
+      - { series: pinchain_external_block_interval_seconds, values: 2x60 }
       - { series: pinchain_external_tip_height, values: 103+7x60 }
       - { series: pinchain_pin_height, values: 100x60 }
       - { series: pinchain_validator_peers, values: 2x60 }
@@ -55,3 +57,34 @@ tests:
           - { labels: '{alertname="PinchainPinStalled"}', value: 1 }
           - { labels: '{alertname="PinchainQuorumAtRisk"}', value: 1 }
           - { labels: '{alertname="PinchainAnchorWalletLow"}', value: 1 }
+
+  - name: on Bitcoin a gap of 100 minutes fires nothing, and one of 130 minutes fires
+    interval: 1m
+    input_series:
+      - { series: pinchain_external_block_interval_seconds, values: 600x130 }
+      - { series: pinchain_external_tip_age_seconds, values: 0+60x130 }
+      - { series: pinchain_external_tip_height, values: 103x130 }
+      - { series: pinchain_pin_height, values: 100x130 }
+      - { series: pinchain_superfinal_height, values: 5000x130 }
+      - { series: 'pinchain_external_peer_problems{kind="rolled_back"}', values: 0x110 1x19 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 100m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 130m
+        exp_samples:
+          - { labels: '{alertname="PinchainExternalTipStalled"}', value: 1 }
+          - { labels: '{alertname="PinchainExternalPeerRolledBack"}', value: 1 }
+
+  - name: on Bitcoin a pin and superfinality that do not follow the tip fire
+    interval: 5m
+    input_series:
+      - { series: pinchain_external_block_interval_seconds, values: 600x60 }
+      - { series: pinchain_external_tip_height, values: 103+0.5x60 }
+      - { series: pinchain_pin_height, values: 100x60 }
+      - { series: pinchain_superfinal_height, values: 5000x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5h
+        exp_samples:
+          - { labels: '{alertname="PinchainPinStalled"}', value: 1 }
+          - { labels: '{alertname="PinchainSuperfinalityStalled"}', value: 1 }

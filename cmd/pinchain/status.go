@@ -35,14 +35,14 @@ func newStatusCommand() *cobra.Command {
 					return err
 				}
 			}
-			status, err := fetchStatus(command.Context(), url)
+			status, health, err := fetchStatus(command.Context(), url)
 			if err != nil {
 				return err
 			}
 			if isJSON {
 				err = json.NewEncoder(command.OutOrStdout()).Encode(status)
 			} else {
-				err = printStatus(command, status)
+				err = printStatus(command, status, health)
 			}
 			if err == nil && status.Syncing {
 				return errors.New("the node is not ready: it is catching up or cut off, or the network has no quorum")
@@ -67,7 +67,7 @@ func readRPCURL(configPath string) (string, error) {
 	return "http://" + net.JoinHostPort(cmp.Or(host, "localhost"), port), err
 }
 
-func fetchStatus(ctx context.Context, url string) (status pinapi.NodeStatus, err error) {
+func fetchStatus(ctx context.Context, url string) (status pinapi.NodeStatus, health pinapi.ExternalHealth, err error) {
 	if !strings.Contains(url, "://") {
 		url = "http://" + url
 	}
@@ -77,14 +77,15 @@ func fetchStatus(ctx context.Context, url string) (status pinapi.NodeStatus, err
 	if err == nil {
 		defer connection.Close()
 		err = connection.CallContext(ctx, &status, "pin_getStatus")
+		_ = connection.CallContext(ctx, &health, "pin_getExternalHealth") // A node of release 0.1.0 lacks the method.
 	}
 	if err != nil {
-		return status, fmt.Errorf("no status from %s (is the node running? see --rpc and --config): %w", url, err)
+		return status, health, fmt.Errorf("no status from %s (is the node running? see --rpc and --config): %w", url, err)
 	}
-	return status, nil
+	return status, health, nil
 }
 
-func printStatus(command *cobra.Command, status pinapi.NodeStatus) error {
+func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi.ExternalHealth) error {
 	table, state := newTable(command), "ready"
 	if status.Syncing {
 		state = "syncing: the values below may be old"
@@ -104,6 +105,9 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus) error {
 		otherValidatorCount--
 	}
 	printRow("Peers", "%d of %d validators, %d external", status.ValidatorPeerCount, otherValidatorCount, status.ExternalPeerCount)
+	for _, problem := range health.PeerProblems {
+		printRow(fmt.Sprintf("External peer %d", problem.Peer), "%s: %s", problem.Kind, problem.Detail)
+	}
 	printRow("Blocks", "finalized %d, executed %d, certified %d", status.OrderedHeight, status.ExecutedHeight, status.CertifiedHeight)
 	printRow("Superfinal", "%d (anchored %d)", status.SuperfinalHeight, status.AnchoredHeight)
 	printRow("External tip", "%d:%x (headers to %d)", status.ObserverTip.Height, status.ObserverTip.Hash[:], status.ObserverHeaderHeight)

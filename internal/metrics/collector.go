@@ -23,6 +23,7 @@ const (
 type Node interface {
 	GetStatus(ctx context.Context) (pinapi.NodeStatus, error)
 	GetReorgs(ctx context.Context, firstIndex, count uint64) ([]pinapi.Reorg, error)
+	GetExternalHealth(ctx context.Context) (pinapi.ExternalHealth, error)
 	GetEquivocations(ctx context.Context) ([]pinapi.Equivocation, error)
 }
 
@@ -79,6 +80,9 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendCounter(output, "published_anchors_total", publisher.PublishedCount, "New anchors that this process published.")
 	sendCounter(output, "replaced_anchors_total", publisher.ReplacedCount, "Replacements of anchors that this process published.")
 	sendCounter(output, "unfunded_anchors_total", publisher.UnfundedCount, "Turns to publish that were skipped for lack of funds.")
+	if health, err := c.node.GetExternalHealth(ctx); err == nil {
+		collectExternalHealth(output, health)
+	}
 	if evidence, err := c.node.GetEquivocations(ctx); err == nil {
 		sendGauge(output, "equivocating_validators", len(evidence), "Validators that this node saw sign conflicting votes.")
 	}

@@ -46,6 +46,10 @@ func (*fakeNode) GetEquivocations(context.Context) ([]pinapi.Equivocation, error
 	return make([]pinapi.Equivocation, 2), nil
 }
 
+func (*fakeNode) GetExternalHealth(context.Context) (pinapi.ExternalHealth, error) {
+	return pinapi.ExternalHealth{BlockIntervalMs: 600_000, TipAgeMs: 7000, PeerProblems: []pinapi.PeerProblem{{Kind: pinapi.PeerPruned}}}, nil
+}
+
 func scrapeMetrics(t *testing.T, handler http.Handler) string {
 	response := httptest.NewRecorder()
 	handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
@@ -76,6 +80,8 @@ func TestSyncingNodeExportsNoOldChainValues(t *testing.T) {
 	requireSamples(t, handler, "ready 1", "superfinal_height 4")
 	node.status.Syncing = true
 	requireSamples(t, handler, "ready 0", "finalized_height 9", "equivocating_validators 2")
+	requireSamples(t, handler, "external_block_interval_seconds 600", "external_tip_age_seconds 7",
+		`external_peer_problems{kind="pruned"} 1`, `external_peer_problems{kind="syncing"} 0`)
 	require.NotRegexp(t, "superfinal_height|reorgs_total", scrapeMetrics(t, handler))
 	node.status.Syncing, node.statusError = false, errors.New("node is stopping")
 	requireSamples(t, handler, "ready 0")

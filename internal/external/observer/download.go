@@ -60,7 +60,7 @@ func (o *Observer) applyEffects(step effects) error {
 		if !step.tip.Contains(previous) {
 			o.config.Logger.Info("external tip switched branch", "old_tip", previous.Ref(), "new_tip", step.tip.Ref())
 		}
-		o.tip.Store(step.tip)
+		o.publishTip(step.tip)
 	}
 	for _, next := range step.requests {
 		if !o.sendRequest(next) {

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -73,6 +74,8 @@ type Status struct {
 	// HeaderHeight is the height of the highest known header.
 	HeaderHeight external.Height
 	Tip          external.BlockRef
+	// TipAge is the time since Tip last changed, or since Open.
+	TipAge time.Duration
 	// PeerCount is the number of connected external peers.
 	PeerCount    int
 	PeerProblems []pinapi.PeerProblem
@@ -92,7 +95,8 @@ type Observer struct {
 	mutex     sync.Mutex
 	scheduler *scheduler
 
-	tip watch.Value[*headertree.Node]
+	tip           watch.Value[*headertree.Node]
+	tipChangeTime watch.Value[time.Time]
 	// events changes after every input to the scheduler, and so after every connected block.
 	events            watch.Value[struct{}]
 	deliveries        chan delivery
@@ -154,8 +158,13 @@ func (o *Observer) loadStores() error {
 	if executedPin != nil {
 		o.scheduler.setExecutedPin(*executedPin)
 	}
-	o.tip.Store(o.scheduler.tip)
+	o.publishTip(o.scheduler.tip)
 	return nil
+}
+
+func (o *Observer) publishTip(tip *headertree.Node) {
+	o.tipChangeTime.Store(time.Now())
+	o.tip.Store(tip)
 }
 
 // Run follows the external chain until ctx ends. It returns an error only on a local failure.
@@ -189,7 +198,10 @@ func (o *Observer) Tip() *watch.Value[*headertree.Node] { return &o.tip }
 
 // GetStatus returns the observer's progress.
 func (o *Observer) GetStatus() Status {
-	return Status{HeaderHeight: o.headers.getHeight(), Tip: o.tip.Load().Ref(), PeerCount: o.peers.CountConnected(), PeerProblems: o.listPeerProblems()}
+	return Status{
+		HeaderHeight: o.headers.getHeight(), Tip: o.tip.Load().Ref(), TipAge: time.Since(o.tipChangeTime.Load()),
+		PeerCount: o.peers.CountConnected(), PeerProblems: o.listPeerProblems(),
+	}
 }
 
 // updateScheduler applies one input to the scheduler and wakes all that depend on it.

@@ -1,5 +1,14 @@
 package pinapi
 
+// ExternalHealth is the result of pin_getExternalHealth.
+type ExternalHealth struct {
+	// BlockIntervalMs is the mean block interval of the external network.
+	BlockIntervalMs int64 `json:"blockIntervalMs"`
+	// TipAgeMs is the time since the node's external tip last changed, or since its start.
+	TipAgeMs     int64         `json:"tipAgeMs"`
+	PeerProblems []PeerProblem `json:"peerProblems"`
+}
+
 // PeerProblemKind classifies a PeerProblem.
 type PeerProblemKind string
 
