@@ -1,13 +1,10 @@
 package execution_test
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -16,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/crypto/kzg4844"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
@@ -39,15 +35,6 @@ const (
 	benchmarkCacheBytes   = 2 << 30
 )
 
-// The addresses of the standard precompiles that do the most work for their gas.
-const (
-	ecrecover       = 0x01
-	modexp          = 0x05
-	pointEvaluation = 0x0a
-	blsMultiplyG2   = 0x0e
-	blsMapToG2      = 0x11
-)
-
 // Each contract takes the words (first, end), and runs its loop for first <= i < end.
 var (
 	// auditor loads the output ids in those slots and queries them in one batch.
@@ -56,10 +43,6 @@ var (
 	lender = common.Address{0xb2}
 	// prober is auditor with computed, absent ids: the least gas for each lookup.
 	prober = common.Address{0xb4}
-	// repeater calls a precompile once for each index. The two words are followed by its address and its input.
-	repeater = common.Address{0xb3}
-	// hasher computes 16 Keccak hashes of the empty string for each index.
-	hasher = common.Address{0xb5}
 )
 
 // compileLoop runs body with i on the stack, after copying the rest of the input to memory.
@@ -122,12 +105,6 @@ func addBenchmarkState(genesis *protocol.Genesis, ids [][32]byte) (senders []*ex
 		protocol.Account{Address: auditor, Code: compileBatchQuery(program.New().Op(vm.DUP1, vm.SLOAD)), Storage: slots},
 		protocol.Account{Address: lender, Code: compileBatchQuery(program.New().Op(vm.DUP1, vm.SLOAD).Push(1).Op(vm.XOR, vm.DUP1, vm.DUP3, vm.SSTORE)), Storage: slots},
 		protocol.Account{Address: prober, Code: compileBatchQuery(program.New().Push(crypto.Keccak256(nil)).Op(vm.DUP2, vm.MUL))},
-		protocol.Account{Address: repeater, Code: compileLoop(func(code *program.Program) {
-			code.Op(vm.PUSH0, vm.PUSH0).Push(96).Op(vm.CALLDATASIZE, vm.SUB).Push(32).Op(vm.PUSH0, vm.MLOAD, vm.GAS, vm.STATICCALL, vm.POP)
-		}).Bytes()},
-		protocol.Account{Address: hasher, Code: compileLoop(func(code *program.Program) {
-			code.Append(bytes.Repeat(program.New().Op(vm.PUSH0, vm.PUSH0, vm.KECCAK256, vm.POP).Bytes(), 16))
-		}).Bytes()},
 	)
 	return senders
 }
@@ -142,31 +119,7 @@ func packAudit(count uint64) []byte {
 	return packLoop(count, binding.PackGetOutputByIdBatch(make([][32]byte, count))[:68])
 }
 
-// runPrecompile fails b unless the standard precompile with the given address accepts input.
-func runPrecompile(b *testing.B, address uint8, input []byte) []byte {
-	output, err := vm.PrecompiledContractsOsaka[common.BytesToAddress([]byte{address})].Run(input)
-	require.NoError(b, err)
-	require.NotEmpty(b, output)
-	return output
-}
-
-// repeatCall returns the input source for repeater.
-func repeatCall(b *testing.B, count uint64, address uint8, input []byte) func() []byte {
-	runPrecompile(b, address, input)
-	return func() []byte { return packLoop(count, append(abiword.Join(abiword.FromUint(address)), input...)) }
-}
-
-func buildPointEvaluationInput(b *testing.B) []byte {
-	blob, point := &kzg4844.Blob{31: 1}, kzg4844.Point(bytes.Repeat([]byte{0x55}, 32))
-	commitment, err := kzg4844.BlobToCommitment(blob)
-	require.NoError(b, err)
-	proof, claim, err := kzg4844.ComputeProof(blob, point)
-	require.NoError(b, err)
-	versionedHash := kzg4844.CalcBlobHashV1(sha256.New(), &commitment)
-	return slices.Concat(versionedHash[:], point[:], claim[:], commitment[:], proof[:])
-}
-
-// BenchmarkExecute times costly blocks on one thread, as if all their transactions conflicted. Keys
+// BenchmarkExecute times blocks of queries and storage accesses in a large state, on one thread, as if all their transactions conflicted. Keys
 // are uniformly random. One iteration is one block.
 func BenchmarkExecute(b *testing.B) {
 	chain := externaltest.NewChain(1024)
@@ -179,12 +132,6 @@ func BenchmarkExecute(b *testing.B) {
 	h.Config.Views, h.Config.CacheBytes, h.Network.Accounts = views, benchmarkCacheBytes, nil
 	h.Config.ThreadCount = 1
 	h.Reopen()
-	signature, err := crypto.Sign(common.MaxHash[:], senders[0].Key)
-	require.NoError(b, err)
-	recoverInput := append(abiword.Join(common.MaxHash, abiword.FromUint(27+signature[64])), signature[:64]...)
-	operand := crypto.Keccak256Hash(nil)
-	modexpInput := abiword.Join(abiword.FromUint[uint8](32), abiword.FromUint[uint8](8), abiword.FromUint[uint8](32), operand, common.MaxHash, operand)
-	multiplyInput := append(runPrecompile(b, blsMapToG2, common.LeftPadBytes(operand[:], 128)), operand[:]...)
 
 	for _, workload := range []struct {
 		name             string
@@ -202,13 +149,7 @@ func BenchmarkExecute(b *testing.B) {
 			return binding.PackGetOutputByIdBatch(sample)
 		}},
 		{"ComputedKeyQueries", 50, prober, func() []byte { return packAudit(1000) }},
-		{"StorageWrites", 50, lender, func() []byte { return packAudit(1000) }},
-		{"Keccak", 20, hasher, func() []byte { return packLoop(4000, nil) }},
-		{"Ecrecover", 20, repeater, repeatCall(b, 1000, ecrecover, recoverInput)},
-		{"Modexp", 20, repeater, repeatCall(b, 1000, modexp, modexpInput)},
-		{"BLSMultiplication", 20, repeater, repeatCall(b, 100, blsMultiplyG2, multiplyInput)},
-		{"PointEvaluation", 20, repeater, repeatCall(b, 50, pointEvaluation, buildPointEvaluationInput(b))},
-		{"Transfers", 16384, common.Address{0xee}, func() []byte { return nil }},
+		{"StorageWrites", 25, lender, func() []byte { return packAudit(1000) }},
 	} {
 		b.Run(workload.name, func(b *testing.B) {
 			payloads := []*protocol.SealedPayload{h.GetHeadPayload()}

@@ -49,7 +49,7 @@ var rulesByVersion = map[uint32]*Rules{
 		MinParallelGas:          1_000_000,
 		IsMetered:               true,
 		Rates:                   &version2Rates,
-		WorkPerMillisecond:      Work{Total: 360_000, Serial: 95_000, Bytes: 16 << 10},
+		WorkPerMillisecond:      Work{Total: 370_000, Serial: 95_000, Bytes: 16 << 10},
 		MaxBudget:               Work{Total: 56_000_000, Serial: 15_000_000, Bytes: 3 << 20},
 		ParallelWorkerCount:     3,
 		MinParallelGain:         4000,

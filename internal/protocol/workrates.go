@@ -43,7 +43,7 @@ var version2Rates = WorkRates{
 	SkippedEntry:       Work{Total: 8000, Serial: 500},
 	EntryByte:          Work{Total: 2, Bytes: 1},
 	Authorization:      Work{Total: 9000, Serial: 8000, Bytes: 200},
-	DiscountedGas:      4096,
+	DiscountedGas:      8192,
 	Frame:              25,
 	BalanceRead:        2,
 	WordWrite:          35,

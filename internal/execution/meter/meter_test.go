@@ -152,5 +152,5 @@ func TestWorkOfEveryOperationIsStable(t *testing.T) {
 		block := h.ExecuteBlock(nil, signCall(h, 0, common.Address{0xb1, byte(index), byte(index >> 8)}, gasLimit, w.input))
 		fmt.Fprintln(digest, w.name, block.Works[0], block.Receipts[0].Status)
 	}
-	require.Equal(t, "fd3f6cd75f3fedaabec23f3458c8d62b394808efabe80062dd35e7bf0f9a8e77", common.Bytes2Hex(digest.Sum(nil)))
+	require.Equal(t, "518b39154dc7c143587dc9ed9fb38b30bdab14e8009069912dca05230f1bb397", common.Bytes2Hex(digest.Sum(nil)))
 }
