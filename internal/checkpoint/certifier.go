@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -12,114 +13,193 @@ import (
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-// votesPerValidator keeps the votes for twice the blocks that a validator can vote behind the network.
-const votesPerValidator = 2 * maxVoteLagBlocks
+const (
+	// votesPerValidator keeps the votes for twice the blocks that a validator can vote behind the network.
+	votesPerValidator = 2 * maxVoteLagBlocks
+	// TickInterval is the time between two calls of Certifier.Tick.
+	TickInterval = 100 * time.Millisecond
+	// After collectorTimeout without a new certificate, a validator sends its votes to everyone.
+	collectorTimeout = 300 * time.Millisecond
+	// forgerBanDuration is how long the certificates of a peer are ignored after a forged one.
+	forgerBanDuration = time.Minute
+)
 
-// Vote is the message on p2p.ChannelCheckpointVote, in RLP. The link identifies the signer.
+// Vote is a signed checkpoint. The link identifies the signer.
 type Vote struct {
 	Checkpoint protocol.Checkpoint
 	Signature  quorum.Signature
 }
 
-// Certifier is the deterministic state machine that compares votes with this node's results.
-// It is not safe for concurrent use.
-type Certifier struct {
-	set          *quorum.Set
-	getBlockHash func(protocol.Height) (common.Hash, error)
-	votes        *quorum.Pool[protocol.Checkpoint]
-
-	executedHeight protocol.Height
-	// votedHeights holds the height of each validator's latest vote. With the highest one, the false
-	// heights of validators that lied at different times would add up to f+1.
-	votedHeights []protocol.Height
-	// quorumHeight is the highest height for which q validators sent the same vote, verified or not.
-	quorumHeight protocol.Height
-	// ahead holds the latest checkpoints above executedHeight that have f+1 votes.
-	ahead []protocol.Checkpoint
-
-	// certified and quorumCertified are the highest matching checkpoints with f+1 and q votes.
-	certified, quorumCertified protocol.CertifiedCheckpoint
+// Message is the content of p2p.ChannelCheckpointVote, in RLP.
+type Message struct {
+	Vote        *Vote                         `rlp:"nil"`
+	Certificate *protocol.CertifiedCheckpoint `rlp:"nil"`
+	// IsWaiting asks for the certificates that cover Vote.
+	IsWaiting bool
 }
 
-// NewCertifier returns a certifier that reads the hashes of executed blocks from getBlockHash.
-func NewCertifier(set *quorum.Set, getBlockHash func(protocol.Height) (common.Hash, error)) *Certifier {
+// CertifierConfig holds the dependencies of a Certifier.
+type CertifierConfig struct {
+	Set  *quorum.Set
+	Self quorum.ValidatorIndex
+	// GetBlockHash returns the hash of an executed block.
+	GetBlockHash func(protocol.Height) (common.Hash, error)
+	// ListCollectors is collectors.Groups.ListCollectors on the current groups.
+	ListCollectors func(round uint64) []quorum.ValidatorIndex
+	// Send and Broadcast may lose a message, and skip Self.
+	Send      func(Message, ...quorum.ValidatorIndex)
+	Broadcast func(Message)
+}
+
+// certificateLevel tracks the certificates with at least threshold signers.
+type certificateLevel struct {
+	threshold int
+	// highest is the highest verified certificate, and matched the highest for a block that this node has executed.
+	highest, matched protocol.CertifiedCheckpoint
+	// ahead holds the latest certificates above the executed height, in ascending order.
+	ahead []protocol.CertifiedCheckpoint
+	// waitingSince is the time of highest, or of the first own vote above it if that is later.
+	waitingSince time.Duration
+}
+
+// Certifier is the deterministic state machine that exchanges votes through collectors, and compares
+// the certificates with this node's results. Times are readings of one monotonic clock. An error that
+// wraps errkind.ErrCorrupt means that f+1 validators contradict this node. It is not safe for concurrent use.
+type Certifier struct {
+	config         CertifierConfig
+	votes          *quorum.Pool[protocol.Checkpoint]
+	executedHeight protocol.Height
+	// weak has the threshold f+1, and full has q.
+	weak, full  certificateLevel
+	ownVote     Vote
+	resendAt    time.Duration
+	bannedUntil []time.Duration
+}
+
+// NewCertifier returns a certifier that holds no votes.
+func NewCertifier(config CertifierConfig) *Certifier {
 	return &Certifier{
-		set:          set,
-		getBlockHash: getBlockHash,
-		votes:        quorum.NewPool[protocol.Checkpoint](set, votesPerValidator),
-		votedHeights: make([]protocol.Height, set.Size()),
+		config: config, votes: quorum.NewPool[protocol.Checkpoint](config.Set, votesPerValidator), bannedUntil: make([]time.Duration, config.Set.Size()),
+		weak: certificateLevel{threshold: config.Set.WeakQuorum()}, full: certificateLevel{threshold: config.Set.Quorum()},
 	}
 }
 
-// getNetworkHeight returns a height that at least one honest validator has executed.
-func (c *Certifier) getNetworkHeight() protocol.Height {
-	heights := slices.Clone(c.votedHeights)
-	slices.Sort(heights)
-	return heights[len(heights)-c.set.WeakQuorum()]
-}
+func (c *Certifier) listLevels() [2]*certificateLevel { return [2]*certificateLevel{&c.weak, &c.full} }
 
 // Certified returns the highest checkpoint with f+1 votes that match this node's result.
-func (c *Certifier) Certified() protocol.CertifiedCheckpoint { return c.certified }
+func (c *Certifier) Certified() protocol.CertifiedCheckpoint { return c.weak.matched }
 
-// AddVote counts a vote. The error wraps errkind.ErrCorrupt if f+1 validators contradict this node.
-func (c *Certifier) AddVote(signer quorum.ValidatorIndex, vote Vote) error {
-	checkpoint := vote.Checkpoint
-	c.votedHeights[signer] = checkpoint.Height
-	if checkpoint.Height <= c.quorumCertified.Height || !c.votes.AddVote(checkpoint, signer, vote.Signature) ||
-		c.votes.VoteCount(checkpoint) < c.set.WeakQuorum() {
-		return nil
+// CastVote sends and counts this validator's vote.
+func (c *Certifier) CastVote(now time.Duration, vote Vote) error {
+	for _, level := range c.listLevels() {
+		if c.ownVote.Checkpoint.Height <= level.highest.Height {
+			level.waitingSince = now
+		}
 	}
-	if c.votes.VoteCount(checkpoint) >= c.set.Quorum() {
-		c.quorumHeight = max(c.quorumHeight, checkpoint.Height)
+	if c.ownVote = vote; c.isWaiting(now) {
+		c.broadcastOwnVote(now, false)
+	} else {
+		c.config.Send(Message{Vote: &vote}, c.config.ListCollectors(uint64(vote.Checkpoint.Height))...)
 	}
-	if checkpoint.Height <= c.executedHeight {
-		return c.certifyCheckpoint(checkpoint)
-	}
-	if !slices.Contains(c.ahead, checkpoint) {
-		c.ahead = append(c.ahead, checkpoint)
-		c.ahead = c.ahead[max(0, len(c.ahead)-votesPerValidator):]
-	}
-	return nil
+	return c.addVote(now, c.config.Self, vote)
 }
 
-// SetExecutedHeight counts the votes that waited for execution to reach height. It fails as AddVote does.
-func (c *Certifier) SetExecutedHeight(height protocol.Height) error {
-	c.executedHeight = height
-	isExecuted := func(checkpoint protocol.Checkpoint) bool { return checkpoint.Height <= height }
-	for _, checkpoint := range c.ahead {
-		if !isExecuted(checkpoint) {
+// Tick covers faulty collectors while no later block does.
+func (c *Certifier) Tick(now time.Duration) {
+	if c.isWaiting(now) && now >= c.resendAt {
+		c.broadcastOwnVote(now, true)
+	}
+}
+
+func (c *Certifier) isWaiting(now time.Duration) bool {
+	levels := c.listLevels()
+	return slices.ContainsFunc(levels[:], func(level *certificateLevel) bool {
+		return level.highest.Height < c.ownVote.Checkpoint.Height && now-level.waitingSince >= collectorTimeout
+	})
+}
+
+func (c *Certifier) broadcastOwnVote(now time.Duration, needsReply bool) {
+	c.resendAt = now + collectorTimeout
+	c.config.Broadcast(Message{Vote: new(c.ownVote), IsWaiting: needsReply})
+}
+
+// AddMessage takes a message whose sender the transport has authenticated.
+func (c *Certifier) AddMessage(now time.Duration, from quorum.ValidatorIndex, message Message) error {
+	if message.Certificate != nil {
+		return c.receiveCertificate(now, from, *message.Certificate)
+	}
+	if message.Vote == nil {
+		return nil
+	}
+	for _, level := range c.listLevels() {
+		if message.IsWaiting && level.highest.Height >= max(message.Vote.Checkpoint.Height, 1) {
+			c.config.Send(Message{Certificate: new(level.highest)}, from)
+		}
+	}
+	return c.addVote(now, from, *message.Vote)
+}
+
+// addVote certifies also above the executed height, so that a slow collector delays no one.
+func (c *Certifier) addVote(now time.Duration, signer quorum.ValidatorIndex, vote Vote) error {
+	if vote.Checkpoint.Height <= c.full.highest.Height || !c.votes.AddVote(vote.Checkpoint, signer, vote.Signature) {
+		return nil
+	}
+	for _, level := range c.listLevels() {
+		if vote.Checkpoint.Height <= level.highest.Height {
 			continue
 		}
-		if err := c.certifyCheckpoint(checkpoint); err != nil {
-			return err
+		if certificate, isCertified := c.votes.Certify(vote.Checkpoint, level.threshold); isCertified {
+			certified := protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint, Certificate: certificate}
+			c.config.Broadcast(Message{Certificate: &certified})
+			if err := c.addCertificate(now, certified); err != nil {
+				return err
+			}
 		}
 	}
-	c.ahead = slices.DeleteFunc(c.ahead, isExecuted)
 	return nil
 }
 
-// certifyCheckpoint advances both certified checkpoints to an executed height, as far as the votes allow.
-func (c *Certifier) certifyCheckpoint(checkpoint protocol.Checkpoint) error {
-	if err := c.advanceCertified(&c.certified, checkpoint, c.set.WeakQuorum()); err != nil {
-		return err
+func (c *Certifier) listAdvancedLevels(certified protocol.CertifiedCheckpoint) (levels []*certificateLevel) {
+	for _, level := range c.listLevels() {
+		if certified.Height > level.highest.Height && len(certified.Certificate.ListSigners()) >= level.threshold {
+			levels = append(levels, level)
+		}
 	}
-	return c.advanceCertified(&c.quorumCertified, checkpoint, c.set.Quorum())
+	return levels
 }
 
-func (c *Certifier) advanceCertified(highest *protocol.CertifiedCheckpoint, checkpoint protocol.Checkpoint, threshold int) error {
-	if checkpoint.Height <= highest.Height {
+func (c *Certifier) receiveCertificate(now time.Duration, from quorum.ValidatorIndex, certified protocol.CertifiedCheckpoint) error {
+	if now < c.bannedUntil[from] || len(c.listAdvancedLevels(certified)) == 0 {
 		return nil
 	}
-	certificate, isCertified := c.votes.Certify(checkpoint, threshold)
-	if !isCertified {
+	if c.config.Set.VerifyCertificate(certified.Statement(), certified.Certificate, c.weak.threshold) != nil {
+		c.bannedUntil[from] = now + forgerBanDuration
 		return nil
 	}
-	if err := checkOwnResult(checkpoint, c.getBlockHash); errors.Is(err, gaps.ErrMissing) {
-		return nil // a later certificate covers a block that a snapshot skipped
-	} else if err != nil {
-		return err
+	return c.addCertificate(now, certified)
+}
+
+func (c *Certifier) addCertificate(now time.Duration, certified protocol.CertifiedCheckpoint) error {
+	for _, level := range c.listAdvancedLevels(certified) {
+		level.highest, level.waitingSince = certified, now
+		level.ahead = append(level.ahead[max(0, len(level.ahead)+1-votesPerValidator):], certified)
 	}
-	*highest = protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate}
+	return c.SetExecutedHeight(c.executedHeight)
+}
+
+// SetExecutedHeight compares the certificates that waited for execution to reach height.
+func (c *Certifier) SetExecutedHeight(height protocol.Height) error {
+	c.executedHeight = height
+	for _, level := range c.listLevels() {
+		for ; len(level.ahead) > 0 && level.ahead[0].Height <= height; level.ahead = level.ahead[1:] {
+			// A later certificate covers a block that a snapshot skipped.
+			if err := checkOwnResult(level.ahead[0].Checkpoint, c.config.GetBlockHash); err == nil {
+				level.matched = level.ahead[0]
+			} else if !errors.Is(err, gaps.ErrMissing) {
+				return err
+			}
+		}
+	}
 	return nil
 }
 

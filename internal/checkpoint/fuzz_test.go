@@ -30,7 +30,7 @@ func FuzzMessageCost(f *testing.F) {
 	p.openProbe(0)
 	p.probes[0].id = 1
 	for _, message := range []any{
-		&probeMessage{1, true, 1}, &Vote{Checkpoint: honestCheckpoint},
+		&probeMessage{1, true, 1}, &Message{Vote: &Vote{Checkpoint: honestCheckpoint}},
 		&protocol.CertifiedCheckpoint{Checkpoint: honestCheckpoint, Certificate: fixture.SignCertificate(honestCheckpoint.Statement(), 2)},
 	} {
 		costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(message))
@@ -39,7 +39,7 @@ func FuzzMessageCost(f *testing.F) {
 		monitor.RecordCertified(1)
 		_ = costtest.Check(t, len(message), func() error {
 			p.receiveMessage(3, message)
-			_, voteErr := decodeMessage[Vote](message)
+			_, voteErr := decodeMessage[Message](message)
 			_, err := decodeCertificate(fixture.Network.ValidatorSet, message, gaps.Range{First: 1, Last: math.MaxUint64})
 			return errors.Join(voteErr, err)
 		})

@@ -8,6 +8,11 @@ import (
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
+type receivedVote struct {
+	signer quorum.ValidatorIndex
+	vote   Vote
+}
+
 // One peer can cause this many signatures on old blocks. Each takes 0.25 ms.
 const (
 	signaturesPerSecond = 10

@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +51,8 @@ type Config struct {
 	RetainedBlocks uint64
 	// Readiness receives the heights that the tracker learns.
 	Readiness *readiness.Monitor
+	// ListCollectors is collectors.Service.ListCollectors.
+	ListCollectors func(round uint64) []quorum.ValidatorIndex
 	// WatchExecuted returns the executed height, and a channel that is closed when it changes.
 	WatchExecuted func() (protocol.Height, <-chan struct{})
 	// GetHeader returns the header of an executed block.
@@ -60,9 +61,9 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-type receivedVote struct {
-	signer quorum.ValidatorIndex
-	vote   Vote
+type receivedMessage struct {
+	from    quorum.ValidatorIndex
+	message Message
 }
 
 // Tracker exchanges checkpoint votes and publishes the certified heights.
@@ -74,7 +75,8 @@ type Tracker struct {
 	latestFetcher      *peerfetch.Fetcher
 	signatureService   *p2p.Service
 	prober             *prober
-	receivedVotes      chan receivedVote
+	receivedMessages   chan receivedMessage
+	openedAt           time.Time
 	stopped            chan struct{}
 
 	voteLimiters, signatureLimiters peerLimiters
@@ -84,7 +86,7 @@ type Tracker struct {
 	retention kvstore.Retention
 
 	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
-	latestOwnVote              atomic.Pointer[[]byte]
+	latestOwnVote              atomic.Pointer[Vote]
 	// signedHeights has the height of each validator's latest vote, which need not be verified.
 	signedHeights []atomic.Uint64
 
@@ -97,22 +99,29 @@ func Open(config Config) (*Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracker{config: config, store: store, receivedVotes: make(chan receivedVote, voteQueueLength), stopped: make(chan struct{})}
+	t := &Tracker{config: config, store: store, openedAt: time.Now(), receivedMessages: make(chan receivedMessage, voteQueueLength), stopped: make(chan struct{})}
 	t.prober = newProber(config)
 	t.voteLimiters = newPeerLimiters(config.Network, voteRateFactor*int(config.Readiness.CountBlocks(time.Second)), votesPerValidator)
 	t.signatureLimiters = newPeerLimiters(config.Network, signaturesPerSecond, signatureBurstCount)
 	t.retention = kvstore.Retention{Prefix: keyPrefix, HeightCount: config.RetainedBlocks}
 	t.signedHeights = make([]atomic.Uint64, config.Network.ValidatorSet.Size())
-	t.certifier = NewCertifier(config.Network.ValidatorSet, t.getBlockHash)
+	certifierConfig := CertifierConfig{
+		Set: config.Network.ValidatorSet, GetBlockHash: t.getBlockHash, ListCollectors: config.ListCollectors, Send: t.sendMessage,
+		Broadcast: func(message Message) { t.voteChannel.Broadcast(protocol.MustEncodeRLP(&message)) },
+	}
+	if config.Signer != nil {
+		certifierConfig.Self = config.Signer.Index()
+	}
+	t.certifier = NewCertifier(certifierConfig)
 	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
-		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveVote,
+		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveMessage,
 	})
 	t.certificateFetcher = peerfetch.New(config.Mesh, t.openService(p2p.ChannelCheckpointCertificate, t.serveCertificate))
 	t.latestFetcher = peerfetch.New(config.Mesh, t.openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate))
 	t.signatureService = t.openService(p2p.ChannelCheckpointSignature, t.serveVote)
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
-		if message := t.latestOwnVote.Load(); message != nil {
-			t.voteChannel.Send(peer, *message)
+		if vote := t.latestOwnVote.Load(); vote != nil {
+			t.sendMessage(Message{Vote: vote, IsWaiting: true}, peer)
 		}
 	})
 	return t, nil
@@ -148,17 +157,7 @@ func (t *Tracker) QuorumCertified() *watch.Value[protocol.CertifiedCheckpoint] {
 	return &t.quorumCertified
 }
 
-// GetVotedHeights returns the highest heights that f+1 validators, and a majority, claim to have executed.
-func (t *Tracker) GetVotedHeights() (weakQuorumHeight, majorityHeight protocol.Height) {
-	heights := make([]protocol.Height, len(t.signedHeights))
-	for index := range heights {
-		heights[index] = protocol.Height(t.signedHeights[index].Load())
-	}
-	slices.Sort(heights)
-	return t.config.Readiness.GetHeights().Network, heights[(len(heights)-1)/2]
-}
-
-// GetSignedHeight returns the height of the latest vote that validator sent, or 0.
+// GetSignedHeight returns the height of the latest vote of validator that this node has seen, alone or in a certificate, or 0.
 func (t *Tracker) GetSignedHeight(validator quorum.ValidatorIndex) protocol.Height {
 	return protocol.Height(t.signedHeights[validator].Load())
 }
@@ -183,12 +182,15 @@ func (t *Tracker) exchangeVotes(ctx context.Context) error {
 	defer close(t.stopped)
 	height, executed := t.config.WatchExecuted()
 	err := t.voteForBlocks(max(height, 1), height)
+	ticks := time.Tick(TickInterval)
 	for err == nil {
 		select {
+		case <-ticks:
+			t.certifier.Tick(time.Since(t.openedAt))
 		case <-ctx.Done():
 			return nil
-		case received := <-t.receivedVotes:
-			err = t.addVote(received.signer, received.vote)
+		case received := <-t.receivedMessages:
+			err = t.addMessage(received.from, received.message)
 		case <-executed:
 			first := height + 1
 			height, executed = t.config.WatchExecuted()
@@ -198,17 +200,24 @@ func (t *Tracker) exchangeVotes(ctx context.Context) error {
 	return err
 }
 
-func (t *Tracker) receiveVote(signer quorum.ValidatorIndex, message []byte) {
-	if !t.voteLimiters[signer].Allow() {
+func (t *Tracker) sendMessage(message Message, recipients ...quorum.ValidatorIndex) {
+	encoding := protocol.MustEncodeRLP(&message)
+	for _, to := range recipients {
+		t.voteChannel.Send(to, encoding)
+	}
+}
+
+func (t *Tracker) receiveMessage(from quorum.ValidatorIndex, encoding []byte) {
+	if !t.voteLimiters[from].Allow() {
 		return
 	}
-	vote, err := decodeMessage[Vote](message)
+	message, err := decodeMessage[Message](encoding)
 	if err != nil {
-		t.config.Logger.Debug("dropped a malformed checkpoint vote", "peer", signer, "error", err)
+		t.voteChannel.ReportInvalid(from, err)
 		return
 	}
 	select {
-	case t.receivedVotes <- receivedVote{signer, vote}:
+	case t.receivedMessages <- receivedMessage{from, message}:
 	case <-t.stopped:
 	}
 }
@@ -227,10 +236,9 @@ func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
 		if err != nil {
 			return err
 		}
-		message := protocol.MustEncodeRLP(&vote)
-		t.latestOwnVote.Store(&message)
-		t.voteChannel.Broadcast(message)
-		if err := t.addVote(t.config.Signer.Index(), vote); err != nil {
+		t.latestOwnVote.Store(&vote)
+		t.signedHeights[t.config.Signer.Index()].Store(uint64(height))
+		if err := t.certifier.CastVote(time.Since(t.openedAt), vote); err != nil {
 			return err
 		}
 	}
@@ -246,10 +254,18 @@ func (t *Tracker) signBlock(height protocol.Height) (Vote, error) {
 	return Vote{Checkpoint: checkpoint, Signature: t.config.Signer.Sign(checkpoint.Statement())}, nil
 }
 
-func (t *Tracker) addVote(signer quorum.ValidatorIndex, vote Vote) error {
-	t.signedHeights[signer].Store(uint64(vote.Checkpoint.Height))
-	if err := t.certifier.AddVote(signer, vote); err != nil {
+func (t *Tracker) addMessage(from quorum.ValidatorIndex, message Message) error {
+	if message.Vote != nil {
+		t.signedHeights[from].Store(uint64(message.Vote.Checkpoint.Height))
+	}
+	previousHeight := t.certifier.full.highest.Height
+	if err := t.certifier.AddMessage(time.Since(t.openedAt), from, message); err != nil {
 		return err
+	}
+	if certified := t.certifier.full.highest; certified.Height > previousHeight {
+		for _, signer := range certified.Certificate.ListSigners() {
+			t.signedHeights[signer].Store(max(t.signedHeights[signer].Load(), uint64(certified.Height)))
+		}
 	}
 	return t.publishCertificates()
 }
@@ -257,13 +273,13 @@ func (t *Tracker) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 // publishCertificates follows every change of the certifier.
 func (t *Tracker) publishCertificates() error {
 	t.config.Readiness.RecordNetworkHeight(t.getNetworkHeight())
-	t.config.Readiness.RecordProgress(t.certifier.quorumHeight)
-	if certified := t.certifier.certified; certified.Height > t.certified.Load().Height {
+	t.config.Readiness.RecordProgress(t.certifier.full.highest.Height)
+	if certified := t.certifier.weak.matched; certified.Height > t.certified.Load().Height {
 		if err := t.publishCertified(certified); err != nil {
 			return err
 		}
 	}
-	if certified := t.certifier.quorumCertified; certified.Height > t.quorumCertified.Load().Height {
+	if certified := t.certifier.full.matched; certified.Height > t.quorumCertified.Load().Height {
 		t.quorumCertified.Store(certified)
 	}
 	return nil
@@ -282,7 +298,7 @@ func (t *Tracker) publishCertified(certified protocol.CertifiedCheckpoint) error
 
 // getNetworkHeight returns a height that an honest validator has executed, or 0.
 func (t *Tracker) getNetworkHeight() protocol.Height {
-	return max(t.certifier.getNetworkHeight(), protocol.Height(t.prober.networkHeight.Load()))
+	return max(t.certifier.weak.highest.Height, protocol.Height(t.prober.networkHeight.Load()))
 }
 
 func (t *Tracker) getBlockHash(height protocol.Height) (common.Hash, error) {

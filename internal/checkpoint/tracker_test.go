@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -75,7 +76,8 @@ func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.
 		})
 		var err error
 		v.Tracker, err = Open(Config{
-			Network: fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
+			ListCollectors: collectors.NewSingletonGroups(fixture.Network.ValidatorSet.Size()).ListCollectors,
+			Network:        fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
 			Readiness: v.Monitor, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
 			Now: v.getTime,
 		})
@@ -121,7 +123,7 @@ func TestBufferedVotesAndRepliesDoNotRenewTheLeaseOfAPausedValidator(t *testing.
 		for _, peer := range validators[1:] {
 			vote, err := peer.signBlock(height)
 			require.NoError(t, err)
-			paused.receiveVote(peer.config.Signer.Index(), protocol.MustEncodeRLP(&vote))
+			paused.receiveMessage(peer.config.Signer.Index(), protocol.MustEncodeRLP(&Message{Vote: &vote}))
 			paused.prober.receiveMessage(peer.config.Signer.Index(), protocol.MustEncodeRLP(&probeMessage{probeID, true, height}))
 		}
 		waitForHeight(t, paused.QuorumCertified(), height)
@@ -238,13 +240,13 @@ func TestOldBlocksAreSignedOnlyIfCertifiedAndWithinThePeersRate(t *testing.T) {
 
 func TestOneValidatorCannotFillTheVoteQueue(t *testing.T) {
 	_, _, validators := startValidators(t)
-	idle := &Tracker{voteLimiters: validators[0].voteLimiters, receivedVotes: make(chan receivedVote, voteQueueLength+1)}
+	idle := &Tracker{voteLimiters: validators[0].voteLimiters, receivedMessages: make(chan receivedMessage, voteQueueLength+1)}
 	idle.voteLimiters[1].SetLimit(rate.Every(time.Hour))
 	for range voteQueueLength {
-		idle.receiveVote(1, protocol.MustEncodeRLP(&Vote{}))
+		idle.receiveMessage(1, protocol.MustEncodeRLP(&Message{Vote: &Vote{}}))
 	}
-	idle.receiveVote(2, protocol.MustEncodeRLP(&Vote{}))
-	require.Len(t, idle.receivedVotes, votesPerValidator+1)
+	idle.receiveMessage(2, protocol.MustEncodeRLP(&Message{Vote: &Vote{}}))
+	require.Len(t, idle.receivedMessages, votesPerValidator+1)
 }
 
 func TestDivergentNodeStops(t *testing.T) {
@@ -289,27 +291,27 @@ func TestFindCertificateFetchesMissedCertificates(t *testing.T) {
 
 func TestLiarsNeitherRaiseTheNetworkHeightNorStopANode(t *testing.T) {
 	fixture := protocoltest.NewFixture(t, 7)
-	certifier := NewCertifier(fixture.Network.ValidatorSet, func(protocol.Height) (common.Hash, error) { return common.Hash{}, nil })
+	certifier := newIsolatedCertifier(fixture.Network.ValidatorSet, func(protocol.Height) (common.Hash, error) { return common.Hash{}, nil })
 	require.NoError(t, certifier.SetExecutedHeight(1))
 	for _, liar := range fixture.Signers[:2] {
 		for _, height := range []protocol.Height{1, math.MaxUint64} {
 			checkpoint := protocol.Checkpoint{Height: height, BlockHash: common.Hash{1}}
-			require.NoError(t, certifier.AddVote(liar.Index(), Vote{checkpoint, liar.Sign(checkpoint.Statement())}))
+			require.NoError(t, certifier.addVote(0, liar.Index(), Vote{checkpoint, liar.Sign(checkpoint.Statement())}))
 		}
 	}
-	require.Zero(t, certifier.getNetworkHeight())
-	require.Zero(t, certifier.certified.Height)
+	require.Zero(t, certifier.weak.highest.Height)
+	require.Zero(t, certifier.Certified().Height)
 }
 
 func TestFalseHeightStopsCountingOnceItsSignerVotesHonestly(t *testing.T) {
-	certifier := NewCertifier(protocoltest.NewFixture(t, 4).Network.ValidatorSet, nil)
+	certifier := newIsolatedCertifier(protocoltest.NewFixture(t, 4).Network.ValidatorSet, nil)
 	addVote := func(signer quorum.ValidatorIndex, height protocol.Height) {
-		require.NoError(t, certifier.AddVote(signer, Vote{Checkpoint: protocol.Checkpoint{Height: height}}))
+		require.NoError(t, certifier.addVote(0, signer, Vote{Checkpoint: protocol.Checkpoint{Height: height}}))
 	}
 	addVote(1, 1<<60)
 	addVote(1, 7)
 	addVote(2, 1<<60)
-	require.Equal(t, protocol.Height(7), certifier.getNetworkHeight())
+	require.Zero(t, certifier.weak.highest.Height)
 }
 
 func TestCertificatesBelowTheRetainedBlocksAreDeleted(t *testing.T) {

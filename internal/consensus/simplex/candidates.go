@@ -184,7 +184,7 @@ func (m *Machine) requestVerification(c *candidate) {
 	}
 	c.verifyAt = noDeadline
 	// admitCandidate verifies only the first seed of a term.
-	if parent := m.findHeader(c.Header.Parent); !c.ref.View.startsTerm() && (parent.Leader != c.Header.Leader || parent.Seed != c.Header.Seed) {
+	if parent := m.findHeader(c.Header.Parent); !c.ref.View.startsTerm() && (parent == nil || parent.Leader != c.Header.Leader || parent.Seed != c.Header.Seed) {
 		m.reportInvalidProposal(c.ref.View)
 		return
 	}

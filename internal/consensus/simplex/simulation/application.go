@@ -47,7 +47,7 @@ func (p *process) startApplication() {
 	getBlockHash := func(height protocol.Height) (common.Hash, error) { return p.host.disk.payloads[height-1].Hash, nil }
 	p.application = application{
 		attester:   pin.NewAttester(p.network, p.signers[p.host.index], p.external.tree),
-		certifier:  checkpoint.NewCertifier(p.network.ValidatorSet, getBlockHash),
+		certifier:  p.newCertifier(getBlockHash),
 		executedAt: make(map[common.Hash]time.Duration),
 	}
 }
@@ -138,10 +138,6 @@ func (p *process) voteForCheckpoint(executed *protocol.SealedPayload) {
 		vote.Checkpoint.BlockHash[0]++
 	}
 	vote.Signature = p.signers[p.host.index].Sign(vote.Checkpoint.Statement())
-	receive := func(peer *process) {
-		p.recordViolation(peer.host, peer.certifier.AddVote(p.host.index, vote))
-		peer.issueReceipts()
-	}
-	receive(p)
-	p.transmit(p.host, allPeers, 0, receive)
+	p.recordViolation(p.host, p.certifier.CastVote(p.now, vote))
+	p.issueReceipts()
 }

@@ -68,14 +68,19 @@ func (s *Simulation) startHost(h *host) {
 	}
 	p.machine = simplex.NewMachine(simplex.MachineConfig{
 		Network: s.network, Signer: s.signers[h.index], Codec: s.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / payloadScale,
-		ListCollectors: func(round uint64) []quorum.ValidatorIndex { return p.groups.ListCollectors(round) },
+		ListCollectors: p.listCollectors,
 		Seed:           s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: h.disk.getHeight(),
 	}, s.now)
 	h.process = p
 	p.startApplication()
 	p.stepAfter(0, simplex.Tick{})
+	p.runAfter(0, (*process).tickCertifier)
 	p.runAfter(0, (*process).sendProbes)
 	p.runAfter(0, (*process).pollDuty)
+}
+
+func (p *process) listCollectors(round uint64) []quorum.ValidatorIndex {
+	return p.groups.ListCollectors(round)
 }
 
 func (p *process) sendProbes() {

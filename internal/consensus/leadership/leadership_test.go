@@ -1,0 +1,76 @@
+package leadership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/quorum"
+)
+
+func TestSeedBindsItsLeaderAndTermAndShufflesTheSuccessors(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 7)
+	set, successors := fixture.Network.ValidatorSet, make(map[quorum.ValidatorIndex]bool)
+	for term := Term(1); term <= 100; term++ {
+		seed := SignSeed(fixture.Signers[3], term)
+		require.True(t, VerifySeed(set, 3, term, seed))
+		require.False(t, VerifySeed(set, 2, term, seed) || VerifySeed(set, 3, term+1, seed))
+		leaders := NewSuccession(set.Size(), term, 3, seed[:]).ListLeaders(term + 1)
+		require.EqualValues(t, 3, leaders[6])
+		require.Equal(t, []quorum.ValidatorIndex{0, 1, 2, 3, 4, 5, 6}, slices.Sorted(slices.Values(leaders)))
+		successors[leaders[0]] = true
+	}
+	require.Len(t, successors, 6)
+}
+
+func endTerms(m *Monitor, count int, cause consensus.Cause) {
+	for range count {
+		m.RecordCause(cause)
+		m.StartTerm(0)
+	}
+}
+
+func TestFaultyLeadersAtMostDoubleTheTimeout(t *testing.T) {
+	for failedCount, expectedFactor := range map[int]time.Duration{7: 1, 8: 2, 49: 2, 50: 4, 100: 32} {
+		m := NewMonitor(DefaultSettings(), 49, 0)
+		endTerms(m, 7, consensus.CauseTimeout)
+		endTerms(m, 1, consensus.CausePlanned)
+		endTerms(m, 100, consensus.CauseInvalid)
+		endTerms(m, failedCount, consensus.CauseTimeout)
+		require.Equal(t, expectedFactor*m.GetBaseTimeout(), m.GetTimeout(), "%d failed terms", failedCount)
+	}
+}
+
+func TestTimeoutDecaysOnlyWhileTheHalfWouldSuffice(t *testing.T) {
+	for gap, expected := range map[time.Duration]time.Duration{100 * time.Millisecond: 500 * time.Millisecond, 700 * time.Millisecond: time.Second} {
+		m := NewMonitor(DefaultSettings(), 1, 0)
+		endTerms(m, 4, consensus.CauseTimeout)
+		for now := gap; now < time.Minute; now += gap {
+			m.RecordFinalization(now)
+		}
+		require.Equal(t, expected, m.GetTimeout())
+	}
+}
+
+func TestDelaysOfASlowLeaderAddUp(t *testing.T) {
+	for interval, isTolerated := range map[time.Duration]bool{200 * time.Millisecond: true, 210 * time.Millisecond: false} {
+		m, now := NewMonitor(DefaultSettings(), 1, 0), interval
+		for ; now < time.Minute && now < m.GetProposalDeadline(); now += interval {
+			m.RecordProposal(now, true)
+		}
+		require.Equal(t, isTolerated, now >= time.Minute)
+	}
+}
+
+func TestTermEndsAfterItsDuration(t *testing.T) {
+	m := NewMonitor(DefaultSettings(), 1, 0)
+	m.RecordFinalization(time.Second)
+	m.RecordFinalization(m.TermDuration)
+	require.Empty(t, m.GetCause())
+	m.RecordFinalization(m.TermDuration + time.Second)
+	require.Equal(t, consensus.CausePlanned, m.GetCause())
+}
