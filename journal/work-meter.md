@@ -60,3 +60,5 @@ go-ethereum reads a cold slot before it checks that the frame can pay, so a fail
 - The budget is in `requestsHash`, which had no use. A longer `extraData` would exceed Ethereum's limit of 32 bytes.
 - The first KZG point evaluation in a process took 3 to 4.6 s to load the trusted setup. Loading it at start would cost every node that. Verification needs one point of it, so the precompile calls gnark-crypto with that point.
 - The suggested tip outbids by a fixed step. A factor would compound whenever users who follow it are themselves the load.
+  The first version outbid the highest waiting tip. Beside one hostile wallet that was the users' own, so it needed 3 s to pass the wallet's, and fell as soon as nobody waited.
+  It now outbids the median of what is included, and holds for 3 s.

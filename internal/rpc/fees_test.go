@@ -42,14 +42,23 @@ func TestSuggestedFeesOutbidTheLoadThatFillsTheBudget(t *testing.T) {
 	}
 	fullBlockWork := intervalMilliseconds * protocol.GetCurrentRules().WorkPerMillisecond.Serial
 
-	executeBlocks(6, fullBlockWork/3)
+	executeBlocks(6, fullBlockWork/8)
 	requireSuggestion(idleTip, hostileTip)
 	require.EqualValues(t, params.GWei, node.Chain.Head().Load().BaseFee().Int64())
-	executeBlocks(15, fullBlockWork)
+	// A leader whose execution lags leaves transactions waiting although the budget has room.
+	chain := snapshot{executed: node.Chain, latest: node.Chain.Head().Load().Height()}
+	require.EqualValues(t, hostileTip, new(tipOracle).getCompetingTip(chain, true).Int64())
+
+	executeBlocks(3, fullBlockWork)
+	requireSuggestion(hostileTip+idleTip, hostileTip+idleTip)
+	executeBlocks(12, fullBlockWork)
 	requireSuggestion(hostileTip+idleTip, hostileTip+idleTip)
 	require.InEpsilon(t, 1.1*params.GWei, node.Chain.Head().Load().BaseFee().Int64(), 0.01)
 	past := mustSucceed(node.client.FeeHistory(ctx, 1, big.NewInt(2), []float64{20}))(t)
 	requireEqualJSON(t, [][]int64{{hostileTip}}, past.Reward)
-	executeBlocks(6, fullBlockWork/3)
+
+	executeBlocks(20, fullBlockWork/8)
+	requireSuggestion(hostileTip+idleTip, hostileTip+idleTip)
+	executeBlocks(20, fullBlockWork/8)
 	requireSuggestion(idleTip, hostileTip)
 }

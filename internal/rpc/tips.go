@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/params"
 
@@ -14,87 +15,104 @@ import (
 const (
 	// idleTip is the suggested tip in wei while everything fits, and otherwise the step by which it outbids.
 	idleTip = params.GWei / 1000
-	// The suggestion follows the last blocks. The window exceeds the time in which the largest overdraft is repaid.
-	tipWindowMilliseconds = 600
-	maxTipWindowBlocks    = 16
-	// congestedPercent is the use of the work budget from which on tips decide what is included.
+	// The suggestion follows the last blocks. Their window spans several repayments of the largest overdraft.
+	minTipWindowMilliseconds = 250
+	maxTipWindowMilliseconds = 1000
+	maxTipWindowBlocks       = 16
+	// congestedPercent is the use of the work budget, or of this node's time, from which on tips decide what is included.
 	congestedPercent = 75
+	// tipHoldMilliseconds keeps the suggestion from falling as soon as those who follow it no longer wait.
+	tipHoldMilliseconds = 3000
 )
 
-// tipOracle computes the competing tip of recent blocks once for each height. The zero value is ready.
+// tipOracle follows the tip of the load that fills the blocks. The zero value is ready.
 type tipOracle struct {
 	mutex  sync.Mutex
 	height protocol.Height
-	tip    *big.Int
+	// tip is nil without a congestion.
+	tip       *big.Int
+	heldUntil protocol.Timestamp
 }
 
 // suggestTip returns a tip with which a transaction precedes the load that does not fit, if there is any.
 func (s *Server) suggestTip(chain snapshot) (tip *big.Int, isCongested bool) {
-	competing := s.tips.getCompetingTip(chain)
-	// Leaders whose execution lags leave transactions waiting although the budget has room.
-	if waiting := s.config.Pool.GetCompetingTip(); competing == nil || waiting != nil && waiting.Cmp(competing) > 0 {
-		competing = waiting
-	}
+	competing := s.tips.getCompetingTip(chain, s.config.Pool.GetCompetingTip() != nil)
 	if competing == nil {
 		return big.NewInt(idleTip), false
 	}
 	return new(big.Int).Add(competing, big.NewInt(idleTip)), true
 }
 
-func (o *tipOracle) getCompetingTip(chain snapshot) *big.Int {
+// getCompetingTip examines each height once.
+func (o *tipOracle) getCompetingTip(chain snapshot, hasWaitingTransactions bool) *big.Int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if chain.latest > o.height {
-		o.height, o.tip = chain.latest, computeCompetingTip(listTipWindow(chain))
+	if chain.latest <= o.height {
+		return o.tip
+	}
+	o.height = chain.latest
+	blocks, areFull := listTipWindow(chain)
+	if len(blocks) == 0 || blocks[0].Payload.Timestamp > o.heldUntil {
+		o.tip = nil
+	}
+	if areFull || hasWaitingTransactions {
+		if tip := computeMedianTip(blocks); tip != nil && (o.tip == nil || tip.Cmp(o.tip) >= 0) {
+			o.tip, o.heldUntil = tip, blocks[0].Payload.Timestamp+tipHoldMilliseconds
+		}
 	}
 	return o.tip
 }
 
-// listTipWindow ends at a block that is no longer in memory, because only there it has the work of each transaction.
-func listTipWindow(chain snapshot) (blocks []*execution.Block, elapsedMilliseconds int64) {
-	for height := chain.latest; height > 0 && elapsedMilliseconds < tipWindowMilliseconds && len(blocks) < maxTipWindowBlocks; height-- {
+// listTipWindow returns the last blocks from the newest, and whether any prefix of them shows a congestion.
+// It ends at a block that is no longer in memory, because only there it has the work of each transaction.
+func listTipWindow(chain snapshot) (blocks []*execution.Block, areFull bool) {
+	var (
+		paid                protocol.Work
+		executionTime       time.Duration
+		elapsedMilliseconds int64
+	)
+	for height := chain.latest; height > 0 && elapsedMilliseconds < maxTipWindowMilliseconds && len(blocks) < maxTipWindowBlocks; height-- {
 		block, err := chain.executed.GetBlock(height)
 		if err != nil || len(block.Works) != len(block.Receipts) {
 			break
 		}
 		blocks = append(blocks, block)
-		elapsedMilliseconds += block.GetWorkReport().ElapsedMilliseconds
+		report := block.GetWorkReport()
+		paid, executionTime, elapsedMilliseconds = paid.Add(report.Paid), executionTime+block.ExecutionTime, elapsedMilliseconds+report.ElapsedMilliseconds
+		// A machine counts as at most maxSlowdown times slower than the budget, so that a pause is no congestion.
+		const maxSlowdown = 4
+		budgetShare := computeBudgetShare(paid, elapsedMilliseconds)
+		timeShare := min(float64(executionTime.Milliseconds())/float64(max(1, elapsedMilliseconds)), maxSlowdown*budgetShare)
+		areFull = areFull || elapsedMilliseconds >= minTipWindowMilliseconds && 100*max(budgetShare, timeShare) >= congestedPercent
 	}
-	return blocks, elapsedMilliseconds
+	return blocks, areFull
 }
 
-// computeCompetingTip returns nil unless blocks are congested. It then returns the tip above which they used less
-// than half of their budget, so that those who outbid it do not raise it.
-func computeCompetingTip(blocks []*execution.Block, elapsedMilliseconds int64) (tip *big.Int) {
+// computeMedianTip weights the transactions of blocks by their work. It returns nil if they have none.
+func computeMedianTip(blocks []*execution.Block) *big.Int {
 	type bid struct {
-		tip        *big.Int
-		work       protocol.TransactionWork
-		blockTally *protocol.WorkTally
+		tip    *big.Int
+		weight int64
 	}
 	var (
-		paid protocol.Work
-		bids []bid
+		bids        []bid
+		totalWeight int64
 	)
 	for _, block := range blocks {
-		paid = paid.Add(block.GetWorkReport().Paid)
-	}
-	if 100*computeBudgetShare(paid, elapsedMilliseconds) < congestedPercent {
-		return nil
-	}
-	for _, block := range blocks {
-		baseFee, tally := block.BaseFee(), protocol.GetCurrentRules().NewWorkTally()
+		baseFee := block.BaseFee()
 		for index, receipt := range block.Receipts {
-			bids = append(bids, bid{new(big.Int).Sub(receipt.EffectiveGasPrice, baseFee), block.Works[index], tally})
+			weight := block.Works[index].Total
+			bids, totalWeight = append(bids, bid{new(big.Int).Sub(receipt.EffectiveGasPrice, baseFee), weight}), totalWeight+weight
 		}
 	}
 	slices.SortFunc(bids, func(a, b bid) int { return b.tip.Cmp(a.tip) })
-	for used := (protocol.Work{}); len(bids) > 0 && computeBudgetShare(used, elapsedMilliseconds) < 0.5; bids = bids[1:] {
-		tally := bids[0].blockTally
-		others := used.Subtract(tally.Sum)
-		tally.AddEntry(0, bids[0].work)
-		tip, used = bids[0].tip, others.Add(tally.Sum)
+	var countedWeight int64
+	for _, next := range bids {
+		if countedWeight += next.weight; 2*countedWeight > totalWeight {
+			return next.tip
+		}
 	}
-	return tip
+	return nil
 }
 
 // computeBudgetShare returns the share of the budget of elapsedMilliseconds that work uses, at most 1.
