@@ -40,16 +40,22 @@ type blockBuilder struct {
 	block       *Block
 }
 
+// runSystemStep leaves its effects in the overlay of m, and returns the system logs.
+func (e environment) runSystemStep(m *machine, network *protocol.Network, parentPin protocol.Pin, payload *protocol.SealedPayload) ([]*types.Log, error) {
+	core.ProcessParentBlockHash(e.header.ParentHash, m.EVM, nil)
+	logs, err := system.ApplyPayload(network, m.StateDB, e.view, parentPin, &payload.Payload)
+	return logs, cmp.Or(m.checkResults(), err)
+}
+
 func (b *blockBuilder) applySystemStep(parentPin protocol.Pin, payload *protocol.SealedPayload) error {
-	core.ProcessParentBlockHash(b.header.ParentHash, b.machine.EVM, nil)
-	logs, err := system.ApplyPayload(b.processor.network, b.machine.StateDB, b.view, parentPin, &payload.Payload)
-	if err := cmp.Or(b.machine.checkResults(), err); err != nil {
+	logs, err := b.runSystemStep(b.machine, b.processor.network, parentPin, payload)
+	if err != nil {
 		return err
 	}
 	b.machine.overlay.ExtractEffects(&b.scratch.effects)
 	b.transition.ApplyEffects(&b.scratch.effects)
 	if len(logs) > 0 {
-		transaction := system.NewTransaction(b.processor.transactions.signer, b.header)
+		transaction := system.NewTransaction(b.processor.transactions.signer, b.header, b.rules.SystemTransactionGas)
 		b.includeTransaction(transaction, system.Sender, &outcome{status: types.ReceiptStatusSuccessful, effects: state.Effects{Logs: logs}})
 	}
 	return nil

@@ -14,6 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
+
+	"github.com/pinchain/pinchain/internal/execution/state"
 )
 
 const (
@@ -136,15 +138,22 @@ func (s *State) newSimulation(call ethereum.CallMsg) (*simulation, error) {
 }
 
 func (s *simulation) runMessage(ctx context.Context, gasLimit uint64) (*core.ExecutionResult, error) {
-	machine := s.newMachine(ctx, s.state.newOverlay())
-	defer machine.releaseResources()
-	machine.Config.Tracer = s.tracer
-	if s.message.GasPrice.IsZero() {
-		machine.Context.BaseFee = new(big.Int)
-	}
 	message := *s.message
 	message.GasLimit = gasLimit
-	result, rejection := machine.applyMessage(&message, nil)
+	return s.simulateMessage(ctx, s.state.newOverlay(), &message, s.tracer)
+}
+
+// simulateMessage runs message for a client, outside the execution of a block. tracer may be nil.
+func (e environment) simulateMessage(ctx context.Context, overlay *state.Overlay, message *core.Message, tracer *tracing.Hooks) (*core.ExecutionResult, error) {
+	machine := e.newMachine(ctx, overlay)
+	defer machine.releaseResources()
+	if machine.Config.Tracer = tracer; tracer != nil && tracer.OnLog != nil {
+		machine.StateDB = logTracingStateDB{machine.StateDB, tracer.OnLog}
+	}
+	if message.GasPrice.IsZero() {
+		machine.Context.BaseFee = new(big.Int)
+	}
+	result, rejection := machine.applyInterruptibly(ctx, message)
 	if err := machine.checkResults(); err != nil {
 		return nil, err
 	}

@@ -195,7 +195,7 @@ func (v *validator) wireServices() (err error) {
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
 		Pages: &v.pages, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: certifiedChain{v.checkpoints, v.readiness}, Pool: v.pool, Observer: v.getHistory(), Mesh: v.mesh,
-		ListEvidence: v.engine.ListEvidence, GetLeadership: v.engine.GetLeadership, GetSyncStatus: v.syncer.GetStatus,
+		ListEvidence: v.engine.ListEvidence, GetLeadership: v.engine.GetLeadership, GetSyncStatus: v.syncer.GetStatus, GetPayload: v.payloads.GetPayload,
 	})
 	return err
 }

@@ -23,6 +23,9 @@ type Rules struct {
 	// MinParallelGas is the least gas limit with which every transaction runs ahead of its turn. Most shorter ones
 	// conflict so often that doing so costs more CPU than it saves time. See journal/parallel-execution.md.
 	MinParallelGas uint64
+	// SystemTransactionGas is the gas limit of the system transaction, which uses none. Tools that replay a
+	// block reject it unless that covers its intrinsic gas.
+	SystemTransactionGas uint64
 
 	// IsMetered reports whether the fields below apply. Without them, the sum of gas limits caps a
 	// payload, and the base fee follows EIP-1559.
@@ -47,6 +50,7 @@ var rulesByVersion = map[uint32]*Rules{
 	2: {
 		Version:                 2,
 		MinParallelGas:          1_000_000,
+		SystemTransactionGas:    30_000,
 		IsMetered:               true,
 		Rates:                   &version2Rates,
 		WorkPerMillisecond:      Work{Total: 370_000, Serial: 95_000, Bytes: 16 << 10},

@@ -54,9 +54,11 @@ type testNode struct {
 	// expectedRunError is what Run must have returned when the test ends.
 	expectedRunError error
 
-	finalized watch.Value[*protocol.SealedPayload]
-	certified watch.Value[protocol.CertifiedCheckpoint]
-	isLate    watch.Value[bool]
+	// payloadByHeight has each finalized *protocol.SealedPayload.
+	payloadByHeight sync.Map
+	finalized       watch.Value[*protocol.SealedPayload]
+	certified       watch.Value[protocol.CertifiedCheckpoint]
+	isLate          watch.Value[bool]
 	// These errors, if set, are the results of CheckCurrent, FindCertificate and GetView.
 	currentError, certificateError, viewError watch.Value[error]
 }
@@ -83,6 +85,11 @@ func (n *testNode) GetStatus() observer.Status {
 	return observer.Status{HeaderHeight: 9, Tip: n.External.Genesis.Ref, PeerCount: 3}
 }
 
+func (n *testNode) getPayload(height protocol.Height) (*protocol.SealedPayload, error) {
+	payload, _ := n.payloadByHeight.Load(height)
+	return payload.(*protocol.SealedPayload), nil
+}
+
 // startNode returns a node with one certified, empty block.
 func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	node := &testNode{Harness: executiontest.NewHarness(t), t: t}
@@ -102,6 +109,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 		GetLeadership:      func() consensus.Leadership { return consensus.Leadership{} },
 		GetSyncStatus:      func() pinapi.SyncStatus { return pinapi.SyncStatus{Stage: pinapi.StageWaiting} },
 		GetPublisherStatus: func() pinapi.PublisherStatus { return pinapi.PublisherStatus{Balance: 77} },
+		GetPayload:         node.getPayload,
 		Pages:              http.NotFoundHandler(),
 		ObserveSubmission:  func(time.Time, *mempool.Submission, error) {},
 	}
@@ -140,6 +148,7 @@ func (n *testNode) dial(scheme string) *client.Client {
 func (n *testNode) executePayload(payload *protocol.Payload) *execution.Block {
 	sealed := payload.Seal()
 	n.finalized.Store(sealed)
+	n.payloadByHeight.Store(sealed.Height, sealed)
 	n.pool.FinalizePayload(sealed)
 	return n.ExecutePayload(sealed)
 }

@@ -81,6 +81,8 @@ type Config struct {
 	GetSyncStatus func() pinapi.SyncStatus
 	// GetPublisherStatus is anchoring.Service.GetStatus.
 	GetPublisherStatus func() pinapi.PublisherStatus
+	// GetPayload is payloadlog.Log.GetPayload.
+	GetPayload func(protocol.Height) (*protocol.SealedPayload, error)
 	// Pages serves the GET and HEAD requests that pass the Host check. It must change no state.
 	Pages http.Handler
 	// ObserveSubmission receives the outcome of each synchronous send. Unless err is set, submission is done.
@@ -144,7 +146,7 @@ func New(config Config) (*Server, error) {
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
 	s.transport = jsonrpc.NewServer(s.workers, config.Logger)
-	for namespace, api := range map[string]any{"eth": ethAPI{s}, "pin": pinAPI{s}, "net": netAPI{s}, "web3": web3API{s}} {
+	for namespace, api := range map[string]any{"eth": ethAPI{s}, "pin": pinAPI{s}, "debug": debugAPI{s}, "net": netAPI{s}, "web3": web3API{s}} {
 		if err := s.RegisterAPI(namespace, api); err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/execution"
+	"github.com/pinchain/pinchain/internal/rpc/fairshare"
 )
 
 // serveState replies with the result of read on the state after a block, by default the latest.
@@ -154,9 +155,14 @@ func serveSimulation[Result any](ctx context.Context, s *Server, arguments callA
 		if err != nil {
 			return nil, err
 		}
-		result, err := simulate(overridden, ctx, message)
+		result, err := simulate(overridden, declareLongWork(ctx), message)
 		return formatResult(result), err
 	})
+}
+
+// declareLongWork keeps a simulation from starting a long precompile call on a worker for short reads.
+func declareLongWork(ctx context.Context) context.Context {
+	return execution.WithLongWorkHook(ctx, func() { _ = fairshare.DeclareLong(ctx) }) // A refusal cancels ctx.
 }
 
 // Call implements eth_call.

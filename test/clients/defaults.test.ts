@@ -51,6 +51,20 @@ it("ethers gets receipts without polling, and reuses no cached nonce", async (te
   test.diagnostic(await assertNoPolling(sendTransfer, () => requestCount));
 });
 
+it("cast run replays a transaction that follows a system transaction", async () => {
+  const client = createWalletClient({ account, chain: localhost, transport: http(harness.httpUrl) }).extend(publicActions);
+  let receipt;
+  // Only this account sends, so index 1 means that the block has a system transaction.
+  do {
+    [receipt] = await Promise.all([
+      client.sendTransactionSync({ to: account.address }),
+      harness.devnet.runCommand("sim", "mine"),
+    ]);
+  } while (receipt.transactionIndex === 0);
+  const output = await harness.runProgram("cast", ["run", receipt.transactionHash, "--rpc-url", harness.httpUrl]);
+  assert.match(output, /Transaction successfully executed/);
+});
+
 it("forge deploys with CREATE2, and viem reads through Multicall3", async () => {
   const flags = ["--broadcast", "--rpc-url", harness.httpUrl, "--private-key", harness.privateKey];
   await harness.runProgram("forge", ["script", "DeployRegister", "--sig", "deployWithSalt()", ...flags]);

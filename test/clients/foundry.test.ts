@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { before, describe, it } from "node:test";
-import { keccak256 } from "viem";
+import { keccak256, toFunctionSelector } from "viem";
 import type { Hex, RpcBlock, RpcLog, RpcTransactionReceipt } from "viem";
 
 import * as harness from "./harness.js";
@@ -58,6 +58,27 @@ function defineTests(url: string) {
     const pinHeight = await runCast("call", address, "getPinHeight()", "--block", String(blockNumber));
     assert.equal(Number(pinHeight), await harness.getPinHeight(blockNumber));
     assert.equal(await runCast("call", address, "storedValue()(uint256)", "--override-state", `${address}:0x0:0x9`), "9");
+  });
+
+  it("traces the external queries of an earlier transaction and call", async () => {
+    const { transactionHash, blockNumber, gasUsed } = await storeValue("4");
+    await harness.advancePin();
+    const options = JSON.stringify({ tracer: "callTracer" });
+    const call = JSON.stringify({ to: address, data: toFunctionSelector("getPinHeight()") });
+    const expectedAnswer = await runCast("call", harness.precompileAddress, "getPin()", "--block", String(BigInt(blockNumber)));
+    for (const request of [
+      ["debug_traceTransaction", transactionHash],
+      ["debug_traceCall", call, blockNumber],
+    ]) {
+      const { calls } = JSON.parse(await runCast("rpc", ...request, options)) as { calls: { to: Hex; output: Hex }[] };
+      assert.deepEqual([calls[0].to, calls[0].output], [harness.precompileAddress, expectedAnswer]);
+    }
+    const trace = JSON.parse(await runCast("rpc", "debug_traceTransaction", transactionHash)) as {
+      gas: number;
+      structLogs: { op: string }[];
+    };
+    assert.equal(trace.gas, Number(gasUsed));
+    assert(trace.structLogs.some((step) => step.op === "SSTORE"));
   });
 
   it("recomputes the hashes of the system transaction and its block", async () => {

@@ -15,10 +15,11 @@ var Sender = crypto.PubkeyToAddress(senderKey.PublicKey)
 // NewTransaction returns the transaction whose receipt carries the system logs of the block with
 // the given header. It is never executed. Its signature is deterministic (RFC 6979), and its data
 // is the payload hash, which makes it unique.
-func NewTransaction(signer types.Signer, header *types.Header) *types.Transaction {
+func NewTransaction(signer types.Signer, header *types.Header, gasLimit uint64) *types.Transaction {
 	return types.MustSignNewTx(senderKey, signer, &types.DynamicFeeTx{
 		ChainID:   signer.ChainID(),
 		Nonce:     header.Number.Uint64(),
+		Gas:       gasLimit,
 		GasFeeCap: header.BaseFee,
 		To:        &Address,
 		Data:      header.MixDigest[:],
