@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/client"
@@ -12,6 +13,9 @@ import (
 // maxFeeCap, in wei, is a billion times the lowest base fee. An account's balance covers it for
 // every transaction that the account can have pooled.
 const maxFeeCap = params.Ether
+
+// replacementShift raises each fee of a replacement by an eighth. A pool requires a tenth.
+const replacementShift = 3
 
 // IdleSuggestion has the tip that an idle node suggests. It applies until a node has answered.
 var IdleSuggestion = Suggestion{Tip: params.GWei / 1000, GasPrice: maxFeeCap}
@@ -44,6 +48,21 @@ func (s Suggestion) ComputeFees(tipFactor, capFactor float64) Fees {
 		feeCap = min(feeCap, s.GasPrice*capFactor+tip)
 	}
 	return Fees{big.NewInt(int64(tip)), big.NewInt(int64(feeCap))}
+}
+
+// outbid returns f, raised to what a pool requires of a replacement of previous. It reports whether
+// the tip or the cap of f is that high by itself.
+func (f Fees) outbid(previous *types.Transaction) (replacement Fees, isHigher bool) {
+	raise := func(current, offered *big.Int) *big.Int {
+		required := new(big.Int).Rsh(offered, replacementShift)
+		if required.Add(required, offered); current.Cmp(required) > 0 {
+			isHigher = true
+			return current
+		}
+		return required
+	}
+	replacement = Fees{raise(f.Tip, previous.GasTipCap()), raise(f.Cap, previous.GasFeeCap())}
+	return replacement, isHigher
 }
 
 // selectFees returns what the sender of a offers now.

@@ -1,8 +1,6 @@
 package load
 
 import (
-	"errors"
-	"math/big"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -15,15 +13,52 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/bench/record"
 )
 
 var threeRegions = []string{"validators=6", "groups={a={to=3}, b={from=3, to=5}, c={from=5, to=6}}", `regions=["a", "b", "c"]`}
 
-// feeOracle suggests a tip of 7 wei and a gas price of 100.
-type feeOracle struct{}
+// feeOracle suggests a gas price of 100 wei, and a tip of 7 that doubles at riseTime.
+type feeOracle struct{ riseTime time.Time }
 
-func (feeOracle) MaxPriorityFeePerGas() *hexutil.Big { return (*hexutil.Big)(big.NewInt(7)) }
-func (feeOracle) GasPrice() *hexutil.Big             { return (*hexutil.Big)(big.NewInt(100)) }
+func (o feeOracle) MaxPriorityFeePerGas() hexutil.Uint64 {
+	if time.Now().After(o.riseTime) {
+		return 14
+	}
+	return 7
+}
+
+func (feeOracle) GasPrice() hexutil.Uint64 { return 100 }
+
+// recordRefusedLoad runs plan against overloaded nodes, whose suggested tip rises at riseOffset.
+func recordRefusedLoad(t *testing.T, plan *Plan, riseOffset time.Duration) []*record.Submission {
+	verifier, err := client.LoadVerifier(plan.dataset.Directory().GenesisPath())
+	require.NoError(t, err)
+	methods, clock := rpc.NewServer(), Clock{time.Now().Add(2 * time.Second)}
+	require.NoError(t, methods.RegisterName("pin", overloadedNode{verifier.GenesisHash()}))
+	require.NoError(t, methods.RegisterName("eth", feeOracle{clock.Start.Add(riseOffset)}))
+	server := httptest.NewServer(methods)
+	defer server.Close()
+	var recorder memoryRecorder
+	_, err = Run(t.Context(), Config{
+		Plan: plan, Clock: clock, Drain: 5 * time.Second, Count: 1,
+		URLs: slices.Repeat([]string{server.URL}, 4), Verifier: verifier, Feed: new(Feed), Recorder: &recorder,
+	})
+	require.NoError(t, err)
+	return recorder.submissions
+}
+
+func TestRefusedTransactionIsReplacedOnceWhenTheSuggestionRises(t *testing.T) {
+	t.Parallel()
+	plan := newTestPlan(t, "duration=1s", "load.rate=0", "load.fees.cap_factor=1", "load.clients.retry_refused=true")
+	var offers [][3]uint64
+	for _, submission := range recordRefusedLoad(t, plan, time.Second) {
+		var transaction types.Transaction
+		require.NoError(t, transaction.UnmarshalBinary(submission.Transaction))
+		offers = append(offers, [3]uint64{transaction.Nonce() - plan.dataset.OperatorNonce, transaction.GasTipCap().Uint64(), transaction.GasFeeCap().Uint64()})
+	}
+	require.Equal(t, [][3]uint64{{0, 7, 107}, {0, 14, 120}}, slices.Compact(offers))
+}
 
 func TestAccountsAreSpreadLikeTheValidatorsAndHaveAGeneratorInTheirRegion(t *testing.T) {
 	plan := newTestPlan(t, threeRegions...)
@@ -61,21 +96,8 @@ func TestCohortsFollowTheSuggestedFeesAndStockAccountsUseOneNode(t *testing.T) {
 	t.Parallel()
 	plan := newTestPlan(t, "duration=1s", "load.rate=100", "load.fees={cap_factor=2, priority_share=0.3}", "load.clients.stock_share=0.3",
 		"load.mix.liquidate=20", "load.operations.hot_liquidators=2")
-	verifier, err := client.LoadVerifier(plan.dataset.Directory().GenesisPath())
-	require.NoError(t, err)
-	methods := rpc.NewServer()
-	require.NoError(t, errors.Join(methods.RegisterName("pin", overloadedNode{verifier.GenesisHash()}), methods.RegisterName("eth", feeOracle{})))
-	server := httptest.NewServer(methods)
-	defer server.Close()
-	var recorder memoryRecorder
-	_, err = Run(t.Context(), Config{
-		Plan: plan, Clock: Clock{time.Now().Add(2 * time.Second)}, Drain: 2 * time.Second, Count: 1,
-		URLs: slices.Repeat([]string{server.URL}, 4), Verifier: verifier, Feed: new(Feed), Recorder: &recorder,
-	})
-	require.NoError(t, err)
-
 	hasSent := make(map[Cohort]bool)
-	for _, submission := range recorder.submissions {
+	for _, submission := range recordRefusedLoad(t, plan, time.Hour) {
 		var transaction types.Transaction
 		require.NoError(t, transaction.UnmarshalBinary(submission.Transaction))
 		sent := arrival{stage: plan.stages[0], sender: slices.Index(plan.dataset.Addresses, submission.Sender)}

@@ -22,7 +22,11 @@ const (
 
 // buildTransaction returns the signed transaction of r. An Invalid operation is a transfer with one defect.
 func (r *request) buildTransaction(nonce uint64, fees Fees) (*types.Transaction, error) {
-	content, keyIndex, defect := r.buildCall(), r.sender, noDefect
+	return r.signCall(r.buildCall(), nonce, fees)
+}
+
+func (r *request) signCall(content call, nonce uint64, fees Fees) (*types.Transaction, error) {
+	keyIndex, defect := r.sender, noDefect
 	fields := &types.DynamicFeeTx{
 		ChainID: big.NewInt(devnet.ChainID), Nonce: nonce, GasTipCap: fees.Tip, GasFeeCap: fees.Cap,
 		Gas: content.gasLimit, To: &content.to, Data: content.input,

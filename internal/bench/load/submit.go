@@ -23,59 +23,96 @@ const (
 
 var numberPattern = regexp.MustCompile(`0x[0-9a-fA-F]+|[0-9]+`)
 
+// submission is one transaction of the plan, across its attempts.
+type submission struct {
+	*generator
+	request *request
+	sample  *Sample
+	// versions has the signed transaction and its replacements. Any of them may execute.
+	versions    []*types.Transaction
+	wasAccepted bool
+}
+
 // submitTransaction sends transaction and stores the outcome in sample. It gives up if ctx ends, if the
 // transaction is invalid by design, or if no validator has accepted it and its nonce can be used again.
 func (g *generator) submitTransaction(ctx context.Context, r *request, transaction *types.Transaction, sample *Sample) error {
-	raw, err := transaction.MarshalBinary()
-	if err != nil {
-		return err
-	}
-	clients, wasAccepted := r.stage.Clients, false
-	options := client.SendOptions{
-		DisableHedgeBudget: !clients.Hedging, IsDuplicated: r.random.Float64() < clients.DuplicateShare,
-		ObserveAttempt: func(nodeIndex int, receipt *types.Receipt, err error) {
-			g.countError(r, err)
-			g.Recorder.Write(&record.Submission{
-				Transaction: raw, Sender: r.plan.dataset.Addresses[r.sender], Validator: uint(nodeIndex),
-				ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset)), AnsweredAt: record.Now(),
-				Receipt: record.NewReceipt(receipt), Error: formatError(err),
-			})
-		},
-		ShouldAbandon: func(err error, mayBeAccepted bool) bool {
-			isHeldBack := errors.Is(err, client.ErrSenderBacklog)
-			if isHeldBack && !sample.IsRejected {
-				g.countError(r, err)
-			}
-			wasAccepted = wasAccepted || mayBeAccepted
-			sample.recordFailure(err, wasAccepted)
-			// A node's overload refusal fails the sample, but only the client decides whether to try another node.
-			isAbandonable := sample.IsRefused && (isHeldBack || !client.IsOverloaded(err)) && !wasAccepted && !clients.RetryRefused
-			sample.IsAbandoned = r.operation == Invalid || isAbandonable && g.nonces.releaseNonce(r.sender, transaction.Nonce())
-			if !sample.IsAbandoned && !isHeldBack {
-				sample.AttemptCount++
-			}
-			return sample.IsAbandoned
-		},
-	}
-	if r.operation != Invalid { // A defect may change the sender.
-		options.Sender = r.plan.dataset.Addresses[r.sender]
-	}
+	s := &submission{generator: g, request: r, sample: sample, versions: []*types.Transaction{transaction}}
 	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
-	send := g.sendOnRoute
-	if sample.Cohort == Stock {
-		send = g.sendToHome
-	}
-	receipt, err := send(ctx, r.arrival, transaction, options)
-	for err != nil && !sample.IsAbandoned && concurrency.Sleep(ctx, rejectionDelay) {
-		receipt, err = send(ctx, r.arrival, transaction, options)
-	}
-	if receipt != nil {
-		sample.AnsweredAt, sample.Outcome = g.Clock.GetOffset(), Reverted
-		if receipt.Status == types.ReceiptStatusSuccessful {
-			sample.Outcome = Succeeded
+	for index := 0; !s.sendVersion(ctx, s.versions[index]) && !sample.IsAbandoned && ctx.Err() == nil; {
+		if fees, isOutbid := s.selectReplacementFees(); isOutbid {
+			replacement, err := r.signCall(call{*transaction.To(), transaction.Data(), transaction.Gas()}, transaction.Nonce(), fees)
+			if err != nil {
+				return err
+			}
+			index, s.versions = len(s.versions), append(s.versions, replacement)
+			continue
+		}
+		// The nonce is too low if another version has executed. Sending that one returns its receipt.
+		if index--; index < 0 {
+			index = len(s.versions) - 1
+			concurrency.Sleep(ctx, rejectionDelay)
 		}
 	}
 	return nil
+}
+
+// sendVersion reports whether transaction has a receipt.
+func (s *submission) sendVersion(ctx context.Context, transaction *types.Transaction) bool {
+	raw, _ := transaction.MarshalBinary() // It fails only for a negative fee.
+	r, sender := s.request, s.Plan.dataset.Addresses[s.request.sender]
+	options := client.SendOptions{
+		DisableHedgeBudget: !r.stage.Clients.Hedging, IsDuplicated: r.random.Float64() < r.stage.Clients.DuplicateShare, ShouldAbandon: s.handleFailure,
+		ObserveAttempt: func(nodeIndex int, receipt *types.Receipt, err error) {
+			s.countError(r, err)
+			s.Recorder.Write(&record.Submission{
+				Transaction: raw, Sender: sender, Validator: uint(nodeIndex),
+				ScheduledAt: record.NewTime(s.Clock.Start.Add(r.offset)), AnsweredAt: record.Now(),
+				Receipt: record.NewReceipt(receipt), Error: formatError(err),
+			})
+		},
+	}
+	if r.operation != Invalid { // A defect may change the sender.
+		options.Sender = sender
+	}
+	send := s.sendOnRoute
+	if s.sample.Cohort == Stock {
+		send = s.sendToHome
+	}
+	receipt, _ := send(ctx, r.arrival, transaction, options) // handleFailure has seen the error.
+	if receipt != nil {
+		s.sample.AnsweredAt, s.sample.Outcome = s.Clock.GetOffset(), Reverted
+		if receipt.Status == types.ReceiptStatusSuccessful {
+			s.sample.Outcome = Succeeded
+		}
+	}
+	return receipt != nil
+}
+
+// handleFailure implements client.SendOptions.ShouldAbandon. It also ends the send of a version that needs a replacement.
+func (s *submission) handleFailure(err error, mayBeAccepted bool) bool {
+	r, sample, isHeldBack := s.request, s.sample, errors.Is(err, client.ErrSenderBacklog)
+	if isHeldBack && !sample.IsRejected {
+		s.countError(r, err)
+	}
+	s.wasAccepted = s.wasAccepted || mayBeAccepted
+	sample.recordFailure(err, s.wasAccepted)
+	// A node's overload refusal fails the sample, but only the client decides whether to try another node.
+	isAbandonable := sample.IsRefused && (isHeldBack || !client.IsOverloaded(err)) && !s.wasAccepted && !r.stage.Clients.RetryRefused
+	sample.IsAbandoned = r.operation == Invalid || isAbandonable && s.nonces.releaseNonce(r.sender, s.versions[0].Nonce())
+	if !sample.IsAbandoned && !isHeldBack {
+		sample.AttemptCount++
+	}
+	_, isOutbid := s.selectReplacementFees()
+	return sample.IsAbandoned || isOutbid
+}
+
+// selectReplacementFees reports whether the suggestion has overtaken the last version. A fixed fee cap
+// allows no replacement.
+func (s *submission) selectReplacementFees() (fees Fees, isOutbid bool) {
+	if s.request.stage.Fees.CapFactor == 0 {
+		return fees, false
+	}
+	return s.selectFees(s.request.arrival).outbid(s.versions[len(s.versions)-1])
 }
 
 func (s *Sample) recordFailure(err error, mayBeAccepted bool) {
