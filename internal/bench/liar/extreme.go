@@ -45,9 +45,8 @@ func installExtremePayloads(l *liar, told *counter) {
 		func(p *proposal, _ int) { p.Pin.Height, p.Pin.ReorgCount = math.MaxUint32, math.MaxUint64 },
 	}
 	l.proposer.addExclusiveEdit(func(p *proposal) {
-		// Only a genuine certificate gets a payload past the first checks of its pin.
 		if p.PinProof == nil {
-			return
+			p.PinProof = &protocol.PinProof{Slot: p.parent.Timestamp.Slot()}
 		}
 		p.Transactions, p.AnchorClaim = nil, new(protocol.AnchorClaim)
 		edits[told.selectVariant(uint64(len(edits)))](p, l.network.MaxPayloadBytes()-len(p.Seal().Encoding)-lengthPrefixBytes)
