@@ -27,10 +27,7 @@ const (
 )
 
 // getSpan returns the span of height, or the first span for 0.
-func getSpan(height protocol.Height) gaps.Range {
-	first := (max(height, 1)-1)/SpanBlocks*SpanBlocks + 1
-	return gaps.Range{First: first, Last: first + SpanBlocks - 1}
-}
+func getSpan(height protocol.Height) gaps.Range { return gaps.AlignRange(height, SpanBlocks) }
 
 // coverage is the immutable result of a search for spans without a certificate.
 type coverage struct {

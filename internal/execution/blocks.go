@@ -102,7 +102,7 @@ func (c *Chain) GetHeightByHash(hash common.Hash) (protocol.Height, bool, error)
 // GetTransactionLocation returns the position of the executed transaction with the given hash, or false.
 // While the chain has a gap, an unknown hash is gaps.ErrMissing.
 func (c *Chain) GetTransactionLocation(hash common.Hash) (TransactionLocation, bool, error) {
-	location, found, err := c.stores.blocks.GetTransactionLocation(hash)
+	location, found, err := c.stores.blocks.GetTransactionLocation(hash, c.recentBlocks.getValue)
 	return location, found && location.Height <= c.head.Load().Height(), err
 }
 

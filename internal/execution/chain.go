@@ -52,6 +52,11 @@ type Config struct {
 	Directory string
 	// FS is the file system of Directory. Nil selects the operating system's.
 	FS vfs.FS
+	// GetPayloadEntries reads a log to which each payload is appended before Execute. Without it, the chain
+	// stores a copy of each transaction.
+	GetPayloadEntries func(protocol.Height) ([][]byte, error)
+	// ColdDirectory holds the files of MoveReceipts. It may be empty.
+	ColdDirectory string
 	// ThreadCount is the number of goroutines that run a block's transactions. Zero selects one for each core.
 	ThreadCount int
 	// CacheBytes is the total size of the database caches. Zero selects their minimum sizes.
@@ -68,12 +73,14 @@ type Config struct {
 
 func (c Config) buildBlockStoreConfig() chainstore.Config {
 	return chainstore.Config{
-		FS:          c.FS,
-		Directory:   filepath.Join(c.Directory, "blocks"),
-		GenesisHash: c.Network.GenesisHash,
-		ChainConfig: NewChainConfig(c.Network),
-		CacheBytes:  c.CacheBytes / blockCacheDivisor,
-		Logger:      c.Logger,
+		FS:                c.FS,
+		Directory:         filepath.Join(c.Directory, "blocks"),
+		GenesisHash:       c.Network.GenesisHash,
+		ChainConfig:       NewChainConfig(c.Network),
+		GetPayloadEntries: c.GetPayloadEntries,
+		ColdDirectory:     c.ColdDirectory,
+		CacheBytes:        c.CacheBytes / blockCacheDivisor,
+		Logger:            c.Logger,
 	}
 }
 
@@ -140,6 +147,7 @@ func Open(config Config) (*Chain, error) {
 	}
 	chain.speculator = &speculator{
 		processor:       chain.processor,
+		blocks:          stores.blocks,
 		head:            &chain.derivedHead,
 		byPayloadHash:   make(map[common.Hash]*speculation),
 		finalizedHeight: head.Height(),
@@ -177,7 +185,7 @@ func (c *Chain) Execute(ctx context.Context, payload *protocol.SealedPayload) (*
 	if err != nil {
 		return nil, fmt.Errorf("execute block %d: %w", payload.Height, err)
 	}
-	if err := c.stores.appendBlock(block); err != nil {
+	if err := c.stores.appendBlock(block, payload); err != nil {
 		return nil, fmt.Errorf("store block %d: %w", payload.Height, err)
 	}
 	c.recentBlocks.addValue(block.Height(), block.Block)

@@ -65,8 +65,8 @@ type derivedBlock struct {
 	encoding   chainstore.EncodedBlock
 }
 
-func (b *derivedBlock) getEncoding() chainstore.EncodedBlock {
-	b.encodeOnce.Do(func() { b.encoding = chainstore.EncodeBlock(b.Block) })
+func (b *derivedBlock) getEncoding(store *chainstore.Store, payload *protocol.SealedPayload) chainstore.EncodedBlock {
+	b.encodeOnce.Do(func() { b.encoding = store.EncodeBlock(b.Block, payload) })
 	return b.encoding
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -117,7 +118,7 @@ func ensureGenesis(config Config, blocks *chainstore.Store) (protocol.Height, er
 // recoverHead returns the block of the state that survived, and removes the blocks above it.
 func (s *stores) recoverHead(lastHeight protocol.Height) (*derivedBlock, error) {
 	snapshot := s.states.GetHead()
-	head, err := s.blocks.GetBlock(snapshot.Height())
+	head, err := s.readHead(snapshot.Height())
 	if err != nil {
 		return nil, err
 	}
@@ -136,9 +137,22 @@ func (s *stores) recoverHead(lastHeight protocol.Height) (*derivedBlock, error) 
 	return &derivedBlock{Block: head, state: snapshot}, s.syncToDisk()
 }
 
+// readHead omits the transactions and receipts if the payload log is older than the chain. Its
+// child needs only the header.
+func (s *stores) readHead(height protocol.Height) (*Block, error) {
+	if block, err := s.blocks.GetBlock(height); !errors.Is(err, errkind.ErrUnavailable) {
+		return block, err
+	}
+	header, err := s.blocks.GetHeader(height)
+	if err != nil {
+		return nil, err
+	}
+	return &Block{Block: types.NewBlockWithHeader(header.Header), Payload: header.Payload, QueryCount: header.QueryCount}, nil
+}
+
 // appendBlock stores a finalized block and its state, and starts a sync if one is due.
-func (s *stores) appendBlock(block *derivedBlock) error {
-	if err := s.blocks.AppendEncodedBlock(block.getEncoding()); err != nil {
+func (s *stores) appendBlock(block *derivedBlock, payload *protocol.SealedPayload) error {
+	if err := s.blocks.AppendEncodedBlock(block.getEncoding(s.blocks, payload)); err != nil {
 		return err
 	}
 	if err := s.states.FinalizeSnapshot(block.state); err != nil {

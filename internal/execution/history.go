@@ -1,7 +1,7 @@
 package execution
 
 import (
-	"bytes"
+	"context"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -38,13 +39,7 @@ type transferredBlock struct {
 
 // EncodeBlock returns the input of Chain.DecodeBlock: the RLP of a transferredBlock.
 func EncodeBlock(block *Block) []byte {
-	transactions, receipts := make([][]byte, len(block.Receipts)), make([]*types.ReceiptForStorage, len(block.Receipts))
-	for index, receipt := range block.Receipts {
-		var encoding bytes.Buffer
-		block.Transactions().EncodeIndex(index, &encoding)
-		transactions[index], receipts[index] = encoding.Bytes(), (*types.ReceiptForStorage)(receipt)
-	}
-	return protocol.MustEncodeRLP([]any{block.Header(), transactions, receipts})
+	return protocol.MustEncodeRLP([]any{block.Header(), chainstore.EncodeTransactions(block.Transactions()), chainstore.EncodeReceipts(block.Receipts)})
 }
 
 // DecodeHeader returns the header with expectedHash. Every error wraps errkind.ErrInvalid.
@@ -136,4 +131,9 @@ func (c *Chain) PruneBlocks(limit protocol.Height) error {
 		}
 	}
 	return nil
+}
+
+// MoveReceipts moves receipts up to limit, which is at least RecentStateCount below the head, to Config.ColdDirectory.
+func (c *Chain) MoveReceipts(ctx context.Context, limit protocol.Height) error {
+	return c.stores.blocks.MoveReceipts(ctx, limit)
 }

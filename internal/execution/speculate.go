@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/watch"
 )
@@ -43,6 +44,7 @@ func (s *speculation) waitForBlock(ctx context.Context) (*derivedBlock, error) {
 // speculator runs each speculation in a goroutine that is idle until its parent block exists.
 // finalizePayload cancels all competitors, so a finalized payload executes alone.
 type speculator struct {
+	blocks    *chainstore.Store
 	processor *processor
 	head      *watch.Value[*derivedBlock]
 	running   sync.WaitGroup
@@ -70,7 +72,7 @@ func (s *speculator) startSpeculation(payload *protocol.SealedPayload) {
 		started.block, started.err = s.runSpeculation(ctx, parent, payload)
 		close(started.done)
 		if started.err == nil {
-			started.block.getEncoding() // so that it does not delay the checkpoint vote
+			started.block.getEncoding(s.blocks, payload) // so that it does not delay the checkpoint vote
 		}
 	})
 }

@@ -45,6 +45,13 @@ type Range struct {
 	First, Last protocol.Height
 }
 
+// AlignRange returns the range of length heights that has height and ends at a multiple of length.
+// Height 0 counts as 1.
+func AlignRange(height, length protocol.Height) Range {
+	first := (max(height, 1)-1)/length*length + 1
+	return Range{first, first + length - 1}
+}
+
 // IsEmpty reports whether r has no height.
 func (r Range) IsEmpty() bool { return r.First > r.Last }
 

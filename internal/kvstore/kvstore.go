@@ -28,6 +28,9 @@ var identityKey = []byte("\x00identity")
 // Identity says which data a database holds.
 type Identity struct {
 	FormatVersion uint32
+	// OldestFormatVersion, unless 0, is the lowest version whose records the caller also reads. Open
+	// raises the stored version, so that an older program refuses the database.
+	OldestFormatVersion uint32
 	// NetworkHash is the genesis hash of the chain to which the data belongs.
 	NetworkHash [32]byte
 }
@@ -45,7 +48,7 @@ func Open(directory string, identity Identity, options *pebble.Options, logger *
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, ClassifyError(err))
 	}
-	if err := checkIdentity(db, identity); err != nil {
+	if err := checkIdentity(db, identity, options.ReadOnly); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), db.Close())
 	}
 	return db, nil
@@ -88,26 +91,35 @@ type unlockedFS struct{ vfs.FS }
 
 func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-func checkIdentity(db *pebble.DB, expected Identity) error {
+func checkIdentity(db *pebble.DB, expected Identity, isReadOnly bool) error {
 	value, found, err := Get(db, identityKey)
 	if err != nil {
 		return err
 	}
 	if !found {
-		value = append(binary.BigEndian.AppendUint32(nil, expected.FormatVersion), expected.NetworkHash[:]...)
-		return db.Set(identityKey, value, pebble.Sync)
+		return writeIdentity(db, expected)
 	}
-	var stored Identity
+	var stored struct {
+		FormatVersion uint32
+		NetworkHash   [32]byte
+	}
 	if _, err := binary.Decode(value, binary.BigEndian, &stored); err != nil {
 		return errkind.Corruptf("identity record: %w", err)
 	}
-	if stored.FormatVersion != expected.FormatVersion {
+	if stored.FormatVersion < cmp.Or(expected.OldestFormatVersion, expected.FormatVersion) || stored.FormatVersion > expected.FormatVersion {
 		return fmt.Errorf("the data has format version %d, expected %d", stored.FormatVersion, expected.FormatVersion)
 	}
 	if stored.NetworkHash != expected.NetworkHash {
 		return fmt.Errorf("the data belongs to the network with genesis hash %#x, not %#x", stored.NetworkHash, expected.NetworkHash)
 	}
+	if stored.FormatVersion < expected.FormatVersion && !isReadOnly {
+		return writeIdentity(db, expected)
+	}
 	return nil
+}
+
+func writeIdentity(db *pebble.DB, identity Identity) error {
+	return db.Set(identityKey, append(binary.BigEndian.AppendUint32(nil, identity.FormatVersion), identity.NetworkHash[:]...), pebble.Sync)
 }
 
 // Get returns a copy of the value at key.

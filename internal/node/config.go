@@ -104,8 +104,8 @@ func (c Config) Resolve(path string) (Config, error) {
 	if err := c.validate(); err != nil {
 		return c, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, field := range []*string{&c.GenesisFile, &c.KeyFile, &c.DataDirectory, &c.DerivedDirectory} {
-		if !filepath.IsAbs(*field) {
+	for _, field := range []*string{&c.GenesisFile, &c.KeyFile, &c.DataDirectory, &c.DerivedDirectory, &c.Sync.ColdDirectory} {
+		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}

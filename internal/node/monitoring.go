@@ -57,8 +57,12 @@ func (v *validator) measureStages(ctx context.Context) error {
 }
 
 func (v *validator) monitorResources(ctx context.Context) error {
+	directoryByKey := map[string]string{"data_directory": v.config.DataDirectory, "derived_directory": v.config.DerivedDirectory}
+	if v.config.Sync.ColdDirectory != "" {
+		directoryByKey["cold_directory"] = v.config.Sync.ColdDirectory
+	}
 	return v.metrics.NewResourceMonitor(metrics.Resources{
-		DirectoryByKey: map[string]string{"data_directory": v.config.DataDirectory, "derived_directory": v.config.DerivedDirectory},
+		DirectoryByKey: directoryByKey,
 		GetDiskUsage:   vfs.Default.GetDiskUsage, GetRPCMemory: v.server.GetMemoryUsage, Logger: v.logger,
 	}).Run(ctx)
 }

@@ -116,7 +116,7 @@ func (v *validator) loadValidatorIdentity() (err error) {
 
 func (v *validator) openStores() (err error) {
 	// The payload log comes first: it refuses another network's data before anything is written.
-	if v.payloads, err = payloadlog.Open(vfs.Default, v.config.GetPayloadDirectory(), v.network, v.getLogger("payloads")); err != nil {
+	if v.payloads, err = payloadlog.Open(vfs.Default, v.config.GetPayloadDirectory(), v.config.Sync.ColdDirectory, v.network, v.getLogger("payloads")); err != nil {
 		return err
 	}
 	v.openedStores = append(v.openedStores, v.payloads)
@@ -132,6 +132,7 @@ func (v *validator) openStores() (err error) {
 	v.getHistory().RetainViews(0) // No view expires before retainViews has run.
 
 	executionConfig := v.config.BuildExecutionConfig(v.network, v.getHistory(), v.getLogger("execution"))
+	executionConfig.GetPayloadEntries, executionConfig.ColdDirectory = v.payloads.GetTransactions, v.config.Sync.ColdDirectory
 	v.transactions = executionConfig.Transactions
 	v.chain, err = execution.Open(executionConfig)
 	if err != nil {

@@ -54,7 +54,7 @@ func (f *fakeServices) Speculate(payload *protocol.SealedPayload) {
 // newApplication returns an application whose clock is clockOffset after the genesis timestamp.
 func newApplication(t testing.TB, clockOffset time.Duration) (*Application, *fakeServices) {
 	network := protocoltest.NewFixture(t, 4).Network
-	log, err := payloadlog.Open(vfs.NewMem(), "payloads", network, slog.New(slog.DiscardHandler))
+	log, err := payloadlog.Open(vfs.NewMem(), "payloads", "", network, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	services := &fakeServices{}

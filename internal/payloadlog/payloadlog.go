@@ -2,7 +2,7 @@
 //
 // The log is a hash chain from the genesis hash, with gaps only where a snapshot skipped payloads or
 // they were pruned. It does not depend on the consensus engine. Keys are | 'p' | height, 8 big-endian |,
-// and values are payload encodings.
+// and values are payload encodings. Old ones may have moved to a cold directory.
 package payloadlog
 
 import (
@@ -15,8 +15,10 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pinchain/pinchain/internal/coldstore"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/kvstore"
@@ -25,7 +27,8 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 may have payloads in cold files.
+	formatVersion = 2
 	keyPrefix     = 'p'
 	// memTableBytes holds several full payloads, so that an append does not wait for a flush.
 	memTableBytes = 32 << 20
@@ -36,40 +39,50 @@ type Log struct {
 	db         *pebble.DB
 	last       watch.Value[*protocol.SealedPayload]
 	gapTracker *gaps.Tracker
+	cold       *coldstore.Store
 
 	// appendMutex guards the changes of last, and skippedHeight, which is that of the last SkipTo.
 	appendMutex   sync.Mutex
 	skippedHeight protocol.Height
 }
 
-// Open opens or creates the log in directory.
-func Open(filesystem vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) (*Log, error) {
-	return openWithOptions(directory, network, &pebble.Options{FS: filesystem, MemTableSize: memTableBytes}, logger)
+// Open opens or creates the log in directory. coldDirectory is coldstore.Config.Directory.
+func Open(filesystem vfs.FS, directory, coldDirectory string, network *protocol.Network, logger *slog.Logger) (*Log, error) {
+	options := &pebble.Options{FS: filesystem, MemTableSize: memTableBytes}
+	// A flush compresses in the background. Deeper levels inherit the setting.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
+	return openWithOptions(directory, coldDirectory, network, options, logger)
 }
 
 // OpenReadOnly opens the log of a stopped node, and modifies no file.
-func OpenReadOnly(directory string, network *protocol.Network, logger *slog.Logger) (*Log, error) {
-	return openWithOptions(directory, network, &pebble.Options{ReadOnly: true}, logger)
+func OpenReadOnly(directory, coldDirectory string, network *protocol.Network, logger *slog.Logger) (*Log, error) {
+	return openWithOptions(directory, coldDirectory, network, &pebble.Options{FS: vfs.Default, ReadOnly: true}, logger)
 }
 
-func openWithOptions(directory string, network *protocol.Network, options *pebble.Options, logger *slog.Logger) (*Log, error) {
-	identity := kvstore.Identity{FormatVersion: formatVersion, NetworkHash: network.GenesisHash}
+func openWithOptions(directory, coldDirectory string, network *protocol.Network, options *pebble.Options, logger *slog.Logger) (*Log, error) {
+	identity := kvstore.Identity{FormatVersion: formatVersion, OldestFormatVersion: 1, NetworkHash: network.GenesisHash}
 	db, err := kvstore.Open(directory, identity, options, logger)
 	if err != nil {
 		return nil, errkind.MarkIrreplaceable(err)
 	}
-	last, lastErr := readLast(db, network)
 	gapTracker, gapsErr := gaps.LoadTracker(db)
-	if err := cmp.Or(lastErr, gapsErr); err != nil {
+	cold, coldErr := coldstore.Open(coldstore.Config{
+		Database: db, Prefix: keyPrefix, FS: options.FS, Directory: coldDirectory, GenesisHash: network.GenesisHash, Name: "payloads", Logger: logger,
+	})
+	log := &Log{db: db, gapTracker: gapTracker, cold: cold}
+	var last *protocol.SealedPayload
+	if err = cmp.Or(gapsErr, coldErr); err == nil {
+		last, err = log.readLast(network)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("read the payload log in %s: %w", directory, errkind.MarkIrreplaceable(err)), db.Close())
 	}
-	log := &Log{db: db, gapTracker: gapTracker}
 	log.last.Store(last)
 	return log, nil
 }
 
-func readLast(db *pebble.DB, network *protocol.Network) (*protocol.SealedPayload, error) {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{keyPrefix}})
+func (l *Log) readLast(network *protocol.Network) (*protocol.SealedPayload, error) {
+	iterator, err := l.db.NewIter(&pebble.IterOptions{LowerBound: []byte{keyPrefix}})
 	if err != nil {
 		return nil, err
 	}
@@ -77,22 +90,25 @@ func readLast(db *pebble.DB, network *protocol.Network) (*protocol.SealedPayload
 	if !iterator.Last() {
 		return network.GenesisPayload(), kvstore.ClassifyError(iterator.Error())
 	}
-	return readPayload(db, protocol.Height(binary.BigEndian.Uint64(iterator.Key()[1:])))
+	return readPayload(l, protocol.Height(binary.BigEndian.Uint64(iterator.Key()[1:])), protocol.DecodePayload)
 }
 
-func readPayload(db *pebble.DB, height protocol.Height) (*protocol.SealedPayload, error) {
-	encoding, found, err := kvstore.Get(db, encodeKey(height))
+// readPayload returns the result of decode for the stored payload at height.
+func readPayload[Result any](l *Log, height protocol.Height, decode func([]byte) (Result, error)) (result Result, err error) {
+	encoding, found, err := kvstore.Get(l.db, encodeKey(height))
+	if err == nil && !found {
+		encoding, found, err = l.cold.ReadMovedRecord(height)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("read payload %d: %w", height, err)
+		return result, fmt.Errorf("read payload %d: %w", height, err)
 	}
 	if !found {
-		return nil, errkind.Corruptf("payload %d is missing from the log", height)
+		return result, errkind.Corruptf("payload %d is missing from the log", height)
 	}
-	payload, err := protocol.DecodePayload(encoding)
-	if err != nil {
-		return nil, errkind.Corruptf("payload %d: %s", height, err.Error())
+	if result, err = decode(encoding); err != nil {
+		return result, errkind.Corruptf("payload %d: %s", height, err.Error())
 	}
-	return payload, nil
+	return result, nil
 }
 
 func encodeKey(height protocol.Height) []byte {
@@ -122,18 +138,27 @@ func (l *Log) Append(payload *protocol.SealedPayload) error {
 }
 
 // GetPayload returns the payload at height, or errkind.ErrUnavailable if it is not stored.
-func (l *Log) GetPayload(height protocol.Height) (payload *protocol.SealedPayload, err error) {
-	switch last := l.last.Load(); {
-	case height == 0 || height > last.Height:
-		return nil, errkind.Unavailablef("payload %d is outside the finalized heights 1..%d", height, last.Height)
-	case height == last.Height:
+func (l *Log) GetPayload(height protocol.Height) (*protocol.SealedPayload, error) {
+	if last := l.last.Load(); height > 0 && height == last.Height {
 		return last, nil
 	}
+	return readIfStored(l, height, protocol.DecodePayload)
+}
+
+// GetTransactions is GetPayload for a caller that needs only the transactions. It is faster.
+func (l *Log) GetTransactions(height protocol.Height) ([][]byte, error) {
+	return readIfStored(l, height, protocol.SplitTransactions)
+}
+
+func readIfStored[Result any](l *Log, height protocol.Height, decode func([]byte) (Result, error)) (result Result, err error) {
+	if lastHeight := l.last.Load().Height; height == 0 || height > lastHeight {
+		return result, errkind.Unavailablef("payload %d is outside the finalized heights 1..%d", height, lastHeight)
+	}
 	err = l.gapTracker.ReadRange(height, height, func() (err error) {
-		payload, err = readPayload(l.db, height)
+		result, err = readPayload(l, height, decode)
 		return errkind.MarkIrreplaceable(err)
 	})
-	return payload, err
+	return result, err
 }
 
 // WaitPayload returns the payload at height, which is at least 1, once it is appended or backfilled.
@@ -145,6 +170,11 @@ func (l *Log) WaitPayload(ctx context.Context, height protocol.Height) (*protoco
 		return nil, err
 	}
 	return l.GetPayload(height)
+}
+
+// MovePayloads moves payloads up to limit, which is below the last one, to the cold directory.
+func (l *Log) MovePayloads(ctx context.Context, limit protocol.Height) error {
+	return errkind.MarkIrreplaceable(l.cold.MoveRecords(ctx, limit, l.ListGaps()))
 }
 
 // Close closes the log.

@@ -18,7 +18,7 @@ import (
 )
 
 func openLog(t *testing.T, filesystem vfs.FS, network *protocol.Network) *Log {
-	log, err := Open(filesystem, "payloads", network, slog.New(slog.DiscardHandler))
+	log, err := Open(filesystem, "payloads", "", network, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	return log
@@ -44,14 +44,14 @@ func TestDiskFaults(t *testing.T) {
 	}
 	crashtest.Run(t, crashtest.Subject{
 		Write: func(filesystem vfs.FS, confirm func(int)) error {
-			log, err := Open(filesystem, "/data/payloads", network, logger)
+			log, err := Open(filesystem, "/data/payloads", "", network, logger)
 			if err != nil {
 				return err
 			}
 			return errors.Join(appendRemaining(log, payloads, confirm), log.Close())
 		},
 		Verify: func(t *testing.T, filesystem vfs.FS, confirmedStep int) error {
-			log, err := Open(filesystem, "/data/payloads", network, logger)
+			log, err := Open(filesystem, "/data/payloads", "", network, logger)
 			if err != nil {
 				return err
 			}
@@ -115,6 +115,6 @@ func TestAppendRejectsAPayloadThatDoesNotExtendTheLog(t *testing.T) {
 func TestOpenRefusesAnotherNetworksLog(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	openLog(t, filesystem, protocoltest.NewFixture(t, 1).Network)
-	_, err := Open(filesystem.CrashClone(vfs.CrashCloneCfg{}), "payloads", protocoltest.NewFixture(t, 2).Network, slog.New(slog.DiscardHandler))
+	_, err := Open(filesystem.CrashClone(vfs.CrashCloneCfg{}), "payloads", "", protocoltest.NewFixture(t, 2).Network, slog.New(slog.DiscardHandler))
 	require.ErrorContains(t, err, "belongs to the network with genesis hash")
 }

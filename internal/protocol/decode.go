@@ -43,10 +43,7 @@ func (n *Network) DecodePayload(encoding []byte) (*SealedPayload, error) {
 }
 
 func decodePayload(encoding []byte, maxCount uint64) (*SealedPayload, error) {
-	if len(encoding) == 0 || encoding[0] != payloadFormatVersion {
-		return nil, errkind.Invalidf("payload does not start with format version %d", payloadFormatVersion)
-	}
-	if err := checkFieldSizes(encoding[1:], maxCount); err != nil {
+	if err := checkFieldSizes(encoding, maxCount, func([]byte) {}); err != nil {
 		return nil, err
 	}
 	sealed := &SealedPayload{Encoding: encoding}
@@ -60,9 +57,18 @@ func decodePayload(encoding []byte, maxCount uint64) (*SealedPayload, error) {
 	return sealed, nil
 }
 
-// checkFieldSizes reads only the length prefixes in the RLP of a Payload, of at most maxCount transactions.
-func checkFieldSizes(encoding []byte, maxCount uint64) error {
-	fields, _, err := rlp.SplitList(encoding)
+// SplitTransactions returns the Transactions of an encoded payload as slices of encoding. It hashes and copies nothing.
+func SplitTransactions(encoding []byte) (transactions [][]byte, err error) {
+	err = checkFieldSizes(encoding, maxTransactionCount, func(transaction []byte) { transactions = append(transactions, transaction) })
+	return transactions, err
+}
+
+// checkFieldSizes reads only the length prefixes in the encoding of a Payload, of at most maxCount transactions.
+func checkFieldSizes(encoding []byte, maxCount uint64, visitTransaction func([]byte)) error {
+	if len(encoding) == 0 || encoding[0] != payloadFormatVersion {
+		return errkind.Invalidf("payload does not start with format version %d", payloadFormatVersion)
+	}
+	fields, _, err := rlp.SplitList(encoding[1:])
 	if err != nil {
 		return errkind.Invalidf("decode payload: %w", err)
 	}
@@ -80,7 +86,9 @@ func checkFieldSizes(encoding []byte, maxCount uint64) error {
 		if count == maxCount {
 			return errkind.Invalidf("payload has more than %d transactions", maxCount)
 		}
-		_, transactions, err = rlp.SplitString(transactions)
+		var transaction []byte
+		transaction, transactions, err = rlp.SplitString(transactions)
+		visitTransaction(transaction)
 	}
 	if err != nil {
 		return errkind.Invalidf("decode payload transactions: %w", err)

@@ -103,7 +103,7 @@ func (f *fixture) appendReorgHistory() {
 func (f *fixture) writeNode() {
 	t, config := f.t, f.config.Node
 	f.CloseChain()
-	payloads, err := payloadlog.Open(vfs.Default, config.GetPayloadDirectory(), f.Network, discardLogger)
+	payloads, err := payloadlog.Open(vfs.Default, config.GetPayloadDirectory(), "", f.Network, discardLogger)
 	require.NoError(t, err)
 	for _, payload := range f.payloads {
 		require.NoError(t, payloads.Append(payload))

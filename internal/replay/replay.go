@@ -120,6 +120,7 @@ func (r *replayer) replayNode(ctx context.Context) (err error) {
 
 func (r *replayer) replayBlocks(ctx context.Context, scratch node.Config) (err error) {
 	executionConfig := scratch.BuildExecutionConfig(r.source.network, r.external, r.config.Logger)
+	executionConfig.GetPayloadEntries = r.source.payloads.GetTransactions
 	if r.config.QueryTrace != nil {
 		executionConfig.TraceQuery = r.tracer.recordCall
 	}

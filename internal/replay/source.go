@@ -52,7 +52,7 @@ func openSource(config node.Config, logger *slog.Logger) (*source, error) {
 }
 
 func (s *source) openStores(config node.Config, logger *slog.Logger) (err error) {
-	if s.payloads, err = payloadlog.OpenReadOnly(config.GetPayloadDirectory(), s.network, logger); err != nil {
+	if s.payloads, err = payloadlog.OpenReadOnly(config.GetPayloadDirectory(), config.Sync.ColdDirectory, s.network, logger); err != nil {
 		return err
 	}
 	s.opened = append(s.opened, s.payloads)

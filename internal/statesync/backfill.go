@@ -35,8 +35,7 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 	var retry backoff
 	for concurrency.Sleep(ctx, pollInterval) {
 		if s.config.Readiness.CheckCurrent() == nil {
-			limit := s.getPruneLimit()
-			if err := errors.Join(s.config.Payloads.PrunePayloads(limit), s.config.Chain.PruneBlocks(limit)); err != nil {
+			if err := s.pruneHistory(); err != nil {
 				return err
 			}
 		}
@@ -54,6 +53,16 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// pruneHistory deletes a block before its payload, from which it finds the block's index entries.
+func (s *Syncer) pruneHistory() error {
+	limit := s.getPruneLimit()
+	if err := s.config.Chain.PruneBlocks(limit); err != nil {
+		return err
+	}
+	lowestNeeded := min(s.config.Chain.ListGaps().FindLowestStored(limit).First, max(s.config.Payloads.Last().Load().Height, 1))
+	return s.config.Payloads.PrunePayloads(min(limit, lowestNeeded-1))
 }
 
 // getPruneLimit returns the highest height that is not retained, or 0.

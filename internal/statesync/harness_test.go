@@ -129,7 +129,7 @@ func generateRecords(section byte, count int) []recordstore.Record {
 
 func (h *harness) openStores(chain *execution.Chain) Config {
 	t, network, logger := h.t, h.source.Network, slog.New(slog.NewTextHandler(h.t.Output(), nil))
-	payloads, err := payloadlog.Open(vfs.NewMem(), "payloads", network, logger)
+	payloads, err := payloadlog.Open(vfs.NewMem(), "payloads", "", network, logger)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, payloads.Close()) })
 	opened, err := observer.Open(observer.Config{

@@ -146,7 +146,7 @@ func (s *Syncer) fetchPayloads(ctx context.Context, heights gaps.Range, lastHash
 		if hashChunk(encoding) != hash {
 			return nil, hash, errkind.Invalidf("payload %d does not match hash %s", height, hash)
 		}
-		payload, err := protocol.DecodePayload(encoding)
+		payload, err := s.config.Network.DecodePayload(encoding)
 		if err != nil {
 			return nil, hash, err
 		}

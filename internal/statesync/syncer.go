@@ -117,6 +117,7 @@ func New(config Config) *Syncer {
 func (s *Syncer) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.server.run(ctx) })
+	group.Go(func() error { return s.moveOldHistory(ctx) })
 	group.Go(func() error { return s.alternateRoutes(ctx) })
 	return group.Wait()
 }

@@ -86,14 +86,28 @@ func (n *syncNetwork) requireNoStaleAnswerAfterPause(child *process.Child, pause
 	}
 }
 
+// waitForColdFiles returns once the first payloads and receipts of a validator are in files.
+func (n *syncNetwork) waitForColdFiles(index int) {
+	require.Eventually(n.t, func() bool {
+		paths, _ := filepath.Glob(n.getPath(index, "data", "*", "*", "000000", "000000000001-*.zip"))
+		return len(paths) == 2
+	}, waitTimeout, pollInterval)
+}
+
 func TestHistorySurvivesARollingReplacementOfAllDisks(t *testing.T) {
 	runInParallel(t)
-	n := startSyncNetwork(t, 4, 1000, allowFollower)
+	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) {
+		allowFollower(config)
+		config.Sync.ColdDirectory, config.Sync.ColdAfter.Duration = "data", 0 // So the files are lost with the disk.
+	})
 	old := n.sendTransfer(0)
 	n.orphanPin()
 	n.waitUntil(0, func(status pinapi.NodeStatus) bool {
 		return status.CertifiedHeight > old.BlockNumber.Uint64()+receiptproof.MaxHeaders+missedBlockCount
 	})
+	for index := range n.Validators {
+		n.waitForColdFiles(index)
+	}
 	for index := range n.Validators {
 		n.configureSnapshotRoute(index)
 		n.killValidator(index, "data", "derived")
@@ -106,19 +120,39 @@ func TestHistorySurvivesARollingReplacementOfAllDisks(t *testing.T) {
 	reorgs, err := n.Validators[0].Client.GetReorgs(t.Context(), 0, 1)
 	require.NoError(t, err)
 	for index, validator := range n.Validators {
+		n.waitForColdFiles(index)
 		n.waitUntil(index, isCurrent)
 		requireProvable(t, validator.Client, old)
 		require.FileExists(t, n.getPath(index, "data", "external", "bodies", common.Bytes2Hex(reorgs[0].OldPin.Hash[:])))
 	}
 
-	// No validator has the first finalizations now, and a follower can only replay.
+	// A snapshot skips finalizations only on a chain that is too long to fetch meanwhile. A follower can only replay.
+	for index := range 2 {
+		n.killValidator(index, "data/consensus")
+		n.startValidator(index)
+		n.waitUntil(index, isCurrent)
+	}
 	replacedHeight := n.waitUntil(0, isCurrent).CertifiedHeight
 	follower := n.startFollower()
 	waitForStatus(t, follower.Client, func(status pinapi.NodeStatus) bool {
 		return hasAllHistory(status) && status.SuperfinalHeight > replacedHeight // the recovered wallets pay for anchors
 	})
 	requireProvable(t, follower.Client, old)
+	waitForLogMatch(t, follower.configPath, regexp.MustCompile("fetching payloads from a checkpoint certificate"))
 
 	n.requireNoStaleAnswerAfterPause(follower.process, follower.Client)
 	n.requireNoStaleAnswerAfterPause(n.Validators[3].Process, n.Validators[3].Client)
+
+	// The blocks of a validator that lost only its payload log lack their transactions for a while.
+	last := n.sendTransfer(2)
+	n.killValidator(2, "data/payloads")
+	n.startValidator(2)
+	n.waitUntil(2, func(status pinapi.NodeStatus) bool {
+		return hasAllHistory(status) && status.OrderedHeight >= status.ExecutedHeight
+	})
+	requireProvable(t, n.Validators[2].Client, old)
+	requireProvable(t, n.Validators[2].Client, last)
+
+	n.killValidator(0)
+	runProgram(t, "pinchain", "replay", "--config", n.getPath(0, "node.toml"))
 }

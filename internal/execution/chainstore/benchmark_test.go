@@ -2,17 +2,14 @@ package chainstore
 
 import (
 	"flag"
-	"log/slog"
 	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -66,10 +63,10 @@ func (g blockGenerator) drawOperation() (input []byte, logs []*types.Log) {
 	}
 }
 
-func (g blockGenerator) drawBlock(height protocol.Height) *Block {
-	block := &Block{Payload: protocol.PayloadHeader{Height: height}, Senders: make([]common.Address, transactionsPerBlock)}
+func (g blockGenerator) drawBlock(height protocol.Height, transactionCount uint64) *Block {
+	block := &Block{Payload: protocol.PayloadHeader{Height: height}, Senders: make([]common.Address, transactionCount)}
 	var transactions types.Transactions
-	for index := range uint64(transactionsPerBlock) {
+	for index := range transactionCount {
 		input, logs := g.drawOperation()
 		transaction := types.NewTx(&types.DynamicFeeTx{
 			To: &lendAddress, Data: input, R: new(big.Int).SetBytes(g.drawWords(1, 32)), S: new(big.Int).SetBytes(g.drawWords(1, 32)),
@@ -84,13 +81,16 @@ func (g blockGenerator) drawBlock(height protocol.Height) *Block {
 
 // BenchmarkHistory reads blocks that are in the page cache, and in no cache of the node.
 func BenchmarkHistory(b *testing.B) {
-	store, err := Open(Config{FS: vfs.Default, Directory: b.TempDir(), ChainConfig: params.MergedTestChainConfig, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(b, err)
-	defer store.Close()
-	source := rand.NewChaCha8([32]byte{})
-	generator := blockGenerator{rand.New(source), source}
-	for height := range protocol.Height(*historyBlockCount) {
-		require.NoError(b, store.AppendBlock(generator.drawBlock(height)))
+	store := openTestStore(b)
+	generator := store.generator
+	var (
+		hashes []common.Hash
+		err    error
+	)
+	for range *historyBlockCount - 1 {
+		block, _ := store.finalizeBlock(transactionsPerBlock)
+		require.NoError(b, store.AppendBlock(block))
+		hashes = append(hashes, block.Receipts[0].TxHash)
 	}
 	require.NoError(b, store.database.Flush())
 
@@ -115,8 +115,33 @@ func BenchmarkHistory(b *testing.B) {
 	}
 	b.Run("Transaction", func(b *testing.B) {
 		for b.Loop() {
-			_, err := store.GetTransaction(TransactionLocation{protocol.Height(generator.IntN(*historyBlockCount)), generator.UintN(transactionsPerBlock)})
+			_, err := store.GetTransaction(TransactionLocation{protocol.Height(1 + generator.IntN(len(hashes))), generator.UintN(transactionsPerBlock)})
 			require.NoError(b, err)
+		}
+	})
+	for name, getHash := range map[string]func() common.Hash{
+		"Location/Present": func() common.Hash { return hashes[generator.IntN(len(hashes))] },
+		"Location/Absent":  func() common.Hash { return common.Hash(generator.drawWords(1, common.HashLength)) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, _, err := store.GetTransactionLocation(getHash(), getNoCachedBlock)
+				require.NoError(b, err)
+			}
+		})
+	}
+	b.Run("Encode", func(b *testing.B) {
+		block, payload := store.finalizeBlock(transactionsPerBlock)
+		for b.Loop() {
+			store.EncodeBlock(block, payload)
+		}
+	})
+	b.Run("Append", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			encoded := store.EncodeBlock(store.finalizeBlock(transactionsPerBlock))
+			b.StartTimer()
+			require.NoError(b, store.AppendEncodedBlock(encoded))
 		}
 	})
 	b.Run("Block", func(b *testing.B) {

@@ -21,7 +21,7 @@ func (s *Store) GetImportedHeight() (height protocol.Height, err error) {
 
 // AppendImportedBlock durably makes block the last one, and leaves a gap down to lastHeight.
 func (s *Store) AppendImportedBlock(lastHeight protocol.Height, block *Block) error {
-	return s.useBatch([]*Block{block}, setEntry, func(batch *pebble.Batch) error {
+	return s.writeBlocks([]*Block{block}, func(batch *pebble.Batch) error {
 		if err := batch.Set([]byte{keyImportedHeight}, protocol.MustEncodeRLP(block.Height()), nil); err != nil {
 			return err
 		}
@@ -31,7 +31,7 @@ func (s *Store) AppendImportedBlock(lastHeight protocol.Height, block *Block) er
 
 // BackfillBlocks stores the nearest ancestors of a stored block, in descending order.
 func (s *Store) BackfillBlocks(blocks []*Block) error {
-	return s.useBatch(blocks, setEntry, func(batch *pebble.Batch) error {
+	return s.writeBlocks(blocks, func(batch *pebble.Batch) error {
 		return s.gapTracker.CommitBackfill(batch, gaps.Range{First: blocks[len(blocks)-1].Height(), Last: blocks[0].Height()})
 	})
 }

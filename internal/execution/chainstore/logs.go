@@ -1,6 +1,7 @@
 package chainstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -87,7 +90,7 @@ func (s *Store) visitLogs(ctx context.Context, filter LogFilter, visit func(*typ
 			if !query.mayMatch(iterator.Value()) {
 				continue
 			}
-			logs, err := readMatchingLogs(database, decodeHeightKey(iterator.Key()), filter)
+			logs, err := s.readMatchingLogs(database, decodeHeightKey(iterator.Key()), filter)
 			if err != nil {
 				return err
 			}
@@ -101,29 +104,37 @@ func (s *Store) visitLogs(ctx context.Context, filter LogFilter, visit func(*typ
 	})
 }
 
-func readMatchingLogs(database *pebble.DB, height protocol.Height, filter LogFilter) (logs []*types.Log, err error) {
-	if err := useBlockRecord(database, prefixReceipts, height, func(encoding []byte) error {
-		scanner := newReceiptScanner(encoding)
-		for scanner.scanLog() {
-			if filter.Matches(&scanner.logKeys) {
-				log := &types.Log{BlockNumber: uint64(height), TxHash: scanner.transactionHash, TxIndex: scanner.recordCount - 1, Index: scanner.logCount - 1}
-				if err := rlp.DecodeBytes(scanner.log, log); err != nil {
-					return err
-				}
-				logs = append(logs, log)
-			}
-		}
-		return scanner.err
-	}); err != nil || len(logs) == 0 {
+// readMatchingLogs reads the block's transactions, for their hashes, only if a log matches.
+func (s *Store) readMatchingLogs(database *pebble.DB, height protocol.Height, filter LogFilter) (logs []*types.Log, err error) {
+	body, err := s.readBody(database, height)
+	if err != nil {
 		return nil, err
 	}
+	scanner := newReceiptScanner(body.Receipts)
+	for err == nil && scanner.scanLog() {
+		if filter.Matches(&scanner.logKeys) {
+			log := &types.Log{BlockNumber: uint64(height), TxIndex: scanner.recordCount - 1, Index: scanner.logCount - 1}
+			logs, err = append(logs, log), rlp.DecodeBytes(scanner.log, log)
+		}
+	}
+	if err := cmp.Or(err, scanner.err); err != nil || scanner.recordCount != uint(len(body.Senders)) {
+		return nil, errors.Join(errkind.Corruptf("block %d does not have %d valid receipts", height, len(body.Senders)), err)
+	}
+	if len(logs) == 0 {
+		return nil, nil
+	}
 	var header headerRecord
-	if err := readBlockRecord(database, prefixHeader, height, &header); err != nil {
+	transactions, err := s.readTransactions(height, body)
+	if err := cmp.Or(err, readBlockRecord(database, prefixHeader, height, &header)); err != nil {
 		return nil, err
 	}
 	blockHash := header.Header.Hash()
-	for _, log := range logs {
-		log.BlockHash, log.BlockTimestamp = blockHash, header.Header.Time
+	var transactionHash common.Hash
+	for index, log := range logs {
+		if index == 0 || log.TxIndex != logs[index-1].TxIndex {
+			transactionHash = crypto.Keccak256Hash(transactions[log.TxIndex])
+		}
+		log.TxHash, log.BlockHash, log.BlockTimestamp = transactionHash, blockHash, header.Header.Time
 	}
 	return logs, nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/errkind"
@@ -44,31 +45,44 @@ func (s *Store) GetHeader(height protocol.Height) (*Header, error) {
 	return &Header{record.Header, record.Payload, record.TransactionCount, record.QueryCount}, nil
 }
 
+// storedBlock is a block whose transactions and receipts are not decoded.
+type storedBlock struct {
+	header       headerRecord
+	body         *bodyRecord
+	transactions [][]byte
+}
+
+func (s *Store) readStoredBlock(height protocol.Height) (stored storedBlock, err error) {
+	err = s.useRange(height, height, func(database *pebble.DB) (err error) {
+		stored.body, stored.transactions, err = s.readContent(database, height)
+		return cmp.Or(err, readBlockRecord(database, prefixHeader, height, &stored.header))
+	})
+	return stored, err
+}
+
 // GetBlock returns the block at height, which must not exceed the last height.
 func (s *Store) GetBlock(height protocol.Height) (*Block, error) {
-	var (
-		header   headerRecord
-		body     bodyRecord
-		receipts []receiptRecord
-	)
-	err := s.useRange(height, height, func(database *pebble.DB) error {
-		return errors.Join(
-			readBlockRecord(database, prefixHeader, height, &header),
-			readBlockRecord(database, prefixBody, height, &body),
-			readBlockRecord(database, prefixReceipts, height, &receipts),
-		)
-	})
+	stored, err := s.readStoredBlock(height)
 	if err != nil {
 		return nil, err
 	}
-	block := &Block{
-		Block:      types.NewBlockWithHeader(header.Header).WithBody(types.Body{Transactions: body.Transactions, Withdrawals: types.Withdrawals{}}),
-		Senders:    body.Senders,
-		Payload:    header.Payload,
-		QueryCount: header.QueryCount,
+	var receipts []*types.ReceiptForStorage
+	transactions, err := make(types.Transactions, len(stored.transactions)), rlp.DecodeBytes(stored.body.Receipts, &receipts)
+	for index, encoding := range stored.transactions {
+		transactions[index] = new(types.Transaction)
+		err = cmp.Or(err, transactions[index].UnmarshalBinary(encoding))
 	}
-	for _, record := range receipts {
-		block.Receipts = append(block.Receipts, (*types.Receipt)(record.Receipt))
+	if err != nil {
+		return nil, errkind.Corruptf("decode block %d: %w", height, err)
+	}
+	block := &Block{
+		Block:      types.NewBlockWithHeader(stored.header.Header).WithBody(types.Body{Transactions: transactions, Withdrawals: types.Withdrawals{}}),
+		Senders:    stored.body.Senders,
+		Payload:    stored.header.Payload,
+		QueryCount: stored.header.QueryCount,
+	}
+	for _, receipt := range receipts {
+		block.Receipts = append(block.Receipts, (*types.Receipt)(receipt))
 	}
 	if err := block.Receipts.DeriveFields(s.chainConfig, block.Hash(), block.NumberU64(), block.Time(), block.BaseFee(), nil, block.Transactions()); err != nil {
 		return nil, errkind.Corruptf("block %d: %w", height, err)
@@ -79,74 +93,102 @@ func (s *Store) GetBlock(height protocol.Height) (*Block, error) {
 // GetTransaction returns the transaction at a result of GetTransactionLocation. It decodes no other
 // transaction of the block.
 func (s *Store) GetTransaction(location TransactionLocation) (*IncludedTransaction, error) {
-	var (
-		header   headerRecord
-		included = &IncludedTransaction{Transaction: new(types.Transaction)}
-		position = types.DeriveReceiptContext{Tx: included.Transaction, TxIndex: location.Index}
-	)
-	decodeTransaction := func(encoding []byte) error {
-		var body struct {
-			Transactions []rlp.RawValue
-			Senders      []common.Address
-		}
-		if err := rlp.DecodeBytes(encoding, &body); err != nil || location.Index >= uint(min(len(body.Transactions), len(body.Senders))) {
-			return cmp.Or(err, fmt.Errorf("no transaction has index %d", location.Index))
-		}
-		included.Sender = body.Senders[location.Index]
-		return rlp.DecodeBytes(body.Transactions[location.Index], included.Transaction)
-	}
-	decodeReceipt := func(encoding []byte) error {
-		var previousGas uint64
-		for scanner := newReceiptScanner(encoding); scanner.scanRecord(); {
-			if scanner.recordCount < location.Index {
-				continue
-			}
-			var record receiptRecord
-			if err := rlp.DecodeBytes(scanner.record, &record); err != nil {
-				return err
-			}
-			if scanner.recordCount > location.Index {
-				included.Receipt = (*types.Receipt)(record.Receipt)
-				position.GasUsed, position.LogIndex = record.Receipt.CumulativeGasUsed-previousGas, scanner.logCount
-				return nil
-			}
-			previousGas = record.Receipt.CumulativeGasUsed
-		}
-		return fmt.Errorf("no valid receipt has index %d", location.Index)
-	}
-	height := location.Height
-	if err := s.useRange(height, height, func(database *pebble.DB) error {
-		return errors.Join(
-			readBlockRecord(database, prefixHeader, height, &header),
-			useBlockRecord(database, prefixBody, height, decodeTransaction),
-			useBlockRecord(database, prefixReceipts, height, decodeReceipt),
-		)
-	}); err != nil {
+	stored, err := s.readStoredBlock(location.Height)
+	if err != nil {
 		return nil, err
 	}
-	included.BlockTime = header.Header.Time
-	position.BlockHash, position.BlockNumber, position.BlockTime, position.BaseFee = header.Header.Hash(), uint64(height), header.Header.Time, header.Header.BaseFee
-	included.Receipt.DeriveFields(types.LatestSigner(s.chainConfig), position)
+	included, err := stored.decodeTransaction(location.Index, types.LatestSigner(s.chainConfig))
+	if err != nil {
+		return nil, errkind.Corruptf("decode transaction %d of block %d: %w", location.Index, location.Height, err)
+	}
 	return included, nil
+}
+
+func (b storedBlock) decodeTransaction(index uint, signer types.Signer) (*IncludedTransaction, error) {
+	if index >= uint(len(b.transactions)) {
+		return nil, fmt.Errorf("the block has %d transactions", len(b.transactions))
+	}
+	header := b.header.Header
+	included := &IncludedTransaction{Transaction: new(types.Transaction), Sender: b.body.Senders[index], BlockTime: header.Time}
+	if err := included.Transaction.UnmarshalBinary(b.transactions[index]); err != nil {
+		return nil, err
+	}
+	var previousGas uint64
+	for scanner := newReceiptScanner(b.body.Receipts); scanner.scanRecord(); {
+		if scanner.recordCount < index {
+			continue
+		}
+		receipt := new(types.Receipt)
+		if err := rlp.DecodeBytes(scanner.record, (*types.ReceiptForStorage)(receipt)); err != nil {
+			return nil, err
+		}
+		if scanner.recordCount > index {
+			receipt.DeriveFields(signer, types.DeriveReceiptContext{
+				BlockHash: header.Hash(), BlockNumber: header.Number.Uint64(), BlockTime: header.Time, BaseFee: header.BaseFee,
+				Tx: included.Transaction, TxIndex: index, GasUsed: receipt.CumulativeGasUsed - previousGas, LogIndex: scanner.logCount,
+			})
+			included.Receipt = receipt
+			return included, nil
+		}
+		previousGas = receipt.CumulativeGasUsed
+	}
+	return nil, errors.New("it has no valid receipt")
 }
 
 // GetHeightByHash returns the height of the block with the given hash, or false.
 func (s *Store) GetHeightByHash(hash common.Hash) (height protocol.Height, found bool, err error) {
-	found, err = s.findRecord(encodeHashKey(prefixBlockHash, hash), &height)
+	found, err = s.searchAllHeights(func(database *pebble.DB) (bool, error) {
+		return readRecord(database, encodeHashKey(prefixBlockHash, hash), &height)
+	})
 	return height, found, err
 }
 
 // GetTransactionLocation returns the position of the transaction with the given hash, or false.
-func (s *Store) GetTransactionLocation(hash common.Hash) (location TransactionLocation, found bool, err error) {
-	found, err = s.findRecord(encodeHashKey(prefixTransaction, hash), &location)
+// getCachedBlock saves reading the blocks that the caller has in memory.
+func (s *Store) GetTransactionLocation(hash common.Hash, getCachedBlock func(protocol.Height) (*Block, bool)) (location TransactionLocation, found bool, err error) {
+	found, err = s.searchAllHeights(func(database *pebble.DB) (isMatch bool, err error) {
+		iterator, err := database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		if err != nil {
+			return false, err
+		}
+		for iterator.SeekPrefixGE(encodeTransactionPrefix(hash)); iterator.Valid(); iterator.Next() {
+			location = decodeTransactionKey(iterator.Key())
+			var readErr error
+			if block, isCached := getCachedBlock(location.Height); isCached {
+				isMatch = location.Index < uint(len(block.Receipts)) && block.Receipts[location.Index].TxHash == hash
+			} else {
+				isMatch, readErr = s.hasTransaction(database, location, hash)
+			}
+			if isMatch {
+				return true, iterator.Close()
+			}
+			err = cmp.Or(err, readErr)
+		}
+		if err := cmp.Or(iterator.Close(), err); err != nil {
+			return false, err
+		}
+		return readRecord(database, encodeHashKey(prefixVersion1Transaction, hash), &location)
+	})
 	return location, found, err
 }
 
-// findRecord returns gaps.ErrMissing instead of false while the store has a gap.
-func (s *Store) findRecord(key []byte, record any) (found bool, err error) {
+func (s *Store) hasTransaction(database *pebble.DB, location TransactionLocation, hash common.Hash) (bool, error) {
+	if s.ListGaps().CheckStored(location.Height, location.Height) != nil {
+		return false, nil
+	}
+	body, err := s.findBody(database, location.Height)
+	if body == nil || err != nil {
+		return false, err
+	}
+	transactions, err := s.readTransactions(location.Height, body)
+	return location.Index < uint(len(transactions)) && crypto.Keccak256Hash(transactions[location.Index]) == hash, err
+}
+
+// searchAllHeights returns gaps.ErrMissing instead of false while the store has a gap.
+func (s *Store) searchAllHeights(search func(*pebble.DB) (bool, error)) (found bool, err error) {
 	gapsBefore := s.ListGaps()
 	err = s.useDatabase(func(database *pebble.DB) error {
-		found, err = readRecord(database, key, record)
+		found, err = search(database)
 		return err
 	})
 	if found || err != nil {

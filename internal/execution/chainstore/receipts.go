@@ -12,10 +12,10 @@ import (
 // maxLogTopics is that of the opcode LOG4.
 const maxLogTopics = 4
 
-// receiptScanner reads the encoding of a []receiptRecord in place, so that a reader decodes only
+// receiptScanner reads the encoding of a []*types.ReceiptForStorage in place, so that a reader decodes only
 // what it returns. Decoding a receipt also hashes its topics for the Bloom filter.
 //
-//	record: [transaction hash, [status, cumulative gas, [log, ...]]]
+//	record: [status, cumulative gas, [log, ...]]
 //	log:    [address, [topic, ...], data]
 type receiptScanner struct {
 	// records and logs are the unread parts of the list, and of the current record's logs.
@@ -24,8 +24,7 @@ type receiptScanner struct {
 	err error
 
 	// record is the encoding of the current record, and log that of the current log.
-	record, log     []byte
-	transactionHash common.Hash
+	record, log []byte
 	// recordCount and logCount include the current ones.
 	recordCount, logCount uint
 	// logKeys has the address and the topics of the current log. The next scan overwrites it.
@@ -64,11 +63,9 @@ func (s *receiptScanner) scanRecord() bool {
 	}
 	var fields []byte
 	s.record, fields = s.takeElement(&s.records)
-	s.transactionHash.SetBytes(s.takeContent(&fields))
-	receipt := s.takeContent(&fields)
-	s.takeElement(&receipt)
-	s.takeElement(&receipt)
-	s.logs = s.takeContent(&receipt)
+	s.takeElement(&fields)
+	s.takeElement(&fields)
+	s.logs = s.takeContent(&fields)
 	s.recordCount++
 	return s.err == nil
 }

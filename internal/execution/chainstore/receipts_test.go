@@ -13,14 +13,12 @@ import (
 
 func FuzzReceiptScannerEqualsTheDecoder(f *testing.F) {
 	logs := []*types.Log{{Address: lendAddress, Topics: []common.Hash{{1}, {2}}, Data: []byte{3}}, {Address: tokenAddress}}
-	encoding := protocol.MustEncodeRLP([]receiptRecord{
-		{common.Hash{4}, &types.ReceiptForStorage{}}, {common.Hash{5}, &types.ReceiptForStorage{Status: 1, CumulativeGasUsed: 21_000, Logs: logs}},
-	})
+	encoding := protocol.MustEncodeRLP([]*types.ReceiptForStorage{{}, {Status: 1, CumulativeGasUsed: 21_000, Logs: logs}})
 	f.Add(encoding)
 	f.Add(encoding[:len(encoding)-1])
 	f.Fuzz(func(t *testing.T, encoding []byte) {
 		scanner := newReceiptScanner(encoding)
-		var records []receiptRecord
+		var records []*types.ReceiptForStorage
 		if rlp.DecodeBytes(encoding, &records) != nil {
 			for scanner.scanLog() {
 				require.Less(t, int(scanner.logCount), len(encoding))
@@ -28,9 +26,9 @@ func FuzzReceiptScannerEqualsTheDecoder(f *testing.F) {
 			return
 		}
 		for index, record := range records {
-			for _, log := range record.Receipt.Logs {
+			for _, log := range record.Logs {
 				require.True(t, scanner.scanLog())
-				require.Equal(t, []any{record.TransactionHash, uint(index + 1), log.Address}, []any{scanner.transactionHash, scanner.recordCount, scanner.logKeys.Address})
+				require.Equal(t, []any{uint(index + 1), log.Address}, []any{scanner.recordCount, scanner.logKeys.Address})
 				require.Equal(t, log.Topics, append([]common.Hash{}, scanner.logKeys.Topics...))
 				require.Equal(t, protocol.MustEncodeRLP(log), scanner.log)
 			}

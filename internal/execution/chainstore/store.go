@@ -3,10 +3,14 @@
 //
 // The store holds the heights from 0 to the last, apart from recorded gaps. A block and its index entries
 // are written atomically, and are durable after the next Sync; a power loss undoes only the latest writes.
+//
+// The transactions stay in the payload log. A read that needs them fails as the read of that payload does.
 package chainstore
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -16,9 +20,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/coldstore"
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/gaps"
 	"github.com/pinchain/pinchain/internal/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -37,6 +43,10 @@ type Config struct {
 	Directory   string
 	GenesisHash common.Hash
 	ChainConfig *params.ChainConfig
+	// GetPayloadEntries reads the payload log. Without it, the store keeps a copy of each transaction.
+	GetPayloadEntries func(protocol.Height) ([][]byte, error)
+	// ColdDirectory is coldstore.Config.Directory.
+	ColdDirectory string
 	// CacheBytes is the size of Pebble's block cache.
 	CacheBytes int64
 	// ReadOnly opens an existing store that has no writer, and modifies no file.
@@ -46,8 +56,10 @@ type Config struct {
 
 // Store is safe for one writer and any number of concurrent readers.
 type Store struct {
-	chainConfig *params.ChainConfig
-	gapTracker  *gaps.Tracker
+	chainConfig       *params.ChainConfig
+	gapTracker        *gaps.Tracker
+	cold              *coldstore.Store
+	getPayloadEntries func(protocol.Height) ([][]byte, error)
 
 	// mutex is held exclusively only by Close, because Pebble panics on use after its own Close.
 	mutex    sync.RWMutex
@@ -63,47 +75,93 @@ func Open(config Config) (*Store, error) {
 		WALBytesPerSync:    walWritebackBytes,
 		FormatMajorVersion: pebble.FormatNewest,
 		ReadOnly:           config.ReadOnly,
+		Comparer:           newComparer(),
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // deeper levels inherit it
-	identity := kvstore.Identity{FormatVersion: formatVersion, NetworkHash: config.GenesisHash}
+	identity := kvstore.Identity{FormatVersion: formatVersion, OldestFormatVersion: 1, NetworkHash: config.GenesisHash}
 	database, err := kvstore.Open(config.Directory, identity, options, config.Logger)
 	if err != nil {
 		return nil, err
 	}
-	gapTracker, err := gaps.LoadTracker(database)
-	if err != nil {
+	gapTracker, gapsErr := gaps.LoadTracker(database)
+	cold, coldErr := coldstore.Open(coldstore.Config{
+		Database: database, Prefix: prefixBody, FS: cmp.Or(config.FS, vfs.Default), Directory: config.ColdDirectory,
+		GenesisHash: config.GenesisHash, Name: "receipts", Logger: config.Logger,
+	})
+	if err := cmp.Or(gapsErr, coldErr); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	return &Store{chainConfig: config.ChainConfig, gapTracker: gapTracker, database: database}, nil
+	return &Store{chainConfig: config.ChainConfig, gapTracker: gapTracker, cold: cold, getPayloadEntries: config.GetPayloadEntries, database: database}, nil
 }
 
 // AppendBlock stores the child of the last block.
-func (s *Store) AppendBlock(block *Block) error { return s.AppendEncodedBlock(EncodeBlock(block)) }
+func (s *Store) AppendBlock(block *Block) error {
+	return s.writeBlocks([]*Block{block}, commitUnsynced)
+}
 
 // EncodedBlock is the stored form of a block and its index entries.
 type EncodedBlock struct{ entries []entry }
 
-// EncodeBlock does the part of AppendBlock that can precede the block's finalization.
-func EncodeBlock(block *Block) EncodedBlock {
-	entries := encodeBlock(block)
+type entry struct{ key, value []byte }
+
+// EncodeBlock does the part of AppendBlock that can precede the finalization of payload.
+func (s *Store) EncodeBlock(block *Block, payload *protocol.SealedPayload) EncodedBlock {
+	if s.getPayloadEntries == nil {
+		return encodeBlock(block, nil)
+	}
+	return encodeBlock(block, payload.Transactions)
+}
+
+func encodeBlock(block *Block, payloadEntries [][]byte) EncodedBlock {
+	height, header := block.Height(), block.ExtractHeader()
+	entries := []entry{
+		{encodeHeightKey(prefixHeader, height), protocol.MustEncodeRLP(&headerRecord{header.Header, header.Payload, header.TransactionCount, header.QueryCount})},
+		{encodeHeightKey(prefixBody, height), newBodyRecord(block, payloadEntries).encode()},
+		{encodeHashKey(prefixBlockHash, block.Hash()), protocol.MustEncodeRLP(height)},
+	}
+	for index, receipt := range block.Receipts {
+		entries = append(entries, entry{key: encodeTransactionKey(receipt.TxHash, TransactionLocation{height, uint(index)})})
+	}
+	if fingerprints := newFingerprintSet(block.Receipts); len(fingerprints) > 0 {
+		entries = append(entries, entry{encodeHeightKey(prefixFingerprints, height), fingerprints})
+	}
 	// A memtable inserts ascending keys faster.
 	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
 	return EncodedBlock{entries}
 }
 
-// AppendEncodedBlock stores the child of the last block.
+// AppendEncodedBlock stores the child of the last block, whose payload is in the log.
 func (s *Store) AppendEncodedBlock(block EncodedBlock) error {
+	return s.writeEntries(block.entries, commitUnsynced)
+}
+
+// writeBlocks copies the transactions of a block whose payload is not in the log.
+func (s *Store) writeBlocks(blocks []*Block, commit func(*pebble.Batch) error) error {
+	var entries []entry
+	for _, block := range blocks {
+		payloadEntries, err := s.readPayloadEntries(block.Height())
+		if err != nil && !errors.Is(err, errkind.ErrUnavailable) {
+			return err
+		}
+		entries = append(entries, encodeBlock(block, payloadEntries).entries...)
+	}
+	return s.writeEntries(entries, commit)
+}
+
+func (s *Store) writeEntries(entries []entry, commit func(*pebble.Batch) error) error {
 	return s.useDatabase(func(database *pebble.DB) error {
 		batch := database.NewBatch()
 		defer batch.Close()
-		for _, added := range block.entries {
-			if err := setEntry(batch, added); err != nil {
+		for _, added := range entries {
+			if err := batch.Set(added.key, added.value, nil); err != nil {
 				return err
 			}
 		}
-		return commitUnsynced(batch)
+		return commit(batch)
 	})
 }
+
+func commitUnsynced(batch *pebble.Batch) error { return batch.Commit(pebble.NoSync) }
 
 // RemoveLastBlock deletes the block at height, which must be the last.
 func (s *Store) RemoveLastBlock(height protocol.Height) error {
@@ -111,53 +169,49 @@ func (s *Store) RemoveLastBlock(height protocol.Height) error {
 }
 
 func (s *Store) deleteBlock(height protocol.Height, commit func(*pebble.Batch) error) error {
-	block, err := s.GetBlock(height)
-	if err != nil {
-		return err
-	}
-	return s.useBatch([]*Block{block}, func(batch *pebble.Batch, deleted entry) error { return batch.Delete(deleted.key, nil) }, commit)
-}
-
-func setEntry(batch *pebble.Batch, added entry) error { return batch.Set(added.key, added.value, nil) }
-
-func commitUnsynced(batch *pebble.Batch) error { return batch.Commit(pebble.NoSync) }
-
-// useBatch calls commit with one batch, to which write has added an operation for each entry of blocks.
-func (s *Store) useBatch(blocks []*Block, write func(*pebble.Batch, entry) error, commit func(*pebble.Batch) error) error {
 	return s.useDatabase(func(database *pebble.DB) error {
+		keys, err := s.listBlockKeys(database, height)
+		if err != nil {
+			return err
+		}
 		batch := database.NewBatch()
 		defer batch.Close()
-		for _, block := range blocks {
-			for _, entry := range encodeBlock(block) {
-				if err := write(batch, entry); err != nil {
-					return err
-				}
+		for _, key := range keys {
+			if err := batch.Delete(key, nil); err != nil {
+				return err
 			}
 		}
 		return commit(batch)
 	})
 }
 
-type entry struct{ key, value []byte }
-
-func encodeBlock(block *Block) []entry {
-	var entries []entry
-	addRecord := func(key []byte, record any) { entries = append(entries, entry{key, protocol.MustEncodeRLP(record)}) }
-
-	height, header := block.Height(), block.ExtractHeader()
-	receipts := make([]receiptRecord, len(block.Receipts))
-	for index, receipt := range block.Receipts {
-		receipts[index] = receiptRecord{receipt.TxHash, (*types.ReceiptForStorage)(receipt)}
-		addRecord(encodeHashKey(prefixTransaction, receipt.TxHash), TransactionLocation{height, uint(index)})
+// listBlockKeys omits the index entries of transactions that are unavailable. Those mislead no reader.
+func (s *Store) listBlockKeys(database *pebble.DB, height protocol.Height) ([][]byte, error) {
+	var header headerRecord
+	if err := readBlockRecord(database, prefixHeader, height, &header); err != nil {
+		return nil, err
 	}
-	addRecord(encodeHeightKey(prefixHeader, height), &headerRecord{header.Header, header.Payload, header.TransactionCount, header.QueryCount})
-	addRecord(encodeHeightKey(prefixBody, height), &bodyRecord{block.Transactions(), block.Senders})
-	addRecord(encodeHeightKey(prefixReceipts, height), receipts)
-	addRecord(encodeHashKey(prefixBlockHash, block.Hash()), height)
-	if fingerprints := newFingerprintSet(block.Receipts); len(fingerprints) > 0 {
-		entries = append(entries, entry{encodeHeightKey(prefixFingerprints, height), fingerprints})
+	keys := [][]byte{encodeHashKey(prefixBlockHash, header.Header.Hash())}
+	for _, prefix := range []byte{prefixHeader, prefixBody, prefixFingerprints, prefixVersion1Body, prefixVersion1Receipts} {
+		keys = append(keys, encodeHeightKey(prefix, height))
 	}
-	return entries
+	body, transactions, err := s.readContent(database, height)
+	if errors.Is(err, errkind.ErrUnavailable) {
+		return keys, nil
+	}
+	for index, encoding := range transactions {
+		if hash := crypto.Keccak256Hash(encoding); body.isVersion1 {
+			keys = append(keys, encodeHashKey(prefixVersion1Transaction, hash))
+		} else {
+			keys = append(keys, encodeTransactionKey(hash, TransactionLocation{height, uint(index)}))
+		}
+	}
+	return keys, err
+}
+
+// MoveReceipts moves the bodies of old blocks to the cold directory, as coldstore.Store.MoveRecords does.
+func (s *Store) MoveReceipts(ctx context.Context, limit protocol.Height) error {
+	return s.useDatabase(func(*pebble.DB) error { return s.cold.MoveRecords(ctx, limit, s.ListGaps()) })
 }
 
 // Sync makes every completed write durable.
