@@ -17,7 +17,7 @@ import (
 const (
 	probeTimeout = 2 * time.Second
 	// A suspended node gets no requests while another is available. Its suspension grows by
-	// suspensionFactor each time that it passes a probe and then delivers no receipt.
+	// suspensionFactor each time that it passes a probe and then delivers no receipt without a hedge.
 	minSuspension    = 500 * time.Millisecond
 	maxSuspension    = time.Minute
 	suspensionFactor = 16
@@ -35,14 +35,17 @@ type endpoint struct {
 
 	isAvailable watch.Value[bool]
 	// suspension is the time.Duration of the call of suspend that cleared isAvailable.
-	suspension   atomic.Int64
+	suspension atomic.Int64
+	// receiptCount counts the receipts that needed no hedge.
 	receiptCount atomic.Uint64
+	// isSuspected means that the last transaction seemed to execute only through a hedge.
+	isSuspected atomic.Bool
 
-	excessLatency decayingMean
+	// excessLatency is a time.Duration, and sampledAt the time of its last sample.
+	excessLatency atomic.Int64
+	sampledAt     latestTime
 	// freeHedgedAt is the last hedge without a token of a request that was late at this node.
 	freeHedgedAt latestTime
-	// refusedAt is the last overload refusal.
-	refusedAt latestTime
 }
 
 func newEndpoint(index int, dial dialFunc, connectionCount int) *endpoint {

@@ -24,23 +24,23 @@ func TestRequestsAvoidASlowNodeAndReturnAfterItRecovers(t *testing.T) {
 			counts, _ := network.takeRequestCounts()
 			return counts[0]
 		}
-		network.nodes[0].behavior.Store(nodeBehavior{lag: minLagTolerance * 2 / 3})
+		network.nodes[0].behavior.Store(nodeBehavior{lag: lagTolerance * 2 / 3})
 		countSeriesRequests()
 		require.Less(t, countSeriesRequests(), seriesLength/nodeCount/2)
 		network.nodes[0].behavior.Store(nodeBehavior{})
-		time.Sleep(4 * estimateHalfLife)
+		time.Sleep(estimateLifetime)
 		require.Greater(t, countSeriesRequests(), seriesLength/nodeCount/2)
 	})
 }
 
 func TestHotSenderUsesOneNodeAndLeavesAFaultyOne(t *testing.T) {
-	const seriesLength, hedgeDelay = 200, baseLatency + minHedgeDelay
+	const seriesLength, hedgeDelay = 200, baseLatency + lagTolerance
 	for name, test := range map[string]struct {
 		behavior   nodeBehavior
 		maxLatency time.Duration
 	}{
-		"lagging":       {nodeBehavior{lag: time.Minute}, hedgeDelay + minLagTolerance},
-		"stalled":       {nodeBehavior{isStalled: true}, hedgeDelay + minLagTolerance + 2*baseLatency},
+		"lagging":       {nodeBehavior{lag: time.Minute}, hedgeDelay + lagTolerance},
+		"stalled":       {nodeBehavior{isStalled: true}, hedgeDelay + lagTolerance + 2*baseLatency},
 		"forging":       {nodeBehavior{isForging: true}, baseLatency},
 		"syncing":       {nodeBehavior{err: &nodeError{Code: pinapi.CodeSyncing}}, baseLatency},
 		"false refusal": {nodeBehavior{err: errors.New("nonce too low")}, baseLatency},
@@ -63,6 +63,7 @@ func TestHotSenderUsesOneNodeAndLeavesAFaultyOne(t *testing.T) {
 func TestHedgesStayWithinTheirBudgetWhenManyTransactionsAreOvertaken(t *testing.T) {
 	const nodeCount, seriesLength, delay, burstLength = 3, 500, 10 * time.Second, 50
 	runSimulation(t, nodeCount, 2*seriesLength, 2*seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		network.client.hedgeTokens.debt.Store(maxHedgeTokens * receiptsPerHedge)
 		startTime := time.Now()
 		network.sendSeries(seriesLength, SendOptions{})
 		network.delay.Store(delay)
@@ -71,7 +72,7 @@ func TestHedgesStayWithinTheirBudgetWhenManyTransactionsAreOvertaken(t *testing.
 		_, requestCount := network.takeRequestCounts()
 		hedgeCount, freeCount := requestCount-2*seriesLength, nodeCount*int(time.Since(startTime)/freeHedgeInterval+1)
 		require.Greater(t, hedgeCount, freeCount)
-		require.LessOrEqual(t, hedgeCount, freeCount+initialHedgeTokens+2*seriesLength/receiptsPerHedge)
+		require.LessOrEqual(t, hedgeCount, freeCount+2*seriesLength/receiptsPerHedge)
 	})
 }
 
@@ -113,26 +114,25 @@ func TestHotSenderLeavesOneRefusingNodeWithoutAPause(t *testing.T) {
 	})
 }
 
-func TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOldOrTheBudgetIsSpent(t *testing.T) {
-	for name, test := range map[string]struct {
-		capacity   int64
-		moveTokens int64
-	}{
-		"old backlog":  {int64(maxMovableBacklogAge/sendInterval) + 1, maxMoveTokens},
-		"spent budget": {10, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			seriesLength := int(test.capacity) + 10
-			runSimulation(t, 2, 1, seriesLength, func(t *testing.T, network *simulatedNetwork) {
-				network.delay.Store(2 * maxMovableBacklogAge)
-				network.nodes[0].behavior.Store(nodeBehavior{maxPendingCount: test.capacity})
-				network.client.moveTokens.balance.Store(test.moveTokens * receiptsPerMove)
-				var heldBackCount atomic.Int64
-				network.sendSeries(seriesLength, countHeldBack(preferNode(0), &heldBackCount))
-				require.Positive(t, heldBackCount.Load())
-			})
-		})
-	}
+func TestNodeThatAcceptsAndDropsCostsOneHedgeAndIsThenAvoided(t *testing.T) {
+	const seriesLength = 1500
+	runSimulation(t, 4, seriesLength+200, seriesLength+200, func(t *testing.T, network *simulatedNetwork) {
+		network.sendSeries(100, SendOptions{})
+		network.nodes[0].behavior.Store(nodeBehavior{isDropping: true})
+		require.LessOrEqual(t, slices.Max(network.sendSeries(seriesLength, preferNode(0))), 3*baseLatency+lagTolerance)
+		require.Equal(t, baseLatency, slices.Max(network.sendSeries(100, preferNode(0))))
+	})
+}
+
+func TestDroppingNodeIsLeftAlthoughTheFirstHedgesAreDroppedToo(t *testing.T) {
+	const seriesLength = 300
+	runSimulation(t, 2, seriesLength, seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		for _, node := range network.nodes {
+			node.behavior.Store(nodeBehavior{isDropping: true})
+		}
+		time.AfterFunc(5*time.Second, func() { network.nodes[1].behavior.Store(nodeBehavior{}) })
+		require.Less(t, slices.Max(network.sendSeries(seriesLength, preferNode(0))), 10*time.Second)
+	})
 }
 
 func TestSendersAvoidARefusingNode(t *testing.T) {
@@ -145,16 +145,13 @@ func TestSendersAvoidARefusingNode(t *testing.T) {
 	})
 }
 
-func TestSuspensionMovesOnlyAsManyOpenRequestsAsItsBudget(t *testing.T) {
-	const seriesLength, moveCount = 30, 10
+func TestSuspensionMovesEachOpenRequestOnce(t *testing.T) {
+	const seriesLength = 30
 	runSimulation(t, 2, 1, seriesLength, func(t *testing.T, network *simulatedNetwork) {
 		time.AfterFunc(seriesLength*sendInterval, func() { network.client.endpoints[0].suspend(maxSuspension) })
-		network.client.moveTokens.balance.Store(moveCount*receiptsPerMove - seriesLength)
 		network.sendSeries(seriesLength, preferNode(0))
 		counts, _ := network.takeRequestCounts()
-		require.Equal(t, seriesLength, counts[0])
-		require.Positive(t, counts[1])
-		require.LessOrEqual(t, counts[1], moveCount)
+		require.Equal(t, []int{seriesLength, seriesLength}, counts)
 	})
 }
 

@@ -11,16 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 )
 
-const (
-	// attemptTimeout exceeds a node's own timeout for a receipt. Hedges detect a stalled node much sooner.
-	attemptTimeout = 30 * time.Second
-	// A node is suspended if it has not delivered a receipt within a quarter of the hedge delay, and
-	// minLagTolerance, after another node did.
-	minLagTolerance = 150 * time.Millisecond
-	// A refused sender whose lowest nonce has waited for maxMovableBacklogAge does not try another node.
-	// A run of faulty leaders causes a shorter wait.
-	maxMovableBacklogAge = 6 * time.Second
-)
+// attemptTimeout exceeds a node's own timeout for a receipt. Hedges detect a stalled node much sooner.
+const attemptTimeout = 30 * time.Second
 
 var errLagging = errors.New("the node did not deliver a receipt that another node had delivered")
 
@@ -72,7 +64,6 @@ type send struct {
 	SendOptions
 	client      *MultiClient
 	transaction *types.Transaction
-	createdAt   time.Time
 	shard       *senderShard
 	queue       *senderQueue
 	// isOutsideWindow, under the mutex of shard, asks queue to signal queueChanged.
@@ -84,6 +75,9 @@ type send struct {
 	primaryCount   int
 	firstSentAt    time.Time
 	hedgeDelay     time.Duration
+	// hedgedAt is the time of the last hedge as the sender's lowest nonce, and usualDelay the hedgeDelay before the first.
+	hedgedAt   time.Time
+	usualDelay time.Duration
 	// resumeAt ends the one pause for which this send waits. Otherwise the refusal of a higher nonce that
 	// resumed first would start another.
 	resumeAt time.Time
@@ -112,7 +106,7 @@ func (m *MultiClient) SendTransactionVerified(ctx context.Context, transaction *
 		options.Sender, _ = types.Sender(m.verifier.Signer(), transaction)
 	}
 	shard := &m.shards[int(options.Sender[common.AddressLength-1])%senderShardCount]
-	s := &send{SendOptions: options, client: m, shard: shard, transaction: transaction, createdAt: time.Now(), queueChanged: make(chan struct{}, 1)}
+	s := &send{SendOptions: options, client: m, shard: shard, transaction: transaction, queueChanged: make(chan struct{}, 1)}
 	shard.mutex.Lock()
 	if s.queue = shard.queueBySender[s.Sender]; s.queue == nil {
 		s.queue = &senderQueue{window: maxSenderWindow}
@@ -179,7 +173,7 @@ func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack 
 	defer s.shard.mutex.Unlock()
 	if s.primary != nil {
 		isAvailable, changed := s.primary.node.isAvailable.Watch()
-		if isAvailable || !s.selectPrimaryNode().isAvailable.Load() || !m.moveTokens.takeToken() {
+		if isAvailable || !s.selectPrimaryNode().isAvailable.Load() {
 			return changed, false
 		}
 		s.hedge.cancelRequest()
@@ -198,7 +192,7 @@ func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack 
 	s.hedgeDelay = m.latencies.getHedgeDelay()
 	s.hedgeDue = time.After(s.hedgeDelay)
 	if s.primaryCount++; s.primaryCount == 1 {
-		s.firstSentAt = time.Now()
+		s.firstSentAt, s.usualDelay = time.Now(), s.hedgeDelay
 		if s.IsDuplicated {
 			s.startHedge(m.selectEndpoint(s.Route, s.primary.node))
 		}
@@ -236,7 +230,6 @@ func (s *send) startAttempt(node *endpoint) *attempt {
 		})
 		switch {
 		case a.err == nil:
-			node.receiptCount.Add(1)
 		case errors.Is(context.Cause(ctx), errLagging):
 			a.err = errLagging
 			node.suspend(minSuspension)
@@ -266,11 +259,17 @@ func (s *send) handleLatePrimary() {
 	s.shard.mutex.Lock()
 	defer s.shard.mutex.Unlock()
 	m.recordNodeLatency(s.primary.node, s.hedgeDelay)
+	if s.hedge != nil {
+		m.recordNodeLatency(s.hedge.node, s.hedgeDelay)
+	}
 	node := m.selectEndpoint(Route{NodeIndexes: s.NodeIndexes}, s.primary.node)
 	isUseful := node != s.primary.node && (node.isAvailable.Load() || !s.primary.node.isAvailable.Load())
 	if isUseful && m.takeHedgeToken(s) {
 		s.mayBeAccepted = s.mayBeAccepted || s.hedge != nil
 		s.startHedge(node)
+		if s.queue.getRank(s) == 0 {
+			s.hedgedAt = time.Now()
+		}
 		s.hedgeDelay = min(2*s.hedgeDelay, attemptTimeout/4)
 	}
 	s.hedgeDue = time.After(s.hedgeDelay)
@@ -304,10 +303,10 @@ func (s *send) handlePrimaryError(failed *attempt) (isFinal bool) {
 // lie, or may only have a low limit for a sender that has just arrived. It requires the mutex of shard.
 func (s *send) handleOverloadRefusal(node, alternative *endpoint) {
 	m, q := s.client, s.queue
-	node.refusedAt.advanceTo(time.Now(), 0)
-	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow || time.Since(q.sends[0].createdAt) >= maxMovableBacklogAge
+	m.recordNodeLatency(node, m.latencies.getMean()+maxRetryDelay)
+	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow
 	s.wasRefused = true
-	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() || !m.moveTokens.takeToken() {
+	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() {
 		q.recordRefusal(s)
 		return
 	}
@@ -335,24 +334,38 @@ func (s *send) acceptHedgeReceipt(finished *attempt) *types.Receipt {
 	if s.primary = nil; lagging == nil {
 		return s.acceptReceipt(finished, nil)
 	}
-	tolerance := max(s.client.latencies.getHedgeDelay()/4, minLagTolerance)
-	time.AfterFunc(tolerance, func() { lagging.cancel(errLagging) })
+	time.AfterFunc(max(s.client.latencies.getMean()/4, lagTolerance), func() { lagging.cancel(errLagging) })
 	return s.acceptReceipt(finished, lagging.node)
 }
 
 // acceptReceipt attributes the latency to primaryNode. It ignores that of a retry, which may have found
 // the transaction executed.
 func (s *send) acceptReceipt(finished *attempt, primaryNode *endpoint) *types.Receipt {
-	m, now := s.client, time.Now()
+	m := s.client
 	if s.rejectedBy != nil && s.rejectedBy != finished.node {
 		s.rejectedBy.suspend(minSuspension)
 	}
 	m.hedgeTokens.addReceipt()
-	m.moveTokens.addReceipt()
 	m.answeredSentAt.advanceTo(s.firstSentAt, 0)
-	if latency := now.Sub(s.firstSentAt); s.primaryCount == 1 && primaryNode != nil {
-		m.latencies.addSample(now, latency)
-		m.recordNodeLatency(primaryNode, latency)
+	if s.primaryCount == 1 && primaryNode != nil {
+		s.recordLatency(primaryNode, time.Since(s.firstSentAt))
 	}
 	return finished.receipt
+}
+
+// recordLatency suspects node of dropping the transaction if the receipt took the usual time after a hedge. Such a
+// node may still be the first to deliver it. After a long wait that can be chance, and so must happen twice in a row.
+func (s *send) recordLatency(node *endpoint, latency time.Duration) {
+	m, sinceHedge := s.client, time.Since(s.hedgedAt)
+	isSuspected := sinceHedge >= s.usualDelay/3 && sinceHedge < s.usualDelay
+	switch wasSuspected := node.isSuspected.Swap(isSuspected); {
+	case !isSuspected:
+		if latency < s.usualDelay {
+			node.receiptCount.Add(1)
+		}
+		m.latencies.addSample(latency)
+		m.recordNodeLatency(node, latency)
+	case wasSuspected || latency < 2*s.usualDelay:
+		node.suspend(minSuspension)
+	}
 }

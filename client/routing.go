@@ -1,13 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -18,35 +14,15 @@ const (
 	candidateCount   = 4
 	latencyTolerance = 30 * time.Millisecond
 
-	// A node's estimate moves by sampleWeight of each sample, which is limited to maxExcessLatency.
-	// It halves in estimateHalfLife, so that an avoided node is tried again.
-	sampleWeight     = 0.125
-	maxExcessLatency = time.Second
-	estimateHalfLife = 10 * time.Second
-	// For refusalPenaltyDuration after an overload refusal, a node ranks behind those without one.
-	refusalPenaltyDuration = time.Second
-	refusalPenalty         = 3 * maxExcessLatency
-
-	// The hedge delay is the hedgePercentile of the last maxLatencySamples receipts, and at most twice
-	// their median. A quantileInterval updates it if there are minLatencySamples.
-	hedgePercentile   = 95
-	minLatencySamples = 16
-	maxLatencySamples = 4096
-	quantileInterval  = 250 * time.Millisecond
-	initialHedgeDelay = time.Second
-	minHedgeDelay     = 100 * time.Millisecond
+	// estimateLifetime ends the avoidance of a slow or refusing node that gets no further request.
+	estimateLifetime = 5 * time.Second
 
 	// A hedge costs one token and only receipts earn them, so hedges cannot amplify an overload.
-	receiptsPerHedge   = 10
-	initialHedgeTokens = 10
-	maxHedgeTokens     = 500
+	receiptsPerHedge = 10
+	maxHedgeTokens   = 500
 	// freeHedgeInterval allows a hedge for each node without a token, which detects a stalled node.
 	// It also separates the hedges of all requests that no later one has overtaken.
 	freeHedgeInterval = time.Second
-	// Moving a request from a suspended or refusing node has a budget too, because an overload makes nodes
-	// lag in turn. maxMoveTokens covers a third of the nodes stalling for 2 s at 12,000 transactions a second.
-	receiptsPerMove = 4
-	maxMoveTokens   = 8192
 )
 
 func (m *MultiClient) checkRoute(route Route) error {
@@ -108,19 +84,19 @@ func selectFastEndpoint(nodes []*endpoint, now time.Time) (selected *endpoint) {
 	return selected
 }
 
+// estimateExcessLatency returns 0 for a node without a recent sample.
 func (e *endpoint) estimateExcessLatency(now time.Time) time.Duration {
-	if e.refusedAt.isAfter(now.Add(-refusalPenaltyDuration)) {
-		return e.excessLatency.getValue(now) + refusalPenalty
+	if !e.sampledAt.isAfter(now.Add(-estimateLifetime)) {
+		return 0
 	}
-	return e.excessLatency.getValue(now)
+	return time.Duration(e.excessLatency.Load())
 }
 
-// recordNodeLatency compares latency with the median, so that estimates from different times are
-// comparable.
+// recordNodeLatency compares latency with the mean of all nodes, so that estimates from different times are comparable.
 func (m *MultiClient) recordNodeLatency(node *endpoint, latency time.Duration) {
-	if median := time.Duration(m.latencies.median.Load()); median > 0 {
-		node.excessLatency.addSample(time.Now(), min(max(latency-median, -maxExcessLatency), maxExcessLatency))
-	}
+	now := time.Now()
+	node.excessLatency.Store(int64(smoothSample(node.estimateExcessLatency(now), latency-m.latencies.getMean())))
+	node.sampledAt.advanceTo(now, 0)
 }
 
 // takeHedgeToken reports whether the late primary attempt of s may be hedged. Until a later send has a
@@ -132,55 +108,4 @@ func (m *MultiClient) takeHedgeToken(s *send) bool {
 		return isLowestNonce && m.probeHedgedAt.advanceTo(now, freeHedgeInterval)
 	}
 	return (isLowestNonce && s.primary.node.freeHedgedAt.advanceTo(now, freeHedgeInterval)) || (!s.DisableHedgeBudget && m.hedgeTokens.takeToken())
-}
-
-// decayingMean is an exponentially weighted mean that also decays to zero with time. Of concurrent
-// samples it may keep only one.
-type decayingMean struct{ latest atomic.Pointer[timedValue] }
-
-type timedValue struct {
-	value     time.Duration
-	updatedAt time.Time
-}
-
-func (d *decayingMean) getValue(now time.Time) time.Duration {
-	latest := d.latest.Load()
-	if latest == nil {
-		return 0
-	}
-	return time.Duration(float64(latest.value) * math.Exp2(-float64(now.Sub(latest.updatedAt))/float64(estimateHalfLife)))
-}
-
-func (d *decayingMean) addSample(now time.Time, sample time.Duration) {
-	value := d.getValue(now)
-	d.latest.Store(&timedValue{value + time.Duration(sampleWeight*float64(sample-value)), now})
-}
-
-// latencyWindow holds the latencies of the latest receipts. It drops a sample that would have to wait.
-type latencyWindow struct {
-	mutex     sync.Mutex
-	samples   []time.Duration
-	updatedAt time.Time
-	// median and hedgeDelay are a time.Duration, which is 0 until there are minLatencySamples.
-	median, hedgeDelay atomic.Int64
-}
-
-func (w *latencyWindow) addSample(now time.Time, latency time.Duration) {
-	if !w.mutex.TryLock() {
-		return
-	}
-	defer w.mutex.Unlock()
-	w.samples = append(w.samples[max(0, len(w.samples)+1-maxLatencySamples):], latency)
-	if len(w.samples) < minLatencySamples || now.Sub(w.updatedAt) < quantileInterval {
-		return
-	}
-	sorted := slices.Sorted(slices.Values(w.samples))
-	median := sorted[len(sorted)/2]
-	w.updatedAt = now
-	w.median.Store(int64(median))
-	w.hedgeDelay.Store(int64(max(min(sorted[len(sorted)*hedgePercentile/100], 2*median), minHedgeDelay)))
-}
-
-func (w *latencyWindow) getHedgeDelay() time.Duration {
-	return cmp.Or(time.Duration(w.hedgeDelay.Load()), initialHedgeDelay)
 }

@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// The window is the number of a sender's lowest nonces that may be in flight. A congested node
-	// still gives priority to minSenderWindow nonces, and no node accepts more than maxSenderWindow.
+	// The window is the number of a sender's lowest nonces that may be in flight. No node accepts more than maxSenderWindow.
 	minSenderWindow = 16
 	maxSenderWindow = 4096
 	// A pause doubles between these bounds until the sender gets a receipt.

@@ -47,6 +47,8 @@ type nodeBehavior struct {
 	// lag delays every receipt. A stalled node also forwards nothing.
 	lag                  time.Duration
 	isStalled, isForging bool
+	// A dropping node forwards nothing, but delivers the receipt once another node has.
+	isDropping bool
 	// maxPendingCount, if positive, makes further requests fail as overloaded.
 	maxPendingCount int64
 	err             error
@@ -73,6 +75,9 @@ func (n *simulatedNode) SendRawTransactionWithProof(raw hexutil.Bytes) ([]byte, 
 		return []byte("forged"), behavior.err
 	case behavior.maxPendingCount > 0 && pendingCount > behavior.maxPendingCount:
 		return nil, &nodeError{Code: pinapi.CodeOverloaded}
+	}
+	for _, isAccepted := n.network.executionTimes.Load(hash); behavior.isDropping && !isAccepted && concurrency.Sleep(ctx, baseLatency/2); {
+		_, isAccepted = n.network.executionTimes.Load(hash)
 	}
 	executedAt, _ := n.network.executionTimes.LoadOrStore(hash, time.Now().Add(n.network.delay.Load()))
 	concurrency.Sleep(ctx, time.Until(executedAt.(time.Time).Add(behavior.lag)))
