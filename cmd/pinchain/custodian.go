@@ -37,6 +37,11 @@ func newCustodianCommand() *cobra.Command {
 			if err := f.completeConfig(); err != nil {
 				return err
 			}
+			nodes, err := f.connectNodes()
+			if err != nil {
+				return err
+			}
+			defer nodes.Close()
 			if f.config.Chain, err = f.startFollower(f.config.Network, "custodian", f.config.Logger); err != nil {
 				return err
 			}
@@ -68,10 +73,8 @@ func newCustodianCommand() *cobra.Command {
 // completeConfig applies the devnet's defaults and reads the files that the flags name.
 func (f *custodianFlags) completeConfig() (err error) {
 	config := &f.config
-	if len(config.RPCURLs) == 0 {
-		if config.RPCURLs, err = f.directory.ReadRPCURLs(); err != nil {
-			return fmt.Errorf("--rpc is not given, and %w", err)
-		}
+	if config.RPCURLs, err = f.resolveRPCURLs(config.RPCURLs...); err != nil {
+		return err
 	}
 	config.RPCURLs = slices.Compact(slices.Sorted(slices.Values(config.RPCURLs)))
 	config.Directory = cmp.Or(config.Directory, f.directory.CustodianDirectory())
@@ -84,14 +87,19 @@ func (f *custodianFlags) completeConfig() (err error) {
 	if err := f.loadSigners(); err != nil {
 		return err
 	}
-	if config.Network, err = protocol.LoadNetwork(f.getGenesisPath()); err != nil {
-		return err
+	config.Network, err = protocol.LoadNetwork(f.getGenesisPath())
+	return err
+}
+
+// connectNodes sets the dialer of f.config. The caller must close the result.
+func (f *custodianFlags) connectNodes() (*client.MultiClient, error) {
+	urls, verifier := f.config.RPCURLs, client.NewVerifier(f.config.Network)
+	nodes, err := client.NewMultiClient(urls, verifier, 1)
+	f.config.Dial = func(ctx context.Context, url string) (custodian.Node, error) {
+		connection, err := client.DialWithVerifier(ctx, url, verifier)
+		return &routedNode{connection, nodes, slices.Index(urls, url)}, err
 	}
-	verifier := client.NewVerifier(config.Network)
-	config.Dial = func(ctx context.Context, url string) (custodian.Node, error) {
-		return client.DialWithVerifier(ctx, url, verifier)
-	}
-	return nil
+	return nodes, err
 }
 
 func (f *custodianFlags) loadSigners() error {

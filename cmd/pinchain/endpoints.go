@@ -36,14 +36,23 @@ func (e *endpointFlags) getGenesisPath() string {
 
 // resolveRPCURL returns url, or that of the devnet's first validator if url is empty.
 func (e *endpointFlags) resolveRPCURL(url string) (string, error) {
-	if url != "" {
-		return url, nil
+	urls, err := e.resolveRPCURLs(url)
+	if err != nil {
+		return "", err
+	}
+	return urls[0], nil
+}
+
+// resolveRPCURLs returns urls, or those of the devnet if none is given.
+func (e *endpointFlags) resolveRPCURLs(urls ...string) ([]string, error) {
+	if len(urls) > 0 && urls[0] != "" {
+		return urls, nil
 	}
 	urls, err := e.directory.ReadRPCURLs()
 	if err != nil {
-		return "", fmt.Errorf("--rpc is not given, and %w", err)
+		return nil, fmt.Errorf("--rpc is not given, and %w", err)
 	}
-	return urls[0], nil
+	return urls, nil
 }
 
 // startFollower connects to the external peers in the background.

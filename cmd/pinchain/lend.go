@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,17 +17,42 @@ import (
 
 func init() { subcommands = append(subcommands, newLendCommand(dialLendNode)) }
 
-// lendNode is a connection to one node.
+// lendNode is a connection to the network.
 type lendNode interface {
 	lend.Node
 	reconcile.PinSource
 	Close()
 }
 
-type lendDialer func(ctx context.Context, url, genesisPath string) (lendNode, error)
+type lendDialer func(ctx context.Context, urls []string, genesisPath string) (lendNode, error)
 
-func dialLendNode(ctx context.Context, url, genesisPath string) (lendNode, error) {
-	return client.Dial(ctx, url, genesisPath)
+// lendConnection owns the MultiClient of its routedNode.
+type lendConnection struct{ routedNode }
+
+func (c *lendConnection) Close() {
+	c.nodes.Close()
+	c.Client.Close()
+}
+
+// dialLendNode reads from the first of urls that it can reach.
+func dialLendNode(ctx context.Context, urls []string, genesisPath string) (lendNode, error) {
+	verifier, err := client.LoadVerifier(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := client.NewMultiClient(urls, verifier, 1)
+	if err != nil {
+		return nil, err
+	}
+	for index, url := range urls {
+		connection, dialErr := client.DialWithVerifier(ctx, url, verifier)
+		if dialErr == nil {
+			return &lendConnection{routedNode{connection, nodes, index}}, nil
+		}
+		err = errors.Join(err, dialErr)
+	}
+	nodes.Close()
+	return nil, err
 }
 
 func newLendCommand(dial lendDialer) *cobra.Command {
@@ -44,7 +70,7 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	}
 	flags := command.PersistentFlags()
 	session.addNetworkFlags(flags)
-	flags.StringVar(&session.rpcURL, "rpc", "", "RPC URL (default: the devnet's first validator)")
+	flags.StringArrayVar(&session.rpcURLs, "rpc", nil, "RPC URL; repeatable. Reads use the first reachable one (default: all validators of the devnet)")
 	flags.StringVar(&session.deploymentPath, "deployment", "", "deployment record (default: the devnet's)")
 	flags.StringVar(&session.contract, "contract", "", "contract address; trusts the node for the custodian keys, unlike --deployment")
 	flags.StringVar(&session.accountName, "account", "", "devnet account that signs (default: 0, or operator for operator commands)")

@@ -23,7 +23,7 @@ type lendSession struct {
 	dial lendDialer
 
 	endpointFlags
-	rpcURL             string
+	rpcURLs            []string
 	deploymentPath     string
 	contract           string
 	accountName        string
@@ -40,11 +40,11 @@ type lendSession struct {
 }
 
 func (s *lendSession) connectNode(ctx context.Context) error {
-	url, err := s.resolveRPCURL(s.rpcURL)
+	urls, err := s.resolveRPCURLs(s.rpcURLs...)
 	if err != nil {
 		return err
 	}
-	s.node, err = s.dial(ctx, url, s.getGenesisPath())
+	s.node, err = s.dial(ctx, urls, s.getGenesisPath())
 	return err
 }
 

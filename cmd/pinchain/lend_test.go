@@ -43,7 +43,7 @@ func newLendFixture(t *testing.T) *lendFixture {
 }
 
 func (f *lendFixture) runCommand(commandLine string) (string, error) {
-	command := newLendCommand(func(context.Context, string, string) (lendNode, error) { return f, nil })
+	command := newLendCommand(func(context.Context, []string, string) (lendNode, error) { return f, nil })
 	var output strings.Builder
 	command.SetOut(&output)
 	command.SetErr(&output)
