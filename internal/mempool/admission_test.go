@@ -129,7 +129,7 @@ func TestOnlyUnorderedTransactionsExpire(t *testing.T) {
 }
 
 func TestFullPoolEvictsBlockedThenHotSendersThenLowerTips(t *testing.T) {
-	node := newTestNode(t)
+	node := newTestNode(t, limitToOneTransactionEachTurn)
 	node.pool.quotas.local.limit = 3
 	first, second := node.submitTransaction(node.signTransfer(0, 0)), node.submitTransaction(node.signTransfer(0, 1))
 	gapped := node.submitTransaction(node.signTransfer(1, 1, raiseFees(100)))

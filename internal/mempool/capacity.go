@@ -21,8 +21,6 @@ const (
 	slowdownPrior = 10 * time.Millisecond
 )
 
-var meteredRules, _ = protocol.GetRules(2)
-
 // load sums the entries of a payload.
 type load struct {
 	tally                 *protocol.WorkTally
@@ -79,7 +77,7 @@ type capacityModel struct {
 
 func newCapacityModel(config Config) *capacityModel {
 	return &capacityModel{
-		rules: meteredRules, limits: config.Network.Limits, blockInterval: config.BlockInterval,
+		rules: protocol.GetCurrentRules(), limits: config.Network.Limits, blockInterval: config.BlockInterval,
 		window: max(usageWindow, 2*config.BlockInterval), slowdownPercent: 100,
 	}
 }

@@ -117,7 +117,7 @@ func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
 			}
 		}
 		r.queue = nil
-		m.sendItems(r.index, kindForwarded, items)
+		m.sendItems(r.index, KindForwarded, items)
 	}
 	return deadline
 }

@@ -75,7 +75,7 @@ func TestRetryRepairsALostBatch(t *testing.T) {
 	n.isDropped = func(testMessage) bool { return true }
 	raw := n.submitTransaction(3, mempooltest.Transaction{})
 	n.runFor(2 * blockInterval)
-	n.isDropped = func(message testMessage) bool { return message.getKind() != kindForwarded }
+	n.isDropped = func(message testMessage) bool { return message.getKind() != KindForwarded }
 	n.runFor(2 * retryInterval)
 	require.True(t, n.isExecuted(raw))
 }

@@ -92,7 +92,7 @@ func (n *testNode) requireRefusal(raw []byte, expected error) {
 }
 
 func (n *testNode) forwardTransactions(from quorum.ValidatorIndex, transactions ...[]byte) {
-	for _, message := range encodeMessages(kindForwarded, transactions) {
+	for _, message := range EncodeMessages(KindForwarded, transactions) {
 		_ = n.pool.ReceiveMessage(from, message)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/system"
 	"github.com/pinchain/pinchain/internal/gaps"
-	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // maxStateReadAttempts bounds the reads of one sender. Only catch-up moves the head this often.
@@ -60,7 +59,7 @@ func (m *Machine) advanceHead(latest *execution.Block) (*chainHead, error) {
 	if err != nil && !hasSkippedBlocks {
 		return nil, err
 	}
-	nextBaseFee := execution.ComputeNextBaseFee(protocol.GetCurrentRules(), latest.ExtractHeader())
+	nextBaseFee := execution.ComputeNextBaseFee(m.capacity.rules, latest.ExtractHeader())
 	head := &chainHead{Block: latest, header: latest.Header(), nextBaseFee: clampFee(nextBaseFee), state: state}
 
 	m.mutex.Lock()

@@ -161,14 +161,14 @@ func (m *Machine) buildLateBatches(now time.Time, due []rankedEntry) [][]byte {
 		items, next.entry.submission.broadcastAt = append(items, next.entry.Raw), now
 	}
 	m.lateCount.Add(uint64(len(items)))
-	return encodeMessages(kindLate, items)
+	return EncodeMessages(KindLate, items)
 }
 
 // broadcastLateBatch also passes message to this validator, which is a voter too. The caller must not hold the mutex.
 func (m *Machine) broadcastLateBatch(message []byte) {
 	for peer := range quorum.ValidatorIndex(m.config.Network.ValidatorSet.Size()) {
 		if peer != m.config.Self {
-			m.environment.Send(kindLate.getChannel(), peer, message)
+			m.environment.Send(KindLate.getChannel(), peer, message)
 		}
 	}
 	_ = m.ReceiveMessage(m.config.Self, message) // A transaction that has become invalid is not watched.
@@ -224,13 +224,13 @@ func (m *Machine) reportBatches(now time.Time) {
 			digests = append(digests, batch.digest[:])
 		}
 	}
-	m.sendItems(m.forwarder.recipients[0].index, kindReport, digests)
+	m.sendItems(m.forwarder.recipients[0].index, KindReport, digests)
 }
 
 func (m *Machine) answerReport(from quorum.ValidatorIndex, digests [][]byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.sendItems(from, kindRequest, slices.DeleteFunc(digests, func(digest []byte) bool {
+	m.sendItems(from, KindRequest, slices.DeleteFunc(digests, func(digest []byte) bool {
 		batch := m.late.batches[batchDigest(digest)]
 		return batch != nil && batch.isComplete
 	}))
@@ -282,7 +282,7 @@ func (m *Machine) relayEntries(now time.Time, runs [][]*entry) {
 		}
 		runs[runIndex], byOrigin[originIndex] = runs[0], runs[1:]
 	}
-	m.sendItems(m.forwarder.recipients[0].index, kindRelayed, items)
+	m.sendItems(m.forwarder.recipients[0].index, KindRelayed, items)
 }
 
 // markRelayed lets the leader count the same wait as the voter that relayed e.

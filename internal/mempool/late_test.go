@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
@@ -58,7 +59,7 @@ func TestOnlyPaidWorkThatIsNotOutbidExcusesALeader(t *testing.T) {
 
 func TestLeaderThatRequestsEveryBatchCannotCensor(t *testing.T) {
 	n := newTestNetwork(t, 7)
-	n.isDropped = func(message testMessage) bool { return message.to == 0 && message.getKind() != kindReport }
+	n.isDropped = func(message testMessage) bool { return message.to == 0 && message.getKind() != KindReport }
 	n.submitTransaction(6, mempooltest.Transaction{})
 	n.runFor(1400 * time.Millisecond)
 	require.Greater(t, slices.Min(n.maxWaits[1:]), inclusionDeadline)
@@ -92,7 +93,7 @@ func (n *testNetwork) declareLate(recipients []quorum.ValidatorIndex, specs ...m
 
 func (n *testNetwork) sendLateBatch(from int, recipients []quorum.ValidatorIndex, transactions [][]byte) {
 	for _, to := range recipients {
-		n.nodes[from].sendItems(to, kindLate, transactions)
+		n.nodes[from].sendItems(to, KindLate, transactions)
 	}
 }
 
@@ -122,8 +123,8 @@ func TestByzantineEntryNodeCannotFrameAnHonestLeader(t *testing.T) {
 		"predecessor withheld from the leader": func(n *testNetwork) {
 			n.declareLate(all, transaction{Nonce: 1})
 			for _, voter := range voters {
-				n.nodes[6].sendItems(voter, kindForwarded, [][]byte{n.ledger.NewTransaction(transaction{})})
-				n.nodes[6].sendItems(voter, kindRelayed, [][]byte{n.ledger.NewTransaction(transaction{})})
+				n.nodes[6].sendItems(voter, KindForwarded, [][]byte{n.ledger.NewTransaction(transaction{})})
+				n.nodes[6].sendItems(voter, KindRelayed, [][]byte{n.ledger.NewTransaction(transaction{})})
 			}
 		},
 		"gapped and underpriced": func(n *testNetwork) { n.declareLate(all, transaction{Nonce: 1}, transaction{Sender: 1, FeeCap: 1}) },
@@ -151,7 +152,7 @@ func TestByzantineEntryNodeCannotFrameAnHonestLeader(t *testing.T) {
 			n.declareLate(all, n.repeatWithNewSenders(transaction{Work: computeWork(20 * time.Millisecond)}, 250)...)
 		},
 		"estimate trained too high": func(n *testNetwork) {
-			n.submitTransaction(6, transaction{Work: mempooltest.MeteredRules.MaxBudget})
+			n.submitTransaction(6, transaction{Work: protocol.GetCurrentRules().MaxBudget})
 			n.runFor(2 * usageWindow)
 			n.declareLate(all, n.repeatWithNewSenders(transaction{}, 250)...)
 		},
@@ -171,7 +172,7 @@ func TestByzantineEntryNodeCannotFrameAnHonestLeader(t *testing.T) {
 
 func TestLateBatchesOfOnePeerHaveARate(t *testing.T) {
 	n := newTestNetwork(t, 4)
-	message := EncodeLateBatches([][]byte{n.ledger.NewTransaction(mempooltest.Transaction{})})[0]
+	message := EncodeMessages(KindLate, [][]byte{n.ledger.NewTransaction(mempooltest.Transaction{})})[0]
 	for range maxLateMessageRate {
 		_ = n.nodes[0].ReceiveMessage(1, message)
 	}

@@ -11,18 +11,19 @@ import (
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-// messageKind is the first byte of a message. An RLP list of strings, its items, follows.
-type messageKind byte
+// MessageKind is the first byte of a message. An RLP list of strings, its items, follows.
+type MessageKind byte
 
+// The kinds of messages.
 const (
-	// The items of a batch are transactions. An entry node sends kindForwarded to the leader and kindLate to every
-	// validator. A voter sends kindRelayed to a leader that lacks a late batch.
-	kindForwarded messageKind = iota + 1
-	kindLate
-	kindRelayed
-	// The other items are digests of late batches. A voter sends kindReport, and the leader answers with those that it lacks.
-	kindReport
-	kindRequest
+	// The items of a batch are transactions. An entry node sends KindForwarded to the leader and KindLate to every
+	// validator. A voter sends KindRelayed to a leader that lacks a late batch.
+	KindForwarded MessageKind = iota + 1
+	KindLate
+	KindRelayed
+	// The other items are digests of late batches. A voter sends KindReport, and the leader answers with those that it lacks.
+	KindReport
+	KindRequest
 )
 
 const (
@@ -37,21 +38,21 @@ const (
 	maxDigestMessageBytes = maxFramingBytes + maxMessageItems*sha256.Size
 )
 
-// batchDigest is the SHA-256 of a kindLate message.
+// batchDigest is the SHA-256 of a KindLate message.
 type batchDigest [sha256.Size]byte
 
-func (k messageKind) hasDigests() bool { return k >= kindReport }
+func (k MessageKind) hasDigests() bool { return k >= KindReport }
 
 // getChannel separates digests from batches, so that they do not wait for sender recovery.
-func (k messageKind) getChannel() p2p.ChannelID {
+func (k MessageKind) getChannel() p2p.ChannelID {
 	if k.hasDigests() {
 		return p2p.ChannelLateDigests
 	}
 	return p2p.ChannelTransactions
 }
 
-// encodeMessages splits items, each of at most maxBatchBytes, into messages.
-func encodeMessages(kind messageKind, items [][]byte) (messages [][]byte) {
+// EncodeMessages splits items, each of at most maxBatchBytes, into messages.
+func EncodeMessages(kind MessageKind, items [][]byte) (messages [][]byte) {
 	for len(items) > 0 {
 		count, byteCount := 1, len(items[0])
 		for ; count < min(len(items), maxMessageItems) && byteCount+len(items[count]) <= maxBatchBytes; count++ {
@@ -62,15 +63,12 @@ func encodeMessages(kind messageKind, items [][]byte) (messages [][]byte) {
 	return messages
 }
 
-// EncodeLateBatches returns the messages that declare transactions late, for tests with Byzantine entry nodes.
-func EncodeLateBatches(transactions [][]byte) [][]byte { return encodeMessages(kindLate, transactions) }
-
-// decodeMessage returns slices of message.
-func decodeMessage(message []byte) (kind messageKind, items [][]byte, err error) {
-	if len(message) == 0 || messageKind(message[0]) < kindForwarded || messageKind(message[0]) > kindRequest {
-		return 0, nil, errkind.Invalidf("message does not start with a kind in %d..%d", kindForwarded, kindRequest)
+// DecodeMessage returns slices of message.
+func DecodeMessage(message []byte) (kind MessageKind, items [][]byte, err error) {
+	if len(message) == 0 || MessageKind(message[0]) < KindForwarded || MessageKind(message[0]) > KindRequest {
+		return 0, nil, errkind.Invalidf("message does not start with a kind in %d..%d", KindForwarded, KindRequest)
 	}
-	kind = messageKind(message[0])
+	kind = MessageKind(message[0])
 	content, trailing, err := rlp.SplitList(message[1:])
 	if err != nil || len(trailing) > 0 {
 		return 0, nil, errkind.Invalidf("message is not one RLP list")
@@ -90,9 +88,9 @@ func decodeMessage(message []byte) (kind messageKind, items [][]byte, err error)
 	return kind, items, nil
 }
 
-func (m *Machine) sendItems(to quorum.ValidatorIndex, kind messageKind, items [][]byte) {
+func (m *Machine) sendItems(to quorum.ValidatorIndex, kind MessageKind, items [][]byte) {
 	if to != m.config.Self {
-		for _, message := range encodeMessages(kind, items) {
+		for _, message := range EncodeMessages(kind, items) {
 			m.environment.Send(kind.getChannel(), to, message)
 		}
 	}

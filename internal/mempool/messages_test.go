@@ -22,11 +22,11 @@ func TestBatchesRoundTripWithinTheMessageLimit(t *testing.T) {
 			count := rapid.IntRange(1, min(2*maxBatchBytes/size, 2*maxMessageItems)).Draw(t, "count")
 			items = append(items, slices.Repeat([][]byte{make([]byte, size)}, count)...)
 		}
-		for _, message := range encodeMessages(kindLate, items) {
+		for _, message := range EncodeMessages(KindLate, items) {
 			require.LessOrEqual(t, len(message), maxBatchMessageBytes)
-			kind, batch, err := decodeMessage(message)
+			kind, batch, err := DecodeMessage(message)
 			require.NoError(t, err)
-			require.Equal(t, kindLate, kind)
+			require.Equal(t, KindLate, kind)
 			decoded = append(decoded, batch...)
 		}
 		require.Equal(t, items, decoded)
@@ -49,10 +49,10 @@ func FuzzReceiveMessage(f *testing.F) {
 		n := newTestNetwork(t, 4)
 		machine := n.nodes[0].Machine
 		machine.environment.DecodeReceived = execution.NewTransactionCache(n.network).Decode
-		for kind := range kindRequest + 2 {
+		for kind := range KindRequest + 2 {
 			message := append([]byte{byte(kind)}, list...)
 			_ = limit.Check(t, len(message), func() error { return machine.ReceiveMessage(1, message) })
-			if _, items, err := decodeMessage(message); err == nil {
+			if _, items, err := DecodeMessage(message); err == nil {
 				require.LessOrEqual(t, len(items), maxMessageItems)
 				require.Equal(t, list, protocol.MustEncodeRLP(items))
 			}
@@ -75,7 +75,7 @@ func TestSignedTransactionWithHugeNumbersIsRefusedCheaply(t *testing.T) {
 		if edit != nil {
 			raw = node.signTransfer(0, 0, edit)
 		}
-		message := encodeMessages(kindForwarded, [][]byte{raw})[0]
+		message := EncodeMessages(KindForwarded, [][]byte{raw})[0]
 		require.Error(t, costtest.Check(t, len(message), func() error { return node.pool.ReceiveMessage(1, message) }))
 	}
 }

@@ -33,7 +33,7 @@ type testMessage struct {
 	encoding  []byte
 }
 
-func (m testMessage) getKind() messageKind { return messageKind(m.encoding[0]) }
+func (m testMessage) getKind() MessageKind { return MessageKind(m.encoding[0]) }
 
 // testExecution is one node's work on a proposal, which starts before its finalization.
 type testExecution struct {
@@ -106,7 +106,7 @@ func (n *testNetwork) getTimestamp() protocol.Timestamp { return protocol.Timest
 
 // computeWork returns the serial work that accrues in duration.
 func computeWork(duration time.Duration) protocol.Work {
-	serial := mempooltest.MeteredRules.WorkPerMillisecond.Serial * duration.Microseconds() / 1000
+	serial := protocol.GetCurrentRules().WorkPerMillisecond.Serial * duration.Microseconds() / 1000
 	return protocol.Work{Total: serial, Serial: serial}
 }
 

@@ -115,7 +115,7 @@ func TestHostileTransactionsHardlyDelayOtherUsers(t *testing.T) {
 
 func TestCutTailIsProposedAgainInTheNextBlock(t *testing.T) {
 	n := newTestNetwork(t, 4)
-	n.submitTransaction(0, mempooltest.Transaction{Callee: 1, Work: mempooltest.MeteredRules.MaxBudget})
+	n.submitTransaction(0, mempooltest.Transaction{Callee: 1, Work: protocol.GetCurrentRules().MaxBudget})
 	cut := n.submitTransaction(0, mempooltest.Transaction{Nonce: 1})
 	n.runFor(2 * blockInterval)
 	require.Equal(t, 1, n.skippedCount)

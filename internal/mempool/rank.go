@@ -37,11 +37,15 @@ func clampFee(fee *big.Int) int64 {
 // getTip returns the effective tip, which is negative if the fee cap is below baseFee.
 func (o *offer) getTip(baseFee int64) int64 { return min(o.tipCap, o.feeCap-baseFee) }
 
+// turnDuration is what a sender gets in one round among those with equal tips. Within a round, transactions are
+// served in order of arrival. Shorter turns would let new senders starve an admitted transaction.
+const turnDuration = 10 * time.Millisecond
+
 // rank is the order of selection, admission, forwarding and eviction. It never improves along a sender's nonces.
 type rank struct {
 	// tip is the lowest effective tip of the entry and its queued predecessors, or blockedTip.
 	tip int64
-	// senderDuration is their estimated duration, so that senders with equal tips get equal shares of a block.
+	// senderDuration is their estimated duration, and sequence their highest.
 	senderDuration time.Duration
 	sequence       uint64
 }
@@ -51,7 +55,8 @@ const blockedTip = -1
 
 // compareRanks returns a negative number if a is served before b.
 func compareRanks(a, b rank) int {
-	return cmp.Or(cmp.Compare(b.tip, a.tip), cmp.Compare(a.senderDuration, b.senderDuration), cmp.Compare(a.sequence, b.sequence))
+	return cmp.Or(cmp.Compare(b.tip, a.tip), cmp.Compare(a.senderDuration/turnDuration, b.senderDuration/turnDuration),
+		cmp.Compare(a.sequence, b.sequence), cmp.Compare(a.senderDuration, b.senderDuration))
 }
 
 func sortByRank(entries []*entry) {
@@ -60,7 +65,7 @@ func sortByRank(entries []*entry) {
 
 // rankBlocked orders blocked entries by their distance from the sender's nonce.
 func rankBlocked(e *entry, senderNonce uint64) rank {
-	return rank{tip: blockedTip, senderDuration: time.Duration(min(e.nonce-senderNonce, math.MaxInt64)), sequence: e.sequence}
+	return rank{tip: blockedTip, senderDuration: time.Duration(min(e.nonce-senderNonce, math.MaxInt32)) * turnDuration, sequence: e.sequence}
 }
 
 // iterateExecutable yields the entries of a that can execute in turn from nonce on, each with the lowest
@@ -95,11 +100,11 @@ type rankedEntry struct {
 
 // appendRanked appends the executable entries of a from nonce on.
 func (m *Machine) appendRanked(ranked []rankedEntry, a *account, nonce uint64) []rankedEntry {
-	var senderDuration time.Duration
+	var previous rank
 	for e, tip := range a.iterateExecutable(nonce, m.head.Load().nextBaseFee, func(*entry) bool { return true }) {
 		duration := m.estimateDuration(&e.offer)
-		senderDuration += duration
-		ranked = append(ranked, rankedEntry{e, rank{tip, senderDuration, e.sequence}, duration})
+		previous = rank{tip, previous.senderDuration + duration, max(previous.sequence, e.sequence)}
+		ranked = append(ranked, rankedEntry{e, previous, duration})
 	}
 	return ranked
 }

@@ -24,25 +24,25 @@ const (
 // ReceiveMessage handles a message of another node's Machine. It blocks for sender recovery and state reads.
 // A refusal gets no reply: the entry node retries. An error wraps errkind.ErrInvalid only if no honest node sends message.
 func (m *Machine) ReceiveMessage(from quorum.ValidatorIndex, message []byte) error {
-	kind, items, err := decodeMessage(message)
+	kind, items, err := DecodeMessage(message)
 	switch {
 	case err != nil:
 		return err
-	case !m.isValidator(from) && kind == kindForwarded:
+	case !m.isValidator(from) && kind == KindForwarded:
 		return m.submitBatch(items)
 	case !m.isValidator(from):
 		return errkind.Invalidf("a follower sent a message of kind %d", kind)
 	}
 	switch quotas := &m.quotas.peers[from]; kind {
-	case kindForwarded:
+	case KindForwarded:
 		return m.admitBatch(items, &quotas.forwarded, nil)
-	case kindLate:
+	case KindLate:
 		return m.receiveLateBatch(from, message, items)
-	case kindRelayed:
+	case KindRelayed:
 		return m.admitBatch(items, &quotas.relayed, func(e *entry) { m.markRelayed(e, from) })
-	case kindReport:
+	case KindReport:
 		m.answerReport(from, items)
-	case kindRequest:
+	case KindRequest:
 		m.suspendBatches(from, items)
 	}
 	return nil

@@ -84,16 +84,13 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast) (selecte
 	allowance := expected.budget.Subtract(m.computeReserve())
 	// A budget at its cap accrues no further, so an entry that does not fit gains nothing by waiting.
 	mayOverdraw, isFull := expected.budget == m.capacity.rules.MaxBudget, false
-	remainingBytes, declaredGas := int(limits.TransactionBytes), uint64(0)
+	remainingBytes := int(limits.TransactionBytes)
 	for _, next := range ranked {
 		e := next.entry
 		if e.nonce != expected.getNonce(e.account) || (isFull && !e.isOverdue()) {
 			continue
 		}
 		if len(selected) == int(limits.TransactionCount) || e.byteCount > remainingBytes {
-			break
-		}
-		if declaredGas += e.gasLimit; declaredGas > limits.Gas && max(m.head.Load().Payload.RulesVersion, protocol.RulesVersion) == protocol.GenesisRulesVersion {
 			break
 		}
 		if !isFull {

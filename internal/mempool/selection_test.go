@@ -70,11 +70,15 @@ func TestFastLeaderWaitsForTheValidatorsThatReceiptsNeed(t *testing.T) {
 }
 
 func TestHigherTipsGoFirstAndEqualTipsTakeTurns(t *testing.T) {
-	node := newTestNode(t)
+	node := newTestNode(t, limitToOneTransactionEachTurn)
 	hot := [][]byte{node.signTransfer(0, 0), node.signTransfer(0, 1, raiseFees(100)), node.signTransfer(0, 2)}
 	cold, urgent := node.signTransfer(1, 0), node.signTransfer(2, 0, raiseFees(1))
 	node.forwardTransactions(1, append(hot, cold, urgent)...)
 	require.Equal(t, [][]byte{urgent, hot[0], cold, hot[1], hot[2]}, node.selectTransactions(node.GetHeadPayload()))
+}
+
+func limitToOneTransactionEachTurn(genesis *protocol.Genesis) {
+	genesis.Limits.TransactionCount = uint64(blockInterval / turnDuration)
 }
 
 func TestSelectionRespectsCountAndByteLimits(t *testing.T) {

@@ -70,7 +70,7 @@ type Ledger struct {
 // NewLedger returns a ledger at the genesis of network.
 func NewLedger(network *protocol.Network) *Ledger {
 	l := &Ledger{
-		IsUnfunded: make(map[common.Address]bool), network: network, rules: MeteredRules, signer: types.LatestSigner(execution.NewChainConfig(network)),
+		IsUnfunded: make(map[common.Address]bool), network: network, rules: protocol.GetCurrentRules(), signer: types.LatestSigner(execution.NewChainConfig(network)),
 		transactions: make(map[string]*execution.Transaction), works: make(map[*execution.Transaction]protocol.Work),
 		nonceUpdates: make(map[common.Address][]nonceUpdate), locations: make(map[common.Hash]execution.TransactionLocation),
 	}
@@ -79,9 +79,6 @@ func NewLedger(network *protocol.Network) *Ledger {
 	l.blocks, l.finalized = map[common.Hash]*derivedBlock{payload.Hash: genesis}, []*derivedBlock{genesis}
 	return l
 }
-
-// MeteredRules are the rules that the ledger applies.
-var MeteredRules, _ = protocol.GetRules(2)
 
 // fixedSenderSigner fills the sender cache of a transaction.
 type fixedSenderSigner struct {
