@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"math/big"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -170,19 +171,22 @@ func TestFloodingPeerExcludesNeitherPeersNorClients(t *testing.T) {
 	require.Len(t, node.selectTransactions(node.GetHeadPayload()), 10)
 }
 
-func TestFullRecoveryQueueRefusesAtOnce(t *testing.T) {
+func TestSlowRecoveryRefusesAllButHigherTips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		release := make(chan struct{})
-		defer close(release)
-		decode := limitRecoveries(func([]byte) (*execution.Transaction, error) {
-			<-release
-			return nil, errkind.ErrInvalid
-		})
-		for range maxQueuedRecoveries {
-			go func() { _, _ = decode(nil) }()
+		results := time.Tick(time.Millisecond)
+		queue := &recoveryQueue{getTime: time.Now, countByTip: make(map[int64]int), decode: func([]byte) (*execution.Transaction, error) {
+			<-results
+			return new(execution.Transaction), nil
+		}}
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range 8000 {
+			clients.Go(func() { _, _ = queue.decodeSubmission(nil, 1) })
+			time.Sleep(time.Millisecond / 2)
 		}
-		synctest.Wait()
-		_, err := decode(nil)
-		require.ErrorIs(t, err, ErrOverloaded)
+		startTime := time.Now()
+		_, err := queue.decodeSubmission(nil, 2)
+		require.NoError(t, err)
+		require.InEpsilon(t, maxRecoveryDelay, time.Since(startTime), 0.1)
 	})
 }

@@ -78,7 +78,8 @@ type Environment struct {
 	Chain    Chain
 	GetState func(protocol.Height) (State, error)
 	// DecodeSubmitted and DecodeReceived recover the sender of a client's and of a peer's transaction.
-	DecodeSubmitted, DecodeReceived func(raw []byte) (*execution.Transaction, error)
+	DecodeSubmitted func(raw []byte, tip int64) (*execution.Transaction, error)
+	DecodeReceived  func(raw []byte) (*execution.Transaction, error)
 	// Send must not block. The peer passes message to Machine.ReceiveMessage.
 	Send func(channel p2p.ChannelID, to quorum.ValidatorIndex, message []byte)
 	// RequestTick asks for a call of Machine.Tick. It must not block.

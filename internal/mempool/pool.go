@@ -3,23 +3,14 @@ package mempool
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/p2p"
-	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
-
-// maxQueuedRecoveries is about 0.3 s of sender recovery on one core.
-const maxQueuedRecoveries = 4096
-
-var errRecoveryQueueFull = fmt.Errorf("%w: %d transactions wait for validation", ErrOverloaded, maxQueuedRecoveries)
 
 // Pool runs a Machine on a node's mesh and chain.
 type Pool struct {
@@ -31,11 +22,12 @@ type Pool struct {
 func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache) *Pool {
 	pool := &Pool{tickRequests: make(chan struct{}, 1)}
 	channels := make(map[p2p.ChannelID]*p2p.Channel)
+	submitted := &recoveryQueue{decode: limitCores(transactions.Decode), getTime: config.Now, countByTip: make(map[int64]int)}
 	pool.Machine = NewMachine(config, Environment{
 		Chain:           chain,
 		GetState:        func(height protocol.Height) (State, error) { return chain.GetState(height) },
-		DecodeSubmitted: limitRecoveries(transactions.Decode),
-		DecodeReceived:  limitRecoveries(transactions.Decode),
+		DecodeSubmitted: submitted.decodeSubmission,
+		DecodeReceived:  limitCores(transactions.Decode),
 		Send:            func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) { channels[id].Send(to, message) },
 		RequestTick:     pool.requestTick,
 	})
@@ -52,21 +44,6 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 		})
 	}
 	return pool
-}
-
-// limitRecoveries runs decode on at most half of the cores. Callers are served in order of arrival, so
-// peers take turns.
-func limitRecoveries(decode func([]byte) (*execution.Transaction, error)) func([]byte) (*execution.Transaction, error) {
-	queue, slots := semaphore.NewWeighted(maxQueuedRecoveries), make(chan struct{}, max(process.CountCores()/2, 1))
-	return func(raw []byte) (*execution.Transaction, error) {
-		if !queue.TryAcquire(1) {
-			return nil, errRecoveryQueueFull
-		}
-		defer queue.Release(1)
-		slots <- struct{}{}
-		defer func() { <-slots }()
-		return decode(raw)
-	}
 }
 
 func (p *Pool) requestTick() {

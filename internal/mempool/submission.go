@@ -99,10 +99,11 @@ func (m *Machine) admitSubmission(raw []byte) (submission *Submission, err error
 	if _, err := m.syncHead(); err != nil {
 		return nil, err
 	}
-	if err := m.checkLoad(raw); err != nil {
+	tip, err := m.checkLoad(raw)
+	if err != nil {
 		return nil, err
 	}
-	transaction, err := m.environment.DecodeSubmitted(raw)
+	transaction, err := m.environment.DecodeSubmitted(raw, tip)
 	if err != nil {
 		return nil, err
 	}
@@ -118,22 +119,24 @@ func (m *Machine) admitSubmission(raw []byte) (submission *Submission, err error
 }
 
 // checkLoad refuses a new transaction before its sender is recovered, so that an overload takes little CPU
-// time from execution.
-func (m *Machine) checkLoad(raw []byte) error {
+// time from execution. It returns the effective tip.
+func (m *Machine) checkLoad(raw []byte) (tip int64, err error) {
 	var unsigned types.Transaction
-	isWellFormed, isLagging := unsigned.UnmarshalBinary(raw) == nil, m.config.IsLagging()
+	if err := unsigned.UnmarshalBinary(raw); err != nil {
+		return 0, errkind.Invalidf("decode transaction: %w", err)
+	}
+	isLagging := m.config.IsLagging()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	ranked := m.rankOffer(new(newOffer(&unsigned)))
 	switch {
-	case !isWellFormed || m.table.findEncoding(raw) != nil:
-		return nil
+	case m.table.findEncoding(raw) != nil:
 	case isLagging:
-		return errLagging
+		err = errLagging
 	case m.isExecutionFarBehind():
-		return errExecutionBehind
+		err = errExecutionBehind
+	case ranked.tip >= 0: // Otherwise it is refused for its fee cap.
+		err = m.checkBacklog(ranked)
 	}
-	if ranked := m.rankOffer(new(newOffer(&unsigned))); ranked.tip >= 0 {
-		return m.checkBacklog(ranked)
-	}
-	return nil // It is refused for its fee cap.
+	return ranked.tip, err
 }

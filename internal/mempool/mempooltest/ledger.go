@@ -109,6 +109,11 @@ func (l *Ledger) Decode(raw []byte) (*execution.Transaction, error) {
 	return nil, errkind.ErrInvalid
 }
 
+// DecodeSubmitted is Decode for mempool.Environment.
+func (l *Ledger) DecodeSubmitted(raw []byte, _ int64) (*execution.Transaction, error) {
+	return l.Decode(raw)
+}
+
 // DeriveBlock returns the block of payload, or nil if that of its parent has not been derived.
 func (l *Ledger) DeriveBlock(payload *protocol.SealedPayload) *execution.Block {
 	if l.blocks[payload.Hash] == nil {
