@@ -48,8 +48,8 @@ func (b *backlog) sumDurationAhead(candidate rank) (sum time.Duration) {
 }
 
 // checkBacklog is the admission rule: the submissions that rank before candidate must fit in this node's
-// share of maxQueueDelay. The share is the largest of the spare capacity at the candidate's tip, what this
-// node's clients have used lately, and 1/n.
+// share of maxQueueDelay. The share is the largest of the spare capacity at the candidate's tip, this node's
+// part of the recent work, and 1/n.
 func (m *Machine) checkBacklog(candidate rank) error {
 	limit := maxQueueDelay / time.Duration(m.config.Network.ValidatorSet.Size())
 	if m.backlog.totalDuration <= limit {

@@ -150,11 +150,11 @@ func (c *capacityModel) isOccupied(tip int64, now time.Time) bool {
 	return false
 }
 
-// computeLocalShare returns the part of duration that the transactions of this node's clients have used in the window.
+// computeLocalShare returns the part of duration that equals the share of this node's clients in the work of the window.
 func (c *capacityModel) computeLocalShare(duration time.Duration) time.Duration {
-	var used time.Duration
-	for _, usage := range c.blocks {
-		used += usage.localDuration
+	var local, total time.Duration
+	for index := range c.blocks {
+		local, total = local+c.blocks[index].localDuration, total+c.blocks[index].getDuration(0)
 	}
-	return used * time.Duration(duration.Milliseconds()) / time.Duration(c.window.Milliseconds())
+	return min(local*time.Duration(duration.Microseconds())/max(total, 1)*time.Microsecond, duration)
 }

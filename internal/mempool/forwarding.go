@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// leaderFanout is the number of validators, the leader included, that get each submission.
-	leaderFanout = 3
+	// leaderFanout covers the leader and its successor.
+	leaderFanout = 2
 	// A leader gets at most maxLeaderMessageRate batches a second from all entry nodes, and one in
 	// minBatchInterval from each. A submission that follows a longer pause leaves at once.
 	maxLeaderMessageRate = 6000
@@ -100,7 +100,10 @@ func (m *Machine) retrySubmissions(now time.Time) {
 // sendQueued returns the earlier of deadline and the time at which the next batch is due.
 func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
 	interval := max(time.Duration(m.config.Network.ValidatorSet.Size())*time.Second/maxLeaderMessageRate, minBatchInterval)
-	for _, r := range m.forwarder.recipients {
+	for index, r := range m.forwarder.recipients {
+		if index > 0 {
+			interval = max(interval, m.config.BlockInterval) // The successor cannot propose any sooner.
+		}
 		if dueAt := r.sentAt.Add(interval); now.Before(dueAt) {
 			if len(r.queue) > 0 && dueAt.Before(deadline) {
 				deadline = dueAt

@@ -15,9 +15,16 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/payloadlog"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/watch"
 )
+
+// Log stores the finalized payloads.
+type Log interface {
+	Last() *watch.Value[*protocol.SealedPayload]
+	Append(payload *protocol.SealedPayload) error
+	GetPayload(height protocol.Height) (*protocol.SealedPayload, error)
+}
 
 // Pins selects, verifies and stores pins.
 type Pins interface {
@@ -46,7 +53,7 @@ type Executor interface {
 // Application implements consensus.Application. All exported fields are required.
 type Application struct {
 	Network  *protocol.Network
-	Log      *payloadlog.Log
+	Log      Log
 	Pins     Pins
 	Anchors  Anchors
 	Mempool  Mempool

@@ -1,13 +1,15 @@
 package simulation
 
 import (
-	"encoding/binary"
+	"context"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/mempool"
+	"github.com/pinchain/pinchain/internal/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/ordering"
 	"github.com/pinchain/pinchain/internal/pin"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -32,62 +34,56 @@ func (r payloadRegistry) findPayload(encoding []byte) *protocol.SealedPayload {
 	return r.byEncoding[string(encoding)]
 }
 
-// application holds the pin and checkpoint machines of a process. Execution only takes time: the
-// hash of a block is that of its payload.
+// application holds the payload rules, the pool and the pin and checkpoint machines of a process. Execution
+// takes time and follows nonces and work. The hash of a block is that of its payload.
 type application struct {
+	ordering  *ordering.Application
+	pool      *mempool.Machine
+	chain     *mempooltest.Chain
 	attester  *pin.Attester
 	certifier *checkpoint.Certifier
 	// executedAt holds the time at which the execution of each started payload ends.
 	executedAt map[common.Hash]time.Duration
 	// receiptHeight is the certified height up to which receipts are issued.
 	receiptHeight protocol.Height
+	pending       []*transaction
+
+	poolTickAt          time.Duration
+	isPoolTickScheduled bool
 }
 
 func (p *process) startApplication() {
 	getBlockHash := func(height protocol.Height) (common.Hash, error) { return p.host.disk.payloads[height-1].Hash, nil }
 	p.application = application{
+		chain:      p.ledger.NewChain(),
 		attester:   pin.NewAttester(p.network, p.signers[p.host.index], p.external.tree),
 		certifier:  p.newCertifier(getBlockHash),
 		executedAt: make(map[common.Hash]time.Duration),
 	}
-}
-
-func (p *process) getTimestamp() protocol.Timestamp {
-	return protocol.Timestamp(genesisTimestamp + (p.now + p.host.clockOffset).Milliseconds())
+	p.executeUpTo(p.host.disk.getHeight())
+	p.pool = p.newPool()
+	adapter := services{p, p.pool}
+	p.ordering = &ordering.Application{
+		Network: p.network, Log: adapter, Pins: adapter, Anchors: adapter, Mempool: adapter, Executor: adapter,
+		Now: func() time.Time { return p.getMonotonicTime().Add(p.host.clockOffset) },
+	}
+	p.schedulePoolTick(0)
 }
 
 func (p *process) buildPayload(parentEncoding []byte) []byte {
-	parent := p.payloads.findPayload(parentEncoding)
-	payload := parent.NewChild(max(p.getTimestamp(), parent.Timestamp+1))
-	payload.Pin, payload.PinProof = p.attester.SelectPin(parent.PayloadHeader, p.external.getTip(p.host.branch))
-	byteCount := min(uint64(payload.Timestamp-parent.Timestamp)*uint64(p.config.TransactionBytesPerSecond)/1000, p.network.Limits.TransactionBytes)
-	payload.Transactions = [][]byte{binary.BigEndian.AppendUint64(make([]byte, byteCount/payloadScale), p.random.Uint64())}
-	sealed := payload.Seal()
-	p.payloads.byEncoding[string(sealed.Encoding)], p.payloads.byHash[sealed.Hash] = sealed, sealed
-	p.includeTransactions(sealed)
-	p.startExecution(sealed)
-	return sealed.Encoding
+	encoding, err := p.ordering.BuildPayload(context.Background(), parentEncoding)
+	p.recordViolation(p.host, err)
+	return encoding
 }
 
 func (p *process) verifyPayload(parentEncoding, encoding []byte) error {
-	parent, payload := p.payloads.findPayload(parentEncoding), p.payloads.findPayload(encoding)
-	if payload == nil {
+	if p.payloads.findPayload(encoding) == nil {
 		return errkind.ErrInvalid
-	}
-	if err := ordering.CheckHeader(parent, payload.PayloadHeader); err != nil {
-		return err
-	}
-	if err := ordering.CheckClock(parent.Timestamp, &payload.Payload, p.getTimestamp()); err != nil {
-		return err
 	}
 	if !p.host.isHealed && p.random.IntN(100) < p.links.lossPercent {
 		return errkind.ErrUnavailable
 	}
-	if err := pin.Verify(p.network, p.external.tree, parent.PayloadHeader, &payload.Payload); err != nil {
-		return err
-	}
-	p.startExecution(payload)
-	return nil
+	return p.ordering.VerifyPayload(context.Background(), parentEncoding, encoding)
 }
 
 func (p *process) deliverPayload(encoding []byte) error {
@@ -95,11 +91,24 @@ func (p *process) deliverPayload(encoding []byte) error {
 	if err := p.checker.checkDelivery(p.now, p.getLastDelivered(), payload); err != nil {
 		return err
 	}
-	p.host.disk.payloads = append(p.host.disk.payloads, payload)
+	if err := p.ordering.DeliverPayload(context.Background(), encoding); err != nil {
+		return err
+	}
 	p.attestPins()
 	p.startExecution(payload)
-	p.runAfter(max(p.executedAt[payload.Hash]-p.now, 0), func(p *process) { p.voteForCheckpoint(payload) })
+	p.runAfter(max(p.executedAt[payload.Hash]-p.now, 0), func(p *process) {
+		p.executeUpTo(payload.Height)
+		p.schedulePoolTick(0)
+		p.voteForCheckpoint(payload)
+	})
 	return nil
+}
+
+func (p *process) executeUpTo(height protocol.Height) {
+	for index := p.chain.Head().Load().Height(); index < height; index++ {
+		payload := p.host.disk.payloads[index]
+		p.chain.Execute(payload, p.getExecutionTime(payload))
+	}
 }
 
 func (p *process) getLastDelivered() *protocol.SealedPayload {
@@ -112,11 +121,16 @@ func (p *process) getLastDelivered() *protocol.SealedPayload {
 func (p *process) startExecution(payload *protocol.SealedPayload) {
 	if _, isStarted := p.executedAt[payload.Hash]; !isStarted {
 		p.executedAt[payload.Hash] = max(p.now, p.executedAt[payload.ParentHash]) + p.getExecutionTime(payload)
+		p.runAfter(p.executedAt[payload.Hash]-p.now, func(p *process) { p.chain.Speculate(payload) })
 	}
 }
 
 func (p *process) getExecutionTime(payload *protocol.SealedPayload) time.Duration {
-	return time.Duration(len(payload.Transactions[0])*payloadScale) * p.config.ExecutionTimePerByte
+	byteCount := 0
+	for _, raw := range payload.Transactions {
+		byteCount += len(raw)
+	}
+	return time.Duration(byteCount*p.config.PayloadScale) * p.config.ExecutionTimePerByte
 }
 
 func (p *process) attestPins() {

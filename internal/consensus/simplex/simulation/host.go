@@ -17,6 +17,8 @@ type host struct {
 	process      *process
 	disk, backup *disk
 	lie          Lie
+	// poolLiar is nil for a validator that treats transactions honestly.
+	poolLiar *poolLiar
 
 	// side selects the host's part of a partition, and branch its tip of the external chain.
 	side, branch int
@@ -67,7 +69,7 @@ func (s *Simulation) startHost(h *host) {
 		Simulation: s, host: h, locator: collectors.NewLocator(len(s.signers), h.index, s.now), groups: collectors.NewSingletonGroups(len(s.signers)),
 	}
 	p.machine = simplex.NewMachine(simplex.MachineConfig{
-		Network: s.network, Signer: s.signers[h.index], Codec: s.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / payloadScale,
+		Network: s.network, Signer: s.signers[h.index], Codec: s.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / s.config.PayloadScale,
 		ListCollectors: p.listCollectors,
 		Seed:           s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: h.disk.getHeight(),
 	}, s.now)
@@ -212,7 +214,7 @@ func (p *process) deliverSegment(segment *simplex.Segment) {
 
 // serveSegment applies the engine's size limit to the scaled payloads.
 func (p *process) serveSegment(to quorum.ValidatorIndex, request *simplex.SegmentRequest) {
-	remainingBytes := 2 << 20 / payloadScale
+	remainingBytes := 2 << 20 / p.config.PayloadScale
 	readPayload := func(height protocol.Height) ([]byte, error) {
 		if remainingBytes <= 0 || height > p.host.disk.getHeight() {
 			return nil, errkind.ErrUnavailable

@@ -11,8 +11,8 @@ import (
 const (
 	// byteTime is the transmission time of a byte at 1 Gbit/s.
 	byteTime = 8 * time.Nanosecond
-	// payloadScale is how many bytes on the link one byte of a simulated payload stands for.
-	payloadScale = 256
+	// defaultPayloadScale is that of Config.PayloadScale.
+	defaultPayloadScale = 256
 	// allPeers addresses a broadcast.
 	allPeers = quorum.ValidatorIndex(quorum.MaxValidators)
 )
@@ -69,7 +69,7 @@ func (s *Simulation) sendMessage(from *host, message simplex.Message, recipients
 		}
 		return
 	}
-	bulkBytes := payloadScale * s.countPayloadBytes(message)
+	bulkBytes := s.config.PayloadScale * s.countPayloadBytes(message)
 	if bulkBytes > 0 {
 		bulkBytes += len(encoding)
 	}

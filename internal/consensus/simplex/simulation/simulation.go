@@ -1,4 +1,4 @@
-// Package simulation runs the production consensus, pin and checkpoint state machines of many
+// Package simulation runs the production consensus, pool, pin and checkpoint state machines of many
 // validators on one thread, with a fake clock, network, disk and signature scheme.
 //
 // A Config and the calls made on a Simulation determine the whole run. A checker that shares no
@@ -6,6 +6,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 	"github.com/pinchain/pinchain/internal/quorum/quorumtest"
@@ -32,8 +34,11 @@ type Config struct {
 	// GetDelay returns the one-way delay of a link, to which up to Jitter is added.
 	GetDelay func(from, to quorum.ValidatorIndex) time.Duration
 	Jitter   time.Duration
-	// TransactionBytesPerSecond is the rate at which payloads fill.
+	// TransactionBytesPerSecond is the rate at which payloads fill, besides the transactions of MeasureWindow.
 	TransactionBytesPerSecond int
+	// TransactionsPerSecond is the load of MeasureWindow, in transactions of about 56 bytes. PayloadScale is how many
+	// bytes on a link one byte of a transaction or payload stands for. Zero selects a default.
+	TransactionsPerSecond, PayloadScale int
 	// SyncTime is the duration of an fsync, and PayloadTime that of building or verifying a payload.
 	SyncTime, PayloadTime time.Duration
 	ExecutionTimePerByte  time.Duration
@@ -60,18 +65,21 @@ type Simulation struct {
 	payloads payloadRegistry
 	checker  *checker
 	workload workload
+	ledger   *mempooltest.Ledger
 	// violation is the first failed check.
 	violation error
 }
 
 // New returns a simulation whose validators start at time 0 with empty disks.
 func New(config Config) *Simulation {
+	config.PayloadScale = cmp.Or(config.PayloadScale, defaultPayloadScale)
 	set, signers := quorumtest.NewSet(config.ValidatorCount)
 	s := &Simulation{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), signers: signers, external: newExternalChain()}
 	genesis := protocol.NewGenesis(1, genesisTimestamp, external.Regtest, s.external.tree.Genesis().Ref(), nil)
 	s.network = &protocol.Network{Genesis: *genesis, GenesisHash: [32]byte{byte(config.Seed), byte(config.Seed >> 8)}, ValidatorSet: set}
 	s.decoder, s.codec = simplex.NewDecoder(s.network), dispersal.NewCodec(set)
 	s.payloads, s.checker = newPayloadRegistry(s.network), newChecker(set)
+	s.ledger, s.workload.nonces = mempooltest.NewLedger(s.network), make(map[uint64]uint64)
 	for index := range signers {
 		s.addHost(quorum.ValidatorIndex(index))
 	}

@@ -1,96 +1,155 @@
 package simulation
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/consensus"
+	"github.com/pinchain/pinchain/internal/mempool"
+	"github.com/pinchain/pinchain/internal/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/quorum"
 )
 
 const (
-	// submitInterval spaces the sampled transactions. They add no bytes to a payload.
-	submitInterval = 10 * time.Millisecond
-	// The forwarding model follows package mempool, with its retry after two blocks as a fixed time.
-	leaderFanout         = 2
-	forwardRetryInterval = 500 * time.Millisecond
+	defaultTransactionsPerSecond = 100
+	// The hottest of the senders sends an eighth of the transactions.
+	senderCount    = 1_000_000
+	senderExponent = 1.1
+	// budgetTransactionsPerSecond is the rate at which the transactions use the whole work budget.
+	budgetTransactionsPerSecond = 10_000
+	// One in priorityInterval transactions has a new sender and twice ordinaryTip.
+	priorityInterval = 50
+	ordinaryTip      = 1000
 )
 
 // transaction is a latency sample.
 type transaction struct {
+	mempooltest.Transaction
+	raw         []byte
 	entry       *process
 	submittedAt time.Duration
-	holders     []quorum.ValidatorIndex
-	includedIn  []*protocol.SealedPayload
-	hasReceipt  bool
+	submission  *mempool.Submission
+	// latency is 0 until the entry validator has a receipt.
+	latency time.Duration
 }
 
 type workload struct {
-	pending   []*transaction
-	latencies []time.Duration
+	nonces map[uint64]uint64
+	// newSenderCount counts the senders above senderCount.
+	newSenderCount uint64
+	// submitted has the accepted transactions of the current window.
+	submitted []*transaction
+}
+
+func (w *workload) allocateSender() uint64 {
+	w.newSenderCount++
+	return senderCount + w.newSenderCount
+}
+
+// computeWork returns the work budget of duration.
+func computeWork(duration time.Duration) protocol.Work {
+	return protocol.Work{Total: protocol.GetCurrentRules().WorkPerMillisecond.Total * duration.Microseconds() / 1000}
 }
 
 // Measurement describes one window. Latency runs from the submit to the entry validator's
-// checkpoint certificate.
+// checkpoint certificate, and covers the transactions that were not refused.
 type Measurement struct {
-	P50, P99, MaxBlockGap time.Duration
-	BlockCount            int
+	P50, P99, PriorityP99, MaxLatency, MaxBlockGap time.Duration
+	BlockCount, TermChangeCount                    int
+	// ReceiptCount covers only the window's duration. LateCount is the number of transactions broadcast as late.
+	ReceiptCount, RefusedCount, LateCount int
 }
+
+// SetTransactionRate changes Config.TransactionsPerSecond.
+func (s *Simulation) SetTransactionRate(perSecond int) { s.config.TransactionsPerSecond = perSecond }
 
 // MeasureWindow submits transactions at honest running validators for duration, and waits for
 // their receipts. Block gaps include the one that is open at the start.
-func (s *Simulation) MeasureWindow(duration time.Duration) (Measurement, error) {
-	entries := s.listHosts(func(h *host) bool { return h.process != nil && h.lie == NoLie })
-	s.workload = workload{}
-	startHeight := len(s.checker.chain)
-	for range duration / submitInterval {
-		submitted := &transaction{entry: drawElement(s.random, entries...).process, submittedAt: s.now}
-		s.workload.pending = append(s.workload.pending, submitted)
-		submitted.entry.forwardTransaction(submitted)
-		if err := s.RunFor(submitInterval); err != nil {
-			return Measurement{}, err
+func (s *Simulation) MeasureWindow(duration time.Duration) (result Measurement, err error) {
+	entries := s.listHosts(func(h *host) bool { return h.process != nil && h.lie == NoLie && h.poolLiar == nil })
+	s.workload.submitted = nil
+	startHeight, startTerm, startLateCount := len(s.checker.chain), s.GetLeaders().Term, countLateBroadcasts(entries)
+	interval := time.Second / time.Duration(cmp.Or(s.config.TransactionsPerSecond, defaultTransactionsPerSecond))
+	for index := range duration / interval {
+		if err := s.submitTransaction(entries, index%priorityInterval == 0); errors.Is(err, mempool.ErrOverloaded) {
+			result.RefusedCount++
+		} else if err != nil {
+			return result, err
+		}
+		if err := s.RunFor(interval); err != nil {
+			return result, err
 		}
 	}
-	result := Measurement{BlockCount: len(s.checker.chain) - startHeight}
+	result.BlockCount, result.ReceiptCount = len(s.checker.chain)-startHeight, len(s.workload.submitted)-s.workload.countPending()
 	if err := s.runUntil(livenessTimeout, s.workload.checkDrained); err != nil {
 		return result, err
 	}
 	for index := max(startHeight, 1); index < len(s.checker.chain); index++ {
 		result.MaxBlockGap = max(result.MaxBlockGap, s.checker.chain[index].deliveredAt-s.checker.chain[index-1].deliveredAt)
 	}
-	latencies := s.workload.latencies
-	slices.Sort(latencies)
-	result.P50, result.P99 = latencies[len(latencies)/2], latencies[len(latencies)*99/100]
+	result.TermChangeCount, result.LateCount = int(s.GetLeaders().Term-startTerm), countLateBroadcasts(entries)-startLateCount
+	result.P50, result.P99, result.MaxLatency = s.workload.computePercentiles(0)
+	_, result.PriorityP99, _ = s.workload.computePercentiles(ordinaryTip + 1)
 	return result, nil
 }
 
+func countLateBroadcasts(hosts []*host) (count int) {
+	for _, h := range hosts {
+		count += int(h.process.pool.CountLateBroadcasts())
+	}
+	return count
+}
+
+// submitTransaction gives each sender one of entries.
+func (s *Simulation) submitTransaction(entries []*host, hasPriority bool) (err error) {
+	w := &s.workload
+	spec := mempooltest.Transaction{
+		Sender: rand.NewZipf(s.random, senderExponent, 1, senderCount).Uint64(), Tip: ordinaryTip, Work: computeWork(time.Second / budgetTransactionsPerSecond),
+	}
+	if hasPriority {
+		spec.Sender, spec.Tip = w.allocateSender(), 2*ordinaryTip
+	}
+	spec.Nonce = w.nonces[spec.Sender]
+	entry := entries[rand.NewPCG(s.config.Seed, spec.Sender).Uint64()%uint64(len(entries))].process
+	next := &transaction{Transaction: spec, raw: s.ledger.NewTransaction(spec), entry: entry, submittedAt: s.now}
+	if next.submission, err = entry.pool.SubmitTracked(next.raw); err == nil {
+		w.nonces[spec.Sender]++
+		w.submitted, entry.pending = append(w.submitted, next), append(entry.pending, next)
+	}
+	return err
+}
+
+func (w *workload) countPending() (count int) {
+	for _, submitted := range w.submitted {
+		if submitted.latency == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func (w *workload) checkDrained() error {
-	if len(w.pending) > 0 {
-		return fmt.Errorf("%d transactions have no receipt", len(w.pending))
+	if count := w.countPending(); count > 0 {
+		return fmt.Errorf("%d transactions have no receipt", count)
 	}
 	return nil
 }
 
-func (p *process) forwardTransaction(forwarded *transaction) {
-	if forwarded.hasReceipt {
-		return
-	}
-	receive := func(leader *process) { forwarded.holders = append(forwarded.holders, leader.host.index) }
-	receive(p)
-	for _, leader := range p.leaders.Leaders[:min(len(p.leaders.Leaders), leaderFanout)] {
-		p.transmit(p.host, leader, 0, receive)
-	}
-	p.runAfter(forwardRetryInterval, func(p *process) { p.forwardTransaction(forwarded) })
-}
-
-func (p *process) includeTransactions(payload *protocol.SealedPayload) {
-	for _, pending := range p.workload.pending {
-		if slices.Contains(pending.holders, p.host.index) {
-			pending.includedIn = append(pending.includedIn, payload)
+func (w *workload) computePercentiles(minTip int64) (p50, p99, highest time.Duration) {
+	var latencies []time.Duration
+	for _, submitted := range w.submitted {
+		if submitted.Tip >= minTip {
+			latencies = append(latencies, submitted.latency)
 		}
 	}
+	if len(latencies) == 0 {
+		return 0, 0, 0
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2], latencies[len(latencies)*99/100], latencies[len(latencies)-1]
 }
 
 func (p *process) issueReceipts() {
@@ -99,16 +158,10 @@ func (p *process) issueReceipts() {
 		return
 	}
 	p.receiptHeight = certified.Height
-	isCertified := func(payload *protocol.SealedPayload) bool {
-		return payload.Height <= certified.Height && p.host.disk.payloads[payload.Height-1] == payload
-	}
-	p.workload.pending = slices.DeleteFunc(p.workload.pending, func(pending *transaction) bool {
-		if pending.entry == p && slices.ContainsFunc(pending.includedIn, isCertified) {
-			pending.hasReceipt = true
-			p.workload.latencies = append(p.workload.latencies, p.now-pending.submittedAt)
+	p.pending = slices.DeleteFunc(p.pending, func(pending *transaction) bool {
+		if location, isFound, _ := p.chain.GetTransactionLocation(pending.submission.Hash()); isFound && location.Height <= certified.Height {
+			pending.latency = p.now - pending.submittedAt
 		}
-		return pending.hasReceipt
+		return pending.latency > 0
 	})
 }
-
-func (*process) findOldestDuty() consensus.Duty { return consensus.Duty{} }
