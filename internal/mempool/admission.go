@@ -81,13 +81,11 @@ func (m *Machine) insertLocal(candidate *entry, sender senderState, now time.Tim
 		return err
 	}
 	candidate.rank = m.rankCandidate(candidate, sender)
-	// Another entry node may hold the nonces of a gap, so a blocked candidate is judged by its own offer.
-	judged := candidate.rank
-	if judged.tip == blockedTip {
-		judged = m.rankOffer(&candidate.offer)
-		judged.senderDuration *= time.Duration(candidate.nonce - sender.nonce + 1)
-	}
-	if err := m.checkBacklog(judged); err != nil {
+	if candidate.rank.tip == blockedTip {
+		if err := m.checkBlocked(candidate, sender); err != nil {
+			return err
+		}
+	} else if err := m.checkBacklog(candidate.rank); err != nil {
 		return err
 	}
 	if err := m.reserveCapacity(&m.quotas.local, candidate); err != nil {

@@ -17,22 +17,29 @@ type backlog struct {
 	// swept is sorted by rank, and each duration includes the preceding ones.
 	swept []rankedEntry
 	// recent has the submissions since the last sweep.
-	recent        []rankedEntry
-	totalDuration time.Duration
+	recent                            []rankedEntry
+	totalDuration, firstRoundDuration time.Duration
 }
 
 func newBacklog(queued []rankedEntry) backlog {
 	b := backlog{swept: queued}
 	sortRanked(queued)
 	for index := range queued {
-		b.totalDuration += queued[index].duration
+		b.addDuration(queued[index])
 		queued[index].duration = b.totalDuration
 	}
 	return b
 }
 
 func (b *backlog) addEntry(added rankedEntry) {
-	b.recent, b.totalDuration = append(b.recent, added), b.totalDuration+added.duration
+	b.recent = append(b.recent, added)
+	b.addDuration(added)
+}
+
+func (b *backlog) addDuration(added rankedEntry) {
+	if b.totalDuration += added.duration; added.rank.isInFirstRound() {
+		b.firstRoundDuration += added.duration
+	}
 }
 
 func (b *backlog) sumDurationAhead(candidate rank) (sum time.Duration) {
@@ -47,17 +54,36 @@ func (b *backlog) sumDurationAhead(candidate rank) (sum time.Duration) {
 	return sum
 }
 
-// checkBacklog is the admission rule: the submissions that rank before candidate must fit in this node's
-// share of maxQueueDelay. The share is the largest of the spare capacity at the candidate's tip, this node's
-// part of the recent work, and 1/n.
+// checkBacklog is the admission rule: the submissions that go before candidate, by rank or in the arrival share, must
+// fit in this node's share of maxQueueDelay. That is the largest of the spare capacity at the candidate's tip,
+// this node's part of the recent work, and 1/n.
 func (m *Machine) checkBacklog(candidate rank) error {
 	limit := maxQueueDelay / time.Duration(m.config.Network.ValidatorSet.Size())
 	if m.backlog.totalDuration <= limit {
 		return nil
 	}
-	spare := maxQueueDelay * time.Duration(m.capacity.computeSparePercent(candidate.tip)) / 100
-	if m.backlog.sumDurationAhead(candidate) > max(limit, spare, m.capacity.computeLocalShare(maxQueueDelay)) {
+	limit = max(limit, maxQueueDelay*time.Duration(m.capacity.computeSparePercent(candidate.tip))/100, m.capacity.computeLocalShare(maxQueueDelay))
+	if m.backlog.sumDurationAhead(candidate) <= limit || (candidate.isInFirstRound() && m.backlog.firstRoundDuration <= limit/arrivalShareDivisor) {
+		return nil
+	}
+	if candidate.isInFirstRound() {
+		m.lastRefusal = refusal{m.config.Now(), candidate.tip}
+	}
+	return errCongested
+}
+
+type refusal struct {
+	time time.Time
+	tip  int64
+}
+
+// checkBlocked judges a candidate behind a gap by its own offer, because another entry node may hold the missing
+// nonces. But while its tip is being refused, so probably was one of those, and it would wait for long.
+func (m *Machine) checkBlocked(candidate *entry, sender senderState) error {
+	own := m.rankOffer(&candidate.offer)
+	if own.tip <= m.lastRefusal.tip && m.config.Now().Sub(m.lastRefusal.time) < maxQueueDelay {
 		return errCongested
 	}
-	return nil
+	own.senderDuration *= time.Duration(candidate.nonce - sender.nonce + 1)
+	return m.checkBacklog(own)
 }

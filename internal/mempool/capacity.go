@@ -14,7 +14,7 @@ const (
 	// deadline, so a leader cannot make a light load look like saturation by ordering it in bursts.
 	usageWindow = time.Second
 	// fullBlockPercent is the share of the block interval from which a block counts as full.
-	fullBlockPercent = 80
+	fullBlockPercent = 70
 	// blockOverhead is the execution time of a block that its transactions do not explain.
 	blockOverhead = 5 * time.Millisecond
 	// slowdownPrior is added to both terms of the slowdown, so that small blocks hardly change it.

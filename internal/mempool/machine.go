@@ -104,16 +104,17 @@ type Machine struct {
 	// head is the last block applied to table. It is stored only under mutex.
 	head atomic.Pointer[chainHead]
 
-	mutex     sync.Mutex
-	table     *table
-	quotas    *quotas
-	payloads  payloadTracker
-	estimator *estimator
-	capacity  *capacityModel
-	backlog   backlog
-	forwarder forwarder
-	late      *lateTracker
-	sweptAt   time.Time
+	mutex       sync.Mutex
+	table       *table
+	quotas      *quotas
+	payloads    payloadTracker
+	estimator   *estimator
+	capacity    *capacityModel
+	backlog     backlog
+	lastRefusal refusal
+	forwarder   forwarder
+	late        *lateTracker
+	sweptAt     time.Time
 	// judgedUntil is the time up to which the waits of entries are counted.
 	judgedUntil time.Time
 }
@@ -148,10 +149,10 @@ func (m *Machine) Tick() (deadline time.Time, err error) {
 	m.mutex.Lock()
 	now := m.config.Now()
 	m.updateLeaders(now, leaders, hasLeaderChanged)
-	if now.Sub(m.sweptAt) >= sweepInterval {
+	if !now.Before(m.getSweepTime()) {
 		staleSenders, lateBatches = m.sweepEntries(now)
 	}
-	deadline = m.sendQueued(now, m.sweptAt.Add(sweepInterval))
+	deadline = m.sendQueued(now, m.getSweepTime())
 	m.mutex.Unlock()
 
 	for _, message := range lateBatches {

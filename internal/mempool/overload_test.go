@@ -87,6 +87,7 @@ func TestHostileTransactionsHardlyDelayOtherUsers(t *testing.T) {
 	}{
 		"one wallet computes":              {284, 1, 1, 1, heavy},
 		"many wallets and callees compute": {284, 284, 284, 1, heavy},
+		"one wallet with a higher tip":     {284, 1, 1, 10, heavy},
 		"logs":                             {400, 1, 1, 1, protocol.Work{Total: 4 << 20, Serial: 2 << 20, Bytes: 2 << 20}},
 		"unused gas with a higher tip":     {8000, 8000, 8000, 2, cheap},
 	} {

@@ -23,6 +23,7 @@ type payloadTracker struct {
 	// payloads is in order of arrival.
 	payloads                        []*trackedPayload
 	executedHeight, finalizedHeight protocol.Height
+	lastFinalizedAt                 time.Time
 }
 
 // ObservePayload records a payload that this validator has built or verified.
@@ -39,7 +40,8 @@ func (m *Machine) ObservePayload(payload *protocol.SealedPayload) {
 func (m *Machine) FinalizePayload(payload *protocol.SealedPayload) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.trackPayload(payload).finalizedAt = m.config.Now()
+	m.payloads.lastFinalizedAt = m.config.Now()
+	m.trackPayload(payload).finalizedAt = m.payloads.lastFinalizedAt
 	m.payloads.finalizedHeight = max(m.payloads.finalizedHeight, payload.Height)
 	m.payloads.prunePayloads()
 }
@@ -94,10 +96,10 @@ func (t *payloadTracker) prunePayloads() {
 }
 
 // getExecutedUntil returns the time up to which this node has executed all that it saw finalized, or
-// the zero time if it is too far behind to know.
-func (t *payloadTracker) getExecutedUntil(now time.Time) time.Time {
+// the zero time if it is too far behind to know. It is at most maxGap after the last finalization.
+func (t *payloadTracker) getExecutedUntil(now time.Time, maxGap time.Duration) time.Time {
 	if t.executedHeight == t.finalizedHeight {
-		return now
+		return selectEarlier(now, t.lastFinalizedAt.Add(maxGap))
 	}
 	for _, tracked := range t.payloads {
 		if tracked.Height == t.executedHeight+1 && !tracked.finalizedAt.IsZero() {

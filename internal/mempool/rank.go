@@ -41,6 +41,10 @@ func (o *offer) getTip(baseFee int64) int64 { return min(o.tipCap, o.feeCap-base
 // served in order of arrival. Shorter turns would let new senders starve an admitted transaction.
 const turnDuration = 10 * time.Millisecond
 
+// arrivalShareDivisor gives the part of each block, and of the backlog, that goes to the first round whatever the
+// tips. So a rise of tips does not block the senders who signed just before it. The rest of a block still excuses the leader.
+const arrivalShareDivisor = 5
+
 // rank is the order of selection, admission, forwarding and eviction. It never improves along a sender's nonces.
 type rank struct {
 	// tip is the lowest effective tip of the entry and its queued predecessors, or blockedTip.
@@ -49,6 +53,8 @@ type rank struct {
 	senderDuration time.Duration
 	sequence       uint64
 }
+
+func (r rank) isInFirstRound() bool { return r.senderDuration < turnDuration }
 
 // blockedTip ranks an entry that follows a nonce gap, is underpriced or is not affordable.
 const blockedTip = -1

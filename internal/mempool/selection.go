@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"time"
+
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -39,7 +41,25 @@ func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 		ranked = m.appendRanked(ranked, a, expected.getNonce(a))
 	}
 	sortRanked(ranked)
-	return m.fillPayload(ranked, expected)
+	return m.fillPayload(append(m.listOldest(ranked), ranked...), expected)
+}
+
+// listOldest returns the arrival share, from those of ranked that do not fit a block.
+func (m *Machine) listOldest(ranked []rankedEntry) (oldest []rankedEntry) {
+	var totalDuration time.Duration
+	for _, next := range ranked {
+		if totalDuration += next.duration; next.rank.isInFirstRound() && totalDuration > m.config.BlockInterval {
+			oldest = append(oldest, rankedEntry{next.entry, rank{0, next.rank.senderDuration, next.rank.sequence}, next.duration})
+		}
+	}
+	sortRanked(oldest)
+	remaining := m.config.BlockInterval / arrivalShareDivisor
+	for index, next := range oldest {
+		if remaining -= next.duration; remaining < 0 {
+			return oldest[:index]
+		}
+	}
+	return oldest
 }
 
 // forecastAncestors takes the results of speculative execution where they exist, so that a wrong estimate is
@@ -77,7 +97,7 @@ func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) 
 	return sum.tally.Sum
 }
 
-// fillPayload takes a prefix of ranked. It then adds the overdue entries whatever the estimates: if those
+// fillPayload takes a prefix of ranked, which may repeat entries. It then adds the overdue entries whatever the estimates: if those
 // are too high, the voters see no paid work that excuses an omission.
 func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast) (selected [][]byte) {
 	sum, limits := m.capacity.newLoad(), m.config.Network.Limits

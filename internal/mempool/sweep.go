@@ -14,6 +14,10 @@ const (
 	sweepInterval = 50 * time.Millisecond
 	// maxWaitStep bounds what one sweep adds to a wait, so that a pause of this process is not held against the leader.
 	maxWaitStep = 4 * sweepInterval
+	// Waits stand still once a finalization is maxFinalizationDelay overdue. The timeouts of consensus judge that.
+	maxFinalizationDelay = 400 * time.Millisecond
+	// Each entriesPerInterval entries add a sweepInterval, up to maxWaitStep, which limits the share of CPU time.
+	entriesPerInterval = 8192
 	// maxSweepReads bounds the accounts whose state one sweep reads again.
 	maxSweepReads = 1024
 )
@@ -38,7 +42,7 @@ type sweep struct {
 // senders whose state must be read again, and the late batches to broadcast.
 func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address, lateBatches [][]byte) {
 	// The clock stands at the finalization of the first unexecuted block, which may hold any entry.
-	s := &sweep{Machine: m, now: now, end: m.payloads.getExecutedUntil(now), highestWaitingTip: blockedTip}
+	s := &sweep{Machine: m, now: now, end: m.payloads.getExecutedUntil(now, m.config.BlockInterval+maxFinalizationDelay), highestWaitingTip: blockedTip}
 	s.end = selectLater(s.end, m.judgedUntil)
 	s.start = selectLater(m.judgedUntil, s.end.Add(-maxWaitStep))
 	s.isRetryDue = now.Sub(m.forwarder.retriedAt) >= retryInterval
@@ -68,10 +72,15 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address, la
 }
 
 func selectLater(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+	return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare)
+}
+
+func selectEarlier(a, b time.Time) time.Time {
+	return slices.MinFunc([]time.Time{a, b}, time.Time.Compare)
+}
+
+func (m *Machine) getSweepTime() time.Time {
+	return m.sweptAt.Add(min(sweepInterval*time.Duration(1+len(m.table.entryByHash)/entriesPerInterval), maxWaitStep))
 }
 
 // expireEntries spares an ordered entry, because execution is about to decide its outcome.
