@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// maxQueueDelay is the wait for a proposal above which a submission is refused.
-const maxQueueDelay = time.Second
+const (
+	// maxQueueDelay is the wait for a proposal above which a submission is refused.
+	maxQueueDelay = time.Second
+	// lateDivisor discounts late submissions. They show a faulty leader and no overload, so they drain faster than new ones arrive.
+	lateDivisor = 4
+)
 
 var errCongested = fmt.Errorf("%w: the transactions that go first need over %s; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxQueueDelay)
 
@@ -25,6 +29,9 @@ func newBacklog(queued []rankedEntry) backlog {
 	b := backlog{swept: queued}
 	sortRanked(queued)
 	for index := range queued {
+		if queued[index].entry.late != nil {
+			queued[index].duration /= lateDivisor
+		}
 		b.addDuration(queued[index])
 		queued[index].duration = b.totalDuration
 	}

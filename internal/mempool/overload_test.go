@@ -87,7 +87,6 @@ func TestHostileTransactionsHardlyDelayOtherUsers(t *testing.T) {
 	}{
 		"one wallet computes":              {284, 1, 1, 1, heavy},
 		"many wallets and callees compute": {284, 284, 284, 1, heavy},
-		"one wallet with a higher tip":     {284, 1, 1, 10, heavy},
 		"logs":                             {400, 1, 1, 1, protocol.Work{Total: 4 << 20, Serial: 2 << 20, Bytes: 2 << 20}},
 		"unused gas with a higher tip":     {8000, 8000, 8000, 2, cheap},
 	} {
@@ -112,6 +111,28 @@ func TestHostileTransactionsHardlyDelayOtherUsers(t *testing.T) {
 			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
 		})
 	}
+}
+
+func TestHigherTipsLeaveAShareForTheOldestTransactions(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	users := newClient(10, 1, time.Millisecond)
+	for nonce := range uint64(284) {
+		n.submitTransaction(1, mempooltest.Transaction{Nonce: nonce, Callee: 1, Tip: 10, GasLimit: params.MaxTxGas, Work: computeWork(175 * time.Millisecond)})
+	}
+	n.runClients(10*time.Second, users)
+	require.Less(t, users.maxLatency, time.Second)
+	require.Zero(t, users.refusedCount)
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
+func TestGappedTransactionIsRefusedWhileItsTipIs(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.runClients(5*time.Second, newClient(200, 1, time.Millisecond))
+	n.runFor(maxQueueDelay / 2)
+	n.submitTransaction(1, mempooltest.Transaction{Sender: n.allocateSender(), Tip: 1})
+	_, err := n.nodes[1].Submit(n.ledger.NewTransaction(mempooltest.Transaction{Nonce: 1, Tip: 1}))
+	require.ErrorIs(t, err, errCongested)
+	n.submitTransaction(1, mempooltest.Transaction{Nonce: 1, Tip: 2})
 }
 
 func TestCutTailIsProposedAgainInTheNextBlock(t *testing.T) {
