@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// maxQueuedIntervals bounds the execution time, in block intervals, of what a leader has proposed and not yet executed.
-	maxQueuedIntervals = 2
+	// maxBlockPercent bounds the execution time of a proposal, relative to the block interval. A leader has at most two
+	// such blocks left to execute.
+	maxBlockPercent = 125
 	// maxNetworkLag is the number of finalized blocks that f+1 validators may have left to execute.
 	maxNetworkLag = 5
 )
@@ -105,6 +106,8 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast) (selecte
 	// A budget at its cap accrues no further, so an entry that does not fit gains nothing by waiting.
 	mayOverdraw, isFull := expected.budget == m.capacity.rules.MaxBudget, false
 	remainingBytes := int(limits.TransactionBytes)
+	maxTime := m.config.BlockInterval * maxBlockPercent / 100
+	maxTime = min(maxTime, 2*maxTime-m.capacity.computeExecutionTime(expected.queued))
 	for _, next := range ranked {
 		e := next.entry
 		if e.nonce != expected.getNonce(e.account) || (isFull && !e.isOverdue()) {
@@ -114,7 +117,7 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast) (selecte
 			break
 		}
 		if !isFull {
-			hasTime := m.capacity.computeExecutionTime(expected.queued.Add(sum.tally.Sum)) < maxQueuedIntervals*m.config.BlockInterval
+			hasTime := m.capacity.computeExecutionTime(sum.tally.Sum) < maxTime
 			if !hasTime && len(selected) == 0 {
 				break
 			}
