@@ -18,59 +18,70 @@ var errCongested = fmt.Errorf("%w: the transactions that go first need over %s; 
 // backlog has the submissions that wait only for room in a block. Blocked ones cost their senders nothing,
 // so they must not cause refusals.
 type backlog struct {
-	// swept is sorted by rank, and each duration includes the preceding ones.
+	// swept is sorted by rank, and sums[i] covers swept[:i].
 	swept []rankedEntry
+	sums  []backlogSum
 	// recent has the submissions since the last sweep.
-	recent                            []rankedEntry
-	totalDuration, firstRoundDuration time.Duration
+	recent []rankedEntry
+	total  backlogSum
+}
+
+type backlogSum struct{ all, firstRound time.Duration }
+
+func (s *backlogSum) addEntry(added rankedEntry) {
+	duration := added.duration
+	if added.entry.late != nil {
+		duration /= lateDivisor
+	}
+	if s.all += duration; added.rank.isInFirstRound() {
+		s.firstRound += duration
+	}
 }
 
 func newBacklog(queued []rankedEntry) backlog {
-	b := backlog{swept: queued}
+	b := backlog{swept: queued, sums: make([]backlogSum, 1, 1+len(queued))}
 	sortRanked(queued)
-	for index := range queued {
-		if queued[index].entry.late != nil {
-			queued[index].duration /= lateDivisor
-		}
-		b.addDuration(queued[index])
-		queued[index].duration = b.totalDuration
+	for _, next := range queued {
+		b.total.addEntry(next)
+		b.sums = append(b.sums, b.total)
 	}
 	return b
 }
 
 func (b *backlog) addEntry(added rankedEntry) {
 	b.recent = append(b.recent, added)
-	b.addDuration(added)
+	b.total.addEntry(added)
 }
 
-func (b *backlog) addDuration(added rankedEntry) {
-	if b.totalDuration += added.duration; added.rank.isInFirstRound() {
-		b.firstRoundDuration += added.duration
-	}
-}
-
-func (b *backlog) sumDurationAhead(candidate rank) (sum time.Duration) {
-	if count, _ := slices.BinarySearchFunc(b.swept, candidate, func(a rankedEntry, b rank) int { return compareRanks(a.rank, b) }); count > 0 {
-		sum = b.swept[count-1].duration
+func (b *backlog) sumBefore(limit rank) (sum backlogSum) {
+	if count, _ := slices.BinarySearchFunc(b.swept, limit, func(a rankedEntry, b rank) int { return compareRanks(a.rank, b) }); count > 0 {
+		sum = b.sums[count]
 	}
 	for _, recent := range b.recent {
-		if compareRanks(recent.rank, candidate) < 0 {
-			sum += recent.duration
+		if compareRanks(recent.rank, limit) < 0 {
+			sum.addEntry(recent)
 		}
 	}
 	return sum
 }
 
+// sumDurationAhead includes half of the first round of the tips that candidate does not double. Otherwise
+// clients that follow a rising suggestion would all be admitted, each displacing an earlier one.
+func (b *backlog) sumDurationAhead(candidate rank) time.Duration {
+	ahead, near := b.sumBefore(candidate), b.sumBefore(rank{tip: candidate.tip / 2})
+	return ahead.all + max(near.firstRound-ahead.firstRound, 0)/2
+}
+
 // checkBacklog is the admission rule: the submissions that go before candidate, by rank or in the arrival share, must
-// fit in this node's share of maxQueueDelay. That is the largest of the spare capacity at the candidate's tip,
+// fit in this node's share of maxQueueDelay. That is the largest of the spare capacity at half the candidate's tip,
 // this node's part of the recent work, and 1/n.
 func (m *Machine) checkBacklog(candidate rank) error {
 	limit := maxQueueDelay / time.Duration(m.config.Network.ValidatorSet.Size())
-	if m.backlog.totalDuration <= limit {
+	if m.backlog.total.all <= limit {
 		return nil
 	}
-	limit = max(limit, maxQueueDelay*time.Duration(m.capacity.computeSparePercent(candidate.tip))/100, m.capacity.computeLocalShare(maxQueueDelay))
-	if m.backlog.sumDurationAhead(candidate) <= limit || (candidate.isInFirstRound() && m.backlog.firstRoundDuration <= limit/arrivalShareDivisor) {
+	limit = max(limit, maxQueueDelay*time.Duration(m.capacity.computeSparePercent(candidate.tip/2))/100, m.capacity.computeLocalShare(maxQueueDelay))
+	if m.backlog.sumDurationAhead(candidate) <= limit || (candidate.isInFirstRound() && m.backlog.total.firstRound <= limit/arrivalShareDivisor) {
 		return nil
 	}
 	if candidate.isInFirstRound() {

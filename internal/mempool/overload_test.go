@@ -135,6 +135,16 @@ func TestGappedTransactionIsRefusedWhileItsTipIs(t *testing.T) {
 	n.submitTransaction(1, mempooltest.Transaction{Nonce: 1, Tip: 2})
 }
 
+func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	client := newClient(200, 10, time.Millisecond)
+	for ; client.spec.Tip < 40; client.spec.Tip++ {
+		n.runClients(2*blockInterval, client)
+	}
+	require.Less(t, len(client.open), 2500)
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
 func TestCutTailIsProposedAgainInTheNextBlock(t *testing.T) {
 	n := newTestNetwork(t, 4)
 	n.submitTransaction(0, mempooltest.Transaction{Callee: 1, Work: protocol.GetCurrentRules().MaxBudget})
