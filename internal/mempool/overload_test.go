@@ -138,7 +138,7 @@ func TestGappedTransactionIsRefusedWhileItsTipIs(t *testing.T) {
 func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
 	n := newTestNetwork(t, 4)
 	client := newClient(200, 10, time.Millisecond)
-	for ; client.spec.Tip < 40; client.spec.Tip++ {
+	for ; client.spec.Tip < 60; client.spec.Tip++ {
 		n.runClients(2*blockInterval, client)
 	}
 	require.Less(t, len(client.open), 2500)

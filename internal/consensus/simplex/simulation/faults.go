@@ -118,6 +118,11 @@ func (s *Simulation) injectFault(diskLosers []*host) {
 				s.replaceDisk(h, drawElement(s.random, newDisk(), h.backup.clone()), s.drawDuration(limit))
 			}
 		}),
+		func() { // The view of the lost votes is still open after so short a downtime.
+			for _, h := range diskLosers {
+				s.replaceDisk(h, newDisk(), 0)
+			}
+		},
 	)()
 	s.writeTrace("link faults are %+v", s.links)
 }
