@@ -137,8 +137,8 @@ func TestGappedTransactionIsRefusedWhileItsTipIs(t *testing.T) {
 
 func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
 	n := newTestNetwork(t, 4)
-	client := newClient(200, 10, time.Millisecond)
-	for ; client.spec.Tip < 60; client.spec.Tip++ {
+	client := newClient(200, 100, time.Millisecond)
+	for ; client.spec.Tip < 140; client.spec.Tip++ {
 		n.runClients(2*blockInterval, client)
 	}
 	require.Less(t, len(client.open), 2500)
