@@ -62,3 +62,23 @@ go-ethereum reads a cold slot before it checks that the frame can pay, so a fail
 - The suggested tip outbids by a fixed step. A factor would compound whenever users who follow it are themselves the load.
   The first version outbid the highest waiting tip. Beside one hostile wallet that was the users' own, so it needed 3 s to pass the wallet's, and fell as soon as nobody waited.
   It now outbids the median of what is included, and holds for 3 s.
+
+## What is left in a transaction's CPU time
+From one profile of lending without audits, at 189 µs a transaction:
+
+| Stage | µs |
+|---|---|
+| Sender recovery in libsecp256k1, which takes 37 at best on this machine | 68 |
+| The applying goroutine | 53 |
+| Decoding and hashing the transaction | 19 |
+| Both tries and the Bloom filters | 14 |
+| Encoding and storing the block | 7 |
+| State root | 6 |
+
+| Tried | Result |
+|---|---|
+| Call classes, by themselves, on 300 transactions with single queries | Median wall 86 and 99 ms without, 35 and 36 with; CPU 1 to 17% higher |
+| A lower threshold for call classes, 1,500 in place of 4,000 | No lending function qualified, and the serial work did not change. Dropped. |
+| libsecp256k1 with `-O3`, its assembly, or x86-64-v3 | Best of 60: 37.1, 36.6 and 42.3 µs against 37.8. Dropped. |
+
+On a validator with 4 cores at 3,000 tx/s, storing a block that was executed speculatively takes 1.1 ms of CPU between its finalization and the checkpoint vote.
