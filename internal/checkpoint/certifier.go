@@ -20,7 +20,7 @@ const (
 	TickInterval = 100 * time.Millisecond
 	// After collectorTimeout without a new certificate, a validator sends its votes to everyone.
 	collectorTimeout = 300 * time.Millisecond
-	// forgerBanDuration is how long the certificates of a peer are ignored after a forged one.
+	// forgerBanDuration is how long a peer is ignored after a bad signature. Its votes still count while a certificate is late.
 	forgerBanDuration = time.Minute
 )
 
@@ -70,18 +70,24 @@ type Certifier struct {
 	votes          *quorum.Pool[protocol.Checkpoint]
 	executedHeight protocol.Height
 	// weak has the threshold f+1, and full has q.
-	weak, full  certificateLevel
-	ownVote     Vote
-	resendAt    time.Duration
-	bannedUntil []time.Duration
+	weak, full    certificateLevel
+	ownVote       Vote
+	now, resendAt time.Duration
+	bannedUntil   []time.Duration
 }
 
 // NewCertifier returns a certifier that holds no votes.
 func NewCertifier(config CertifierConfig) *Certifier {
-	return &Certifier{
+	c := &Certifier{
 		config: config, votes: quorum.NewPool[protocol.Checkpoint](config.Set, votesPerValidator), bannedUntil: make([]time.Duration, config.Set.Size()),
 		weak: certificateLevel{threshold: config.Set.WeakQuorum()}, full: certificateLevel{threshold: config.Set.Quorum()},
 	}
+	c.votes.SetBanForger(c.banPeer)
+	return c
+}
+
+func (c *Certifier) banPeer(peer quorum.ValidatorIndex) {
+	c.bannedUntil[peer] = c.now + forgerBanDuration
 }
 
 func (c *Certifier) listLevels() [2]*certificateLevel { return [2]*certificateLevel{&c.weak, &c.full} }
@@ -91,44 +97,45 @@ func (c *Certifier) Certified() protocol.CertifiedCheckpoint { return c.weak.mat
 
 // CastVote sends and counts this validator's vote.
 func (c *Certifier) CastVote(now time.Duration, vote Vote) error {
+	c.now = now
 	for _, level := range c.listLevels() {
 		if c.ownVote.Checkpoint.Height <= level.highest.Height {
 			level.waitingSince = now
 		}
 	}
-	if c.ownVote = vote; c.isWaiting(now) {
-		c.broadcastOwnVote(now, false)
+	if c.ownVote = vote; c.isWaiting() {
+		c.broadcastOwnVote(false)
 	} else {
 		c.config.Send(Message{Vote: &vote}, c.config.ListCollectors(uint64(vote.Checkpoint.Height))...)
 	}
-	return c.addVote(now, c.config.Self, vote)
+	return c.addVote(c.config.Self, vote)
 }
 
 // Tick covers faulty collectors while no later block does.
 func (c *Certifier) Tick(now time.Duration) {
-	if c.isWaiting(now) && now >= c.resendAt {
-		c.broadcastOwnVote(now, true)
+	if c.now = now; c.isWaiting() && now >= c.resendAt {
+		c.broadcastOwnVote(true)
 	}
 }
 
-func (c *Certifier) isWaiting(now time.Duration) bool {
+func (c *Certifier) isWaiting() bool {
 	levels := c.listLevels()
 	return slices.ContainsFunc(levels[:], func(level *certificateLevel) bool {
-		return level.highest.Height < c.ownVote.Checkpoint.Height && now-level.waitingSince >= collectorTimeout
+		return level.highest.Height < c.ownVote.Checkpoint.Height && c.now-level.waitingSince >= collectorTimeout
 	})
 }
 
-func (c *Certifier) broadcastOwnVote(now time.Duration, needsReply bool) {
-	c.resendAt = now + collectorTimeout
+func (c *Certifier) broadcastOwnVote(needsReply bool) {
+	c.resendAt = c.now + collectorTimeout
 	c.config.Broadcast(Message{Vote: new(c.ownVote), IsWaiting: needsReply})
 }
 
 // AddMessage takes a message whose sender the transport has authenticated.
 func (c *Certifier) AddMessage(now time.Duration, from quorum.ValidatorIndex, message Message) error {
-	if message.Certificate != nil {
-		return c.receiveCertificate(now, from, *message.Certificate)
+	if c.now = now; message.Certificate != nil {
+		return c.receiveCertificate(from, *message.Certificate)
 	}
-	if message.Vote == nil {
+	if message.Vote == nil || (now < c.bannedUntil[from] && !c.isWaiting()) {
 		return nil
 	}
 	for _, level := range c.listLevels() {
@@ -136,11 +143,11 @@ func (c *Certifier) AddMessage(now time.Duration, from quorum.ValidatorIndex, me
 			c.config.Send(Message{Certificate: new(level.highest)}, from)
 		}
 	}
-	return c.addVote(now, from, *message.Vote)
+	return c.addVote(from, *message.Vote)
 }
 
 // addVote certifies also above the executed height, so that a slow collector delays no one.
-func (c *Certifier) addVote(now time.Duration, signer quorum.ValidatorIndex, vote Vote) error {
+func (c *Certifier) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 	if vote.Checkpoint.Height <= c.full.highest.Height || !c.votes.AddVote(vote.Checkpoint, signer, vote.Signature) {
 		return nil
 	}
@@ -150,8 +157,10 @@ func (c *Certifier) addVote(now time.Duration, signer quorum.ValidatorIndex, vot
 		}
 		if certificate, isCertified := c.votes.Certify(vote.Checkpoint, level.threshold); isCertified {
 			certified := protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint, Certificate: certificate}
-			c.config.Broadcast(Message{Certificate: &certified})
-			if err := c.addCertificate(now, certified); err != nil {
+			if slices.Contains(c.config.ListCollectors(uint64(certified.Height)), c.config.Self) {
+				c.config.Broadcast(Message{Certificate: &certified})
+			}
+			if err := c.addCertificate(certified); err != nil {
 				return err
 			}
 		}
@@ -168,20 +177,20 @@ func (c *Certifier) listAdvancedLevels(certified protocol.CertifiedCheckpoint) (
 	return levels
 }
 
-func (c *Certifier) receiveCertificate(now time.Duration, from quorum.ValidatorIndex, certified protocol.CertifiedCheckpoint) error {
-	if now < c.bannedUntil[from] || len(c.listAdvancedLevels(certified)) == 0 {
+func (c *Certifier) receiveCertificate(from quorum.ValidatorIndex, certified protocol.CertifiedCheckpoint) error {
+	if c.now < c.bannedUntil[from] || len(c.listAdvancedLevels(certified)) == 0 {
 		return nil
 	}
 	if c.config.Set.VerifyCertificate(certified.Statement(), certified.Certificate, c.weak.threshold) != nil {
-		c.bannedUntil[from] = now + forgerBanDuration
+		c.banPeer(from)
 		return nil
 	}
-	return c.addCertificate(now, certified)
+	return c.addCertificate(certified)
 }
 
-func (c *Certifier) addCertificate(now time.Duration, certified protocol.CertifiedCheckpoint) error {
+func (c *Certifier) addCertificate(certified protocol.CertifiedCheckpoint) error {
 	for _, level := range c.listAdvancedLevels(certified) {
-		level.highest, level.waitingSince = certified, now
+		level.highest, level.waitingSince = certified, c.now
 		level.ahead = append(level.ahead[max(0, len(level.ahead)+1-votesPerValidator):], certified)
 	}
 	return c.SetExecutedHeight(c.executedHeight)

@@ -21,7 +21,10 @@ var honestCheckpoint = protocol.Checkpoint{Height: 1, BlockHash: common.Hash{1}}
 
 // newIsolatedCertifier returns a certifier whose messages are lost.
 func newIsolatedCertifier(set *quorum.Set, getBlockHash func(protocol.Height) (common.Hash, error)) *Certifier {
-	return NewCertifier(CertifierConfig{Set: set, GetBlockHash: getBlockHash, Send: func(Message, ...quorum.ValidatorIndex) {}, Broadcast: func(Message) {}})
+	return NewCertifier(CertifierConfig{
+		Set: set, GetBlockHash: getBlockHash, ListCollectors: collectors.Groups{}.ListCollectors,
+		Send: func(Message, ...quorum.ValidatorIndex) {}, Broadcast: func(Message) {},
+	})
 }
 
 // FuzzVote checks that no message of one validator stops the node or prevents a valid certificate.
@@ -45,8 +48,8 @@ func FuzzVote(f *testing.F) {
 		require.NoError(t, certifier.SetExecutedHeight(1))
 		require.NoError(t, certifier.AddMessage(0, 3, message))
 		require.Zero(t, certifier.weak.highest.Height)
-		require.NoError(t, certifier.addVote(0, 0, votes[0]))
-		require.NoError(t, certifier.addVote(0, 1, votes[1]))
+		require.NoError(t, certifier.addVote(0, votes[0]))
+		require.NoError(t, certifier.addVote(1, votes[1]))
 		require.NoError(t, set.VerifyCertificate(honestCheckpoint.Statement(), certifier.Certified().Certificate, set.WeakQuorum()))
 	})
 }
@@ -69,13 +72,13 @@ func TestVotesForASkippedBlockCertifyNothing(t *testing.T) {
 	certifier := newIsolatedCertifier(fixture.Network.ValidatorSet, func(protocol.Height) (common.Hash, error) { return common.Hash{}, gaps.ErrMissing })
 	require.NoError(t, certifier.SetExecutedHeight(2))
 	for _, signer := range fixture.Signers {
-		require.NoError(t, certifier.addVote(0, signer.Index(), Vote{Checkpoint: honestCheckpoint, Signature: signer.Sign(honestCheckpoint.Statement())}))
+		require.NoError(t, certifier.addVote(signer.Index(), Vote{Checkpoint: honestCheckpoint, Signature: signer.Sign(honestCheckpoint.Statement())}))
 	}
 	require.Zero(t, certifier.Certified().Height)
 }
 
 func TestCollectorsCertifyWithFewMessagesAndSilentOnesOnlyDelay(t *testing.T) {
-	const validatorCount = 31
+	const validatorCount = 40
 	set, signers := quorumtest.NewSet(validatorCount)
 	groups := collectors.Groups{slices.Concat(collectors.NewSingletonGroups(validatorCount)...)}
 	for expectedDelay, silent := range map[time.Duration][]quorum.ValidatorIndex{0: nil, collectorTimeout: groups.ListCollectors(1)} {
@@ -113,7 +116,7 @@ func TestCollectorsCertifyWithFewMessagesAndSilentOnesOnlyDelay(t *testing.T) {
 		}
 		require.Equal(t, expectedDelay, now)
 		if silent == nil {
-			require.Len(t, deliveries, 3*3*(validatorCount-1), "a vote and two certificates on each link of 3 collectors")
+			require.Len(t, deliveries, 3*12*(validatorCount-1), "a vote and two certificates on each link of 12 collectors")
 		}
 	}
 }

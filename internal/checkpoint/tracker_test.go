@@ -296,7 +296,7 @@ func TestLiarsNeitherRaiseTheNetworkHeightNorStopANode(t *testing.T) {
 	for _, liar := range fixture.Signers[:2] {
 		for _, height := range []protocol.Height{1, math.MaxUint64} {
 			checkpoint := protocol.Checkpoint{Height: height, BlockHash: common.Hash{1}}
-			require.NoError(t, certifier.addVote(0, liar.Index(), Vote{checkpoint, liar.Sign(checkpoint.Statement())}))
+			require.NoError(t, certifier.addVote(liar.Index(), Vote{checkpoint, liar.Sign(checkpoint.Statement())}))
 		}
 	}
 	require.Zero(t, certifier.weak.highest.Height)
@@ -306,7 +306,7 @@ func TestLiarsNeitherRaiseTheNetworkHeightNorStopANode(t *testing.T) {
 func TestFalseHeightStopsCountingOnceItsSignerVotesHonestly(t *testing.T) {
 	certifier := newIsolatedCertifier(protocoltest.NewFixture(t, 4).Network.ValidatorSet, nil)
 	addVote := func(signer quorum.ValidatorIndex, height protocol.Height) {
-		require.NoError(t, certifier.addVote(0, signer, Vote{Checkpoint: protocol.Checkpoint{Height: height}}))
+		require.NoError(t, certifier.addVote(signer, Vote{Checkpoint: protocol.Checkpoint{Height: height}}))
 	}
 	addVote(1, 1<<60)
 	addVote(1, 7)

@@ -43,6 +43,9 @@ func NewPool[S Subject](set *Set, votesPerValidator int) *Pool[S] {
 	}
 }
 
+// SetBanForger sets Aggregator.BanForger.
+func (p *Pool[S]) SetBanForger(ban func(ValidatorIndex)) { p.aggregator.BanForger = ban }
+
 // AddVote records the first vote of signer for subject, and reports whether it did. The transport
 // must have authenticated signer.
 func (p *Pool[S]) AddVote(subject S, signer ValidatorIndex, signature Signature) bool {

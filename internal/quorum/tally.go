@@ -31,6 +31,9 @@ func (s *suspicion) restartProbation() {
 type Aggregator struct {
 	set        *Set
 	suspicions []suspicion
+	// BanForger, if set, receives each signer that a bisection finds. The ban then limits the bisections, and
+	// a probation does not grow: a long one would let the signer cause a pairing check with each valid vote.
+	BanForger func(ValidatorIndex)
 }
 
 // NewAggregator returns an aggregator that suspects no validator.
@@ -129,6 +132,10 @@ func (t *Tally) aggregateOrEvict(signers []ValidatorIndex) *CompressedSignature 
 		delete(t.votes, signers[0])
 		s := &t.aggregator.suspicions[signers[0]]
 		s.offenseCount = min(s.offenseCount+1, maxOffenseCount)
+		if t.aggregator.BanForger != nil {
+			s.offenseCount = 1
+			t.aggregator.BanForger(signers[0])
+		}
 		s.restartProbation()
 		return nil
 	}

@@ -81,7 +81,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			`within the pipeline depth`,
 		},
 		"unverified seed": {
-			mutation{"consensus/simplex/candidates.go", "(header.View.startsTerm() && ", "(false && "},
+			mutation{"consensus/simplex/succession.go", " && seed.Verify(m.set)", ""},
 			`without a valid seed`,
 		},
 		"nullify without complaints": {

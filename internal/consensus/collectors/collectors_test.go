@@ -49,14 +49,14 @@ func TestCollectorsComeFromEveryGroupAndRotateEvenly(t *testing.T) {
 	groups, counts := Groups{large, {30, 31}}, make([]int, 32)
 	for round := range uint64(roundCount) {
 		selected := groups.ListCollectors(round)
-		require.Len(t, selected, collectorsPerGroup+2)
+		require.Len(t, selected, collectorCount)
 		for _, collector := range selected {
 			counts[collector]++
 		}
 	}
 	require.Equal(t, []int{roundCount, roundCount}, counts[30:])
 	for _, count := range counts[:30] {
-		require.InEpsilon(t, roundCount*collectorsPerGroup/len(large), count, 0.2)
+		require.InEpsilon(t, roundCount*(collectorCount-2)/len(large), count, 0.2)
 	}
 }
 

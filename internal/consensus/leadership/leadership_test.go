@@ -17,9 +17,9 @@ func TestSeedBindsItsLeaderAndTermAndShufflesTheSuccessors(t *testing.T) {
 	set, successors := fixture.Network.ValidatorSet, make(map[quorum.ValidatorIndex]bool)
 	for term := Term(1); term <= 100; term++ {
 		seed := SignSeed(fixture.Signers[3], term)
-		require.True(t, VerifySeed(set, 3, term, seed))
-		require.False(t, VerifySeed(set, 2, term, seed) || VerifySeed(set, 3, term+1, seed))
-		leaders := NewSuccession(set.Size(), term, 3, seed[:]).ListLeaders(term + 1)
+		require.True(t, seed.Verify(set))
+		require.False(t, Seed{term, 2, seed.Signature}.Verify(set) || Seed{term + 1, 3, seed.Signature}.Verify(set))
+		leaders := NewSuccession(set.Size(), fixture.Network.GenesisHash, seed).ListLeaders(term + 1)
 		require.EqualValues(t, 3, leaders[6])
 		require.Equal(t, []quorum.ValidatorIndex{0, 1, 2, 3, 4, 5, 6}, slices.Sorted(slices.Values(leaders)))
 		successors[leaders[0]] = true
@@ -46,31 +46,31 @@ func TestFaultyLeadersAtMostDoubleTheTimeout(t *testing.T) {
 }
 
 func TestTimeoutDecaysOnlyWhileTheHalfWouldSuffice(t *testing.T) {
-	for gap, expected := range map[time.Duration]time.Duration{100 * time.Millisecond: 500 * time.Millisecond, 700 * time.Millisecond: time.Second} {
+	for gap, expected := range map[time.Duration]time.Duration{100 * time.Millisecond: 500 * time.Millisecond, 180 * time.Millisecond: time.Second} {
 		m := NewMonitor(DefaultSettings(), 1, 0)
 		endTerms(m, 4, consensus.CauseTimeout)
 		for now := gap; now < time.Minute; now += gap {
-			m.RecordFinalization(now)
+			m.RecordFinalization(now, 1)
 		}
 		require.Equal(t, expected, m.GetTimeout())
 	}
 }
 
 func TestDelaysOfASlowLeaderAddUp(t *testing.T) {
-	for interval, isTolerated := range map[time.Duration]bool{200 * time.Millisecond: true, 210 * time.Millisecond: false} {
-		m, now := NewMonitor(DefaultSettings(), 1, 0), interval
-		for ; now < time.Minute && now < m.GetProposalDeadline(); now += interval {
-			m.RecordProposal(now, true)
+	for interval, isTolerated := range map[time.Duration]bool{150 * time.Millisecond: true, 160 * time.Millisecond: false} {
+		m := NewMonitor(DefaultSettings(), 1, 0)
+		for now := interval; now < time.Minute; now += interval {
+			m.RecordFinalization(now, 1)
 		}
-		require.Equal(t, isTolerated, now >= time.Minute)
+		require.Equal(t, isTolerated, m.GetCause() == "")
 	}
 }
 
 func TestTermEndsAfterItsDuration(t *testing.T) {
 	m := NewMonitor(DefaultSettings(), 1, 0)
-	m.RecordFinalization(time.Second)
-	m.RecordFinalization(m.TermDuration)
+	m.RecordFinalization(time.Second, 1)
+	m.RecordFinalization(m.TermDuration, 2990)
 	require.Empty(t, m.GetCause())
-	m.RecordFinalization(m.TermDuration + time.Second)
+	m.RecordFinalization(m.TermDuration+time.Second, 10)
 	require.Equal(t, consensus.CausePlanned, m.GetCause())
 }

@@ -44,8 +44,10 @@ func (s Settings) GetBaseTimeout() time.Duration { return s.BlockInterval + prog
 type termRecord struct {
 	// progressAt is the time of the start, the first notarization or the last finalization.
 	progressAt time.Duration
-	// proposedAt is the time of the start, or of the latest proposal less the leader's accumulated delay.
-	proposedAt                         time.Duration
+	// proposedAt is the time of the start, or of the latest proposal.
+	proposedAt time.Duration
+	// delay is how far the finalizations are behind the lowest tolerated block rate.
+	delay                              time.Duration
 	hasNotarized, hasFinalized         bool
 	firstNotarizedAt, firstFinalizedAt time.Duration
 	// cause is the first reason to end the term, or empty.
@@ -81,16 +83,8 @@ func (m *Monitor) GetStageTimeout() time.Duration { return (m.BlockInterval + m.
 // GetProposalDeadline applies while all known proposals are notarized.
 func (m *Monitor) GetProposalDeadline() time.Duration { return m.term.proposedAt + m.GetStageTimeout() }
 
-// RecordProposal takes the first evidence of a proposal of the current term. If wasAwaited, only the leader
-// can have delayed it. Such delays add up, so a leader cannot stay just inside the stage timeout.
-func (m *Monitor) RecordProposal(now time.Duration, wasAwaited bool) {
-	sustainedInterval := (m.BlockInterval + m.GetStageTimeout()) / 2
-	if wasAwaited {
-		m.recordWait(now, now-m.term.proposedAt-m.BlockInterval, sustainedInterval-m.BlockInterval)
-		now = min(now, m.term.proposedAt+sustainedInterval)
-	}
-	m.term.proposedAt = now
-}
+// RecordProposal takes the first evidence of a proposal of the current term.
+func (m *Monitor) RecordProposal(now time.Duration) { m.term.proposedAt = now }
 
 // GetCause returns why this validator wants the term to end, or an empty cause.
 func (m *Monitor) GetCause() consensus.Cause { return m.term.cause }
@@ -142,13 +136,20 @@ func (m *Monitor) RecordNotarization(now time.Duration) {
 	}
 }
 
-// RecordFinalization takes a new highest finalization of the current term.
-func (m *Monitor) RecordFinalization(now time.Duration) {
+// RecordFinalization takes a finalization of the current term that covers blockCount new blocks. Delays
+// add up, so a leader cannot stay just inside the timeouts.
+func (m *Monitor) RecordFinalization(now time.Duration, blockCount int) {
 	m.RecordNotarization(now)
-	m.recordProgress(now)
-	if !m.term.hasFinalized {
+	if m.term.hasFinalized {
+		excess, tolerated := now-m.term.progressAt-time.Duration(blockCount)*m.BlockInterval, time.Duration(blockCount)*(m.GetStageTimeout()-m.BlockInterval)/4
+		m.recordWait(now, excess, tolerated)
+		if m.term.delay = max(m.term.delay+excess-tolerated, 0); m.term.delay > m.GetStageTimeout() {
+			m.RecordCause(consensus.CauseTimeout)
+		}
+	} else {
 		m.term.hasFinalized, m.term.firstFinalizedAt = true, now
 	}
+	m.recordProgress(now)
 	if now-m.term.firstFinalizedAt >= m.TermDuration {
 		m.RecordCause(consensus.CausePlanned)
 	}

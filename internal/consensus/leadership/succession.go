@@ -13,9 +13,13 @@ import (
 // Term numbers the periods with one leader, from 1.
 type Term uint32
 
-// Seed is a leader's signature of its term. The compressed encoding of a BLS signature is unique,
-// so the leader has no choice of seeds.
-type Seed = quorum.CompressedSignature
+// Seed determines the order of the leaders from Term on. Signature is that of Leader on Term, and its
+// encoding is unique, so the leader has no choice of seeds. A seed of term 0 has no leader and no signature.
+type Seed struct {
+	Term      Term
+	Leader    quorum.ValidatorIndex
+	Signature quorum.CompressedSignature
+}
 
 func (t Term) buildStatement() quorum.Statement {
 	return quorum.Statement{Domain: "pinchain/leader-seed", Body: binary.BigEndian.AppendUint32(nil, uint32(t))}
@@ -23,41 +27,41 @@ func (t Term) buildStatement() quorum.Statement {
 
 // SignSeed returns the seed that signer publishes as the leader of term.
 func SignSeed(signer *quorum.Signer, term Term) Seed {
-	return signer.SignCompressed(term.buildStatement())
+	return Seed{term, signer.Index(), signer.SignCompressed(term.buildStatement())}
 }
 
-// VerifySeed costs one pairing check.
-func VerifySeed(set *quorum.Set, leader quorum.ValidatorIndex, term Term, seed Seed) bool {
-	return set.VerifyCompressed(term.buildStatement(), leader, seed)
+// Verify costs one pairing check.
+func (s Seed) Verify(set *quorum.Set) bool {
+	return set.VerifyCompressed(s.Term.buildStatement(), s.Leader, s.Signature)
 }
 
 // Succession is the order of leaders from one term on. The seed of a later term replaces it.
 type Succession struct {
-	FirstTerm Term
-	order     []quorum.ValidatorIndex
+	Seed  Seed
+	order []quorum.ValidatorIndex
 }
 
-// NewSuccession returns the order that starts with leader in term. The other validators follow,
-// sorted by SHA-256(seed, index as 2 big-endian bytes).
-func NewSuccession(validatorCount int, term Term, leader quorum.ValidatorIndex, seed []byte) Succession {
+// NewSuccession returns the order that starts with the leader of seed. The other validators follow,
+// sorted by SHA-256(genesis hash, signature, index as 2 big-endian bytes).
+func NewSuccession(validatorCount int, genesisHash [32]byte, seed Seed) Succession {
 	order, keys := make([]quorum.ValidatorIndex, validatorCount), make([][sha256.Size]byte, validatorCount)
 	for index := range quorum.ValidatorIndex(validatorCount) {
 		order[index] = index
-		if index != leader {
-			keys[index] = sha256.Sum256(binary.BigEndian.AppendUint16(slices.Clip(seed), uint16(index)))
+		if index != seed.Leader || seed.Term == 0 {
+			keys[index] = sha256.Sum256(binary.BigEndian.AppendUint16(slices.Concat(genesisHash[:], seed.Signature[:]), uint16(index)))
 		}
 	}
 	slices.SortFunc(order, func(a, b quorum.ValidatorIndex) int { return slices.Compare(keys[a][:], keys[b][:]) })
-	return Succession{term, order}
+	return Succession{seed, order}
 }
 
-// GetLeader requires that term is at least s.FirstTerm.
+// GetLeader requires that term is at least s.Seed.Term.
 func (s Succession) GetLeader(term Term) quorum.ValidatorIndex {
-	return s.order[int(term-s.FirstTerm)%len(s.order)]
+	return s.order[int(term-s.Seed.Term)%len(s.order)]
 }
 
 // ListLeaders returns every validator once, from the leader of term on.
 func (s Succession) ListLeaders(term Term) []quorum.ValidatorIndex {
-	offset := int(term-s.FirstTerm) % len(s.order)
+	offset := int(term-s.Seed.Term) % len(s.order)
 	return slices.Concat(s.order[offset:], s.order[:offset])
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
-	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -97,7 +96,7 @@ func (m *Machine) admitCandidate(from quorum.ValidatorIndex, part proposalPart) 
 		return nil
 	}
 	vote := &Vote{Ballot: Ballot{Notarize, header.ComputeRef()}, Signature: signed.Signature}
-	if !m.verifyVote(header.Leader, vote) || (header.View.startsTerm() && !leadership.VerifySeed(m.set, header.Leader, header.View.Term(), header.Seed)) {
+	if !m.verifyVote(header.Leader, vote) {
 		m.banPeer(from)
 		return nil
 	}
@@ -183,8 +182,7 @@ func (m *Machine) requestVerification(c *candidate) {
 		return
 	}
 	c.verifyAt = noDeadline
-	// admitCandidate verifies only the first seed of a term.
-	if parent := m.findHeader(c.Header.Parent); !c.ref.View.startsTerm() && (parent == nil || parent.Leader != c.Header.Leader || parent.Seed != c.Header.Seed) {
+	if !m.hasValidLeaderAndSeed(c.Header) {
 		m.reportInvalidProposal(c.ref.View)
 		return
 	}

@@ -72,13 +72,16 @@ func (m *Machine) addCollectedCertificate(certificate *Certificate) {
 
 // addCertificate applies and logs a verified certificate for which needsCertificate holds.
 func (m *Machine) addCertificate(certificate *Certificate) {
+	previousHeight := m.finalized.Height
 	m.applyCertificate(certificate)
 	m.log.next.records = append(m.log.next.records, Record{Certificate: certificate})
-	maps.DeleteFunc(m.tallies, func(ballot Ballot, _ *quorum.Tally) bool { return !m.needsCertificate(ballot) })
+	maps.DeleteFunc(m.tallies, func(ballot Ballot, _ *quorum.Tally) bool {
+		return !m.needsCertificate(ballot) || !m.isBallotInWindow(ballot)
+	})
 	if certificate.Kind == Finalize {
 		m.postponeBanClearing()
 	}
-	m.observeCertificate(certificate)
+	m.observeCertificate(certificate, int(m.finalized.Height-previousHeight))
 	m.recordProgress(certificate)
 	m.scheduleRules()
 }

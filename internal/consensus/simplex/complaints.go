@@ -2,10 +2,7 @@ package simplex
 
 import (
 	"cmp"
-	"slices"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/consensus/leadership"
@@ -19,70 +16,18 @@ const (
 	retryInterval = 400 * time.Millisecond
 )
 
-// leaderState connects the machine to package leadership.
+// leaderState connects the machine to a leadership.Monitor.
 type leaderState struct {
-	genesisHash common.Hash
-	monitor     *leadership.Monitor
-	// succession comes from the highest notarized block whose header was known, which is at successionView.
-	succession     *leadership.Succession
-	successionView View
+	monitor *leadership.Monitor
 	// endCause is why the term before monitoredTerm ended.
 	monitoredTerm leadership.Term
 	endCause      consensus.Cause
 	// broadcastAt is the last start of a term or of a wait, around which every working validator sends to everyone.
 	broadcastAt time.Duration
-	reported    ReportLeaders
-}
-
-func newLeaderState(config MachineConfig, now time.Duration) leaderState {
-	return leaderState{
-		genesisHash: config.Network.GenesisHash,
-		monitor:     leadership.NewMonitor(config.Settings, config.Network.ValidatorSet.MaxFaulty(), now),
-	}
-}
-
-// findLeader fails while the header that determines the leader of term is missing.
-func (m *Machine) findLeader(term leadership.Term) (leader quorum.ValidatorIndex, isKnown bool) {
-	s := m.leaders.succession
-	if s == nil || s.FirstTerm != m.notarized.View.Term() || term < max(s.FirstTerm, 1) {
-		return 0, false
-	}
-	return s.GetLeader(term), true
-}
-
-func (m *Machine) isExpectedLeader(header Header) bool {
-	leader, isKnown := m.findLeader(header.View.Term())
-	return isKnown && leader == header.Leader
-}
-
-// followSuccession takes the leaders from the highest notarized block, and reports a change.
-func (m *Machine) followSuccession() {
-	l, ref := &m.leaders, m.notarized.BlockRef
-	hasChanged := l.succession == nil || l.successionView != ref.View
-	switch header := m.findHeader(ref); {
-	case !hasChanged:
-	case ref.View.Term() == 0: // Such a block has no leader and no seed.
-		l.succession = new(leadership.NewSuccession(m.set.Size(), 0, quorum.MaxValidators, slices.Concat(l.genesisHash[:], ref.Digest[:])))
-	case l.succession != nil && l.succession.FirstTerm == ref.View.Term():
-	case header == nil:
-		return
-	default:
-		l.succession = new(leadership.NewSuccession(m.set.Size(), ref.View.Term(), header.Leader, header.Seed[:]))
-	}
-	term := m.getTargetTerm()
-	if !hasChanged && term == l.reported.Term {
-		return
-	}
-	l.successionView = ref.View
-	if leaders := l.succession.ListLeaders(term); term != l.reported.Term || !slices.Equal(leaders, l.reported.Leaders) {
-		l.reported = ReportLeaders{Term: term, Leaders: leaders, EndCause: l.endCause}
-		m.emit(l.reported)
-	}
-	m.retryDeferredParts()
 }
 
 // observeCertificate passes the progress that a new certificate shows to the monitor.
-func (m *Machine) observeCertificate(certificate *Certificate) {
+func (m *Machine) observeCertificate(certificate *Certificate, finalizedCount int) {
 	l := &m.leaders
 	if l.monitoredTerm > 0 && m.getTargetTerm() > l.monitoredTerm {
 		l.endCause = cmp.Or(l.monitor.GetCause(), consensus.CauseUnknown)
@@ -98,16 +43,16 @@ func (m *Machine) observeCertificate(certificate *Certificate) {
 		return
 	}
 	if m.findCandidate(certificate.BlockRef) == nil {
-		l.monitor.RecordProposal(m.now, false)
+		l.monitor.RecordProposal(m.now)
 	}
 	if l.monitor.RecordNotarization(m.now); certificate.Kind == Finalize {
-		l.monitor.RecordFinalization(m.now)
+		l.monitor.RecordFinalization(m.now, finalizedCount)
 	}
 }
 
 func (m *Machine) observeProposal(view View) {
 	if view.Term() == m.leaders.monitoredTerm {
-		m.leaders.monitor.RecordProposal(m.now, view == m.notarized.View+1)
+		m.leaders.monitor.RecordProposal(m.now)
 	}
 }
 
@@ -148,7 +93,7 @@ func (m *Machine) getProgressTime() time.Duration {
 		payloadBytes = m.pace.lastProposal.Payload.PayloadBytes
 	}
 	for view, r := range m.rounds {
-		if view > m.finalized.View && view.Term() == m.leaders.monitoredTerm && len(r.candidates) > 0 {
+		if view > m.finalized.View && view <= m.getBaseView()+1 && view.Term() == m.leaders.monitoredTerm && len(r.candidates) > 0 {
 			payloadBytes = max(payloadBytes, r.candidates[0].Header.Payload.PayloadBytes)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
 	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/quorum"
 )
 
 // endTerm returns the cause that the machine reports.
@@ -44,7 +45,7 @@ func TestFaultyLeaderCausesAComplaintAtOnce(t *testing.T) {
 		}},
 		"changed seed": {consensus.CauseInvalid, func(h *harness) {
 			block, _ := h.newBlock(firstView+1, h.receiveProposal(firstView, genesisRef, "a"), "b")
-			block.Header.Seed[0]++
+			block.Header.Seed.Signature[0]++
 			h.receiveMessage(h.peers[0], &Proposal{h.signHeader(block.Header), block.Payload})
 		}},
 		"closed link": {consensus.CauseUnreachable, func(h *harness) { h.stepMachine(Disconnected{h.peers[0]}) }},
@@ -139,4 +140,24 @@ func TestSilenceCountsOnlyIfAQuorumWasHeard(t *testing.T) {
 		h.advanceClock(stageTimeout - 1)
 		require.Equal(t, expected, h.listSentBallots(Complain))
 	}
+}
+
+// The leader sends one shard of each block early, and the rest every 490 ms.
+func TestEarlyHeadersDoNotHideASlowLeader(t *testing.T) {
+	h := newHarness(t, 4)
+	commitment, shards := h.decoder.codec.EncodePayload([]byte("a"))
+	header := h.newHeader(firstView, genesisRef, commitment)
+	sendShard := func(header Header, peer quorum.ValidatorIndex) {
+		h.receiveMessage(h.peers[0], &ProposalShard{h.signHeader(header), shards[peer]})
+	}
+	sendShard(header, h.peers[0])
+	for range 100 {
+		next := h.newHeader(header.View+1, header.ComputeRef(), commitment)
+		sendShard(next, h.peers[0])
+		h.advanceClock(initialTimeout - 10*time.Millisecond)
+		sendShard(header, h.peers[1])
+		h.receiveCertificate(Ballot{Finalize, header.ComputeRef()})
+		header = next
+	}
+	require.NotEmpty(t, h.listSentBallots(Complain), "after %d blocks in %s", len(h.listDelivered()), h.now)
 }

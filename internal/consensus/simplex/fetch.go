@@ -90,6 +90,7 @@ func (m *Machine) handleFetchedBlock(block *Block) {
 	if ref := block.Header.ComputeRef(); m.fetch.findAttempt(ref) >= 0 || m.isNotarized(ref) {
 		m.fetch.lastParent = block.Header.Parent
 		m.logBlock(ref, block)
+		m.observeCertifiedBlock(ref)
 	}
 }
 

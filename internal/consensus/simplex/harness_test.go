@@ -158,7 +158,9 @@ func (h *harness) newHeader(view View, parent BlockRef, payload dispersal.Commit
 		if header.Leader, isKnown = h.machine.findLeader(term); !isKnown {
 			header.Leader = h.peers[0]
 		}
-		header.Seed = leadership.SignSeed(h.signers[header.Leader], term)
+		if view >= GetFirstView(term)+SeedRenewalPosition {
+			header.Seed = leadership.SignSeed(h.signers[header.Leader], term)
+		}
 	}
 	return header
 }

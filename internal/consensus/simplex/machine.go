@@ -65,15 +65,16 @@ type Machine struct {
 	// clearBansAt is when all bans end, unless a new finalization arrives first.
 	clearBansAt time.Duration
 
-	peers    []peerState
-	leaders  leaderState
-	pace     pace
-	resend   resendState
-	log      logBuffer
-	recovery recovery
-	fetch    fetchState
-	delivery deliveryState
-	syncer   *Syncer
+	peers      []peerState
+	leaders    leaderState
+	succession successionState
+	pace       pace
+	resend     resendState
+	log        logBuffer
+	recovery   recovery
+	fetch      fetchState
+	delivery   deliveryState
+	syncer     *Syncer
 }
 
 // NewMachine restores a machine. Its first deadline is now.
@@ -85,14 +86,16 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 		now: now, deadline: now,
 		rounds: make(map[View]*round), blocks: make(map[BlockRef]*Block),
 		finalized: &Certificate{}, notarized: &Certificate{}, nullification: &Certificate{}, complaints: &Certificate{},
-		tallies:  make(map[Ballot]*quorum.Tally),
-		peers:    make([]peerState, set.Size()),
-		leaders:  newLeaderState(config, now),
-		pace:     pace{voteAt: -noDeadline},
-		recovery: recovery{isActive: true},
-		delivery: deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
-		syncer:   NewSyncer(set, set.Size(), random),
+		tallies:    make(map[Ballot]*quorum.Tally),
+		peers:      make([]peerState, set.Size()),
+		leaders:    leaderState{monitor: leadership.NewMonitor(config.Settings, set.MaxFaulty(), now)},
+		succession: newSuccessionState(config.Network),
+		pace:       pace{voteAt: -noDeadline},
+		recovery:   recovery{isActive: true},
+		delivery:   deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
+		syncer:     NewSyncer(set, set.Size(), random),
 	}
+	m.aggregator.BanForger = m.banPeer
 	m.replayLog(config.Records)
 	m.postponeStallPoll()
 	return m

@@ -103,6 +103,7 @@ func TestForgedVoteDoesNotMaskTheVoteOfTheRepairedPeer(t *testing.T) {
 	h.receiveMessage(h.peers[0], &Update{Votes: []*Vote{{Ballot: ballot}}})
 	for range 2 { // A waiting validator resends its votes.
 		h.receiveVotes(ballot, h.peers...)
+		h.advanceClock(initialTimeout)
 	}
 	require.EqualValues(t, 2, h.machine.getTerm())
 }
@@ -143,4 +144,46 @@ func TestRepliesToOnePeerAreRateLimited(t *testing.T) {
 	}
 	h.receiveMessage(h.peers[2], request)
 	require.Len(t, listSent[*Block](h), 2)
+}
+
+// sendNullifyVotesForLaterTerms finalizes blockCount blocks. After each, signer sends one Update of valid votes.
+func (h *harness) sendNullifyVotesForLaterTerms(signer quorum.ValidatorIndex, parent BlockRef, blockCount int) {
+	for range blockCount {
+		parent = h.receiveProposal(max(parent.View+1, firstView), parent, "a")
+		h.receiveCertificate(Ballot{Finalize, parent})
+		update := &Update{}
+		for term := range leadership.Term(50) {
+			update.Votes = append(update.Votes, h.signVote(signer, NewNullifyBallot(parent.View+1, term+2)))
+		}
+		h.receiveMessage(signer, update)
+		h.advanceClock(100 * time.Millisecond)
+	}
+}
+
+func TestNullifyVotesOfOnePeerAllocateBoundedTallies(t *testing.T) {
+	h := newHarness(t, 150)
+	h.sendNullifyVotesForLaterTerms(h.peers[1], genesisRef, 600)
+	require.Less(t, len(h.machine.tallies), 4000)
+}
+
+func TestValidVotesOfAPeerOnProbationCostNoPairingWithoutAQuorum(t *testing.T) {
+	h, scheme := newHarness(t, 150), &countingScheme{}
+	h.network.ValidatorSet, h.signers = quorum.NewSetWithScheme(150, scheme, scheme.Sign)
+	h.restartAndRecover()
+	// Each forged vote arrives before the first bisection, so none causes a ban.
+	forger, parent := h.peers[1], genesisRef
+	var ballots []Ballot
+	for offset := range View(pipelineDepth) {
+		parent = h.receiveProposal(firstView+offset, parent, "a")
+		ballots = append(ballots, Ballot{Notarize, parent}, Ballot{Finalize, parent})
+	}
+	for _, ballot := range ballots {
+		h.receiveMessage(forger, &Update{Votes: []*Vote{{Ballot: ballot}}})
+	}
+	for _, ballot := range ballots {
+		h.receiveVotes(ballot, h.peers[2:]...)
+	}
+	scheme.checkCount = 0
+	h.sendNullifyVotesForLaterTerms(forger, parent, 100)
+	require.LessOrEqual(t, scheme.checkCount, 4*100, "pairings in 100 blocks")
 }

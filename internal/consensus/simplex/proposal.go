@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
-	"github.com/pinchain/pinchain/internal/consensus/leadership"
 )
 
 // pace limits the rate of this validator's proposals and notarize votes.
@@ -52,13 +51,10 @@ func (m *Machine) requestPayload() {
 func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 	m.applicationCallCount--
 	m.scheduleRules()
-	if built.View.Term() != m.getTargetTerm() {
+	if built.View.Term() != m.getTargetTerm() || built.View <= m.notarized.View {
 		return
 	}
-	header := Header{View: built.View, Parent: built.Parent, Leader: m.self, Seed: m.pace.lastProposal.Seed}
-	if header.View.startsTerm() {
-		header.Seed = leadership.SignSeed(m.signer, header.View.Term())
-	}
+	header := Header{View: built.View, Parent: built.Parent, Leader: m.self, Seed: m.selectSeed(built.View, built.Parent)}
 	var shards []dispersal.Shard
 	if len(built.Payload)*(m.set.Size()-1) <= m.maxDirectBytes {
 		header.Payload = dispersal.CommitDirect(built.Payload)

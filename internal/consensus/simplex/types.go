@@ -45,7 +45,7 @@ type Header struct {
 	View    View
 	Parent  BlockRef
 	Payload dispersal.Commitment
-	// Leader and Seed are constant within a term, and absent in term 0.
+	// Leader and Seed are absent in term 0. Seed is the parent's, except in the view in which the leader renews it.
 	Leader quorum.ValidatorIndex `rlp:"optional"`
 	Seed   leadership.Seed       `rlp:"optional"`
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
@@ -252,7 +251,7 @@ func (c *checker) findMissingAncestry(h *host, header simplex.Header) string {
 		return "a notarization of the parent or a vote for it"
 	case !isWithinDepth:
 		return "a notarization within the pipeline depth"
-	case !leadership.VerifySeed(c.set, header.Leader, header.View.Term(), header.Seed):
+	case header.Seed != c.headers[parent].Seed && !header.Seed.Verify(c.set):
 		return "a valid seed"
 	}
 	return ""

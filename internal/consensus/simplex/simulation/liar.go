@@ -89,8 +89,10 @@ func (p *process) proposePayload(request simplex.BuildPayload) {
 
 // sendFalseProposal reports whether the lie replaces the machine's proposal.
 func (p *process) sendFalseProposal(request simplex.BuildPayload, payload []byte) bool {
-	header := simplex.Header{
-		View: request.View, Parent: request.Parent, Leader: p.host.index, Seed: leadership.SignSeed(p.signers[p.host.index], request.View.Term()),
+	header := simplex.Header{View: request.View, Parent: request.Parent, Leader: p.host.index, Seed: p.checker.headers[request.Parent].Seed}
+	renewsSeed := request.View == simplex.GetFirstView(request.View.Term())+simplex.SeedRenewalPosition
+	if renewsSeed {
+		header.Seed = leadership.SignSeed(p.signers[p.host.index], request.View.Term())
 	}
 	switch p.host.lie {
 	case ProposeTwice:
@@ -103,7 +105,10 @@ func (p *process) sendFalseProposal(request simplex.BuildPayload, payload []byte
 		p.sendProposals(header, payload)
 		return false
 	case ChooseSeed:
-		header.Seed[0]++
+		if !renewsSeed {
+			return false
+		}
+		header.Seed.Signature[0]++
 		p.sendProposals(header, payload)
 	case SkipParent:
 		if request.Parent.Height == 0 {
