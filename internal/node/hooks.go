@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,15 +69,12 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	return simplex.Open(config)
 }
 
-func (v *validator) findOldestDuty() consensus.Duty {
-	return consensus.Duty{Cause: consensus.CauseTransaction, Wait: v.pool.GetInclusionWait()}
-}
-
 func (v *validator) getParts() Parts {
+	start := time.Now()
 	return Parts{
 		Config: v.config, Network: v.network, Keys: v.keys, Signer: v.signer, Mesh: v.mesh, Observer: v.observer,
 		Application: v.application, Pool: v.pool, Chain: v.chain, Checkpoints: v.checkpoints, Server: v.server, Logger: v.logger,
-		Collectors: v.collectors, FindOldestDuty: v.findOldestDuty,
+		Collectors: v.collectors, FindOldestDuty: func() consensus.Duty { return v.duties.FindOldestDuty(time.Since(start)) },
 	}
 }
 

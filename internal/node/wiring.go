@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/checkpoint"
 	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/duty"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/external/observer"
 	"github.com/pinchain/pinchain/internal/mempool"
@@ -54,6 +55,7 @@ type validator struct {
 	pins         *pin.Service
 	transactions *execution.TransactionCache
 	pool         *mempool.Pool
+	duties       *duty.Tracker
 	application  consensus.Application
 	engine       consensus.Engine
 	payloads     *payloadlog.Log
@@ -173,9 +175,10 @@ func (v *validator) wireServices() (err error) {
 	v.pins = pin.NewService(pin.Config{
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Observer: v.observer, Finalized: v.payloads.Last(), Logger: v.getLogger("pin"),
 	})
+	listNextLeaders := func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }
 	v.pool = mempool.New(mempool.Config{
 		Network: v.network, Self: v.self, BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: time.Now, Logger: v.getLogger("mempool"),
-		NextLeaders: func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }, IsLagging: v.readiness.IsLagging,
+		NextLeaders: listNextLeaders, IsLagging: v.readiness.IsLagging,
 		GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
 	}, v.mesh, v.chain, v.transactions)
 	getPublisherStatus, err := v.wireAnchoring()
@@ -183,8 +186,12 @@ func (v *validator) wireServices() (err error) {
 		return err
 	}
 	v.syncer = v.newSyncer()
+	v.duties = duty.NewTracker(duty.Config{
+		Self: v.self, Pins: v.pins, Anchors: v.anchors, GetTransactionWait: v.pool.GetInclusionWait, NextLeaders: listNextLeaders,
+	})
 	v.application = &ordering.Application{
 		Network: v.network, Log: v.payloads, Pins: v.pins, Anchors: v.anchors, Mempool: v.pool, Executor: measuredExecutor{v.chain, v.metrics}, Now: v.clock.Now,
+		ObserveProposal: v.duties.ObserveProposal,
 	}
 	v.engine, err = v.hooks.NewEngine(v.getParts())
 	if err != nil {

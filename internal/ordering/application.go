@@ -59,6 +59,8 @@ type Application struct {
 	Mempool  Mempool
 	Executor Executor
 	Now      func() time.Time
+	// ObserveProposal receives each payload that this node builds or verifies.
+	ObserveProposal func(*protocol.Payload)
 
 	// verifiedHashes holds recent payloads that this node built or verified, by height modulo its length.
 	verifiedHashes [16]atomic.Pointer[common.Hash]
@@ -156,6 +158,7 @@ func (a *Application) announceProposal(payload *protocol.SealedPayload) {
 	a.getVerifiedHash(payload.Height).Store(new(payload.Hash))
 	a.Executor.Speculate(payload)
 	a.Mempool.ObservePayload(payload)
+	a.ObserveProposal(&payload.Payload)
 }
 
 func (a *Application) decodeParent(encoding []byte) (*protocol.SealedPayload, error) {

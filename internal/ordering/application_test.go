@@ -59,7 +59,8 @@ func newApplication(t testing.TB, clockOffset time.Duration) (*Application, *fak
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	services := &fakeServices{}
 	return &Application{
-		Network: network, Log: log, Pins: services, Anchors: services, Mempool: services, Executor: services,
+		ObserveProposal: func(*protocol.Payload) {},
+		Network:         network, Log: log, Pins: services, Anchors: services, Mempool: services, Executor: services,
 		Now: func() time.Time { return time.UnixMilli(int64(network.Timestamp)).Add(clockOffset) },
 	}, services
 }

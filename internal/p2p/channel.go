@@ -37,6 +37,8 @@ const (
 	ChannelConsensusFollow       ChannelID = 19
 	ChannelLatestCertificate     ChannelID = 20
 	ChannelProbe                 ChannelID = 21
+	ChannelPinReport             ChannelID = 22
+	ChannelAnchorReport          ChannelID = 23
 )
 
 // maxReceiveQueueBytes bounds one peer's messages that wait for the handler of one bulk channel.

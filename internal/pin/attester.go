@@ -23,6 +23,9 @@ const (
 type Vote struct {
 	Attestation protocol.PinAttestation
 	Signature   quorum.Signature
+	// Headers is set in the last vote of a message, and is not signed. It runs from the lowest header that the signer
+	// attests to the pin_lag-th descendant of this one, so that a validator on another branch can build the proof.
+	Headers []protocol.RawHeader `rlp:"optional"`
 }
 
 // Attester is the deterministic state machine that signs and counts attestations and selects a
@@ -34,29 +37,42 @@ type Attester struct {
 	votes   *quorum.Pool[protocol.PinAttestation]
 	// ownVotes covers the successors that the last call of Attest found.
 	ownVotes []Vote
+	// candidates holds those that have not expired, in order of arrival.
+	candidates []*Candidate
+	// branches is indexed by validator.
+	branches []branch
 }
 
 // NewAttester returns an attester that holds no votes.
 func NewAttester(network *protocol.Network, signer *quorum.Signer, tree *headertree.Tree) *Attester {
 	votes := quorum.NewPool[protocol.PinAttestation](network.ValidatorSet, votesPerValidator)
-	return &Attester{network: network, signer: signer, tree: tree, votes: votes}
+	return &Attester{network: network, signer: signer, tree: tree, votes: votes, branches: make([]branch, network.ValidatorSet.Size())}
 }
 
 // Attest signs the successors of the finalized pin on the chain of tip, and returns the votes
 // that are new. Every body up to tip must be validated, indexed and durable.
 func (a *Attester) Attest(finalized protocol.PayloadHeader, tip *headertree.Node) []Vote {
 	var ownVotes, newVotes []Vote
-	for _, successor := range a.listSuccessors(finalized.Pin, tip) {
+	a.candidates = slices.DeleteFunc(a.candidates, func(c *Candidate) bool { return isExpired(c.attestation, finalized) })
+	successors := a.listSuccessors(finalized.Pin, tip)
+	for _, successor := range successors {
 		attestation := protocol.PinAttestation{
 			HeaderHash: successor.Hash(), ReorgCount: finalized.Pin.ReorgCount, Slot: finalized.Timestamp.Slot(),
 		}
 		if index := slices.IndexFunc(a.ownVotes, func(vote Vote) bool { return vote.Attestation == attestation }); index >= 0 {
-			ownVotes = append(ownVotes, a.ownVotes[index])
+			ownVotes = append(ownVotes, Vote{Attestation: attestation, Signature: a.ownVotes[index].Signature})
 			continue
 		}
 		vote := Vote{Attestation: attestation, Signature: a.signer.Sign(attestation.Statement())}
 		a.AddVote(a.signer.Index(), vote)
 		ownVotes, newVotes = append(ownVotes, vote), append(newVotes, vote)
+	}
+	if count := len(successors); count > 0 {
+		last := tip.Ancestor(successors[count-1].Height() + external.Height(a.network.External.PinLag))
+		ownVotes[count-1].Headers = encodePath(successors[0].Parent(), last)
+		if len(newVotes) > 0 {
+			newVotes[len(newVotes)-1].Headers = ownVotes[count-1].Headers
+		}
 	}
 	a.ownVotes = ownVotes
 	return newVotes
@@ -68,43 +84,17 @@ func (a *Attester) OwnVotes() []Vote { return a.ownVotes }
 // AddVote records a vote. It reports whether this vote is the header's (f+1)-th, which shows that
 // an honest validator holds the branch and that it is worth fetching.
 func (a *Attester) AddVote(signer quorum.ValidatorIndex, vote Vote) bool {
-	return a.votes.AddVote(vote.Attestation, signer, vote.Signature) &&
-		a.votes.VoteCount(vote.Attestation) == a.network.ValidatorSet.WeakQuorum()
-}
-
-// SelectPin returns the certified successor of the parent's pin with the most work on the chain of
-// tip, with its proof. If there is none, it returns the parent's pin and no proof.
-func (a *Attester) SelectPin(parent protocol.PayloadHeader, tip *headertree.Node) (protocol.Pin, *protocol.PinProof) {
-	parentPin := a.tree.Get(parent.Pin.Hash)
-	if parentPin == nil {
-		return parent.Pin, nil
+	if !a.votes.AddVote(vote.Attestation, signer, vote.Signature) {
+		return false
 	}
-	fork := headertree.FindFork(parentPin, tip)
-	for _, successor := range slices.Backward(a.listSuccessors(parent.Pin, tip)) {
-		lastHeight := successor.Height() + external.Height(a.network.External.PinLag)
-		if lastHeight-fork.Height() > protocol.MaxProofHeaders {
-			continue
-		}
-		if proof := a.certifySuccessor(parent, successor); proof != nil {
-			for _, node := range headertree.ListPath(fork, tip.Ancestor(lastHeight)) {
-				proof.AppendHeader(node.Header())
-			}
-			return MovePin(parent.Pin, fork, successor), proof
-		}
+	if len(vote.Headers) > 0 {
+		a.branches[signer] = branch{headers: vote.Headers}
 	}
-	return parent.Pin, nil
-}
-
-// certifySuccessor returns a proof without headers if q validators attested successor in a live slot.
-func (a *Attester) certifySuccessor(parent protocol.PayloadHeader, successor *headertree.Node) *protocol.PinProof {
-	parentSlot := parent.Timestamp.Slot()
-	for _, slot := range []protocol.Slot{parentSlot, max(parentSlot, 1) - 1} {
-		attestation := protocol.PinAttestation{HeaderHash: successor.Hash(), ReorgCount: parent.Pin.ReorgCount, Slot: slot}
-		if certificate, isCertified := a.votes.Certify(attestation, a.network.ValidatorSet.Quorum()); isCertified {
-			return &protocol.PinProof{Slot: slot, Certificate: certificate}
-		}
+	voteCount := a.votes.VoteCount(vote.Attestation)
+	if voteCount == a.network.ValidatorSet.Quorum() && a.findCandidate(vote.Attestation) == nil {
+		a.candidates = append(a.candidates, &Candidate{attestation: vote.Attestation})
 	}
-	return nil
+	return voteCount == a.network.ValidatorSet.WeakQuorum()
 }
 
 // listSuccessors returns, in ascending order, the lowest successors of pin that are at least

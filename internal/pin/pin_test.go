@@ -124,8 +124,7 @@ func TestSplitStallsThePinUnlessOneSideIsAQuorum(t *testing.T) {
 	}
 
 	c.tips[quorumSize-1] = majorityTip
-	require.Equal(t, stalledPin, c.finalizeBlock(validatorCount-1), "a minority leader repeats the pin")
-	require.Equal(t, getLaggedPin(majorityTip, 0), c.finalizeBlock(0))
+	require.Equal(t, getLaggedPin(majorityTip, 0), c.finalizeBlock(validatorCount-1), "a minority leader proposes the majority's pin")
 }
 
 func TestBranchOfEqualWorkNeitherLowersNorFlapsThePin(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/pinchain/pinchain/internal/duty"
 	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -16,8 +17,10 @@ import (
 	"github.com/pinchain/pinchain/internal/watch"
 )
 
-// maxMessageBytes holds maxAttestedHeaders votes of at most 153 bytes.
-const maxMessageBytes = 160 * maxAttestedHeaders
+// getMaxMessageBytes fits maxAttestedHeaders votes of at most 153 bytes, and their headers.
+func getMaxMessageBytes(network *protocol.Network) int {
+	return 160*maxAttestedHeaders + encodedHeaderBytes*(maxAttestedHeaders+int(network.External.PinLag))
+}
 
 // Observer is the part of the external chain observer that pinning uses.
 type Observer interface {
@@ -40,8 +43,12 @@ type Config struct {
 
 // Service connects an Attester to the observer and the other validators.
 type Service struct {
-	config  Config
-	channel *p2p.Channel
+	config                 Config
+	channel, reportChannel *p2p.Channel
+
+	// reportMutex lets one report be verified at a time, so its copies cost nothing, and false ones delay no proposal.
+	// A report waits for about one of each other peer.
+	reportMutex sync.Mutex
 
 	mutex    sync.Mutex
 	attester *Attester
@@ -51,7 +58,15 @@ type Service struct {
 func NewService(config Config) *Service {
 	s := &Service{config: config, attester: NewAttester(config.Network, config.Signer, config.Observer.Headers())}
 	s.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
-		ID: p2p.ChannelPinAttestation, MaxMessageBytes: maxMessageBytes, Handle: s.receiveVotes,
+		ID: p2p.ChannelPinAttestation, MaxMessageBytes: getMaxMessageBytes(config.Network), Handle: s.receiveVotes,
+	})
+	s.reportChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
+		ID: p2p.ChannelPinReport, MaxMessageBytes: maxReportBytes, Bulk: true,
+		Handle: func(from quorum.ValidatorIndex, message []byte) {
+			if err := s.receiveReport(message); err != nil {
+				s.reportChannel.ReportInvalid(from, err)
+			}
+		},
 	})
 	config.Mesh.OnConnect(s.resendVotes)
 	return s
@@ -82,6 +97,18 @@ func (s *Service) SelectPin(parent protocol.PayloadHeader) (protocol.Pin, *proto
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.attester.SelectPin(parent, s.config.Observer.Tip().Load())
+}
+
+// GetBacklog implements duty.Source.
+func (s *Service) GetBacklog() duty.Backlog {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.attester.GetBacklog(s.config.Finalized.Load().PayloadHeader, s.config.Observer.Tip().Load())
+}
+
+// SendReport implements duty.Source.
+func (s *Service) SendReport(leader quorum.ValidatorIndex, report []byte) {
+	s.reportChannel.Send(leader, report)
 }
 
 // VerifyPin applies Verify to a proposal.
@@ -116,6 +143,29 @@ func (s *Service) receiveVotes(signer quorum.ValidatorIndex, message []byte) {
 	if prefetchHash != nil {
 		s.config.Observer.Prefetch(*prefetchHash)
 	}
+}
+
+func (s *Service) receiveReport(message []byte) error {
+	report, err := DecodeReport(message)
+	if err != nil {
+		return err
+	}
+	s.reportMutex.Lock()
+	defer s.reportMutex.Unlock()
+	s.mutex.Lock()
+	isNeeded := s.attester.NeedsReport(report.Attestation, s.config.Finalized.Load().PayloadHeader)
+	s.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	candidate, err := VerifyReport(s.config.Network, s.config.Observer.Headers(), report)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.attester.AddCandidate(candidate)
+	return nil
 }
 
 func (s *Service) resendVotes(peer quorum.ValidatorIndex) {

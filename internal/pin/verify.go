@@ -80,16 +80,25 @@ func verifyHeaders(tree *headertree.Tree, parentPin *headertree.Node, payload *p
 func checkAncestry(tree *headertree.Tree, parentPin *headertree.Node, pinHash chainhash.Hash, headers []protocol.RawHeader) error {
 	expectedHash := pinHash
 	for index := range slices.Backward(headers) {
-		header := protocol.DecodeHeaders(headers[index : index+1])[0]
-		if hash := header.BlockHash(); hash != expectedHash {
-			return errkind.Invalidf("header %d of the pin proof has hash %s, expected %s", index, hash, expectedHash)
+		parentHash, err := readParentHash(headers, index, expectedHash)
+		if err != nil {
+			return err
 		}
 		if node := tree.Get(expectedHash); node != nil && node.Height() <= parentPin.Height() && parentPin.Ancestor(node.Height()).Hash() == expectedHash {
 			return errkind.Invalidf("pin proof includes height %d, at or below the fork point", node.Height())
 		}
-		expectedHash = header.PrevBlock
+		expectedHash = parentHash
 	}
 	return nil
+}
+
+// readParentHash fails unless the header at index has expectedHash.
+func readParentHash(headers []protocol.RawHeader, index int, expectedHash chainhash.Hash) (chainhash.Hash, error) {
+	header := protocol.DecodeHeaders(headers[index : index+1])[0]
+	if hash := header.BlockHash(); hash != expectedHash {
+		return chainhash.Hash{}, errkind.Invalidf("header %d of the pin proof has hash %s, expected %s", index, hash, expectedHash)
+	}
+	return header.PrevBlock, nil
 }
 
 // MovePin returns the pin at pinned, whose branch leaves that of previous at fork.

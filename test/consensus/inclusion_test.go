@@ -37,13 +37,9 @@ func measureInclusion(t *testing.T, s *simulation.Simulation, name string, durat
 	return m
 }
 
-// setPoolLies selects f validators: the first leaderCount of the succession, and its end.
 func setPoolLies(s *simulation.Simulation, leaderCount int, lie simulation.PoolLie, delay time.Duration) {
-	leaders := s.GetLeaders().Leaders
-	for rank, index := range leaders {
-		if rank < leaderCount || rank >= len(leaders)-(len(leaders)-1)/3+leaderCount {
-			s.SetPoolLie(index, lie, delay)
-		}
+	for _, index := range listLiars(s.GetLeaders().Leaders, leaderCount) {
+		s.SetPoolLie(index, lie, delay)
 	}
 }
 

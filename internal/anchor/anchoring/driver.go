@@ -62,6 +62,8 @@ type driver struct {
 	savedScanHash chainhash.Hash
 	// scanned is the last scanned block, or nil before the first scan.
 	scanned *headertree.Node
+	// scannedPin is the last pinned block that was scanned outside the live chain, or nil.
+	scannedPin *headertree.Node
 }
 
 func newDriver(config Config, chain executedChain, links validatorLinks, inbox *inbox) (*driver, error) {
@@ -108,10 +110,14 @@ func (d *driver) runStep(now time.Time) (time.Time, error) {
 		d.publisher.ObserveAnnouncement(from, announcement)
 	})
 	hasMoreBlocks, err := d.scanLiveChain()
+	if err != nil {
+		return time.Time{}, err
+	}
+	hasMorePinnedBlocks, err := d.followExecutedPin()
+	d.claims.Store(d.tracker.SnapshotClaims())
 	if err != nil || d.scanned == nil {
 		return time.Time{}, err
 	}
-	d.claims.Store(d.tracker.SnapshotClaims())
 
 	latest := d.tracker.FindLatestAnchor(d.scanned)
 	effects := d.publisher.Step(publisher.Input{
@@ -129,7 +135,7 @@ func (d *driver) runStep(now time.Time) (time.Time, error) {
 	status := d.publisher.GetStatus()
 	d.status.Store(status)
 	d.reporter.reportStatus(now, status)
-	if hasMoreBlocks {
+	if hasMoreBlocks || hasMorePinnedBlocks {
 		return now, nil
 	}
 	return effects.WakeTime, nil
@@ -197,7 +203,7 @@ func (d *driver) findScanStart(tip *headertree.Node) *headertree.Node {
 // scanBlock reads a block once for both state machines. It skips a pruned body.
 func (d *driver) scanBlock(node *headertree.Node) error {
 	block, err := d.config.Observer.FilterBlock(node.Hash(), func(script []byte) bool {
-		return d.publisher.IsWalletScript(script) || (len(script) > 0 && script[0] == txscript.OP_RETURN)
+		return d.publisher.IsWalletScript(script) || isDataScript(script)
 	})
 	if errors.Is(err, errkind.ErrUnavailable) {
 		return nil
@@ -208,3 +214,5 @@ func (d *driver) scanBlock(node *headertree.Node) error {
 	d.publisher.ScanBlock(node.Ref(), block)
 	return d.tracker.ScanBlock(node, block)
 }
+
+func isDataScript(script []byte) bool { return len(script) > 0 && script[0] == txscript.OP_RETURN }

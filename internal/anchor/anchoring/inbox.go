@@ -3,20 +3,29 @@ package anchoring
 import (
 	"sync"
 
+	"github.com/ethereum/go-ethereum/rlp"
+
 	"github.com/pinchain/pinchain/internal/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/anchor/tracker"
+	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-// inbox buffers the latest announcements of each validator, so that a flood from one displaces
+// maxReportBytes bounds a message on p2p.ChannelAnchorReport, which is the RLP of a protocol.AnchorClaim.
+const maxReportBytes = protocol.MaxAnchorScriptBytes + 64
+
+// inbox buffers the latest announcements and the latest report of each validator, so that a flood from one displaces
 // only its own. It is safe for concurrent use.
 type inbox struct {
 	mutex    sync.Mutex
 	bySender [][]publisher.Announcement
+	// reports is indexed by sender.
+	reports []*protocol.AnchorClaim
 }
 
 func newInbox(validatorCount int) *inbox {
-	return &inbox{bySender: make([][]publisher.Announcement, validatorCount)}
+	return &inbox{bySender: make([][]publisher.Announcement, validatorCount), reports: make([]*protocol.AnchorClaim, validatorCount)}
 }
 
 // addMessage returns errkind.ErrInvalid for a malformed message.
@@ -45,4 +54,28 @@ func (i *inbox) drainAnnouncements(handle func(quorum.ValidatorIndex, publisher.
 		}
 	}
 	clear(i.bySender)
+}
+
+// addReport returns errkind.ErrInvalid for a malformed message.
+func (i *inbox) addReport(from quorum.ValidatorIndex, message []byte) error {
+	var claim protocol.AnchorClaim
+	if err := rlp.DecodeBytes(message, &claim); err != nil {
+		return errkind.Invalidf("decode anchor report: %w", err)
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.reports[from] = &claim
+	return nil
+}
+
+func (i *inbox) takeReports() (reports []tracker.Report) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for from, claim := range i.reports {
+		if claim != nil {
+			reports = append(reports, tracker.Report{From: quorum.ValidatorIndex(from), Claim: *claim})
+		}
+	}
+	clear(i.reports)
+	return reports
 }

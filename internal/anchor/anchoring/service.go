@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/anchor"
 	"github.com/pinchain/pinchain/internal/anchor/publisher"
+	"github.com/pinchain/pinchain/internal/duty"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/system"
@@ -65,28 +66,28 @@ type Config struct {
 
 // Service tracks and publishes anchors. Its methods are safe for concurrent use.
 type Service struct {
-	config Config
-	driver *driver
+	config        Config
+	driver        *driver
+	reportChannel *p2p.Channel
 }
 
-// New loads the wallet and opens the anchor channel. Call it before Mesh.Run.
+// New loads the wallet and opens the anchor channels. Call it before Mesh.Run.
 func New(config Config) (*Service, error) {
 	inbox := newInbox(config.Network.ValidatorSet.Size())
-	var channel *p2p.Channel
-	channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
-		ID:              p2p.ChannelAnchor,
-		MaxMessageBytes: publisher.MaxAnnouncementBytes,
-		Handle: func(from quorum.ValidatorIndex, message []byte) {
-			if err := inbox.addMessage(from, message); err != nil {
-				channel.ReportInvalid(from, err)
-			}
-		},
-	})
+	channel := openChannel(config.Mesh, p2p.ChannelAnchor, publisher.MaxAnnouncementBytes, inbox.addMessage)
 	driver, err := newDriver(config, chainReader{config.Chain}, meshLinks{config.Mesh, channel}, inbox)
 	if err != nil {
 		return nil, err
 	}
-	return &Service{config: config, driver: driver}, nil
+	return &Service{config: config, driver: driver, reportChannel: openChannel(config.Mesh, p2p.ChannelAnchorReport, maxReportBytes, inbox.addReport)}, nil
+}
+
+func openChannel(mesh *p2p.Mesh, id p2p.ChannelID, maxMessageBytes int, handle func(quorum.ValidatorIndex, []byte) error) (channel *p2p.Channel) {
+	return mesh.OpenChannel(p2p.ChannelConfig{ID: id, MaxMessageBytes: maxMessageBytes, Handle: func(from quorum.ValidatorIndex, message []byte) {
+		if err := handle(from, message); err != nil {
+			channel.ReportInvalid(from, err)
+		}
+	}})
 }
 
 // Run returns nil when ctx ends, or an error on a local failure.
@@ -103,7 +104,7 @@ func (s *Service) Run(ctx context.Context) error {
 		if !wakeTime.IsZero() {
 			timeout = time.After(time.Until(wakeTime))
 		}
-		// An announcement never causes an effect, so it waits in the inbox for the next step.
+		// Announcements and reports wait in the inbox for the next step, which each local block causes.
 		select {
 		case <-ctx.Done():
 		case <-tipChanged:
@@ -125,6 +126,16 @@ func (s *Service) SelectClaim(parent *protocol.SealedPayload, pin external.Block
 		return nil
 	}
 	return s.driver.claims.Load().SelectClaim(parent, node)
+}
+
+// GetBacklog implements duty.Source.
+func (s *Service) GetBacklog() duty.Backlog {
+	return s.driver.claims.Load().GetBacklog(s.config.Observer.Headers())
+}
+
+// SendReport implements duty.Source.
+func (s *Service) SendReport(leader quorum.ValidatorIndex, report []byte) {
+	s.reportChannel.Send(leader, report)
 }
 
 // GetStatus returns the publisher's status after the last step.

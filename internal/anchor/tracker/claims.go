@@ -15,11 +15,14 @@ import (
 type Claims struct {
 	rules      protocol.ExternalRules
 	candidates []candidate
+	// executed is the last executed block, and anchoredHeight that of its state.
+	executed       protocol.PayloadHeader
+	anchoredHeight protocol.Height
 }
 
 // SnapshotClaims returns the current claims.
 func (t *Tracker) SnapshotClaims() Claims {
-	claims := Claims{rules: t.network.External}
+	claims := Claims{rules: t.network.External, executed: t.executed, anchoredHeight: t.anchoredHeight}
 	for _, c := range t.candidates {
 		if c.Height > t.anchoredHeight || c.relation == relationConflicts {
 			claims.candidates = append(claims.candidates, c)
@@ -58,15 +61,16 @@ func (c Claims) SelectClaim(parent *protocol.SealedPayload, pin *headertree.Node
 // findParentClaim returns the candidate that parent claimed successfully, or the zero candidate.
 // A claim that will fail does not count, so a lying leader cannot suppress its successor's claim.
 func (c Claims) findParentClaim(parent *protocol.SealedPayload, pin *headertree.Node) candidate {
-	if claim := parent.AnchorClaim; claim != nil {
-		for _, candidate := range c.candidates {
-			if candidate.claim.Outpoint == claim.Outpoint && bytes.Equal(candidate.claim.Script, claim.Script) &&
-				c.isDeep(candidate, pin, parent.Pin.Height) {
-				return candidate
-			}
+	for _, candidate := range c.candidates {
+		if candidate.isClaimedBy(parent.AnchorClaim) && c.isDeep(candidate, pin, parent.Pin.Height) {
+			return candidate
 		}
 	}
 	return candidate{}
+}
+
+func (c candidate) isClaimedBy(claim *protocol.AnchorClaim) bool {
+	return claim != nil && c.claim.Outpoint == claim.Outpoint && bytes.Equal(c.claim.Script, claim.Script)
 }
 
 // isDeep reports whether the index shows candidate with the confirmation depth, for a pin at

@@ -112,7 +112,7 @@ func (t *Tracker) selectUnannounced(outputs []taggedOutput) ([]taggedOutput, err
 	var advancing, others []taggedOutput
 	var executed protocol.Checkpoint
 	for _, output := range outputs {
-		isUnanchored := output.Height > t.anchoredHeight && output.Height <= t.executedHeight
+		isUnanchored := output.Height > t.anchoredHeight && output.Height <= t.executed.Height
 		if isUnanchored && output.Height != executed.Height {
 			hash, _, err := t.history.GetBlockHash(output.Height)
 			if err != nil {
@@ -131,22 +131,25 @@ func (t *Tracker) selectUnannounced(outputs []taggedOutput) ([]taggedOutput, err
 	return append(advancing, others...), nil
 }
 
-// verifyOutput makes output a candidate if its certificate is valid, and marks announcers as faulty otherwise.
 func (t *Tracker) verifyOutput(node *headertree.Node, output taggedOutput, announcers []*announcer) error {
-	if !anchor.IsCertified(t.network, output.CertifiedCheckpoint) {
+	return t.verifyClaim(node, output.CertifiedCheckpoint, protocol.AnchorClaim{
+		Outpoint: wire.OutPoint{Hash: output.transaction.TxHash(), Index: output.vout},
+		Script:   bytes.Clone(output.script), // the original shares its buffer with other scripts
+	}, announcers)
+}
+
+// verifyClaim makes claim a candidate if the certificate of its script is valid, and marks announcers as faulty otherwise.
+func (t *Tracker) verifyClaim(node *headertree.Node, certified protocol.CertifiedCheckpoint, claim protocol.AnchorClaim, announcers []*announcer) error {
+	if !anchor.IsCertified(t.network, certified) {
 		for _, faulty := range announcers {
 			*faulty = announcer{isFaulty: true}
 		}
 		return nil
 	}
-	relation, err := t.compareWithHistory(output.Checkpoint)
+	relation, err := t.compareWithHistory(certified.Checkpoint)
 	if err != nil {
 		return err
 	}
-	claim := protocol.AnchorClaim{
-		Outpoint: wire.OutPoint{Hash: output.transaction.TxHash(), Index: output.vout},
-		Script:   bytes.Clone(output.script), // the original shares its buffer with other scripts
-	}
-	t.candidates = append(t.candidates, candidate{Checkpoint: output.Checkpoint, claim: claim, block: node, relation: relation})
+	t.candidates = append(t.candidates, candidate{Checkpoint: certified.Checkpoint, claim: claim, block: node, relation: relation})
 	return nil
 }

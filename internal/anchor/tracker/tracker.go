@@ -6,7 +6,7 @@
 //
 //   - Every candidate has a verified certificate.
 //   - Scripts that a validator announced are always verified. All others share a fixed budget of
-//     pairings for each block, so junk can displace only an anchor that nobody announced.
+//     pairings for each block, so junk can displace only an anchor that nobody announced or reports.
 //   - A leader reads an immutable Claims snapshot, and so never waits for a scan.
 package tracker
 
@@ -59,9 +59,8 @@ type Tracker struct {
 	candidates []candidate
 
 	// These describe the last executed block.
-	executedHeight protocol.Height
+	executed       protocol.PayloadHeader
 	anchoredHeight protocol.Height
-	pinHeight      external.Height
 	// recordHeight is the external height of the last accepted anchor, or that of the genesis pin.
 	recordHeight external.Height
 }
@@ -73,7 +72,7 @@ func New(network *protocol.Network, history History) *Tracker {
 		codec:        anchor.NewCodec(network),
 		history:      history,
 		announcers:   make([]announcer, network.ValidatorSet.Size()),
-		pinHeight:    network.External.PinHeight,
+		executed:     network.GenesisPayload().PayloadHeader,
 		recordHeight: network.External.PinHeight,
 	}
 }
@@ -86,11 +85,11 @@ func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reade
 			t.recordHeight = anchor.GetRecord(storage, count-1).ExternalHeight
 		}
 	}
-	t.executedHeight, t.anchoredHeight, t.pinHeight = head.Height, anchoredHeight, head.Pin.Height
+	t.executed, t.anchoredHeight = head, anchoredHeight
 	floor := t.GetRetentionFloor()
 	t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool {
 		// During a catch-up thousands of candidates are above the pin; they cost no storage read.
-		mayBeRecorded := c.relation != relationMatches && c.block.Height() <= t.pinHeight
+		mayBeRecorded := c.relation != relationMatches && c.block.Height() <= t.executed.Pin.Height
 		return c.block.Height() <= floor || mayBeRecorded && anchor.HasConflict(storage, c.Checkpoint)
 	})
 	for index, c := range t.candidates {
@@ -107,7 +106,7 @@ func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reade
 
 // GetRetentionFloor returns the external height at and below which the tracker ignores blocks.
 func (t *Tracker) GetRetentionFloor() external.Height {
-	return t.pinHeight - min(t.pinHeight, external.Height(t.network.External.ConfirmationDepth+retentionBlocks))
+	return t.executed.Pin.Height - min(t.executed.Pin.Height, external.Height(t.network.External.ConfirmationDepth+retentionBlocks))
 }
 
 // MinedAnchor locates an anchor in both chains.
@@ -129,7 +128,7 @@ func (t *Tracker) FindLatestAnchor(tip *headertree.Node) MinedAnchor {
 }
 
 func (t *Tracker) compareWithHistory(checkpoint protocol.Checkpoint) (relation, error) {
-	if checkpoint.Height > t.executedHeight {
+	if checkpoint.Height > t.executed.Height {
 		return relationUnknown, nil
 	}
 	hash, isKnown, err := t.history.GetBlockHash(checkpoint.Height)

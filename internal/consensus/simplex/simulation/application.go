@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/checkpoint"
+	"github.com/pinchain/pinchain/internal/duty"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/mempool"
 	"github.com/pinchain/pinchain/internal/mempool/mempooltest"
@@ -41,6 +42,7 @@ type application struct {
 	pool      *mempool.Machine
 	chain     *mempooltest.Chain
 	attester  *pin.Attester
+	duties    *duty.Tracker
 	certifier *checkpoint.Certifier
 	// executedAt holds the time at which the execution of each started payload ends.
 	executedAt map[common.Hash]time.Duration
@@ -62,9 +64,10 @@ func (p *process) startApplication() {
 	}
 	p.executeUpTo(p.host.disk.getHeight())
 	p.pool = p.newPool()
+	p.duties = p.newDutyTracker()
 	adapter := services{p, p.pool}
 	p.ordering = &ordering.Application{
-		Network: p.network, Log: adapter, Pins: adapter, Anchors: adapter, Mempool: adapter, Executor: adapter,
+		Network: p.network, Log: adapter, Pins: adapter, Anchors: adapter, Mempool: adapter, Executor: adapter, ObserveProposal: p.duties.ObserveProposal,
 		Now: func() time.Time { return p.getMonotonicTime().Add(p.host.clockOffset) },
 	}
 	p.schedulePoolTick(0)
@@ -131,18 +134,6 @@ func (p *process) getExecutionTime(payload *protocol.SealedPayload) time.Duratio
 		byteCount += len(raw)
 	}
 	return time.Duration(byteCount*p.config.PayloadScale) * p.config.ExecutionTimePerByte
-}
-
-func (p *process) attestPins() {
-	votes := p.attester.Attest(p.getLastDelivered().PayloadHeader, p.external.getTip(p.host.branch))
-	if len(votes) == 0 {
-		return
-	}
-	p.transmit(p.host, allPeers, 0, func(peer *process) {
-		for _, vote := range votes {
-			peer.attester.AddVote(p.host.index, vote)
-		}
-	})
 }
 
 func (p *process) voteForCheckpoint(executed *protocol.SealedPayload) {

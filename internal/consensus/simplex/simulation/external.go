@@ -38,8 +38,14 @@ func (c *externalChain) extendBranch(branch int) {
 	}
 }
 
-// mineExternalBlocks runs once in every externalBlockInterval. The end of a split orphans branch 1.
+// mineExternalBlocks runs once in every externalBlockInterval.
 func (s *Simulation) mineExternalBlocks() {
+	s.mineExternalBlock()
+	s.scheduleAfter(externalBlockInterval, s.mineExternalBlocks)
+}
+
+// mineExternalBlock extends both branches. The end of a split orphans branch 1.
+func (s *Simulation) mineExternalBlock() {
 	c := s.external
 	c.extendBranch(0)
 	if c.isSplit {
@@ -52,5 +58,4 @@ func (s *Simulation) mineExternalBlocks() {
 			h.process.runAfter(0, (*process).attestPins)
 		}
 	}
-	s.scheduleAfter(externalBlockInterval, s.mineExternalBlocks)
 }

@@ -19,6 +19,8 @@ type host struct {
 	lie          Lie
 	// poolLiar is nil for a validator that treats transactions honestly.
 	poolLiar *poolLiar
+	// pinLie is 0 for a validator that treats pins honestly.
+	pinLie PinLie
 
 	// side selects the host's part of a partition, and branch its tip of the external chain.
 	side, branch int

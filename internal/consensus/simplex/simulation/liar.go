@@ -54,6 +54,8 @@ const (
 	SkipView
 	// ChooseSeed proposes with a seed that is not its signature.
 	ChooseSeed
+	// ProposeFrozenPin is FreezePin.
+	ProposeFrozenPin
 	lieCount
 )
 
@@ -68,6 +70,9 @@ const (
 func (s *Simulation) SetLie(index quorum.ValidatorIndex, lie Lie) {
 	s.writeTrace("validator %d gets lie %d", index, lie)
 	s.hosts[index].lie = lie
+	if lie == ProposeFrozenPin {
+		s.SetPinLie(index, FreezePin)
+	}
 	if lie == RunTwin {
 		s.addHost(index).lie = lie
 	}

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/mempool"
 	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -16,7 +15,7 @@ func (p *process) getMonotonicTime() time.Time { return time.UnixMilli(genesisTi
 func (p *process) newPool() *mempool.Machine {
 	return mempool.NewMachine(mempool.Config{
 		Network: p.network, Self: p.host.index, BlockInterval: p.config.BlockInterval, Now: p.getMonotonicTime, Logger: slog.New(slog.DiscardHandler),
-		NextLeaders:      func(count int) []quorum.ValidatorIndex { return p.leaders.Leaders[:min(len(p.leaders.Leaders), count)] },
+		NextLeaders:      p.listNextLeaders,
 		IsLagging:        func() bool { return false },
 		GetNetworkHeight: func() protocol.Height { return p.receiptHeight },
 	}, mempool.Environment{
@@ -56,10 +55,6 @@ func (p *process) schedulePoolTick(delay time.Duration) {
 	})
 }
 
-func (p *process) findOldestDuty() consensus.Duty {
-	duty := consensus.Duty{Cause: consensus.CauseTransaction, Wait: p.pool.GetInclusionWait()}
-	if p.host.poolLiar != nil {
-		duty.Wait = p.falsifyInclusionWait()
-	}
-	return duty
+func (p *process) listNextLeaders(count int) []quorum.ValidatorIndex {
+	return p.leaders.Leaders[:min(len(p.leaders.Leaders), count)]
 }

@@ -72,13 +72,6 @@ func (l *poolLiar) interceptMessage(now time.Duration, message []byte) bool {
 	return kind == mempool.KindLate
 }
 
-func (p *process) falsifyInclusionWait() time.Duration {
-	if p.hosts[p.leaders.Leaders[0]].poolLiar != nil {
-		return 0
-	}
-	return time.Hour
-}
-
 func (p *process) selectFalseTransactions() (selected [][]byte) {
 	liar := p.host.poolLiar
 	switch liar.lie {

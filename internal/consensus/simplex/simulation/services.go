@@ -32,7 +32,7 @@ func (s services) GetPayload(height protocol.Height) (*protocol.SealedPayload, e
 }
 
 func (s services) SelectPin(parent protocol.PayloadHeader) (protocol.Pin, *protocol.PinProof) {
-	return s.attester.SelectPin(parent, s.external.getTip(s.host.branch))
+	return s.selectPin(parent)
 }
 
 func (s services) VerifyPin(parent protocol.PayloadHeader, payload *protocol.Payload) error {
