@@ -303,7 +303,7 @@ func TestLiarsNeitherRaiseTheNetworkHeightNorStopANode(t *testing.T) {
 	require.Zero(t, certifier.Certified().Height)
 }
 
-func TestFalseHeightStopsCountingOnceItsSignerVotesHonestly(t *testing.T) {
+func TestUnsignedVotesDoNotRaiseTheNetworkHeight(t *testing.T) {
 	certifier := newIsolatedCertifier(protocoltest.NewFixture(t, 4).Network.ValidatorSet, nil)
 	addVote := func(signer quorum.ValidatorIndex, height protocol.Height) {
 		require.NoError(t, certifier.addVote(signer, Vote{Checkpoint: protocol.Checkpoint{Height: height}}))

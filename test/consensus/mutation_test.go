@@ -16,6 +16,18 @@ type mutation struct {
 	path, original, replacement string
 }
 
+const votingFile = "consensus/simplex/voting.go"
+
+var (
+	finalizeAfterNullify = mutation{votingFile, "	if m.isTermEnded() {\n		return\n	}\n", `if m.isTermEnded() {
+				if ballot := (Ballot{Finalize, m.notarized.BlockRef}); ballot.View > m.finalized.View && m.blocks[ballot.BlockRef] != nil && !m.hasSigned(ballot) {
+					m.logOwnVote(&Vote{ballot, m.signer.Sign(ballot.Statement())})
+				}
+				return
+			};`}
+	nullifyAfterFinalize = mutation{votingFile, "m.castVote(NewNullifyBallot(m.notarized.View+1", "m.signed.finalizedView = 0; m.castVote(NewNullifyBallot(m.finalized.View+1"}
+)
+
 // runMutated runs this package's tests against the mutated source, which only the compiler sees.
 func runMutated(t *testing.T, m mutation, testArguments ...string) (output string, err error) {
 	t.Helper()
@@ -38,7 +50,6 @@ func runMutated(t *testing.T, m mutation, testArguments ...string) (output strin
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	const votingFile = "consensus/simplex/voting.go"
 	for name, test := range map[string]struct {
 		mutation
 		expectedViolation string
@@ -48,16 +59,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			`with 99 votes, expected at least 100`,
 		},
 		"finalize after nullify": {
-			mutation{votingFile, "	if m.isTermEnded() {\n		return\n	}\n", `if m.isTermEnded() {
-				if ballot := (Ballot{Finalize, m.notarized.BlockRef}); ballot.View > m.finalized.View && m.blocks[ballot.BlockRef] != nil && !m.hasSigned(ballot) {
-					m.logOwnVote(&Vote{ballot, m.signer.Sign(ballot.Statement())})
-				}
-				return
-			};`},
+			finalizeAfterNullify,
 			`signed conflicting votes: \(finalize .*\) after \(nullify`,
 		},
 		"nullify below an own finalize vote": {
-			mutation{votingFile, "m.castVote(NewNullifyBallot(m.notarized.View+1", "m.signed.finalizedView = 0; m.castVote(NewNullifyBallot(m.finalized.View+1"},
+			nullifyAfterFinalize,
 			`signed conflicting votes: \(nullify .*\) after \(finalize`,
 		},
 		"vote sent before its fsync": {
