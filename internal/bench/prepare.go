@@ -69,10 +69,11 @@ func Prepare(ctx context.Context, s *scenario.Scenario, options Options, withTem
 }
 
 func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, withTemplate bool) (*host, error) {
-	if err := cmp.Or(options.validate(), report.CheckBoundNames(s), fault.CheckScenario(s)); err != nil {
+	schedule, err := fault.BuildSchedule(s)
+	if err := cmp.Or(options.validate(), report.CheckBoundNames(s), err); err != nil {
 		return nil, err
 	}
-	h := &host{Options: options, scenario: s, datasetComplete: make(chan struct{})}
+	h := &host{Options: options, scenario: s, schedule: schedule, datasetComplete: make(chan struct{})}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		config := dataset.Config{Dataset: s.Dataset, ValidatorCount: s.ValidatorCount}
@@ -89,7 +90,7 @@ func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, wit
 	return h, group.Wait()
 }
 
-// planRun derives the load and the faults from the scenario and the complete dataset.
+// planRun derives the load from the scenario and the complete dataset.
 func (h *host) planRun() (err error) {
 	h.runDirectory = layout.Directory(filepath.Join(string(h.dataset.Directory()), "runs", h.RunName))
 	if h.plan, err = load.NewPlan(h.scenario, h.dataset); err != nil {
@@ -100,9 +101,6 @@ func (h *host) planRun() (err error) {
 		return err
 	}
 	h.verifier = client.NewVerifier(network)
-	if h.schedule, err = fault.BuildSchedule(h.scenario, nil); err != nil {
-		return err
-	}
 	h.Logger.Info("the dataset is ready", "genesis", h.verifier.GenesisHash())
 	return nil
 }

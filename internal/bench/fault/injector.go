@@ -111,6 +111,11 @@ type faultRun struct {
 
 func (r *faultRun) applyLocalPart(ctx context.Context) {
 	isCoordinator, start := r.Simulator != nil, record.Now()
+	if lying, isLie := r.action.(*lie); isLie && len(r.Validators) > 0 {
+		var handovers sync.WaitGroup
+		defer handovers.Wait()
+		handovers.Go(func() { r.addError(lying.passLeadership(ctx, r)) })
+	}
 	switch action := r.action.(type) {
 	case processAction:
 		if r.LeaderCount > 0 {

@@ -1,6 +1,6 @@
 // Package fault injects the faults of a scenario into real processes, and observes their effect.
 //
-// A Schedule is a function of the scenario and the genesis alone. Each host of a run builds the same
+// A Schedule is a function of the scenario alone. Each host of a run builds the same
 // one, and its Injector applies only the local part: to the local validators' processes, to the
 // connections that they dial, and to the simulator if it is local. Hosts exchange no commands.
 //

@@ -55,18 +55,22 @@ func (f *Fault) listValidators() []int {
 	return f.validators
 }
 
-// fetchLeaders returns the leader and its successor, or nil if every validator leads in turn.
-func (r *faultRun) fetchLeaders(ctx context.Context) (leaders []int, err error) {
+// fetchLeadership returns the status of a validator without a fault. It names no leader if every validator leads in turn.
+func (r *faultRun) fetchLeadership(ctx context.Context) (result pinapi.NodeStatus, err error) {
 	err = r.queryNetwork(ctx, func(_ context.Context, _ *client.Client, status pinapi.NodeStatus) error {
-		switch {
-		case status.Leader != nil && status.NextLeader != nil:
-			leaders = []int{*status.Leader, *status.NextLeader}
-		case status.Leader != nil || status.Term > 0:
-			return fmt.Errorf("validator %d does not know both the leader and its successor", status.ValidatorIndex)
-		}
+		result = status
 		return nil
 	})
-	return leaders, err
+	return result, err
+}
+
+// fetchLeaders returns the leader and its successor, or nil if every validator leads in turn.
+func (r *faultRun) fetchLeaders(ctx context.Context) ([]int, error) {
+	status, err := r.fetchLeadership(ctx)
+	if status.Leader == nil || status.NextLeader == nil {
+		return nil, err
+	}
+	return []int{*status.Leader, *status.NextLeader}, nil
 }
 
 // selectLeaders replaces the last other members of the fault with the leaders.

@@ -12,11 +12,14 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/concurrency"
 )
 
 const (
-	minLieSetup     = 4 * time.Second
-	defaultLieSetup = 9 * time.Second
+	termPollInterval = 50 * time.Millisecond
+	maxLieTerms      = 1000
+	minLieSetup      = 4 * time.Second
+	defaultLieSetup  = 9 * time.Second
 )
 
 // lie replaces the validator's process with `pinbench liar` on the same data, until the end.
@@ -24,6 +27,8 @@ type lie struct {
 	Lies []string `toml:"lies"`
 	// Setup is the time before a fault with leaders in which a liar becomes the leader.
 	Setup scenario.Duration `toml:"setup"`
+	// Honest leaders are restarted until the liars have led TermCount terms.
+	TermCount int `toml:"terms"`
 
 	// honestCommands has the command of each local validator that runs as a liar, by index.
 	honestCommands sync.Map
@@ -32,7 +37,10 @@ type lie struct {
 func (a *lie) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(liarCount, 1)
 	a.Setup.Duration = cmp.Or(a.Setup.Duration, defaultLieSetup)
-	return cmp.Or(liar.CheckLies(a.Lies), scenario.CheckRange("setup", a.Setup.Duration, minLieSetup, time.Hour))
+	if fault.LeaderCount == 0 && liar.NeedsLeadership(a.Lies) {
+		a.TermCount = cmp.Or(a.TermCount, 1)
+	}
+	return cmp.Or(liar.CheckLies(a.Lies), scenario.CheckRange("terms", a.TermCount, 0, maxLieTerms), scenario.CheckRange("setup", a.Setup.Duration, minLieSetup, time.Hour))
 }
 
 // selectLeaders takes three steps, because a restart ends a leader's term. It restarts the successor as an
@@ -56,6 +64,32 @@ func (a *lie) selectLeaders(ctx context.Context, run *faultRun) error {
 		err = cmp.Or(err, a.stopLiar(successor))
 	}
 	return err
+}
+
+// passLeadership restarts each local, honest leader until the liars have led TermCount terms or the fault
+// ends. The polls can miss a short term, which then does not count.
+func (a *lie) passLeadership(ctx context.Context, run *faultRun) error {
+	// A member's own restart ends the term that it led as an honest validator.
+	run.clock.WaitUntil(ctx, max(run.At.Duration, run.getStart()+selectionAdvance))
+	var handledTerm uint64
+	for ledCount := 0; ledCount < a.TermCount && concurrency.Sleep(ctx, termPollInterval) && run.clock.GetOffset() < run.getEnd(); {
+		status, err := run.fetchLeadership(ctx)
+		if err != nil || status.Leader == nil {
+			return err
+		}
+		if status.Term <= handledTerm {
+			continue
+		}
+		leader, isUnaffected := run.findLocalValidator(*status.Leader), slices.Contains(run.Schedule.listUnaffected(run.clock.GetOffset()), *status.Leader)
+		if handledTerm = status.Term; slices.Contains(run.listValidators(), *status.Leader) {
+			ledCount++
+		} else if leader != nil && isUnaffected {
+			if err := run.runOnProcess(leader, func() error { return run.restartAndWait(ctx, leader) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // startLiar does nothing if validator already runs as a liar.

@@ -27,7 +27,7 @@ type Fault struct {
 	At       scenario.Duration `toml:"at"`
 	Duration scenario.Duration `toml:"duration"`
 	Group    string            `toml:"group"`
-	// InLeaderOrder takes the members of Group as positions in the leader order.
+	// InLeaderOrder is the key of release 0.1.0 for adjacent leaders. It selects leaders where the schedule allows that.
 	InLeaderOrder bool `toml:"in_leader_order"`
 	// LeaderCount members of Group are replaced with the leader and its successor when the fault begins.
 	LeaderCount int `toml:"leaders"`
@@ -47,16 +47,23 @@ func (f *Fault) getEnd() time.Duration { return f.At.Duration + f.Duration.Durat
 
 // Schedule holds the faults of a run in order of their start, and the delays between regions.
 type Schedule struct {
-	scenario    *scenario.Scenario
-	leaderOrder []quorum.ValidatorIndex
-	faults      []*Fault
-	links       []linkRule
+	scenario *scenario.Scenario
+	// impliedLeaderCount is the LeaderCount of a fault with InLeaderOrder.
+	impliedLeaderCount int
+	faults             []*Fault
+	links              []linkRule
 }
 
-// BuildSchedule validates and expands the faults and links of s. leaderOrder is the result of
-// node.ListLeaderOrder; nil selects the index order.
-func BuildSchedule(s *scenario.Scenario, leaderOrder []quorum.ValidatorIndex) (*Schedule, error) {
-	schedule := &Schedule{scenario: s, leaderOrder: leaderOrder}
+// BuildSchedule validates and expands the faults and links of s.
+func BuildSchedule(s *scenario.Scenario) (*Schedule, error) {
+	if schedule, err := buildSchedule(s, maxLeaderCount); err == nil {
+		return schedule, nil
+	}
+	return buildSchedule(s, 0)
+}
+
+func buildSchedule(s *scenario.Scenario, impliedLeaderCount int) (*Schedule, error) {
+	schedule := &Schedule{scenario: s, impliedLeaderCount: impliedLeaderCount}
 	for index, table := range s.Faults {
 		if err := schedule.addTable(index, table); err != nil {
 			return nil, fmt.Errorf("fault %d: %w", index, err)
@@ -73,12 +80,6 @@ func BuildSchedule(s *scenario.Scenario, leaderOrder []quorum.ValidatorIndex) (*
 	return schedule, schedule.checkConflicts()
 }
 
-// CheckScenario reports the errors of BuildSchedule that do not depend on the genesis.
-func CheckScenario(s *scenario.Scenario) error {
-	_, err := BuildSchedule(s, nil)
-	return err
-}
-
 func (s *Schedule) addTable(index int, table map[string]any) error {
 	fault, kindKeys, err := decodeCommonKeys(table)
 	if err != nil {
@@ -90,12 +91,8 @@ func (s *Schedule) addTable(index int, table map[string]any) error {
 			return err
 		}
 	}
-	if fault.InLeaderOrder && s.leaderOrder != nil {
-		for member, position := range fault.validators {
-			if position < len(s.leaderOrder) {
-				fault.validators[member] = int(s.leaderOrder[position])
-			}
-		}
+	if fault.InLeaderOrder {
+		fault.LeaderCount = cmp.Or(fault.LeaderCount, s.impliedLeaderCount)
 	}
 	if fault.Kind == randomKind {
 		return s.addRandomFaults(index, fault, kindKeys)

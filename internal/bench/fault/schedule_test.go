@@ -16,17 +16,16 @@ import (
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/propertytest"
-	"github.com/pinchain/pinchain/internal/quorum"
 )
 
-// parseSchedule has 7 validators and a leader order that is the reverse of their indexes.
+// parseSchedule has 7 validators.
 func parseSchedule(t *testing.T, faults string) (*Schedule, error) {
 	path := filepath.Join(t.TempDir(), "scenario.toml")
 	text := "validators = 7\ngroups = {two = {count = 2}, last = {from = 6, to = 7}}\nfault = [" + faults + "]"
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	s, err := scenario.ReadFile(path, scenario.Overrides{})
 	require.NoError(t, err)
-	return BuildSchedule(s, []quorum.ValidatorIndex{6, 5, 4, 3, 2, 1, 0})
+	return BuildSchedule(s)
 }
 
 func TestShippedScenariosAreDeterministicAndStayWithinF(t *testing.T) {
@@ -37,9 +36,9 @@ func TestShippedScenariosAreDeterministicAndStayWithinF(t *testing.T) {
 			Assignments:    []string{fmt.Sprintf("seed=%d", rapid.Uint32().Draw(t, "seed"))},
 		})
 		require.NoError(t, err)
-		schedule, err := BuildSchedule(s, nil)
+		schedule, err := BuildSchedule(s)
 		require.NoError(t, err)
-		again, err := BuildSchedule(s, nil)
+		again, err := BuildSchedule(s)
 		require.NoError(t, err)
 		require.Equal(t, schedule.EvaluateFaults(nil), again.EvaluateFaults(nil))
 		for _, fault := range schedule.faults {
@@ -57,7 +56,8 @@ func TestEveryShippedScenarioHasAValidSchedule(t *testing.T) {
 	for _, path := range paths {
 		s, err := scenario.ReadFile(path, scenario.Overrides{})
 		require.NoError(t, err)
-		require.NoError(t, CheckScenario(s), path)
+		_, err = BuildSchedule(s)
+		require.NoError(t, err, path)
 	}
 }
 
@@ -100,11 +100,11 @@ func TestInvalidFaultIsRefusedWithItsCause(t *testing.T) {
 }
 
 func TestFaultHappensOnlyWithEvidenceFromEveryHost(t *testing.T) {
-	schedule, err := parseSchedule(t, `{name="a", kind="kill", duration="5s", group="two", in_leader_order=true}`)
+	schedule, err := parseSchedule(t, `{name="a", kind="kill", duration="5s", group="two"}`)
 	require.NoError(t, err)
 	observation := Observation{Name: "a", Evidence: Evidence{unreachableCount: 1, recoveredCount: 1}}
 	partial := schedule.EvaluateFaults([]Observation{observation})[0]
-	require.Equal(t, []int{5, 6}, partial.Validators)
+	require.Equal(t, []int{0, 1}, partial.Validators)
 	require.False(t, partial.Happened)
 	require.Contains(t, partial.Failures, "unreachable_count is 1, expected at least 2")
 	require.True(t, schedule.EvaluateFaults([]Observation{observation, observation})[0].Happened)
@@ -116,6 +116,17 @@ func TestFaultFailsIfHostsSelectDifferentLeaders(t *testing.T) {
 	require.NoError(t, err)
 	result := schedule.EvaluateFaults([]Observation{{Name: "a", Validators: []int{1}}, {Name: "a", Validators: []int{2}}})[0]
 	require.Subset(t, result.Failures, []string{"the hosts selected different leaders", "leader_count is 0, expected at least 1"})
+}
+
+func TestFaultsOfTheFirstReleaseStillReachTheLeader(t *testing.T) {
+	const kill = `{kind="kill", duration="5s", group="two", in_leader_order=true}`
+	schedule, err := parseSchedule(t, kill)
+	require.NoError(t, err)
+	require.Equal(t, 2, schedule.faults[0].LeaderCount)
+
+	schedule, err = parseSchedule(t, kill+`, {kind="lie", duration="5s", group="last", lies=["censorship"]}`)
+	require.NoError(t, err, "an overlap was allowed")
+	require.Equal(t, 1, schedule.faults[1].action.(*lie).TermCount)
 }
 
 func TestHostProxiesOnlyTheAffectedLinksThatItsValidatorDials(t *testing.T) {

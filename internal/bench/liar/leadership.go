@@ -1,0 +1,14 @@
+package liar
+
+import "slices"
+
+// leaderLies lists the lies that only a leader can tell.
+var leaderLies = []string{
+	"backward_pin", "bad_shards", "censorship", "costly_payloads", "equivocating_proposals", "extreme_payloads", "invalid_payloads", "junk_payloads",
+	"late_proposals", "underlagged_pin", "unknown_pin", "withheld_proposals", "withheld_shards",
+}
+
+// NeedsLeadership reports whether a validator tells none of lies unless it leads.
+func NeedsLeadership(lies []string) bool {
+	return !slices.ContainsFunc(lies, func(name string) bool { return !slices.Contains(leaderLies, name) })
+}
