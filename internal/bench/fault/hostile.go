@@ -33,9 +33,6 @@ type hostileTransactions struct {
 	WalletCount int     `toml:"wallets"`
 	// TipFactor multiplies the tip that an idle node suggests.
 	TipFactor float64 `toml:"tip_factor"`
-
-	// firstWallet keeps the wallets of two kinds apart.
-	firstWallet int
 }
 
 func (a *hostileTransactions) prepareFault(_ *scenario.Scenario, fault *Fault) error {
@@ -46,10 +43,8 @@ func (a *hostileTransactions) prepareFault(_ *scenario.Scenario, fault *Fault) e
 	rules, _ := protocol.GetRules(2)
 	a.Rate = cmp.Or(a.Rate, a.Overload*float64(rules.WorkPerMillisecond.Total*1000)/float64(a.Transactions.GetGasLimit()))
 	a.WalletCount, a.TipFactor = cmp.Or(a.WalletCount, 1), cmp.Or(a.TipFactor, defaultHostileTipFactor)
-	walletsPerKind := dataset.HostileWalletCount / len(hostile.TransactionKinds)
-	a.firstWallet = walletsPerKind * slices.Index(hostile.TransactionKinds, a.Transactions)
 	return cmp.Or(checkChoice("transactions", a.Transactions, hostile.TransactionKinds...), scenario.CheckRange("rate", a.Rate, minHostileRate, maxHostileRate),
-		scenario.CheckRange("wallets", a.WalletCount, 1, walletsPerKind), scenario.CheckRange("tip_factor", a.TipFactor, 0, maxHostileTipFactor))
+		scenario.CheckRange("wallets", a.WalletCount, 1, dataset.HostileWalletCount), scenario.CheckRange("tip_factor", a.TipFactor, 0, maxHostileTipFactor))
 }
 
 func (a *hostileTransactions) applyOnCoordinator(ctx context.Context, run *faultRun) error {
@@ -60,13 +55,24 @@ func (a *hostileTransactions) applyOnCoordinator(ctx context.Context, run *fault
 	return run.sendHostileTraffic(ctx, hostile.NewSource(a.WalletCount, false), func(ctx context.Context, source *hostile.Source) error {
 		var wallets errgroup.Group
 		for index := range a.WalletCount {
-			wallet := hostile.Wallet{Key: run.Dataset.DeriveHostileKey(a.firstWallet + index), Signer: run.Verifier.Signer(), Tip: fees.Tip, FeeCap: fees.Cap}
+			key := run.Dataset.DeriveHostileKey((run.countEarlierWallets() + index) % dataset.HostileWalletCount)
+			wallet := hostile.Wallet{Key: key, Signer: run.Verifier.Signer(), Tip: fees.Tip, FeeCap: fees.Cap}
 			wallets.Go(func() error {
 				return source.SendTransactions(ctx, run.URLs[index%len(run.URLs)], wallet, a.Transactions, interval)
 			})
 		}
 		return wallets.Wait()
 	})
+}
+
+// countEarlierWallets lets a fault take other wallets than its predecessors, whose transactions may still be pooled.
+func (r *faultRun) countEarlierWallets() (count int) {
+	for _, fault := range r.Schedule.faults[:slices.Index(r.Schedule.faults, r.Fault)] {
+		if earlier, hasWallets := fault.action.(*hostileTransactions); hasWallets {
+			count += earlier.WalletCount
+		}
+	}
+	return count
 }
 
 // hostileClients opens ConnectionCount connections to each node. It excuses nothing.

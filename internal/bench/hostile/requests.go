@@ -127,14 +127,20 @@ func (s *Source) holdSubscriptions(ctx context.Context, url string, body []byte)
 	defer response.Body.Close()
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	for replyCount, err := 0, connection.WriteMessage(websocket.TextMessage, body); err == nil; {
-		var message []byte
-		if _, message, err = connection.ReadMessage(); err != nil || bytes.Contains(message, []byte("eth_subscription")) {
-			continue
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		for range subscriptionCount {
+			_ = connection.WriteMessage(websocket.TextMessage, body) // A failure also ends the reads.
 		}
-		s.countReply(isResult(message))
-		if replyCount++; replyCount < subscriptionCount {
-			err = connection.WriteMessage(websocket.TextMessage, body)
+	})
+	for {
+		_, message, err := connection.ReadMessage()
+		if err != nil {
+			return
+		}
+		if !bytes.Contains(message, []byte("eth_subscription")) {
+			s.countReply(isResult(message))
 		}
 	}
 }

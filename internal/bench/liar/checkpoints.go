@@ -25,10 +25,11 @@ import (
 // recipient, so that the false votes of all liars add up.
 func installFalseCheckpointVotes(l *liar, told *counter) {
 	l.addSendFilter(p2p.ChannelCheckpointVote, func(send p2p.SendFunc, to quorum.ValidatorIndex, message []byte) bool {
-		var vote checkpoint.Vote
-		if err := rlp.DecodeBytes(message, &vote); err != nil {
-			panic(err) // The node has just encoded it.
+		var decoded checkpoint.Message
+		if err := rlp.DecodeBytes(message, &decoded); err != nil || decoded.Vote == nil {
+			return send(to, message) // It is a certificate, or another lie has corrupted it.
 		}
+		vote := decoded.Vote
 		variant := (uint64(vote.Checkpoint.Height) + uint64(to)) % 3
 		if variant == 0 {
 			vote.Signature = l.forgeSignature()
@@ -39,7 +40,7 @@ func installFalseCheckpointVotes(l *liar, told *counter) {
 			}
 			vote.Signature = l.signStatement(vote.Checkpoint.Statement())
 		}
-		return told.countIfSent(send(to, protocol.MustEncodeRLP(&vote)))
+		return told.countIfSent(send(to, protocol.MustEncodeRLP(&decoded)))
 	})
 }
 

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -36,6 +37,8 @@ type proposer struct {
 	// observeDelivery, if set, receives each finalized payload.
 	observeDelivery func(*protocol.SealedPayload)
 
+	// lastHonest replaces lastEdited as a parent on which the application cannot build.
+	lastHonest, lastEdited            []byte
 	proposalCount, nextExclusiveIndex int
 }
 
@@ -56,6 +59,10 @@ func (p *proposer) newEngine(parts node.Parts) (consensus.Engine, error) {
 
 func (p *proposer) BuildPayload(ctx context.Context, parentEncoding []byte) ([]byte, error) {
 	encoding, err := p.Application.BuildPayload(ctx, parentEncoding)
+	if errors.Is(err, errkind.ErrInvalid) && bytes.Equal(parentEncoding, p.lastEdited) {
+		parentEncoding = p.lastHonest
+		encoding, err = p.Application.BuildPayload(ctx, parentEncoding)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +82,7 @@ func (p *proposer) BuildPayload(ctx context.Context, parentEncoding []byte) ([]b
 	if edited.encoding == nil {
 		edited.encoding = edited.Seal().Encoding
 	}
+	p.lastHonest, p.lastEdited = encoding, edited.encoding
 	return edited.encoding, nil
 }
 
