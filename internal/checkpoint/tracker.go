@@ -34,7 +34,7 @@ const (
 	// voteQueueLength bounds the received votes that wait for Run. A full queue blocks the link.
 	voteQueueLength = 4096
 	// A validator votes for a block that is at most maxVoteLag, and maxVoteLagBlocks, behind the network.
-	maxVoteLag       = 8 * time.Second
+	maxVoteLag       = 3500 * time.Millisecond
 	maxVoteLagBlocks = 128
 	// A validator's votes are dropped above voteRateFactor times the block rate, after a burst of votesPerValidator.
 	voteRateFactor = 20
