@@ -57,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 	directory := t.TempDir()
 	f := &fixture{Harness: executiontest.NewHarness(t), t: t, bodies: make(map[*externaltest.Block]*wire.MsgBlock)}
 	f.config = Config{ScratchDirectory: t.TempDir(), FetchTimeout: 100 * time.Millisecond, Logger: discardLogger, Node: node.Config{
-		GenesisFile:   filepath.Join(directory, "genesis.json"),
+		GenesisFile: filepath.Join(directory, "genesis.json"), Consensus: node.DefaultConfig().Consensus,
 		DataDirectory: filepath.Join(directory, "data"), DerivedDirectory: filepath.Join(directory, "derived"),
 	}}
 	require.NoError(t, configfile.WriteJSON(f.config.Node.GenesisFile, &f.Network.Genesis, 0o600))
