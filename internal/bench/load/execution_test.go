@@ -81,7 +81,7 @@ func indexHistory(b *testing.B, data *dataset.Dataset, network *protocol.Network
 }
 
 func (v indexViews) WaitView(_ context.Context, pinHash chainhash.Hash) (external.View, error) {
-	return v.GetView(pinHash)
+	return v.index.GetExecutionView(v.headers.Get(pinHash))
 }
 
 func (v indexViews) GetView(pinHash chainhash.Hash) (external.View, error) {

@@ -39,7 +39,7 @@ func (o *Observer) WaitHeader(ctx context.Context, hash chainhash.Hash) (*header
 // It returns errkind.ErrUnavailable only for a pin below the executed pin.
 func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {
 	o.updateScheduler(func(s *scheduler) { s.requestedPinHash = pinHash })
-	if view, err := o.GetView(pinHash); !errors.Is(err, errkind.ErrUnavailable) {
+	if view, err := o.getExecutionView(pinHash); !errors.Is(err, errkind.ErrUnavailable) {
 		return view, err
 	}
 	var target *branch
@@ -47,7 +47,7 @@ func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (extern
 	defer o.updateScheduler(func(s *scheduler) { s.removeBranch(target) })
 	for {
 		_, changed := o.events.Watch()
-		view, err := o.GetView(pinHash)
+		view, err := o.getExecutionView(pinHash)
 		if !errors.Is(err, errkind.ErrUnavailable) || o.isBelowExecutedPin(pinHash) {
 			return view, err
 		}
@@ -73,6 +73,14 @@ func (o *Observer) GetView(pinHash chainhash.Hash) (external.View, error) {
 		return nil, err
 	}
 	return o.index.GetView(node)
+}
+
+func (o *Observer) getExecutionView(pinHash chainhash.Hash) (external.View, error) {
+	node, err := o.getPinHeader(pinHash)
+	if err != nil {
+		return nil, err
+	}
+	return o.index.GetExecutionView(node)
 }
 
 func (o *Observer) getPinHeader(pinHash chainhash.Hash) (*headertree.Node, error) {

@@ -141,7 +141,7 @@ func newSpend(source *wire.MsgTx, vout int, value int64) *wire.MsgTx {
 
 // getView returns a view that is released when the test ends.
 func (h *harness) getView(pin *externaltest.Block) external.View {
-	view, err := h.index.GetView(h.getNode(pin))
+	view, err := h.index.GetExecutionView(h.getNode(pin))
 	require.NoError(h.t, err)
 	h.t.Cleanup(view.Release)
 	return view

@@ -74,6 +74,7 @@ type Index struct {
 	config Config
 	limits limits
 	store  recordstore.Store
+	cache  *unspentCache
 	// state is replaced under mutex and read without it. It is nil after Close.
 	state atomic.Pointer[state]
 	// retainedHeight is nil before RetainViews. orphanedDeltas is the cache of GetHistoricalView.
@@ -132,6 +133,7 @@ func newIndex(config Config, limits limits, store recordstore.Store) (*Index, er
 	}
 	index := &Index{config: config, limits: limits, store: store, executedPin: config.Headers.Genesis()}
 	index.orphanedDeltas = lru.NewCache[chainhash.Hash, *delta](limits.maxUnflushedBlocks)
+	index.cache = newUnspentCache(limits.cacheChunkBits, config.Headers.Genesis())
 	index.flushProgressed.L = &index.mutex
 	index.state.Store(&state{catalog: catalog, base: newSharedSnapshot(store.NewSnapshot())})
 	return index, nil
@@ -180,8 +182,16 @@ func (x *Index) GetView(pin *headertree.Node) (external.View, error) {
 	return x.newView(reader, pin), nil
 }
 
+// GetExecutionView is GetView for the pin of the block that is executed next. Only views at that pin fill the cache.
+func (x *Index) GetExecutionView(pin *headertree.Node) (external.View, error) {
+	if current := x.state.Load(); current != nil {
+		x.cache.moveTip(current, pin)
+	}
+	return x.GetView(pin)
+}
+
 func (x *Index) newView(reader *reader, pin *headertree.Node) *view {
-	return &view{reader: reader, pin: pin, window: spentWindow{pin.Ref(), x.config.SpentWindow}, headers: x.config.Headers}
+	return &view{reader: reader, cache: x.cache, pin: pin, window: spentWindow{pin.Ref(), x.config.SpentWindow}, headers: x.config.Headers}
 }
 
 // openViewReader is openReader for a pin whose whole spent window is needed.

@@ -27,6 +27,8 @@ type limits struct {
 	maxFlushPause time.Duration
 	// shardCount and maxRotationCommits configure the store.
 	shardCount, maxRotationCommits int
+	// cacheChunkBits gives the unspentCache cacheChunkCount<<cacheChunkBits records. 2 million take 208 MiB.
+	cacheChunkBits int
 }
 
 func getDefaultLimits() limits {
@@ -38,6 +40,7 @@ func getDefaultLimits() limits {
 		maxFlushPause:      8 * time.Second,
 		shardCount:         256,
 		maxRotationCommits: 128,
+		cacheChunkBits:     11,
 	}
 }
 

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/btcsuite/btcd/wire/v2"
-
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/external/headertree"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/prefetch"
 )
 
 // lookup reads from a reader in one goroutine. It is pooled with its buffers and callbacks, so that
@@ -16,8 +16,12 @@ type lookup struct {
 	reader  *reader
 	records []recordstore.Record
 	probes  []filterProbe
-	// outpointIDs is the buffer of readOutpoints.
+	// outpointIDs is the buffer of view.GetOutputs.
 	outpointIDs []external.OutputID
+	// The buffers of readThroughCache.
+	cacheProbes []cacheProbe
+	uncachedIDs []external.OutputID
+	prefetches  prefetch.Queue
 	// baseIDs are the ids that no delta holds, and baseIndexes their indexes in records.
 	baseIDs     []external.OutputID
 	baseIndexes []int
@@ -66,20 +70,30 @@ func (l *lookup) readRecords(ids []external.OutputID) ([]recordstore.Record, err
 	return l.records, l.reader.base.ReadOutputs(l.baseIDs, l.visitOutput)
 }
 
-// readOutpoints returns the record of each of outpoints, or the zero Record if the txid differs in the
-// bytes that an id omits.
-func (l *lookup) readOutpoints(outpoints []wire.OutPoint) ([]recordstore.Record, error) {
-	l.outpointIDs = l.outpointIDs[:0]
-	for _, outpoint := range outpoints {
-		l.outpointIDs = append(l.outpointIDs, external.NewOutputID(outpoint))
-	}
-	records, err := l.readRecords(l.outpointIDs)
-	for index := range records {
-		if records[index].TxidSuffix != getTxidSuffix(&outpoints[index].Hash) {
-			records[index] = recordstore.Record{}
+// readThroughCache returns a probe with the record of each of ids. pin is the block of l.reader.
+func (l *lookup) readThroughCache(cache *unspentCache, pin *headertree.Node, ids []external.OutputID) ([]cacheProbe, error) {
+	probes := slices.Grow(l.cacheProbes[:0], len(ids))[:len(ids)]
+	l.cacheProbes, l.uncachedIDs = probes, l.uncachedIDs[:0]
+	cache.findRecords(pin, ids, probes, &l.prefetches)
+	for index := range probes {
+		if probes[index].record == nil {
+			l.uncachedIDs = append(l.uncachedIDs, ids[index])
 		}
 	}
-	return records, err
+	if len(l.uncachedIDs) == 0 {
+		return probes, nil
+	}
+	records, err := l.readRecords(l.uncachedIDs)
+	if err != nil {
+		return nil, err
+	}
+	cache.addRecords(pin, records)
+	for index := range probes {
+		if probes[index].record == nil {
+			probes[index].record, records = &records[0], records[1:]
+		}
+	}
+	return probes, nil
 }
 
 type filterProbe struct {

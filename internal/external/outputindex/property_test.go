@@ -132,7 +132,11 @@ func (m *indexMachine) moveExecutedPin(t *rapid.T) {
 
 func (m *indexMachine) queryConnectedBlock(t *rapid.T) {
 	pin := m.index.FindConnectedAncestor(m.getNode(rapid.SampledFrom(m.blocks).Draw(t, "target")))
-	view, err := m.index.GetView(pin)
+	getView := m.index.GetExecutionView
+	if rapid.Bool().Draw(t, "isOutsideExecution") {
+		getView = m.index.GetView
+	}
+	view, err := getView(pin)
 	if errors.Is(err, errkind.ErrUnavailable) && pin.Height() < m.executedPin.Ref.Height {
 		return
 	}

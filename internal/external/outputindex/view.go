@@ -1,8 +1,6 @@
 package outputindex
 
 import (
-	"slices"
-
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -17,6 +15,7 @@ const maxIDsPerRead = 512
 // view implements external.View. It applies the spent window to the records of reader.
 type view struct {
 	reader  *reader
+	cache   *unspentCache
 	pin     *headertree.Node
 	window  spentWindow
 	headers *headertree.Tree
@@ -35,12 +34,21 @@ func (v *view) GetOutputs(outpoints []wire.OutPoint, outputs []external.Output) 
 	defer query.release()
 	for start := 0; start < len(outpoints); start += maxIDsPerRead {
 		chunk := outpoints[start:min(start+maxIDsPerRead, len(outpoints))]
-		records, err := query.readOutpoints(chunk)
+		query.outpointIDs = query.outpointIDs[:0]
+		for _, outpoint := range chunk {
+			query.outpointIDs = append(query.outpointIDs, external.NewOutputID(outpoint))
+		}
+		probes, err := query.readThroughCache(v.cache, v.pin, query.outpointIDs)
 		if err != nil {
 			return err
 		}
-		for index := range records {
-			v.convertRecord(&records[index], &outputs[start+index])
+		for index := range probes {
+			// An id omits the last bytes of the txid.
+			if record := probes[index].record; record.TxidSuffix == getTxidSuffix(&chunk[index].Hash) {
+				v.convertRecord(record, &outputs[start+index])
+			} else {
+				outputs[start+index] = external.Output{}
+			}
 		}
 	}
 	return nil
@@ -49,15 +57,14 @@ func (v *view) GetOutputs(outpoints []wire.OutPoint, outputs []external.Output) 
 func (v *view) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
 	query := v.reader.acquireLookup()
 	defer query.release()
-	for chunk := range slices.Chunk(ids, maxIDsPerRead) {
-		records, err := query.readRecords(chunk)
+	for start := 0; start < len(ids); start += maxIDsPerRead {
+		probes, err := query.readThroughCache(v.cache, v.pin, ids[start:min(start+maxIDsPerRead, len(ids))])
 		if err != nil {
 			return err
 		}
-		for index := range records {
-			v.convertRecord(&records[index], &outputs[index])
+		for index := range probes {
+			v.convertRecord(probes[index].record, &outputs[start+index])
 		}
-		outputs = outputs[len(chunk):]
 	}
 	return nil
 }

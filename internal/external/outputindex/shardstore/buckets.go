@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/prefetch"
 )
 
 // shardKey is the position of a txid in the key range of its shard, scaled to 64 bits.
@@ -45,6 +46,6 @@ func (d bucketDirectory) getBounds(key shardKey) (start, end int) {
 	return int(d[bucket]), int(d[bucket+1])
 }
 
-func (d bucketDirectory) prefetchBounds(queue *prefetchQueue, key shardKey) {
-	enqueuePrefetch(queue, d[d.getBucket(key):][:2])
+func (d bucketDirectory) prefetchBounds(queue *prefetch.Queue, key shardKey) {
+	prefetch.AddRange(queue, d[d.getBucket(key):][:2])
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/prefetch"
 )
 
 const (
@@ -50,7 +51,7 @@ func (s *snapshot) Release() { releaseTables(s.listTables()...) }
 // readBuffers lets a read run without allocating.
 type readBuffers struct {
 	probes     [diskLookupsPerBatch]probe
-	prefetches prefetchQueue
+	prefetches prefetch.Queue
 	versions   []recordstore.Version
 	cursors    []cursor
 	runEntries []runEntry
@@ -89,12 +90,12 @@ func (b *readBuffers) prepareProbes(shards []shard, ids []external.OutputID) (er
 	for index := range ids {
 		b.probes[index].prefetchBounds(&b.prefetches, shards, &ids[index])
 	}
-	b.prefetches.issuePrefetches()
+	b.prefetches.IssuePrefetches()
 	for index := range ids {
 		b.probes[index].prefetchBuckets(&b.prefetches)
 	}
-	b.prefetches.issuePrefetches()
-	defer b.prefetches.issuePrefetches() // also after a memory fault, to empty the queue
+	b.prefetches.IssuePrefetches()
+	defer b.prefetches.IssuePrefetches() // also after a memory fault, to empty the queue
 	for index := 0; index < len(ids) && err == nil; index++ {
 		err = b.probes[index].prefetchRunRecords(&b.prefetches, &ids[index])
 	}
@@ -110,21 +111,21 @@ type probe struct {
 	runEntries []runEntry
 }
 
-func (p *probe) prefetchBounds(queue *prefetchQueue, shards []shard, id *external.OutputID) {
+func (p *probe) prefetchBounds(queue *prefetch.Queue, shards []shard, id *external.OutputID) {
 	shardIndex, key := locateID(id, len(shards))
 	p.shard, p.key = &shards[shardIndex], key
 	p.shard.baseBuckets.prefetchBounds(queue, key)
 	p.shard.runBuckets.prefetchBounds(queue, truncateToTag(key))
 }
 
-func (p *probe) prefetchBuckets(queue *prefetchQueue) {
+func (p *probe) prefetchBuckets(queue *prefetch.Queue) {
 	start, end := p.shard.runBuckets.getBounds(truncateToTag(p.key))
-	enqueuePrefetch(queue, p.shard.runEntries[start:min(end+1, len(p.shard.runEntries))])
+	prefetch.AddRange(queue, p.shard.runEntries[start:min(end+1, len(p.shard.runEntries))])
 	p.baseStart, p.baseEnd = p.shard.baseBuckets.getBounds(p.key)
 	p.shard.base.prefetchRecords(queue, p.baseStart, min(p.baseEnd, p.baseStart+maxPrefetchedBaseRecords))
 }
 
-func (p *probe) prefetchRunRecords(queue *prefetchQueue, id *external.OutputID) (err error) {
+func (p *probe) prefetchRunRecords(queue *prefetch.Queue, id *external.OutputID) (err error) {
 	p.runEntries, err = p.shard.appendRunEntries(p.runEntries[:0], p.key, id[:], getVoutBit(id))
 	for _, entry := range p.runEntries {
 		run, start := p.shard.locateRunRecords(entry)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/prefetch"
 )
 
 const tableSuffix = ".table"
@@ -123,12 +124,12 @@ func (t *table) getRecord(index int) *encodedRecord {
 }
 
 // prefetchRecords moves records toward the CPU cache: from memory, or from disk if the tables exceed memory.
-func (t *table) prefetchRecords(queue *prefetchQueue, start, end int) {
+func (t *table) prefetchRecords(queue *prefetch.Queue, start, end int) {
 	startOffset, endOffset := start*recordBytes, min(end, t.recordCount)*recordBytes
 	if t.lacksReadahead.Load() {
 		t.startRead(startOffset, endOffset)
 	}
-	enqueuePrefetch(queue, t.data[startOffset:endOffset])
+	prefetch.AddRange(queue, t.data[startOffset:endOffset])
 }
 
 func (t *table) verifyRecord(index int) error {

@@ -1,6 +1,6 @@
 //go:build !amd64
 
-package shardstore
+package prefetch
 
 import (
 	"sync/atomic"

@@ -1,4 +1,4 @@
-package shardstore
+package prefetch
 
 // prefetchRanges starts to load the cache lines of ranges, and does not wait for them.
 //
