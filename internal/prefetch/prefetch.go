@@ -16,7 +16,7 @@ type Queue []memoryRange
 // AddRange adds the memory of elements to queue.
 func AddRange[Element any](queue *Queue, elements []Element) {
 	if len(elements) > 0 {
-		*queue = append(*queue, memoryRange{unsafe.Pointer(&elements[0]), len(elements) * int(unsafe.Sizeof(elements[0]))})
+		*queue = append(*queue, newMemoryRange(elements))
 	}
 }
 
@@ -27,4 +27,13 @@ func (q *Queue) IssuePrefetches() {
 	prefetchRanges(ranges)
 	// The garbage collector must not see an address that is later unmapped.
 	clear(ranges)
+}
+
+// IssuePrefetch starts to load elements, which is not empty.
+func IssuePrefetch[Element any](elements []Element) {
+	prefetchRanges([]memoryRange{newMemoryRange(elements)})
+}
+
+func newMemoryRange[Element any](elements []Element) memoryRange {
+	return memoryRange{unsafe.Pointer(&elements[0]), len(elements) * int(unsafe.Sizeof(elements[0]))}
 }

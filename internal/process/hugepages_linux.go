@@ -27,7 +27,11 @@ func AdviseHugeHeap() {
 	var builder strings.Builder
 	builder.Grow(int(min(maxHugeHeapBytes, system.Totalram*uint64(system.Unit)/hugeHeapMemoryDivisor)))
 	builder.WriteByte(0)
-	heap := unsafe.Slice(unsafe.StringData(builder.String()), builder.Cap())
-	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // A kernel without huge pages refuses, which costs only time.
+	AdviseHugePages(unsafe.Slice(unsafe.StringData(builder.String()), builder.Cap()))
 	debug.FreeOSMemory()
+}
+
+// AdviseHugePages asks for transparent huge pages for memory, which starts at a page boundary.
+func AdviseHugePages(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // A kernel without huge pages refuses, which costs only time.
 }

@@ -4,3 +4,6 @@ package process
 
 // AdviseHugeHeap does nothing: only Linux has transparent huge pages.
 func AdviseHugeHeap() {}
+
+// AdviseHugePages does nothing.
+func AdviseHugePages([]byte) {}

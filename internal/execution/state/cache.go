@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
+	"github.com/pinchain/pinchain/internal/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -18,10 +19,13 @@ const (
 	shardCount = 1 << shardBits
 	// minShardEntries applies to a cache size of zero.
 	minShardEntries = 16
+	// readaheadSlotCount entries are prefetched for one slot. The preload stores the slots of a struct or array adjacently.
+	readaheadSlotCount = 4
 
 	cacheEntryBytes = int64(unsafe.Sizeof(entry[cachedWord]{}))
 	// maxBucketBytes is the size of the buckets for each entry, just after a table has grown.
 	maxBucketBytes = 16
+	hugePageBytes  = 2 << 20
 )
 
 // cachedWord is the value of a word from firstHeight up to the last height written to the cache.
@@ -54,7 +58,7 @@ type cacheShard struct {
 
 func newWordCache(maxBytes int64) (*wordCache, error) {
 	shardEntries := max(minShardEntries, maxBytes/shardCount/(cacheEntryBytes+maxBucketBytes))
-	shardBytes := int(shardEntries * cacheEntryBytes)
+	shardBytes := int(shardEntries*cacheEntryBytes/hugePageBytes+1) * hugePageBytes
 	mapping, err := unix.Mmap(-1, 0, shardCount*shardBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes for the state cache: %w", shardCount*shardBytes, err)
@@ -62,6 +66,7 @@ func newWordCache(maxBytes int64) (*wordCache, error) {
 	cache := new(wordCache)
 	for index := range cache.shards {
 		region := mapping[index*shardBytes:][:shardBytes]
+		process.AdviseHugePages(region[hugePageBytes:]) // A small state needs none.
 		cache.shards[index].words.entries = unsafe.Slice((*entry[cachedWord])(unsafe.Pointer(&region[0])), shardEntries)[:0]
 		cache.shards[index].isPartial = true
 	}
@@ -82,28 +87,34 @@ func (c *wordCache) lockShard(key *wordKey) *cacheShard {
 func (c *wordCache) readWord(key *wordKey, height protocol.Height, value *common.Hash) bool {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	return shard.readWord(key, height, value)
+	if key.getKind() == kindStorage {
+		shard.words.prefetchEntries(key.hash, readaheadSlotCount)
+	}
+	return shard.readEntry(shard.words.findIndex(key), height, value)
 }
 
-// readWords is readWord for keys that mostly share a shard. It returns false if any word is unknown.
+// readWords is readWord for consecutive slots. It returns false if any word is unknown.
 func (c *wordCache) readWords(keys []wordKey, height protocol.Height, values []common.Hash) bool {
 	areKnown := true
 	for index := 0; index < len(keys) && areKnown; {
-		shard := c.lockShard(&keys[index])
+		shard, entryIndex := c.lockShard(&keys[index]), -1
+		shard.words.prefetchEntries(keys[index].hash, len(keys)-index)
 		for ; index < len(keys) && areKnown && c.getShard(&keys[index]) == shard; index++ {
-			areKnown = shard.readWord(&keys[index], height, &values[index])
+			entryIndex = shard.words.findSuccessor(&keys[index], entryIndex)
+			areKnown = shard.readEntry(entryIndex, height, &values[index])
 		}
 		shard.mutex.Unlock()
 	}
 	return areKnown
 }
 
-func (s *cacheShard) readWord(key *wordKey, height protocol.Height, value *common.Hash) bool {
-	cached := s.words.findValue(key)
-	if cached == nil {
+// readEntry is readWord for a result of findIndex.
+func (s *cacheShard) readEntry(index int, height protocol.Height, value *common.Hash) bool {
+	if index < 0 {
 		*value = common.Hash{}
 		return !s.isPartial
 	}
+	cached := &s.words.entries[index].value
 	*value = cached.value
 	return cached.firstHeight <= height
 }

@@ -1,5 +1,7 @@
 package state
 
+import "github.com/pinchain/pinchain/internal/prefetch"
+
 // minBucketCount covers the 256 consecutive hashes that keys can be chosen to have.
 const minBucketCount = 256
 
@@ -37,6 +39,21 @@ func (t *table[V]) findIndex(key *wordKey) int {
 		link = candidate.next
 	}
 	return -1
+}
+
+// findSuccessor is findIndex for a key that was probably inserted right after the entry at previousIndex, which may be -1.
+func (t *table[V]) findSuccessor(key *wordKey, previousIndex int) int {
+	if index := previousIndex + 1; index > 0 && index < len(t.entries) && t.entries[index].key.encoding == key.encoding {
+		return index
+	}
+	return t.findIndex(key)
+}
+
+// prefetchEntries prefetches count entries, from the first in the chain of hash.
+func (t *table[V]) prefetchEntries(hash uint32, count int) {
+	if start := int(t.getFirstLink(hash)) - 1; start >= 0 {
+		prefetch.IssuePrefetch(t.entries[start:min(start+count, len(t.entries))])
+	}
 }
 
 // findValue returns the value of key, or nil. The pointer is valid until the next insertion.
