@@ -14,8 +14,9 @@ Release 0.1.0 limited requests by count, for the whole node. A few requests took
 | Our own transport, with go-ethereum's method signatures | Chosen. |
 | Fixed limits for each client | Rejected: one load generator legitimately has thousands of open sends. Shares apply only to an exhausted resource. |
 | Always revoke from the largest holder | Rejected on paper. Behind a proxy, 1,500 connections with 4 MB each are all smaller than one honest generator. So idle leases go first, and waiting sends have their own part of the budget. |
-| Fair queuing by start time | Failed its simulation. With 100 clients that reconnect for each 19 ms task, a 1 ms task waited 991 ms. That run included the connection's first task, which waits about as long (915 ms) in the final design, so it does not isolate the cause. On paper, all new connections tie and precede any client with a history. |
-| Fair queuing by expected finish time; a new connection is assumed to cost what the last new one did | Chosen. In that simulation every task after a connection's first takes at most 40 ms. |
+| Fair queuing with one queue for each connection, by start time or by expected finish time | New connections all tie. In simulation, a 1 ms first request waited 991 and 915 ms beside 100 reconnecting clients, and 3.7 s after a burst of 1,500. With that burst on 4 validators, the median read took 1,521 ms. |
+| By finish time, with one queue for the first requests of an address, newest first | Chosen. After the burst, the simulated wait is under 20 ms. The median read took 59 and 67 ms in two runs. |
+| Letting the advance charge of a running request move the virtual time | A bug: after a 2 s task, the refund left the heavy client ahead of every newcomer. |
 | Fair queuing alone | Not enough: on 4 cores, calls that have started hold the workers for seconds. So a read that exceeds 20 ms without a free permit is canceled and queued again. Reads have no effects, so that is safe. |
 
 `EVM.Cancel` acts only at a jump. A simulation is therefore also unwound at call frames and hashes, and asks for a permit before a large precompile call.
@@ -39,5 +40,7 @@ The budget counts live memory. The garbage collector can add as much again.
 
 ## Left open
 
-- Behind one address, nothing distinguishes the first request of an honest connection from a flood of new connections.
+- Behind one address, nothing distinguishes the first request of an honest connection from a flood of new connections. One that arrives within a burst can time out.
+  With 1,500 unread replies and 10 heavy callers on each of 4 validators, all from the users' address, the 5 s of the burst had a p99 of 1.7 s for receipts and 5.2 s for reads,
+  against a target of 1.5 s. Validators and generator shared 6 cores at a load average of 103, and the generator itself lagged by 1 s. Between bursts the figures were at most 561 and 163 ms.
 - Messages under 260 KiB are parsed outside the workers, so that sends never queue. Only bandwidth bounds that CPU time.

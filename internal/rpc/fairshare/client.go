@@ -9,6 +9,7 @@ package fairshare
 import (
 	"net/netip"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 )
@@ -23,6 +24,8 @@ const (
 // Client is one connection. It is safe for concurrent use and needs no release.
 type Client struct {
 	address, connection *accounts
+	// hasRunTask is set once a task of the client has ended.
+	hasRunTask atomic.Bool
 }
 
 // accounts maps each Quota and scheduler to its state for one address or connection.

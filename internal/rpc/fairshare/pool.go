@@ -49,6 +49,7 @@ type attemptKey struct{}
 // RunTask runs task on a worker. If it becomes long while no permit is free, its context is canceled, and
 // if it then fails, it runs again as with RunLongTask. So a failed run must have no effects.
 func (p *Pool) RunTask(ctx context.Context, client *Client, task func(context.Context) error) error {
+	defer client.hasRunTask.Store(true)
 	first := &attempt{pool: p, client: client}
 	attemptCtx, cancel := context.WithCancelCause(context.WithValue(ctx, attemptKey{}, first))
 	defer cancel(nil)
@@ -66,6 +67,7 @@ func (p *Pool) RunTask(ctx context.Context, client *Client, task func(context.Co
 
 // RunLongTask runs task once, on a worker and with a permit.
 func (p *Pool) RunLongTask(ctx context.Context, client *Client, task func(context.Context) error) error {
+	defer client.hasRunTask.Store(true)
 	return p.longPermits.runTask(ctx, client, func() error {
 		return p.workers.runTask(ctx, client, func() error { return task(ctx) })
 	})

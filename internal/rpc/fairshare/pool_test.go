@@ -41,7 +41,9 @@ func TestWorkerTimeIsDividedAmongAddressesAndThenConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, clients := NewPool(2), NewRegistry()
 		startConnection := func(address string, taskCount int, duration time.Duration) *atomic.Int64 {
-			return startLoad(t, pool, sync.OnceValue(func() *Client { return clients.connectFrom(address) }), taskCount, duration)
+			client := clients.connectFrom(address)
+			require.NoError(t, pool.RunTask(t.Context(), client, newSleepingTask(0)))
+			return startLoad(t, pool, func() *Client { return client }, taskCount, duration)
 		}
 		manyTasks, fewTasks := startConnection("192.0.2.1", 32, 10*time.Millisecond), startConnection("192.0.2.1", 4, time.Millisecond)
 		otherAddress := startConnection("192.0.2.2", 4, 3*time.Millisecond)
@@ -59,7 +61,7 @@ func TestShortTasksAreNotDelayedByAConnectionForEachHeavyTask(t *testing.T) {
 			connect := func() *Client { return clients.connectFrom("127.0.0.1") }
 			completed, light := startLoad(t, pool, connect, 100, heavyDuration), connect()
 			time.Sleep(3 * time.Second)
-			// Nothing distinguishes the first task of a connection, so it waits in arrival order.
+			// The first task of a connection competes with those of all new connections.
 			require.NoError(t, pool.RunTask(t.Context(), light, newSleepingTask(time.Millisecond)))
 			for range 100 {
 				startTime := time.Now()
@@ -70,6 +72,18 @@ func TestShortTasksAreNotDelayedByAConnectionForEachHeavyTask(t *testing.T) {
 			require.Greater(t, time.Duration(completed.Load()), 10*time.Second)
 		})
 	}
+}
+
+func TestNewConnectionDoesNotWaitForAnEarlierBurstOfConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, clients := NewPool(2), NewRegistry()
+		connect := func() *Client { return clients.connectFrom("127.0.0.1") }
+		startLoad(t, pool, connect, 1500, 5*time.Millisecond)
+		time.Sleep(12 * time.Millisecond)
+		startTime := time.Now()
+		require.NoError(t, pool.RunTask(t.Context(), connect(), newSleepingTask(time.Millisecond)))
+		require.LessOrEqual(t, time.Since(startTime), TimeSlice)
+	})
 }
 
 func TestLongTaskContinuesWithAFreePermitAndOtherwiseRestarts(t *testing.T) {

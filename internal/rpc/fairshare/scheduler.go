@@ -9,6 +9,10 @@ import (
 
 // scheduler divides the time of its workers among clients, by fair queuing: a free worker goes to the waiting
 // client that will have used the least time after its next request. It is safe for concurrent use.
+//
+// A connection has no history at its first request, and costs a client nothing. So the first requests from an
+// address share one queue, which counts as another address. It serves the newest first: a burst then delays
+// no later request.
 type scheduler struct {
 	mutex     sync.Mutex
 	freeCount int
@@ -17,53 +21,50 @@ type scheduler struct {
 
 // flow is the queue of a connection, an address or a whole scheduler.
 type flow struct {
-	// The key of rank is usedTime plus estimate.
+	// The key of rank is the sum of usedTime, prepaidTime and estimate.
 	rank
 	// usedTime is the worker time that the flow has used, on the scale of its parent's virtualTime.
 	usedTime time.Duration
+	// prepaidTime is the estimated time of the running requests. It never advances a virtualTime.
+	prepaidTime time.Duration
 	// estimate is the running time of the last request.
 	estimate time.Duration
 	// virtualTime is the least usedTime of a member that begins to wait now, so an absent one saves no credit.
 	virtualTime time.Duration
 	// members has the waiting addresses of a scheduler, or the waiting connections of an address.
 	members ranking[*flow]
-	// waiters has the waiting *worker values of a connection, in arrival order.
+	// waiters has the waiting *worker values of a connection, in the order of service.
 	waiters list.List
-	// firstEstimate is the running time of the last member's first request. It is the estimate of a member
-	// without isMeasured, so that reconnecting gains no priority.
-	firstEstimate time.Duration
-	isMeasured    bool
 }
 
 func (f *flow) admitMember(member *flow) {
-	if member.position != 0 {
-		return
-	}
-	if member.usedTime = max(member.usedTime, f.virtualTime); !member.isMeasured {
-		member.estimate = f.firstEstimate
+	if member.position == 0 {
+		member.usedTime = max(member.usedTime, f.virtualTime)
 	}
 }
 
 func (f *flow) chargeMember(member *flow, duration time.Duration) {
-	member.usedTime += duration
-	f.members.updateMember(member, int64(member.usedTime+member.estimate), len(member.members)+member.waiters.Len() > 0)
+	member.prepaidTime += duration
+	f.members.updateMember(member, int64(member.usedTime+member.prepaidTime+member.estimate), len(member.members)+member.waiters.Len() > 0)
 }
 
 // settleRequest replaces the charge that member paid in advance by duration.
 func (f *flow) settleRequest(member *flow, charge, duration time.Duration) {
-	if !member.isMeasured {
-		f.firstEstimate = duration
-	}
-	member.estimate, member.isMeasured = duration, true
-	f.chargeMember(member, duration-charge)
+	member.estimate = duration
+	member.usedTime += duration
+	f.chargeMember(member, -charge)
 	// Without this step, a sequence of new members would keep virtualTime constant and starve the others.
 	f.virtualTime += duration / time.Duration(2*len(f.members)+2)
 }
+
+// addressFlows is the state of one address. firstRequests is the only member of newConnections.
+type addressFlows struct{ knownConnections, newConnections, firstRequests flow }
 
 // worker is the right to run one request.
 type worker struct {
 	scheduler           *scheduler
 	address, connection *flow
+	isFirst             bool
 	granted             chan struct{}
 	startTime           time.Time
 	// charge is paid at the start, so that one client does not receive every worker that becomes free.
@@ -90,6 +91,9 @@ func (s *scheduler) acquireWorker(ctx context.Context, client *Client) *worker {
 	}
 	requested.granted = make(chan struct{})
 	entry := requested.connection.waiters.PushBack(requested)
+	if requested.isFirst {
+		requested.connection.waiters.MoveToFront(entry)
+	}
 	requested.chargeTime(0)
 	s.mutex.Unlock()
 	select {
@@ -107,10 +111,14 @@ func (s *scheduler) acquireWorker(ctx context.Context, client *Client) *worker {
 }
 
 func (s *scheduler) newWorker(client *Client) *worker {
-	address, connection := getAccount[flow](client.address, s), getAccount[flow](client.connection, s)
+	flows := getAccount[addressFlows](client.address, s)
+	address, connection := &flows.knownConnections, getAccount[flow](client.connection, s)
+	if !client.hasRunTask.Load() {
+		address, connection = &flows.newConnections, &flows.firstRequests
+	}
 	address.admitMember(connection)
 	s.total.admitMember(address)
-	return &worker{scheduler: s, address: address, connection: connection}
+	return &worker{scheduler: s, address: address, connection: connection, isFirst: connection == &flows.firstRequests}
 }
 
 func (w *worker) chargeTime(duration time.Duration) {
