@@ -35,6 +35,14 @@ groups:
           summary: The node reaches {{ $value }} validators, itself included, which is no more than a quorum.
           runbook: docs/operations.md#not-ready
 
+      # A restart of the leader causes one change, and a rolling restart a few.
+      - alert: PinchainFrequentLeaderChanges
+        expr: sum without (cause) (increase(pinchain_term_ends_total{cause!="planned"}[5m])) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} leaders were replaced within 5 minutes.'
+          runbook: docs/operations.md#frequent-leader-changes
+
       - alert: PinchainNoExternalPeers
         expr: pinchain_external_peers == 0
         for: 1m

@@ -7,8 +7,8 @@ tests:
     input_series:
       - { series: 'up{job="pinchain"}', values: 1x60 }
       - { series: pinchain_ready, values: 1x60 }
-      - { series: pinchain_finalized_height, values: 0+75x60 }
-      - { series: pinchain_superfinal_height, values: 0+75x60 }
+      - { series: pinchain_finalized_height, values: 0+150x60 }
+      - { series: pinchain_superfinal_height, values: 0+150x60 }
       - { series: pinchain_external_block_interval_seconds, values: 2x60 }
       - { series: pinchain_external_tip_height, values: 103+7x60 }
       - { series: pinchain_pin_height, values: 100+7x60 }
@@ -22,6 +22,19 @@ tests:
       - { series: pinchain_deep_reorgs_total, values: 1x30 stale _x5 1x22 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 14m, exp_samples: [] }
+
+  - name: only a series of unplanned leader changes fires
+    interval: 1m
+    input_series:
+      - { series: 'pinchain_term_ends_total{instance="healthy",cause="planned"}', values: 0+2x10 }
+      - { series: 'pinchain_term_ends_total{instance="healthy",cause="unreachable"}', values: 0x7 3x2 }
+      - { series: 'pinchain_term_ends_total{instance="series",cause="timeout"}', values: 0+1x10 }
+      - { series: 'pinchain_term_ends_total{instance="series",cause="pin"}', values: 0+1x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="PinchainFrequentLeaderChanges",instance="series"}', value: 1 }
 
   - name: a disk fires if it is almost full or fills within a day
     interval: 15s

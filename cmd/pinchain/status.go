@@ -27,7 +27,7 @@ func newStatusCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show a running node's heights, pin, peers and anchor wallet; fail unless it is ready",
+		Short: "Show a running node's heights, leader, pin, peers and anchor wallet; fail unless it is ready",
 		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if configPath != "" {
@@ -103,6 +103,12 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 	if status.ValidatorIndex >= 0 {
 		printRow("Validator", "index %d of %d", status.ValidatorIndex, status.ValidatorCount)
 		otherValidatorCount--
+	}
+	if status.Leader != nil && status.NextLeader != nil {
+		printRow("Leader", "index %d in term %d, next index %d", *status.Leader, status.Term, *status.NextLeader)
+	}
+	if status.TermEndCause != "" {
+		printRow("Last term ended", "%s", status.TermEndCause)
 	}
 	printRow("Peers", "%d of %d validators, %d external", status.ValidatorPeerCount, otherValidatorCount, status.ExternalPeerCount)
 	for _, problem := range health.PeerProblems {

@@ -67,6 +67,11 @@ const (
 	CauseUnknown Cause = "unknown"
 )
 
+// ListCauses returns every Cause.
+func ListCauses() []Cause {
+	return []Cause{CauseTimeout, CauseTransaction, CausePin, CauseAnchor, CauseInvalid, CauseUnreachable, CauseResigned, CausePlanned, CauseUnknown}
+}
+
 // Duty is something that the leader must include in a block, and that is not finalized yet.
 type Duty struct {
 	Cause Cause

@@ -76,6 +76,7 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendGauge(output, "validator_peers", status.ValidatorPeerCount, "Connected validators, without this one.")
 	sendGauge(output, "validators", status.ValidatorCount, "Size of the validator set.")
 	sendGauge(output, "quorum_validators", c.quorum, "Validators that make a quorum.")
+	collectTerm(output, status)
 	publisher := status.AnchorPublisher
 	sendCounter(output, "published_anchors_total", publisher.PublishedCount, "New anchors that this process published.")
 	sendCounter(output, "replaced_anchors_total", publisher.ReplacedCount, "Replacements of anchors that this process published.")

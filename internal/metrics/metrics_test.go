@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/watch"
@@ -128,10 +129,24 @@ func TestOnlyReceiptsEnterTheLatencyHistogram(t *testing.T) {
 	require.EqualValues(t, 1, latencies.Receipt.Count)
 }
 
+func TestEachTermEndIsCountedOnce(t *testing.T) {
+	recorder, node := NewRecorder(time.Now), &fakeNode{}
+	handler := NewHandler(recorder, node, 3, "test")
+	require.NotContains(t, scrapeMetrics(t, handler), "leader_index")
+	node.status = pinapi.NodeStatus{Term: 9, Leader: new(0), NextLeader: new(2)}
+	for _, leadership := range []consensus.Leadership{
+		{Term: 4}, {Term: 5, EndCause: consensus.CausePin}, {Term: 5, Successor: 1, EndCause: consensus.CausePin}, {Term: 9, EndCause: consensus.CausePin},
+	} {
+		recorder.ObserveLeadership(leadership)
+	}
+	requireSamples(t, handler, "term 9", "leader_index 0", "next_leader_index 2", `term_ends_total{cause="pin"} 2`, `term_ends_total{cause="planned"} 0`)
+	require.NotContains(t, scrapeMetrics(t, handler), `cause=""`)
+}
+
 func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 	recorder := NewRecorder(time.Now)
 	recorder.NewResourceMonitor(newTestResources(slog.Default()))
-	text := scrapeMetrics(t, NewHandler(recorder, &fakeNode{}, 3, "test"))
+	text := scrapeMetrics(t, NewHandler(recorder, &fakeNode{status: pinapi.NodeStatus{Leader: new(0), NextLeader: new(1)}}, 3, "test"))
 	problems, err := promlint.New(strings.NewReader(text)).Lint()
 	require.NoError(t, err)
 	require.Empty(t, problems)

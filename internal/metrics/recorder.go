@@ -7,6 +7,7 @@ package metrics
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,6 +64,8 @@ type Recorder struct {
 	failedSubmissions, transactions, skipped, queries, gas prometheus.Counter
 	// receiptStages is indexed by the bucket of the whole latency.
 	receiptStages []receiptStageCounters
+	termEnds      *prometheus.CounterVec
+	term          atomic.Uint64
 
 	mutex sync.Mutex
 	// blocks is indexed by height modulo its length.
@@ -88,6 +91,7 @@ func NewRecorder(readClock func() time.Time) *Recorder {
 		queries:           newCounter("executed_queries_total", "External queries in the blocks that this process executed."),
 		gas:               newCounter("executed_gas_total", "Gas used by the blocks that this process executed."),
 		receiptStages:     newReceiptStages(factory),
+		termEnds:          newTermEnds(factory),
 	}
 	for index, name := range stageNames {
 		r.stageDurations[index] = newHistogram("block_stage_seconds",

@@ -47,8 +47,9 @@ type Parts struct {
 	Chain       *execution.Chain
 	Checkpoints *checkpoint.Tracker
 	// Collectors is nil on a follower.
-	Collectors     *collectors.Service
-	FindOldestDuty func() consensus.Duty
+	Collectors          *collectors.Service
+	FindOldestDuty      func() consensus.Duty
+	ObserveLeaderChange func()
 	// Server is nil in Hooks.NewEngine.
 	Server *rpc.Server
 	Logger *slog.Logger
@@ -61,7 +62,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		Settings:       leadership.Settings{BlockInterval: parts.Config.Consensus.BlockInterval.Duration, TermDuration: parts.Config.Consensus.TermDuration.Duration},
 		ListCollectors: parts.Collectors.ListCollectors, FindOldestDuty: parts.FindOldestDuty,
 		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
-		Application: parts.Application, ObserveLeaderChange: parts.Pool.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
+		Application: parts.Application, ObserveLeaderChange: parts.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
 	}
 	if parts.Config.isFollower() {
 		return simplex.NewFollower(config), nil
@@ -75,6 +76,10 @@ func (v *validator) getParts() Parts {
 		Config: v.config, Network: v.network, Keys: v.keys, Signer: v.signer, Mesh: v.mesh, Observer: v.observer,
 		Application: v.application, Pool: v.pool, Chain: v.chain, Checkpoints: v.checkpoints, Server: v.server, Logger: v.logger,
 		Collectors: v.collectors, FindOldestDuty: func() consensus.Duty { return v.duties.FindOldestDuty(time.Since(start)) },
+		ObserveLeaderChange: func() {
+			v.pool.ObserveLeaderChange()
+			v.metrics.ObserveLeadership(v.engine.GetLeadership())
+		},
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 // Validators compare their views before the proposal, by attestations, and a payload that moves
 // the pin carries a certificate of q of them. So the validity of a block never depends on a
-// voter's external tip: a split can stall the pin, but cannot fail a consensus round.
+// voter's external tip: a split can stall the pin, but cannot make a proposal invalid.
 package pin
 
 import (

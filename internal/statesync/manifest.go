@@ -15,7 +15,7 @@ import (
 
 const (
 	// snapshotInterval divides the height of every snapshot. It counts blocks, because validators must
-	// agree on it, and because it is a quarter of the states that a node keeps.
+	// agree on it, and because it is an eighth of the states that a node keeps.
 	snapshotInterval = 128
 	// stateSection follows the sections of the index, which has one for each first byte of an output id.
 	stateSection = outputindex.RangeCount

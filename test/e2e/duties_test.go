@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"testing"
 
@@ -16,12 +17,12 @@ func TestHonestLeaderIsNotBlamedForASplitOrAReorg(t *testing.T) {
 	devnet.runCommand("sim", "set", "--block-interval", "500ms", "--transactions-per-block", "10", "--fork-rate", "0")
 	node := devnet.dialValidator(0)
 	waitForNewSuperfinalBlock := func() {
-		start := waitForStatus(t, node, func(pinapi.NodeStatus) bool { return true })
+		start := waitForStatus(t, node, hasLeader)
 		end := waitForStatus(t, node, func(status pinapi.NodeStatus) bool { return status.SuperfinalHeight > start.CertifiedHeight })
 		t.Logf("superfinal after %d external blocks and %d term changes", end.Pin.Height-start.Pin.Height, end.Term-start.Term)
 	}
 
-	leader := waitForStatus(t, node, func(status pinapi.NodeStatus) bool { return status.Leader != nil }).Leader
+	leader := waitForStatus(t, node, hasLeader).Leader
 	devnet.runCommand("sim", "split", "--fork-depth", "5", fmt.Sprint("validator-", *leader))
 	waitForNewSuperfinalBlock()
 	for _, command := range [][]string{{"sim", "heal"}, {"sim", "reorg", "20"}, {"sim", "mine", "100"}} {
@@ -34,4 +35,19 @@ func TestHonestLeaderIsNotBlamedForASplitOrAReorg(t *testing.T) {
 		require.NoError(t, err)
 		require.NotRegexp(t, "cause=(pin|anchor|planned)", string(log))
 	}
+	devnet.checkLeaderChangeIsReported(*waitForStatus(t, node, hasLeader).Leader)
+}
+
+func hasLeader(status pinapi.NodeStatus) bool { return status.Leader != nil }
+
+func (d *runningDevnet) checkLeaderChangeIsReported(leader int) {
+	t, survivor := d.t, (leader+1)%4
+	d.killValidator(leader)
+	status := waitForStatus(t, d.dialValidator(survivor), func(status pinapi.NodeStatus) bool { return *status.Leader != leader })
+	urls, err := d.directory.ReadRPCURLs()
+	require.NoError(t, err)
+	require.Regexp(t, `Leader +index \d in term \d+, next index \d\nLast term ended +\w+`, runProgram(t, "pinchain", "status", "--rpc", urls[survivor]))
+	metrics, err := fetchPage(t.Context(), urls[survivor]+"/metrics", http.StatusOK)
+	require.NoError(t, err)
+	require.Regexp(t, `\npinchain_term_ends_total\{cause="`+status.TermEndCause+`"\} [1-9]`, metrics)
 }

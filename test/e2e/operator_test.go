@@ -66,22 +66,29 @@ func (o *operator) waitForPage(location string, expectedStatus int) string {
 	o.t.Helper()
 	ctx, cancel := context.WithTimeout(o.t.Context(), waitTimeout)
 	defer cancel()
-	var body []byte
-	require.NoError(o.t, o.node.WaitReady(ctx, func(ctx context.Context) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+location, nil)
-		require.NoError(o.t, err)
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != expectedStatus {
-			return fmt.Errorf("%s has status %d, expected %d", location, response.StatusCode, expectedStatus)
-		}
-		body, err = io.ReadAll(response.Body)
+	var body string
+	require.NoError(o.t, o.node.WaitReady(ctx, func(ctx context.Context) (err error) {
+		body, err = fetchPage(ctx, "http://"+location, expectedStatus)
 		return err
 	}))
-	return string(body)
+	return body
+}
+
+func fetchPage(ctx context.Context, url string, expectedStatus int) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return "", err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != expectedStatus {
+		return "", fmt.Errorf("%s has status %d, expected %d", url, response.StatusCode, expectedStatus)
+	}
+	body, err := io.ReadAll(response.Body)
+	return string(body), err
 }
 
 func (o *operator) dialReadyNode() *client.Client {

@@ -31,7 +31,7 @@ const (
 	meanExternalInterval = 2 * time.Second
 	// A local block is executed and certified one localInterval after it is finalized.
 	localInterval = 100 * time.Millisecond
-	// pinDelay runs from the mining of a block until leaders can pin pin_lag below it.
+	// pinDelay runs from the mining of a block until the leader can pin pin_lag below it.
 	pinDelay = 300 * time.Millisecond
 	// A block becomes a validator's tip after a uniform delay.
 	minTipDelay, maxTipDelay   = 50 * time.Millisecond, 200 * time.Millisecond

@@ -59,7 +59,7 @@ func (c Claims) SelectClaim(parent *protocol.SealedPayload, pin *headertree.Node
 }
 
 // findParentClaim returns the candidate that parent claimed successfully, or the zero candidate.
-// A claim that will fail does not count, so a lying leader cannot suppress its successor's claim.
+// A claim that will fail does not count, so a Byzantine leader cannot suppress its successor's claim.
 func (c Claims) findParentClaim(parent *protocol.SealedPayload, pin *headertree.Node) candidate {
 	for _, candidate := range c.candidates {
 		if candidate.isClaimedBy(parent.AnchorClaim) && c.isDeep(candidate, pin, parent.Pin.Height) {

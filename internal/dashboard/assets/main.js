@@ -2,6 +2,7 @@
 import { describeError, fetchJson, startPolling } from "./api.js";
 import { renderForks } from "./forks.js";
 import { LatencyWindow, renderLatency } from "./latency.js";
+import { renderLeader } from "./leader.js";
 import { connectLookupForm } from "./lookup.js";
 import { renderNodeState, renderStates } from "./state.js";
 import { renderHeader, renderReorgs, renderTiles } from "./summary.js";
@@ -18,6 +19,7 @@ function renderOverview(overview) {
   renderNodeState(overview);
   renderTiles(overview, computeRates(overview.throughput.slice(-rateWindowSeconds)), latency.receipt);
   renderForks(overview);
+  renderLeader(overview);
   renderValidators(overview);
   renderReorgs(overview);
   renderThroughput(overview.throughput);

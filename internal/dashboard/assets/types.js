@@ -39,6 +39,10 @@
  * @property {{state: string, stage: string, secondsLeft: number | null, firstRetainedHeight: number}} sync
  * @property {number} validatorPeerCount
  * @property {number} externalPeerCount
+ * @property {number} [term]
+ * @property {number} [leader]
+ * @property {number} [nextLeader]
+ * @property {string} [termEndCause]
  * @property {number} clockMs
  * @property {{address: string, balance: number}} anchorPublisher
  */

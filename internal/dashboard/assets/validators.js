@@ -14,12 +14,13 @@ const labelByState = {
 /** @type {(overview: Overview, validator: Validator) => HTMLElement} */
 function createValidator({ validators, status }, validator) {
   const index = validators.indexOf(validator);
-  const isSelf = index === status.validatorIndex;
+  const [isSelf, isLeader] = [index === status.validatorIndex, index === status.leader];
   const details = [`${validator.name}, index ${index}`];
   if (isSelf) details.push("this node");
+  if (isLeader) details.push("the leader");
   if (validator.tipHeight > 0) details.push(`tip at height ${validator.tipHeight}`);
   const text = validators.length <= maxNamedValidators ? validator.name : String(index);
-  return createElement("li", { class: isSelf ? "self" : "", title: details.join(", ") }, text);
+  return createElement("li", { class: `${isSelf ? "self" : ""} ${isLeader ? "leader" : ""}`, title: details.join(", ") }, text);
 }
 
 /** @param {Overview} overview */

@@ -251,6 +251,18 @@ async function checkHiddenPageSendsNothing(page, devnet) {
 }
 
 /** @type {PageTest} */
+async function checkLeaderChange(page, devnet) {
+  await waitForElement(page, "#leader", /Leader (validator-\d)Next (?!\1)validator-\dTerm [1-9]/);
+  await waitForElement(page, "#validators .leader");
+  const { leader = assert.fail("no leader") } = (await fetchOverview(page)).status;
+  const browser = page.context().browser() ?? assert.fail("no browser");
+  process.kill(devnet.validatorPids[leader], "SIGSTOP");
+  await visitDashboard(browser, devnet.urls[(leader + 1) % devnet.urls.length], async (otherPage) => {
+    await waitForElement(otherPage, "#leader", new RegExp(`Leader validator-[^${leader}].*Last term ended (timeout|unreachable): `));
+  }).finally(() => process.kill(devnet.validatorPids[leader], "SIGCONT"));
+}
+
+/** @type {PageTest} */
 async function checkFailures(page, devnet) {
   process.kill(devnet.validatorPids[3], "SIGKILL");
   await waitForElement(page, "#validators .disconnected", "validator-3");
@@ -288,5 +300,6 @@ test("the dashboard of a devnet", async (context) => {
     colorScheme: "dark",
   });
   await runSubtest("sends no request while hidden", checkHiddenPageSendsNothing);
+  await runSubtest("shows the leader, and why the last term ended", checkLeaderChange);
   await runSubtest("reports lost validators, a lost quorum and its own node's exit", checkFailures);
 });
