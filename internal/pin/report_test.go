@@ -1,6 +1,7 @@
 package pin
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -8,9 +9,11 @@ import (
 
 	"github.com/pinchain/pinchain/internal/costtest"
 	"github.com/pinchain/pinchain/internal/external/headertree"
+	"github.com/pinchain/pinchain/internal/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/watch"
 )
 
 // isolateLeader leaves validator 0 without votes, and with only the genesis header.
@@ -63,6 +66,39 @@ func TestReportIsVerifiedOnceAndNotAfterItsExpiry(t *testing.T) {
 	require.False(t, leader.NeedsReport(report.Attestation, c.finalized.NewChild(c.finalized.Timestamp+20_000).PayloadHeader))
 	require.NoError(t, c.reportToLeader(c.encodeReport(1)))
 	require.False(t, leader.NeedsReport(report.Attestation, c.finalized.PayloadHeader))
+}
+
+func TestLeaderWithoutVotesProposesAPinThatIsReportedOverTheMesh(t *testing.T) {
+	c := newClusterWithSuccessors(t, protocoltest.NewFixture(t, 4))
+	c.exchangeVotes()
+	meshes := p2ptest.NewCluster(t, c.Fixture)
+	var finalized watch.Value[*protocol.SealedPayload]
+	finalized.Store(c.finalized)
+	observer := &fakeObserver{tree: headertree.New(c.Network.ExternalParams)}
+	observer.tip.Store(observer.tree.Genesis())
+	newService := func(index int) *Service {
+		return NewService(Config{Network: c.Network, Signer: c.Signers[index], Mesh: meshes.Meshes[index], Observer: observer, Finalized: &finalized})
+	}
+	leader, voter := newService(0), newService(1)
+	meshes.Start()
+	voter.SendReport(0, make([]byte, 100))
+	voter.SendReport(0, c.encodeReport(1))
+	require.Eventually(t, func() bool {
+		pin, _ := leader.SelectPin(c.finalized.PayloadHeader)
+		return pin.Equal(getLaggedPin(c.tips[1], 0))
+	}, time.Minute, time.Millisecond)
+}
+
+func TestLargestMessagesFitTheirChannels(t *testing.T) {
+	c := newCluster(t, protocoltest.NewFixture(t, 1))
+	votes := c.attesters[0].Attest(c.finalized.PayloadHeader, c.mineBlocks(c.tree.Genesis(), 2*maxAttestedHeaders))
+	for index := range votes {
+		votes[index].Attestation.Slot, votes[index].Attestation.ReorgCount = math.MaxUint64, math.MaxUint64
+	}
+	require.LessOrEqual(t, len(protocol.MustEncodeRLP(votes)), getMaxMessageBytes(c.Network))
+	certificate := quorum.Certificate{Signers: make([]byte, quorum.MaxValidators/8+1)}
+	report := Report{votes[0].Attestation, certificate, make([]protocol.RawHeader, protocol.MaxProofHeaders)}
+	require.LessOrEqual(t, len(protocol.MustEncodeRLP(report)), maxReportBytes)
 }
 
 // FuzzReport checks that a leader without votes proposes a reported pin, whatever it receives before and after.

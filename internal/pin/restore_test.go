@@ -16,13 +16,15 @@ import (
 
 // fakeObserver receives peerHeaders on a Prefetch.
 type fakeObserver struct {
-	Observer
+	tip           watch.Value[*headertree.Node]
 	tree          *headertree.Tree
 	peerHeaders   []wire.BlockHeader
 	prefetchCount int
 }
 
 func (o *fakeObserver) Headers() *headertree.Tree { return o.tree }
+
+func (o *fakeObserver) Tip() *watch.Value[*headertree.Node] { return &o.tip }
 
 func (o *fakeObserver) AddCertifiedHeaders(headers []wire.BlockHeader) error {
 	_, err := o.tree.AddHeaders(headers)

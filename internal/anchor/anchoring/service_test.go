@@ -1,7 +1,6 @@
 package anchoring
 
 import (
-	"context"
 	"log/slog"
 	"math"
 	"testing"
@@ -63,6 +62,62 @@ func (o *channelObserver) setTip(t *testing.T, tip *externaltest.Block) {
 	o.tip.Store(o.headers.Get(tip.Ref.Hash))
 }
 
+// startService starts cluster, and runs the service of validator 0 until the test ends.
+func startService(t *testing.T, h *executiontest.Harness, feed Observer, cluster *p2ptest.Cluster, checkpoints *watch.Value[protocol.CertifiedCheckpoint]) *Service {
+	service, err := New(Config{
+		Network: h.Network, Key: h.Keys[0].Anchor, Settings: publisher.DefaultSettings(), FS: vfs.Default, Directory: t.TempDir(),
+		Observer: feed, Mesh: cluster.Meshes[0], Chain: h.Chain, Checkpoints: checkpoints, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	cluster.Start()
+	var group errgroup.Group
+	group.Go(func() error { return service.Run(t.Context()) })
+	t.Cleanup(func() { require.NoError(t, group.Wait()) })
+	return service
+}
+
+// displacingObserver hides every anchor from the scan, as a block full of junk does with an unannounced one.
+type displacingObserver struct{ *channelObserver }
+
+func (displacingObserver) FilterBlock(chainhash.Hash, func([]byte) bool) (*wire.MsgBlock, error) {
+	return &wire.MsgBlock{}, nil
+}
+
+func TestAnchorThatTheLiveChainDoesNotSupplyIsClaimed(t *testing.T) {
+	for name, isReported := range map[string]bool{"on the other side of a split": false, "reported": true} {
+		t.Run(name, func(t *testing.T) {
+			h := executiontest.NewHarness(t)
+			checkpoint := protocol.Checkpoint{Height: 1, BlockHash: h.ExecuteBlock(nil).Hash()}
+			certified := protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: h.SignCertificate(checkpoint.Statement(), 3)}
+			script, fork := anchor.NewCodec(h.Network).EncodeScript(certified), h.External.MineEmptyBlocks(h.External.Genesis, 100)
+			transaction := h.External.NewPayment(fork, wire.NewTxOut(0, script))
+			pin := h.External.MineEmptyBlocks(h.External.MineBlock(fork, transaction), 5)
+			expected := &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: script}
+			h.ExecutePayload(h.NewPayload(h.GetHeadPayload(), pin).Seal())
+
+			feed := &channelObserver{Chain: h.External, headers: headertree.New(h.Network.ExternalParams)}
+			feed.setTip(t, pin)
+			var source Observer = displacingObserver{feed}
+			if !isReported {
+				source = feed
+				feed.setTip(t, h.External.MineEmptyBlocks(fork, 2))
+			}
+			cluster := p2ptest.NewCluster(t, h.Fixture)
+			voter := Service{reportChannel: openChannel(cluster.Meshes[1], p2p.ChannelAnchorReport, maxReportBytes, nil)}
+			service := startService(t, h, source, cluster, new(watch.Value[protocol.CertifiedCheckpoint]))
+			if isReported {
+				voter.SendReport(0, []byte("malformed"))
+				voter.SendReport(0, protocol.MustEncodeRLP(expected))
+			}
+			require.Eventually(t, func() bool {
+				h.ExecutePayload(h.NewPayload(h.GetHeadPayload(), pin).Seal())
+				return service.GetBacklog().AvailableHeight == uint64(checkpoint.Height)
+			}, waitTimeout, pollInterval)
+			require.Equal(t, expected, service.SelectClaim(h.GetHeadPayload(), pin.Ref))
+		})
+	}
+}
+
 func TestServicePublishesAndClaimsWithRealExecutionAndMesh(t *testing.T) {
 	h := executiontest.NewHarness(t)
 	feed := &channelObserver{
@@ -82,19 +137,7 @@ func TestServicePublishesAndClaimsWithRealExecutionAndMesh(t *testing.T) {
 		})
 	}
 	var checkpoints watch.Value[protocol.CertifiedCheckpoint]
-	service, err := New(Config{
-		Network: h.Network, Key: key, Settings: publisher.DefaultSettings(), FS: vfs.Default, Directory: t.TempDir(),
-		Observer: feed, Mesh: cluster.Meshes[0], Chain: h.Chain, Checkpoints: &checkpoints, Logger: slog.New(slog.DiscardHandler),
-	})
-	require.NoError(t, err)
-	cluster.Start()
-	ctx, cancel := context.WithCancel(t.Context())
-	var group errgroup.Group
-	group.Go(func() error { return service.Run(ctx) })
-	defer func() {
-		cancel()
-		require.NoError(t, group.Wait())
-	}()
+	service := startService(t, h, feed, cluster, &checkpoints)
 
 	checkpoint := protocol.Checkpoint{Height: 1, BlockHash: h.ExecuteBlock(nil).Hash()}
 	checkpoints.Store(protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: h.SignCertificate(checkpoint.Statement(), 3)})

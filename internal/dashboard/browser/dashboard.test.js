@@ -258,7 +258,11 @@ async function checkLeaderChange(page, devnet) {
   const browser = page.context().browser() ?? assert.fail("no browser");
   process.kill(devnet.validatorPids[leader], "SIGSTOP");
   await visitDashboard(browser, devnet.urls[(leader + 1) % devnet.urls.length], async (otherPage) => {
-    await waitForElement(otherPage, "#leader", new RegExp(`Leader validator-[^${leader}].*Last term ended (timeout|unreachable): `));
+    await waitForElement(
+      otherPage,
+      "#leader",
+      new RegExp(`Leader validator-[^${leader}].*Last term ended (timeout|unreachable): `),
+    );
   }).finally(() => process.kill(devnet.validatorPids[leader], "SIGCONT"));
 }
 
