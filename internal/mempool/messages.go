@@ -43,12 +43,15 @@ type batchDigest [sha256.Size]byte
 
 func (k MessageKind) hasDigests() bool { return k >= KindReport }
 
-// getChannel separates digests from batches, so that they do not wait for sender recovery.
+// getChannel gives separate queues: a late transaction must not wait behind a forwarded backlog, nor a digest for sender recovery.
 func (k MessageKind) getChannel() p2p.ChannelID {
-	if k.hasDigests() {
+	switch {
+	case k == KindForwarded:
+		return p2p.ChannelTransactions
+	case k.hasDigests():
 		return p2p.ChannelLateDigests
 	}
-	return p2p.ChannelTransactions
+	return p2p.ChannelLateTransactions
 }
 
 // EncodeMessages splits items, each of at most maxBatchBytes, into messages.

@@ -31,7 +31,9 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 		Send:            func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) { channels[id].Send(to, message) },
 		RequestTick:     pool.requestTick,
 	})
-	for id, maxBytes := range map[p2p.ChannelID]int{p2p.ChannelTransactions: maxBatchMessageBytes, p2p.ChannelLateDigests: maxDigestMessageBytes} {
+	for id, maxBytes := range map[p2p.ChannelID]int{
+		p2p.ChannelTransactions: maxBatchMessageBytes, p2p.ChannelLateTransactions: maxBatchMessageBytes, p2p.ChannelLateDigests: maxDigestMessageBytes,
+	} {
 		channels[id] = mesh.OpenChannel(p2p.ChannelConfig{
 			ID: id, MaxMessageBytes: maxBytes, Bulk: true, IsOpenToFollowers: id == p2p.ChannelTransactions,
 			Handle: func(from quorum.ValidatorIndex, message []byte) {

@@ -39,6 +39,7 @@ const (
 	ChannelProbe                 ChannelID = 21
 	ChannelPinReport             ChannelID = 22
 	ChannelAnchorReport          ChannelID = 23
+	ChannelLateTransactions      ChannelID = 24
 )
 
 // maxReceiveQueueBytes bounds one peer's messages that wait for the handler of one bulk channel.
