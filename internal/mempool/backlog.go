@@ -9,8 +9,11 @@ import (
 const (
 	// maxQueueDelay is the wait for a proposal above which a submission is refused.
 	maxQueueDelay = time.Second
-	// lateDivisor discounts late submissions. They show a faulty leader and no overload, so they drain faster than new ones arrive.
-	lateDivisor = 4
+	// A congestion lasts for congestionHoldTime after full blocks have kept a submission waiting for congestionWait.
+	congestionWait     = maxQueueDelay / 2
+	congestionHoldTime = 2 * maxQueueDelay
+	// nearTipDivisor gives the lowest tip that is near another.
+	nearTipDivisor = 8
 )
 
 var errCongested = fmt.Errorf("%w: the transactions that go first need over %s; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxQueueDelay)
@@ -29,12 +32,8 @@ type backlog struct {
 type backlogSum struct{ all, firstRound time.Duration }
 
 func (s *backlogSum) addEntry(added rankedEntry) {
-	duration := added.duration
-	if added.entry.late != nil {
-		duration /= lateDivisor
-	}
-	if s.all += duration; added.rank.isInFirstRound() {
-		s.firstRound += duration
+	if s.all += added.duration; added.rank.isInFirstRound() {
+		s.firstRound += added.duration
 	}
 }
 
@@ -65,23 +64,22 @@ func (b *backlog) sumBefore(limit rank) (sum backlogSum) {
 	return sum
 }
 
-// sumDurationAhead includes half of the first round of the tips that candidate does not double. Otherwise
+// sumDurationAhead includes half of the first round of the lower tips near that of candidate. Otherwise
 // clients that follow a rising suggestion would all be admitted, each displacing an earlier one.
 func (b *backlog) sumDurationAhead(candidate rank) time.Duration {
-	ahead, near := b.sumBefore(candidate), b.sumBefore(rank{tip: candidate.tip / 2})
+	ahead, near := b.sumBefore(candidate), b.sumBefore(rank{tip: candidate.tip / nearTipDivisor})
 	return ahead.all + max(near.firstRound-ahead.firstRound, 0)/2
 }
 
-// checkBacklog is the admission rule: the submissions that go before candidate, by rank or in the arrival share, must
-// fit in this node's share of maxQueueDelay. That is the largest of the spare capacity at half the candidate's tip,
-// this node's part of the recent work, and 1/n.
+// checkBacklog is the admission rule: the submissions that go before candidate, by rank or in the arrival share, must fit
+// in maxQueueDelay. In a congestion other nodes have a backlog too, so this one expects only its clients' recent throughput.
 func (m *Machine) checkBacklog(candidate rank) error {
-	limit := maxQueueDelay / time.Duration(m.config.Network.ValidatorSet.Size())
-	if m.backlog.total.all <= limit {
-		return nil
+	arrivalLimit := maxQueueDelay / arrivalShareDivisor / time.Duration(m.config.Network.ValidatorSet.Size())
+	limit := maxQueueDelay
+	if m.isCongested(m.config.Now()) {
+		limit = max(m.capacity.computeLocalThroughput(maxQueueDelay), arrivalLimit)
 	}
-	limit = max(limit, maxQueueDelay*time.Duration(m.capacity.computeSparePercent(candidate.tip/2))/100, m.capacity.computeLocalShare(maxQueueDelay))
-	if m.backlog.sumDurationAhead(candidate) <= limit || (candidate.isInFirstRound() && m.backlog.total.firstRound <= limit/arrivalShareDivisor) {
+	if b := &m.backlog; b.total.all <= limit || (candidate.isInFirstRound() && b.total.firstRound <= arrivalLimit) || b.sumDurationAhead(candidate) <= limit {
 		return nil
 	}
 	if candidate.isInFirstRound() {
@@ -89,6 +87,8 @@ func (m *Machine) checkBacklog(candidate rank) error {
 	}
 	return errCongested
 }
+
+func (m *Machine) isCongested(now time.Time) bool { return now.Sub(m.congestedAt) < congestionHoldTime }
 
 type refusal struct {
 	time time.Time

@@ -51,7 +51,7 @@ type blockUsage struct {
 	executedAt time.Time
 	// measuredTime is this node's execution time, and accrualTime the chain time for the same work, paid or not.
 	measuredTime, accrualTime time.Duration
-	// localDuration sums the transactions of this node's clients.
+	// localDuration sums the transactions of this node's clients, without the slowdown, whose noise so cancels in admission.
 	localDuration time.Duration
 	// levels is in descending order of tip.
 	levels []tipLevel
@@ -150,11 +150,11 @@ func (c *capacityModel) isOccupied(tip int64, now time.Time) bool {
 	return false
 }
 
-// computeLocalShare returns the part of duration that equals the share of this node's clients in the work of the window.
-func (c *capacityModel) computeLocalShare(duration time.Duration) time.Duration {
-	var local, total time.Duration
-	for index := range c.blocks {
-		local, total = local+c.blocks[index].localDuration, total+c.blocks[index].getDuration(0)
+// computeLocalThroughput returns how much of period the transactions of this node's clients use, at their rate in the window.
+func (c *capacityModel) computeLocalThroughput(period time.Duration) time.Duration {
+	var sum time.Duration
+	for _, usage := range c.blocks {
+		sum += usage.localDuration
 	}
-	return min(local*time.Duration(duration.Microseconds())/max(total, 1)*time.Microsecond, duration)
+	return sum * time.Duration(c.slowdownPercent*period.Milliseconds()) / time.Duration(100*c.window.Milliseconds())
 }

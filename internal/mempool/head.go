@@ -3,6 +3,7 @@ package mempool
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -107,7 +108,7 @@ func (m *Machine) recordUsage(parent, block *execution.Block) {
 		executed.tip, paid = executed.offer.getTip(baseFee), append(paid, executed)
 		m.estimator.addSample(&executed.offer, work)
 		if e := m.table.entryByHash[transaction.Hash()]; e != nil && e.submission != nil {
-			usage.localDuration += m.capacity.computeDuration(work.Work, 1, e.byteCount)
+			usage.localDuration += m.capacity.computeDuration(work.Work, 1, e.byteCount) * 100 / time.Duration(m.capacity.slowdownPercent)
 		}
 	}
 	if len(paid) > 0 {

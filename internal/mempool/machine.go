@@ -104,17 +104,18 @@ type Machine struct {
 	// head is the last block applied to table. It is stored only under mutex.
 	head atomic.Pointer[chainHead]
 
-	mutex       sync.Mutex
-	table       *table
-	quotas      *quotas
-	payloads    payloadTracker
-	estimator   *estimator
-	capacity    *capacityModel
-	backlog     backlog
-	lastRefusal refusal
-	forwarder   forwarder
-	late        *lateTracker
-	sweptAt     time.Time
+	mutex                        sync.Mutex
+	table                        *table
+	quotas                       *quotas
+	payloads                     payloadTracker
+	estimator                    *estimator
+	capacity                     *capacityModel
+	backlog                      backlog
+	lastRefusal                  refusal
+	congestedAt, catchingUpUntil time.Time
+	forwarder                    forwarder
+	late                         *lateTracker
+	sweptAt                      time.Time
 	// judgedUntil is the time up to which the waits of entries are counted.
 	judgedUntil time.Time
 }

@@ -34,7 +34,7 @@ type sweep struct {
 	suspendedRuns                   [][]*entry
 	staleAccounts                   []*account
 	longestWait                     time.Duration
-	// highestWaitingTip covers the queued entries that are older than a proposal takes.
+	// highestWaitingTip covers the submissions that full blocks delay.
 	highestWaitingTip int64
 }
 
@@ -114,15 +114,26 @@ func (s *sweep) rankAccount(a *account) {
 		e := ranked.entry
 		if e.rank = ranked.rank; e.submission != nil && !s.isOrdered(e) {
 			s.queued = append(s.queued, ranked)
-			if s.now.Sub(e.submission.admittedAt) >= s.config.BlockInterval+proposalTimeout {
-				s.highestWaitingTip = max(s.highestWaitingTip, e.rank.tip)
-			}
+			s.detectCongestion(e)
 		}
 	}
 }
 
+// detectCongestion takes a queued submission. Blocks are also full after an outage, for about as long as it lasted.
+func (s *sweep) detectCongestion(e *entry) {
+	switch age, tip := s.now.Sub(e.submission.admittedAt), e.rank.tip; {
+	case age < congestionWait || tip <= s.highestWaitingTip:
+	case s.capacity.computeSparePercent(tip) > 0 && !s.capacity.isOccupied(tip, s.end):
+		if age >= maxQueueDelay && !s.isCongested(s.now) {
+			s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(min(age, peerLifetime)))
+		}
+	case s.now.After(s.catchingUpUntil):
+		s.highestWaitingTip, s.congestedAt = tip, s.now
+	}
+}
+
 func (s *sweep) getCompetingTip() *big.Int {
-	if s.highestWaitingTip == blockedTip || s.capacity.computeSparePercent(0) > 0 {
+	if s.highestWaitingTip == blockedTip {
 		return nil
 	}
 	return big.NewInt(s.highestWaitingTip)
