@@ -46,6 +46,8 @@ type endpoint struct {
 	sampledAt     latestTime
 	// freeHedgedAt is the last hedge without a token of a request that was late at this node.
 	freeHedgedAt latestTime
+	// refusedAt is the last overload refusal.
+	refusedAt latestTime
 }
 
 func newEndpoint(index int, dial dialFunc, connectionCount int) *endpoint {

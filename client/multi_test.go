@@ -135,6 +135,22 @@ func TestDroppingNodeIsLeftAlthoughTheFirstHedgesAreDroppedToo(t *testing.T) {
 	})
 }
 
+func TestOverloadOfAllNodesDoesNotDoubleTheRequests(t *testing.T) {
+	const seriesLength = 100
+	runSimulation(t, 2, seriesLength, seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		for _, node := range network.nodes {
+			node.behavior.Store(nodeBehavior{err: &nodeError{Code: pinapi.CodeOverloaded}})
+		}
+		options := SendOptions{ShouldAbandon: func(err error, _ bool) bool { return errors.Is(err, ErrSenderBacklog) }}
+		for _, transaction := range network.transactions {
+			_, err := network.client.SendTransactionVerified(t.Context(), transaction, options)
+			require.ErrorIs(t, err, ErrSenderBacklog)
+		}
+		_, requestCount := network.takeRequestCounts()
+		require.Equal(t, seriesLength+1, requestCount)
+	})
+}
+
 func TestSendersAvoidARefusingNode(t *testing.T) {
 	const nodeCount, seriesLength = 5, 500
 	runSimulation(t, nodeCount, seriesLength, seriesLength, func(t *testing.T, network *simulatedNetwork) {

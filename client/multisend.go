@@ -304,7 +304,8 @@ func (s *send) handlePrimaryError(failed *attempt) (isFinal bool) {
 func (s *send) handleOverloadRefusal(node, alternative *endpoint) {
 	m, q := s.client, s.queue
 	m.recordNodeLatency(node, m.latencies.getMean()+maxRetryDelay)
-	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow
+	node.refusedAt.advanceTo(time.Now(), 0)
+	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow || alternative.refusedAt.isAfter(time.Now().Add(-minRetryDelay))
 	s.wasRefused = true
 	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() {
 		q.recordRefusal(s)
