@@ -264,7 +264,7 @@ func (m *Machine) relayEntries(now time.Time, runs [][]*entry) {
 		byOrigin[run[0].late.origin] = append(byOrigin[run[0].late.origin], run)
 	}
 	var items [][]byte
-	for hasTokens := true; hasTokens; {
+	for m.late.relayLimiter.TokensAt(now) >= 1 {
 		if byOrigin = slices.DeleteFunc(byOrigin, func(runs [][]*entry) bool { return len(runs) == 0 }); len(byOrigin) == 0 {
 			break
 		}
@@ -272,8 +272,8 @@ func (m *Machine) relayEntries(now time.Time, runs [][]*entry) {
 		runs := byOrigin[originIndex]
 		runIndex := m.late.random.IntN(len(runs))
 		for _, e := range runs[runIndex] {
-			// A reservation may overdraw, so that large transactions get their turn.
-			if hasTokens = m.late.relayLimiter.TokensAt(now) >= 1; !hasTokens {
+			// A run may overdraw, because all voters must start with the same nonces of a hot sender.
+			if m.late.relayLimiter.TokensAt(now) < -maxMessageItems {
 				break
 			}
 			m.late.relayLimiter.ReserveN(now, computeWeight(e.Raw))

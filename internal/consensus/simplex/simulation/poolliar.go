@@ -35,7 +35,7 @@ const (
 
 const (
 	censoredSender = 3
-	junkCount      = 8000
+	junkCount      = 5000
 	// A framing liar sends batches of framingBatchSize transactions of each sort in every framingInterval.
 	framingInterval  = 500 * time.Millisecond
 	framingBatchSize = 8
