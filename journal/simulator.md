@@ -50,6 +50,9 @@ the live miner is not pipelined.
   that could arrive after the blocks.
 - **Retargeting needs a bound.** Block times come from a timer, so difficulty has no feedback, and blocks mined on request would
   quadruple it every 8. Above a work limit the miner gives the last block of a period a late timestamp, which halves the difficulty.
+- **A shorter, heavier branch needs a retarget in the right position.** Over 80 heights, 4 block intervals and 6 pairs of depth and length, 911 of 1,696 requests had no such branch.
+  Better timestamps cannot help when the branch contains no retarget. The simulator now searches for the shortest extension of the chain after which the branch exists, and
+  lowers the difficulty of the blocks that will be replaced. All 1,696 then succeed, after at most 16 blocks.
 
 ## What failed
 

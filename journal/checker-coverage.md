@@ -1,0 +1,41 @@
+# What the checker excuses, and what it did not see
+
+Runs had 4 validators on 6 cores of a shared 32-core VM.
+
+## Excuses
+
+With 12 s blocks and two of four clocks 1 s fast, `blocks_continue` passed on a gap of 38 s. Every validator fault had one effect,
+"unavailable", for its whole duration, and more than f of those suspend the limits.
+
+Counting only the two restarts of `clock_skew` would not have been enough: each outage was followed by 30 s of grace, which covers most of that run.
+So a graceful restart now has no grace, and any other grace ends with the next block. The same run then fails with a gap of 36 s.
+
+A review of the other excuses found these.
+
+| Excuse | Why it was wrong | Now |
+|---|---|---|
+| `old_disk`, from the backup on | The validator works until the restore. | Only the backup and the restart count. |
+| Any `lossy_link` or `slow_feed` | 1 ms of delay on two validators switched the checks off. | Only from 5% loss, 1 s of delay, or less than a full block in each interval. |
+| The whole group of a `cut` | Cutting five validators from one leaves a quorum. | The smaller side counts. |
+| A fall of the executed height in any fault | A paused or cut-off process loses nothing. | Only a restart excuses it. |
+| A failed poll restarted the age of a served block | A pause causes failed polls. | Only a restart does. |
+| The age of a block counted from the node's first report | An old block that is new to the node was fresh. | It also counts from the time at which the next block was final anywhere. |
+| A sender's first nonce could be any | A lost first transaction was invisible. | It must be 0. |
+| `convergence` skipped a fault that ended after the last poll | The validator had been repaired. | Only a fault without a repair is skipped. |
+
+Two remain. The pin may stall in any split, also when a quorum shares a branch, because the promise says so. A `manual` fault counts for its declared duration.
+
+## Custodian, followers and proofs
+
+| Question | Options | Choice |
+|---|---|---|
+| What proves a payment? | The contract's payout status; the custodian's log; the simulator's blocks | The blocks. The status had been wrong after a reorg. |
+| What is a second payment? | An output is spent once on any chain, so counting spends cannot fail. | A spend of any credited deposit that has no payout, or that pays other scripts. |
+| When is a payout overdue? | A deadline, with excuses for faults and reorgs; or wait after the load, then require all | The wait. It needs no new excuse. |
+| Who must prove a receipt? | Some node; every node | Every node, for 128 blocks each. Failover would hide a node that lost its certificates. |
+
+`custody.toml` at 150 transactions a second checks about 420 payouts and 730 proofs. On the node of `560876c` all six nodes failed `receipt_proofs`:
+the nearest certificate for block 18 was at height 1,922.
+
+That first run did not show the stale follower, although it paused followers for 15 and 25 s and probed them every 100 ms. With a probe every 10 ms, three
+pauses of both followers gave 133 stale answers with blocks of 200 ms, and 1,349 with blocks of 40 ms.
