@@ -54,6 +54,8 @@ type ChannelConfig struct {
 	MaxMessageBytes int
 	// Bulk selects the bulk lane, for messages that are large or slow to handle.
 	Bulk bool
+	// MaxDelay is how long a message may wait to share a write, and so a packet, with a later one in its lane.
+	MaxDelay time.Duration
 	// IsOpenToFollowers lets Handle see the indexes of followers, which are outside the validator set.
 	IsOpenToFollowers bool
 	// Handle owns message. Calls are sequential for one peer and concurrent across peers.
@@ -114,7 +116,7 @@ func (c *Channel) queueMessage(to quorum.ValidatorIndex, message []byte) bool {
 	if link == nil {
 		return false
 	}
-	isQueued := link.sendQueue.push(newFrame(frameMessage, c.config.ID, 0, message))
+	isQueued := link.sendQueue.pushDelayed(newFrame(frameMessage, c.config.ID, 0, message), c.config.MaxDelay)
 	if !isQueued && c.lane == lanePriority {
 		link.close(errSendQueueFull) // The reconnect makes senders repair the loss.
 	}

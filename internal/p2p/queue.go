@@ -1,6 +1,9 @@
 package p2p
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // maxQueuedFrames bounds the frames in one queue, however small they are.
 const maxQueuedFrames = 8192
@@ -14,16 +17,21 @@ type frameQueue struct {
 	// consume receives all waiting frames in order, one call at a time.
 	consume func([]frame)
 
-	mutex      sync.Mutex
-	waiting    []frame
-	frameCount int
-	byteCount  int
-	isClosed   bool
+	mutex                sync.Mutex
+	waiting              []frame
+	frameCount           int
+	byteCount            int
+	isClosed, isDraining bool
+	// drainTimer is set while only delayed frames wait.
+	drainTimer *time.Timer
 	consumer   sync.WaitGroup
 }
 
 // push reports whether the queue accepted f. It never blocks.
-func (q *frameQueue) push(f frame) bool {
+func (q *frameQueue) push(f frame) bool { return q.pushDelayed(f, 0) }
+
+// pushDelayed is push, but lets f wait up to maxDelay to join the batch of a later frame.
+func (q *frameQueue) pushDelayed(f frame, maxDelay time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed || q.frameCount >= maxQueuedFrames || (len(f.body) > 0 && q.byteCount >= q.maxBytes) {
@@ -31,10 +39,28 @@ func (q *frameQueue) push(f frame) bool {
 	}
 	q.waiting = append(q.waiting, f)
 	q.byteCount += len(f.body)
-	if q.frameCount++; q.frameCount == 1 {
-		q.consumer.Go(q.drain)
+	if q.frameCount++; maxDelay == 0 {
+		q.startDraining()
+	} else if !q.isDraining && q.drainTimer == nil {
+		q.drainTimer = time.AfterFunc(maxDelay, func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.startDraining()
+		})
 	}
 	return true
+}
+
+// startDraining requires the mutex.
+func (q *frameQueue) startDraining() {
+	if q.drainTimer != nil {
+		q.drainTimer.Stop()
+		q.drainTimer = nil
+	}
+	if !q.isDraining && len(q.waiting) > 0 {
+		q.isDraining = true
+		q.consumer.Go(q.drain)
+	}
 }
 
 // isFull reports whether push would refuse a frame with a body for lack of capacity.
@@ -59,7 +85,7 @@ func (q *frameQueue) swapBatch(consumed []frame) []frame {
 		q.byteCount -= len(f.body)
 	}
 	batch := q.waiting
-	q.waiting = nil
+	q.waiting, q.isDraining = nil, len(batch) > 0
 	return batch
 }
 
