@@ -6,11 +6,11 @@ import (
 	"errors"
 	"hash"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/pinchain/pinchain/internal/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/execution/precompile"
 	"github.com/pinchain/pinchain/internal/execution/state"
 	"github.com/pinchain/pinchain/internal/execution/system"
@@ -33,7 +33,9 @@ type blockBuilder struct {
 	scheduler *scheduler
 	budget    *blockBudget
 
-	included    []*types.Transaction
+	included []*types.Transaction
+	// encodings has those of included.
+	encodings   encodedTransactions
 	gasUsed     uint64
 	queryDigest hash.Hash
 	hasher      *bodyHasher
@@ -56,7 +58,8 @@ func (b *blockBuilder) applySystemStep(parentPin protocol.Pin, payload *protocol
 	b.transition.ApplyEffects(&b.scratch.effects)
 	if len(logs) > 0 {
 		transaction := system.NewTransaction(b.processor.transactions.signer, b.header, b.rules.SystemTransactionGas)
-		b.includeTransaction(transaction, system.Sender, &outcome{status: types.ReceiptStatusSuccessful, effects: state.Effects{Logs: logs}})
+		encoding := chainstore.EncodeTransactions(types.Transactions{transaction})[0]
+		b.includeTransaction(&Transaction{transaction, encoding, system.Sender}, &outcome{status: types.ReceiptStatusSuccessful, effects: state.Effects{Logs: logs}})
 	}
 	return nil
 }
@@ -87,7 +90,8 @@ func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte
 		}
 		result.work = b.budget.addTransaction(next, result.work, isIndependent)
 		b.transition.ApplyEffects(&result.effects)
-		b.includeTransaction(next.transaction.Transaction, next.transaction.Sender, result)
+		b.includeTransaction(next.transaction, result)
+		b.block.EntryIndexes = append(b.block.EntryIndexes, index)
 	}
 	return nil
 }
@@ -160,7 +164,7 @@ func (b *blockBuilder) determineOutcome(next *task) (result *outcome, isIndepend
 	return &b.scratch, b.transition.IsIndependent(&b.scratch.effects, next.message.From)
 }
 
-func (b *blockBuilder) includeTransaction(transaction *types.Transaction, sender common.Address, result *outcome) {
+func (b *blockBuilder) includeTransaction(transaction *Transaction, result *outcome) {
 	b.gasUsed += result.gasUsed
 	b.block.QueryCount += result.queries.LookupCount
 	b.queryDigest.Write(result.queries.Digest)
@@ -168,17 +172,18 @@ func (b *blockBuilder) includeTransaction(transaction *types.Transaction, sender
 	if receipt.Logs == nil {
 		receipt.Logs = []*types.Log{} // clients refuse a receipt whose logs are JSON null
 	}
-	b.included = append(b.included, transaction)
-	b.block.Senders = append(b.block.Senders, sender)
+	b.included = append(b.included, transaction.Transaction)
+	b.encodings = append(b.encodings, transaction.Raw)
+	b.block.Senders = append(b.block.Senders, transaction.Sender)
 	b.block.Works = append(b.block.Works, result.work)
 	b.block.Receipts = append(b.block.Receipts, receipt)
-	b.hasher.observePrefix(bodyPrefix{b.included, b.block.Receipts})
+	b.hasher.observePrefix(bodyPrefix{b.included, b.encodings, b.block.Receipts})
 }
 
 func (b *blockBuilder) sealBlock() *derivedBlock {
 	header, receipts := types.CopyHeader(b.header), b.block.Receipts
 	snapshot := b.transition.Commit()
-	b.block.TransactionTrie, b.block.ReceiptTrie = b.hasher.finishTries(bodyPrefix{b.included, receipts})
+	b.block.TransactionTrie, b.block.ReceiptTrie = b.hasher.finishTries(bodyPrefix{b.included, b.encodings, receipts})
 	header.TxHash, header.ReceiptHash = b.block.TransactionTrie.Root, b.block.ReceiptTrie.Root
 	header.Root, header.Bloom = snapshot.ComputeRoot(), types.MergeBloom(receipts)
 	header.GasUsed, header.Extra, header.Nonce = b.gasUsed, b.queryDigest.Sum(nil), types.EncodeNonce(b.block.QueryCount)

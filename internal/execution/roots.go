@@ -14,6 +14,7 @@ const hashChunkLength = 32
 // bodyPrefix is the transactions that a block has included so far, and their receipts.
 type bodyPrefix struct {
 	transactions types.Transactions
+	encodings    encodedTransactions
 	receipts     types.Receipts
 }
 
@@ -46,7 +47,7 @@ func startBodyHasher(header *types.Header, signer types.Signer, maxCount int) *b
 func (h *bodyHasher) hashPrefixes(header *types.Header, signer types.Signer) {
 	position := types.DeriveReceiptContext{BlockNumber: header.Number.Uint64(), BlockTime: header.Time, BaseFee: header.BaseFee}
 	for prefix := range h.prefixes {
-		var transactions, receipts types.DerivableList = prefix.transactions, prefix.receipts
+		var transactions, receipts types.DerivableList = prefix.encodings, prefix.receipts
 		for ; position.TxIndex < uint(len(prefix.receipts)); position.TxIndex++ {
 			receipt := prefix.receipts[position.TxIndex]
 			position.Tx, position.GasUsed = prefix.transactions[position.TxIndex], receipt.GasUsed

@@ -22,6 +22,8 @@ type Block struct {
 	Skipped []SkippedTransaction
 	// Works has one entry for each transaction, which is zero under rules version 1. It is not stored.
 	Works []protocol.TransactionWork
+	// EntryIndexes has the index in the payload of each transaction except that of the system. It is not stored.
+	EntryIndexes []int
 	// ExecutionTime is how long this node took to derive the block. It is not stored.
 	ExecutionTime time.Duration
 	// QueryCount is the number of output and confirmation lookups, reverted calls included.

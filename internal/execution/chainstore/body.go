@@ -37,12 +37,22 @@ type bodyRecord struct {
 
 // newBodyRecord refers to entries for as many of the last transactions of block as it finds there.
 func newBodyRecord(block *Block, entries [][]byte) *bodyRecord {
-	var (
-		record       = &bodyRecord{Senders: block.Senders, Receipts: EncodeReceipts(block.Receipts)}
-		transactions = block.Transactions()
-		entryIndexes []int
-		encoding     bytes.Buffer
-	)
+	record := &bodyRecord{Senders: block.Senders, Receipts: EncodeReceipts(block.Receipts)}
+	transactions, entryIndexes := block.Transactions(), block.EntryIndexes
+	if entryIndexes == nil || entries == nil {
+		entryIndexes = findEntryIndexes(transactions, entries)
+	}
+	record.InlineTransactions = EncodeTransactions(transactions[:len(transactions)-len(entryIndexes)])
+	nextIndex := 0
+	for _, entryIndex := range entryIndexes {
+		record.SkipCounts, nextIndex = append(record.SkipCounts, uint32(entryIndex-nextIndex)), entryIndex+1
+	}
+	return record
+}
+
+// findEntryIndexes returns the ascending indexes in entries of the last transactions.
+func findEntryIndexes(transactions types.Transactions, entries [][]byte) (entryIndexes []int) {
+	var encoding bytes.Buffer
 	for index := range slices.Backward(transactions) {
 		encoding.Reset()
 		transactions.EncodeIndex(index, &encoding)
@@ -55,12 +65,8 @@ func newBodyRecord(block *Block, entries [][]byte) *bodyRecord {
 		entries = entries[:len(entries)-1]
 		entryIndexes = append(entryIndexes, len(entries))
 	}
-	record.InlineTransactions = EncodeTransactions(transactions[:len(transactions)-len(entryIndexes)])
-	nextIndex := 0
-	for _, entryIndex := range slices.Backward(entryIndexes) {
-		record.SkipCounts, nextIndex = append(record.SkipCounts, uint32(entryIndex-nextIndex)), entryIndex+1
-	}
-	return record
+	slices.Reverse(entryIndexes)
+	return entryIndexes
 }
 
 // EncodeTransactions returns the EIP-2718 encoding of each of transactions.
