@@ -68,7 +68,7 @@ type machine struct {
 // newMachine returns a machine that stops when ctx ends. The caller must call releaseResources.
 func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *machine {
 	height := protocol.Height(e.header.Number.Uint64())
-	m := &machine{overlay: overlay, checkContext: ctx.Err}
+	m := &machine{overlay: overlay}
 	var stateDB vm.StateDB = overlay
 	if e.rules.IsMetered {
 		m.meter = meter.New(e.rules.Rates, overlay)
@@ -96,8 +96,13 @@ func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *ma
 	if m.meter != nil {
 		m.meter.Attach(m.EVM, m.queries.Precompiles)
 	}
-	m.stopWatcher = context.AfterFunc(ctx, m.Cancel)
+	m.watchContext(ctx)
 	return m
+}
+
+// watchContext makes m stop when ctx ends. It follows newMachine, or a call of stopWatcher that returned true.
+func (m *machine) watchContext(ctx context.Context) {
+	m.checkContext, m.stopWatcher = ctx.Err, context.AfterFunc(ctx, m.Cancel)
 }
 
 // applyMessage is core.ApplyMessage under the rules of m.

@@ -71,6 +71,20 @@ type scheduler struct {
 	cancel  context.CancelFunc
 }
 
+// worker is the state of one goroutine of a scheduler.
+type worker struct {
+	overlay *state.Overlay
+	// machine is nil until a run needs it.
+	machine *machine
+}
+
+func (w *worker) releaseMachine() {
+	if w.machine != nil {
+		w.machine.releaseResources()
+		w.machine = nil
+	}
+}
+
 // decodeBatchLength is the number of payload entries that a worker claims at once for decoding.
 const decodeBatchLength = 8
 
@@ -86,12 +100,14 @@ func (e environment) startScheduler(ctx context.Context, processor *processor, p
 	}
 	for _, overlay := range overlays {
 		processor.workers.Go(func() {
+			w := &worker{overlay: overlay}
+			defer w.releaseMachine()
 			claimIndexes(ctx, &s.claimedBatchCount, len(s.batches), func(index int) {
 				s.batches[index]()
-				s.runDecodedTasks(ctx, overlay)
+				s.runDecodedTasks(ctx, w)
 			})
 			// Other goroutines may still be decoding.
-			claimIndexes(ctx, &s.claimedTaskCount, s.taskCount, func(index int) { s.runOptimistically(s.getTask(index), overlay) })
+			claimIndexes(ctx, &s.claimedTaskCount, s.taskCount, func(index int) { s.runOptimistically(s.getTask(index), w) })
 		})
 	}
 	return s
@@ -132,18 +148,18 @@ func (s *scheduler) decodeTasks(ctx context.Context, encodings [][]byte) []task 
 	return tasks
 }
 
-func (s *scheduler) runDecodedTasks(ctx context.Context, overlay *state.Overlay) {
+func (s *scheduler) runDecodedTasks(ctx context.Context, w *worker) {
 	for ctx.Err() == nil {
 		select {
 		case t := <-s.optimisticTasks:
-			s.runOptimistically(t, overlay)
+			s.runOptimistically(t, w)
 		default:
 			return
 		}
 	}
 }
 
-func (s *scheduler) runOptimistically(t *task, overlay *state.Overlay) {
+func (s *scheduler) runOptimistically(t *task, w *worker) {
 	run := t.optimistic
 	if run == nil || s.overrunLimiter.Tokens() <= 0 || !s.running.TryRLock() {
 		return
@@ -154,11 +170,16 @@ func (s *scheduler) runOptimistically(t *task, overlay *state.Overlay) {
 	}
 	canceledAt := make(chan time.Time, 1)
 	stopTiming := context.AfterFunc(run.ctx, func() { canceledAt <- time.Now() })
-	// A canceled machine cannot run again, so each run has its own.
-	machine := s.newMachine(run.ctx, overlay)
-	overlay.AssumeSender(t.message.From, t.message.Nonce, t.transaction.Cost(), &run.reads)
-	machine.runTransaction(t.message, t.message.GasLimit, &run.result)
-	machine.releaseResources()
+	if w.machine == nil {
+		w.machine = s.newMachine(run.ctx, w.overlay)
+	} else {
+		w.machine.watchContext(run.ctx)
+	}
+	w.overlay.AssumeSender(t.message.From, t.message.Nonce, t.transaction.Cost(), &run.reads)
+	w.machine.runTransaction(t.message, t.message.GasLimit, &run.result)
+	if !w.machine.stopWatcher() || w.machine.Cancelled() {
+		w.releaseMachine() // A canceled machine cannot run again.
+	}
 	if !stopTiming() {
 		overrun := time.Since(<-canceledAt)
 		s.overrunLimiter.ReserveN(time.Now(), int(min(overrun.Microseconds(), maxOverrunMicroseconds)))

@@ -2,7 +2,6 @@ package state
 
 import (
 	"math/big"
-	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -30,7 +29,8 @@ func (o *Overlay) AssumeSender(sender common.Address, nonce uint64, cost *big.In
 
 // ValidateSender reports whether sender now has the given nonce, and a balance of at least cost.
 func (t *Transition) ValidateSender(sender common.Address, nonce uint64, cost *big.Int) (bool, error) {
-	overlay := t.NewOverlay()
+	overlay := t.senderOverlay
+	defer overlay.Reset()
 	isValid := overlay.GetNonce(sender) == nonce && overlay.GetBalance(sender).CmpBig(cost) >= 0
 	return isValid, overlay.CheckReads()
 }
@@ -80,10 +80,13 @@ func (t *Transition) hasWriteSinceFork(keyHash uint32) bool {
 // ReadMonitor shares the reads of a running transaction with the goroutine of its Transition. The zero value is ready.
 type ReadMonitor struct {
 	mutex  sync.Mutex
-	hashes []uint32
+	hashes []hashRange
 	// checkHash is set during Transition.WaitUnlessStale.
 	checkHash func(keyHash uint32)
 }
+
+// hashRange is consecutive key hashes, as those of consecutive slots. end is exclusive, and may have wrapped around.
+type hashRange struct{ start, end uint32 }
 
 // addReads does nothing on a nil monitor.
 func (m *ReadMonitor) addReads(keys ...wordKey) {
@@ -93,16 +96,19 @@ func (m *ReadMonitor) addReads(keys ...wordKey) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for index := range keys {
-		if m.checkHash != nil {
-			m.checkHash(keys[index].hash)
-		} else {
-			m.hashes = append(m.hashes, keys[index].hash)
+		switch hash, lastIndex := keys[index].hash, len(m.hashes)-1; {
+		case m.checkHash != nil:
+			m.checkHash(hash)
+		case lastIndex >= 0 && m.hashes[lastIndex].end == hash:
+			m.hashes[lastIndex].end++
+		default:
+			m.hashes = append(m.hashes, hashRange{hash, hash + 1})
 		}
 	}
 }
 
 // setCheck returns the hashes of the reads so far.
-func (m *ReadMonitor) setCheck(checkHash func(uint32)) []uint32 {
+func (m *ReadMonitor) setCheck(checkHash func(uint32)) []hashRange {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.checkHash = checkHash
@@ -125,8 +131,12 @@ func (t *Transition) WaitUnlessStale(monitor *ReadMonitor, done <-chan struct{})
 		}
 	})
 	defer monitor.setCheck(nil)
-	if slices.ContainsFunc(earlierHashes, t.hasWriteSinceFork) {
-		return false
+	for _, hashes := range earlierHashes {
+		for hash := hashes.start; hash != hashes.end; hash++ {
+			if t.hasWriteSinceFork(hash) {
+				return false
+			}
+		}
 	}
 	select {
 	case <-done:

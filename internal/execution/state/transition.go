@@ -57,12 +57,15 @@ type Transition struct {
 	parent *Snapshot
 	layer  *layer
 	reader *reader
+	// senderOverlay is that of ValidateSender.
+	senderOverlay *Overlay
 }
 
 // BeginTransition starts a child of s.
 func (s *Snapshot) BeginTransition() *Transition {
 	layer := newLayer()
-	return &Transition{parent: s, layer: layer, reader: s.newReader(layer)}
+	reader := s.newReader(layer)
+	return &Transition{parent: s, layer: layer, reader: reader, senderOverlay: reader.newOverlay()}
 }
 
 // NewOverlay returns an overlay in which each transaction sees all effects applied before its start.
