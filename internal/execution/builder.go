@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"hash"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -67,7 +68,7 @@ func (b *blockBuilder) applySystemStep(parentPin protocol.Pin, payload *protocol
 func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte) error {
 	// This goroutine often waits for a long transaction, so it does not count as one of several threads.
 	workerCount := min(b.processor.threadCount, len(encodings))
-	if workerCount == 1 {
+	if workerCount == 1 || b.checkCapacity() != nil {
 		workerCount = 0
 	}
 	b.scheduler = b.startScheduler(ctx, b.processor, b.budget.parallelClasses, encodings, b.transition.Fork(workerCount))
@@ -107,16 +108,24 @@ func (b *blockBuilder) checkCapacity() error {
 	return nil
 }
 
-// releaseView releases the view once no canceled run uses it. The block does not wait for those.
-func (b *blockBuilder) releaseView() {
-	scheduler, view := b.scheduler, b.view
-	if scheduler == nil || scheduler.running.TryLock() {
-		view.Release()
+// finishRuns releases the view and charges the unpaid runs, once all have ended. The block does not wait for canceled ones.
+func (b *blockBuilder) finishRuns() {
+	scheduler := b.scheduler
+	if scheduler == nil {
+		b.view.Release()
+		return
+	}
+	finishLocked := func() {
+		scheduler.view.Release()
+		scheduler.chargeUnpaidRuns()
+	}
+	if scheduler.running.TryLock() {
+		finishLocked()
 		return
 	}
 	b.processor.workers.Go(func() {
 		scheduler.running.Lock()
-		view.Release()
+		finishLocked()
 	})
 }
 
@@ -142,6 +151,8 @@ func (b *blockBuilder) takeOptimisticOutcome(next *task, remainingGas uint64) (*
 	if run.result.err != nil || run.result.rejection != nil || !b.transition.IsIndependent(&run.result.effects, next.message.From) {
 		return nil, run.result.err
 	}
+	b.scheduler.unpaidNanoseconds.Add(-int64(run.duration))
+	b.scheduler.paidDuration += run.duration
 	return &run.result, nil
 }
 
@@ -160,7 +171,11 @@ func (b *blockBuilder) determineOutcome(next *task) (result *outcome, isIndepend
 	if traceQuery := b.processor.traceQuery; traceQuery != nil {
 		b.machine.queries.Trace = func(call precompile.Call) { traceQuery(next.transaction.Hash(), call) }
 	}
+	startTime := time.Now()
 	b.machine.runTransaction(next.message, remainingGas, &b.scratch)
+	if next.optimistic != nil {
+		b.scheduler.paidDuration += time.Since(startTime)
+	}
 	return &b.scratch, b.transition.IsIndependent(&b.scratch.effects, next.message.From)
 }
 

@@ -30,8 +30,8 @@ type processor struct {
 	threadCount  int
 	jumpDests    vm.JumpDestCache
 	traceQuery   func(common.Hash, precompile.Call)
-	// overrunLimiter counts the microseconds that optimistic runs last beyond their cancellation.
-	overrunLimiter *rate.Limiter
+	// unpaidRunLimiter counts the microseconds of scheduler.chargeUnpaidRuns.
+	unpaidRunLimiter *rate.Limiter
 	// workers counts the goroutines of schedulers, which may outlive their blocks.
 	workers sync.WaitGroup
 }
@@ -96,7 +96,7 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 		hasher:      startBodyHasher(header, p.transactions.signer, 1+len(payload.Transactions)),
 		block:       &Block{Payload: payload.PayloadHeader},
 	}
-	defer builder.releaseView()
+	defer builder.finishRuns()
 	defer builder.hasher.waitUntilDone()
 	defer builder.machine.releaseResources()
 	if err := builder.applySystemStep(parent.Payload.Pin, payload); err != nil {

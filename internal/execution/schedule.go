@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	// The EVM notices a cancellation only at a jump, so code without one can keep a worker busy for which nobody pays.
-	// Beyond a quarter of a core of such overruns, and an initial second, no optimistic run starts.
-	overrunMicrosecondsPerSecond = 250_000
-	maxOverrunMicroseconds       = 1_000_000
+	// Nobody pays for an optimistic run whose entry is cut or skipped, or whose outcome is discarded. Such runs may last as long
+	// as the paid runs of their block. Beyond a further quarter of a core, and an initial second, no optimistic run starts.
+	unpaidMicrosecondsPerSecond = 250_000
+	maxUnpaidMicroseconds       = 1_000_000
 )
 
-func newOverrunLimiter() *rate.Limiter {
-	return rate.NewLimiter(overrunMicrosecondsPerSecond, maxOverrunMicroseconds)
+func newUnpaidRunLimiter() *rate.Limiter {
+	return rate.NewLimiter(unpaidMicrosecondsPerSecond, maxUnpaidMicroseconds)
 }
 
 // task is one decoded entry of a payload.
@@ -43,9 +43,10 @@ type optimisticRun struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	reads     state.ReadMonitor
-	// done is closed once a worker has set result.
-	done   chan struct{}
-	result outcome
+	// done is closed once a worker has set result and duration.
+	done     chan struct{}
+	result   outcome
+	duration time.Duration
 }
 
 // scheduler works ahead of the single goroutine that applies the tasks of one block. Its workers
@@ -55,8 +56,8 @@ type optimisticRun struct {
 // give the same.
 type scheduler struct {
 	environment
-	transactions   *TransactionCache
-	overrunLimiter *rate.Limiter
+	transactions     *TransactionCache
+	unpaidRunLimiter *rate.Limiter
 	// parallelClasses is that of the parent block's work report.
 	parallelClasses uint32
 	taskCount       int
@@ -66,6 +67,10 @@ type scheduler struct {
 	optimisticTasks chan *task
 
 	claimedBatchCount, claimedTaskCount atomic.Int64
+	// unpaidNanoseconds is the duration of the optimistic runs whose outcomes have not been accepted.
+	unpaidNanoseconds atomic.Int64
+	// paidDuration is that of the runs, in any goroutine, that decided a task with an optimistic run. The applying goroutine writes it.
+	paidDuration time.Duration
 	// running is held shared during each optimistic run, and exclusively from the end of the block.
 	running sync.RWMutex
 	cancel  context.CancelFunc
@@ -91,7 +96,7 @@ const decodeBatchLength = 8
 // startScheduler starts a worker for each overlay. The caller must call cancel, and lock running before it releases the view.
 func (e environment) startScheduler(ctx context.Context, processor *processor, parallelClasses uint32, encodings [][]byte, overlays []*state.Overlay) *scheduler {
 	s := &scheduler{
-		environment: e, transactions: processor.transactions, overrunLimiter: processor.overrunLimiter, parallelClasses: parallelClasses,
+		environment: e, transactions: processor.transactions, unpaidRunLimiter: processor.unpaidRunLimiter, parallelClasses: parallelClasses,
 		taskCount: len(encodings), optimisticTasks: make(chan *task, len(encodings)),
 	}
 	ctx, s.cancel = context.WithCancel(ctx)
@@ -111,6 +116,13 @@ func (e environment) startScheduler(ctx context.Context, processor *processor, p
 		})
 	}
 	return s
+}
+
+// chargeUnpaidRuns is called once, with running held exclusively.
+func (s *scheduler) chargeUnpaidRuns() {
+	if excess := time.Duration(s.unpaidNanoseconds.Load()) - s.paidDuration; excess > 0 {
+		s.unpaidRunLimiter.ReserveN(time.Now(), int(min(excess.Microseconds(), maxUnpaidMicroseconds)))
+	}
 }
 
 // claimIndexes calls process for each index below count that no other worker has claimed, until ctx ends.
@@ -161,15 +173,14 @@ func (s *scheduler) runDecodedTasks(ctx context.Context, w *worker) {
 
 func (s *scheduler) runOptimistically(t *task, w *worker) {
 	run := t.optimistic
-	if run == nil || s.overrunLimiter.Tokens() <= 0 || !s.running.TryRLock() {
+	if run == nil || s.unpaidRunLimiter.Tokens() <= 0 || !s.running.TryRLock() {
 		return
 	}
 	if run.isClaimed.Swap(true) {
 		s.running.RUnlock()
 		return
 	}
-	canceledAt := make(chan time.Time, 1)
-	stopTiming := context.AfterFunc(run.ctx, func() { canceledAt <- time.Now() })
+	startTime := time.Now()
 	if w.machine == nil {
 		w.machine = s.newMachine(run.ctx, w.overlay)
 	} else {
@@ -180,10 +191,8 @@ func (s *scheduler) runOptimistically(t *task, w *worker) {
 	if !w.machine.stopWatcher() || w.machine.Cancelled() {
 		w.releaseMachine() // A canceled machine cannot run again.
 	}
-	if !stopTiming() {
-		overrun := time.Since(<-canceledAt)
-		s.overrunLimiter.ReserveN(time.Now(), int(min(overrun.Microseconds(), maxOverrunMicroseconds)))
-	}
+	run.duration = time.Since(startTime)
+	s.unpaidNanoseconds.Add(int64(run.duration))
 	s.running.RUnlock()
 	close(run.done)
 	runtime.Gosched() // The applying goroutine may have been waiting, and is the critical path.

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -209,4 +211,32 @@ func TestBlockDoesNotWaitForARunOnStaleState(t *testing.T) {
 	block := h.ExecuteBlock(nil,
 		signCall(h, 0, target, 100_000, binding.PackGetHeader(writerHeight)), signCall(h, 1, target, params.MaxTxGas, binding.PackGetHeader(staleHeight)))
 	require.Less(t, block.Receipts[1].GasUsed, uint64(24_000))
+}
+
+// The first transaction of each block exhausts its budget, while the workers could run the others.
+func TestRunsOfCutEntriesAreRateLimited(t *testing.T) {
+	t.Parallel()
+	const paidHeight, cutHeight, runDuration = 101, 102, 100 * time.Millisecond
+	code := program.New().Op(vm.CALLDATASIZE, vm.PUSH0, vm.PUSH0, vm.CALLDATACOPY).StaticCall(nil, system.Address, 0, 36, 0, 0).Op(vm.INVALID)
+	h, binding := newHarness(t, workload{code: code.Bytes()}, 4), contracts.NewIExternalChain()
+	var cutRunCount atomic.Int64
+	h.Config.Views = hookedViews{Views: h.Config.Views, onGetHeader: func(height external.Height) {
+		if height == cutHeight {
+			cutRunCount.Add(1)
+		}
+		time.Sleep(runDuration)
+	}}
+	h.Reopen()
+	entries := make([][]byte, 5)
+	for index := 1; index < len(entries); index++ {
+		entries[index] = signCall(h, 1, target, params.MaxTxGas, binding.PackGetHeader(cutHeight))
+	}
+	startTime := time.Now()
+	for range 24 {
+		entries[0] = signCall(h, 0, target, 900_000, binding.PackGetHeader(paidHeight))
+		debt := -min(0, h.Chain.Head().Load().GetWorkReport().Remaining.Serial)
+		block := h.ExecutePayload(newPayload(h, protocol.Timestamp(1+debt/protocol.GetCurrentRules().WorkPerMillisecond.Serial), entries...))
+		require.Len(t, block.Receipts, 1)
+	}
+	require.Less(t, time.Duration(cutRunCount.Load())*runDuration, 4*time.Second+time.Since(startTime)/4)
 }
