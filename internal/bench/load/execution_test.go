@@ -20,6 +20,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bench/dataset"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/external"
@@ -139,6 +140,8 @@ func BenchmarkExecuteMission(b *testing.B) {
 	config := execution.Config{
 		Network: network, Directory: b.TempDir(), Logger: logger,
 		Transactions: execution.NewTransactionCache(network), Views: indexHistory(b, data, network),
+		// As on a node, the block store keeps no copy of the transactions.
+		GetPayloadEntries: func(protocol.Height) ([][]byte, error) { return nil, errkind.ErrUnavailable },
 	}
 	source := payloadSource{
 		parent: network.GenesisPayload(),

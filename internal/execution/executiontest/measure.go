@@ -15,7 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// MeasureExecution executes payloads back to back, and reports the wall time and the process's
+// MeasureExecution executes payloads back to back, as a lagging node does, and reports the wall time and the process's
 // CPU time of a block. A CPU profile has the label phase=execute on this work.
 func MeasureExecution(b *testing.B, chain *execution.Chain, payloads []*protocol.SealedPayload) {
 	var (
@@ -27,8 +27,11 @@ func MeasureExecution(b *testing.B, chain *execution.Chain, payloads []*protocol
 	b.ResetTimer()
 	initialCPUTime := readCPUTime(b)
 	pprof.Do(b.Context(), pprof.Labels("phase", "execute"), func(ctx context.Context) {
-		for _, payload := range payloads {
+		for index, payload := range payloads {
 			start := time.Now()
+			for _, verified := range payloads[index:min(index+2, len(payloads))] {
+				chain.Speculate(verified)
+			}
 			block, err := chain.Execute(ctx, payload)
 			durations = append(durations, time.Since(start))
 			require.NoError(b, err)
