@@ -26,6 +26,8 @@ var errParentNotFinalized = errors.New("a competitor of the parent payload was f
 type speculation struct {
 	payload *protocol.SealedPayload
 	cancel  context.CancelFunc
+	// started is closed when the execution begins, if it does.
+	started chan struct{}
 	// done is closed once block or err is set.
 	done  chan struct{}
 	block *derivedBlock
@@ -64,15 +66,15 @@ func (s *speculator) startSpeculation(payload *protocol.SealedPayload) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &speculation{payload: payload, cancel: cancel, done: make(chan struct{})}
-	s.byPayloadHash[payload.Hash] = started
+	added := &speculation{payload: payload, cancel: cancel, started: make(chan struct{}), done: make(chan struct{})}
+	s.byPayloadHash[payload.Hash] = added
 	parent := s.byPayloadHash[payload.ParentHash]
 	s.running.Go(func() {
 		defer cancel()
-		started.block, started.err = s.runSpeculation(ctx, parent, payload)
-		close(started.done)
-		if started.err == nil {
-			started.block.getEncoding(s.blocks, payload) // so that it does not delay the checkpoint vote
+		added.block, added.err = s.runSpeculation(ctx, parent, added)
+		close(added.done)
+		if added.err == nil {
+			added.block.getEncoding(s.blocks, payload) // so that it does not delay the checkpoint vote
 		}
 	})
 }
@@ -86,11 +88,30 @@ func (s *speculator) countAtHeight(height protocol.Height) (count int) {
 	return count
 }
 
-// runSpeculation executes payload on the result of parent, or on the head if parent is nil or fails.
-func (s *speculator) runSpeculation(ctx context.Context, parent *speculation, payload *protocol.SealedPayload) (*derivedBlock, error) {
+func (s *speculator) runSpeculation(ctx context.Context, parent, child *speculation) (*derivedBlock, error) {
+	parentBlock, err := s.waitForParentBlock(ctx, parent, child.payload)
+	if err != nil {
+		return nil, err
+	}
+	close(child.started)
+	return s.processor.deriveBlock(ctx, parentBlock, child.payload)
+}
+
+// waitForParentBlock returns the result of parent, or the head if parent is nil or fails. One block alone leaves
+// cores idle, so it recovers the senders of payload while parent executes.
+func (s *speculator) waitForParentBlock(ctx context.Context, parent *speculation, payload *protocol.SealedPayload) (*derivedBlock, error) {
 	if parent != nil {
+		preloading, stopPreloading := context.WithCancel(ctx)
+		defer stopPreloading()
+		s.running.Go(func() {
+			select {
+			case <-parent.started:
+				s.processor.transactions.preloadEntries(preloading, payload.Transactions)
+			case <-preloading.Done():
+			}
+		})
 		if parentBlock, err := parent.waitForBlock(ctx); err == nil {
-			return s.processor.deriveBlock(ctx, parentBlock, payload)
+			return parentBlock, nil
 		}
 	}
 	head, err := s.head.WaitUntil(ctx, func(head *derivedBlock) bool { return head.Height()+1 >= payload.Height })
@@ -100,7 +121,7 @@ func (s *speculator) runSpeculation(ctx context.Context, parent *speculation, pa
 	if head.PayloadHash() != payload.ParentHash {
 		return nil, errParentNotFinalized
 	}
-	return s.processor.deriveBlock(ctx, head, payload)
+	return head, nil
 }
 
 // finalizePayload drops the speculations that finalized makes obsolete, and returns its own or nil.

@@ -92,9 +92,9 @@ func (c *TransactionCache) decodeWithKey(key [sha256.Size]byte, raw []byte) (*Tr
 	return transaction, nil
 }
 
-// Preload decodes encodings into the cache until ctx ends. It starts with the last ones, so that it
+// preloadEntries decodes encodings into the cache until ctx ends. It starts with the last ones, so that it
 // repeats little of the work of an execution that has started with the first.
-func (c *TransactionCache) Preload(ctx context.Context, encodings [][]byte) {
+func (c *TransactionCache) preloadEntries(ctx context.Context, encodings [][]byte) {
 	var claimedCount atomic.Int64
 	var workers sync.WaitGroup
 	for range preloadWorkerCount {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/execution"
@@ -36,23 +35,13 @@ func (v *validator) executePayloads(ctx context.Context) error {
 	return nil
 }
 
-// executePayload pipelines a replay, because one block alone leaves cores idle: the next block runs
-// while this one is stored, and the senders of the one after it are recovered meanwhile. A payload
-// that cannot be read is reported in its own turn.
+// executePayload pipelines a replay: the next block is decoded while this one runs, and runs while this
+// one is stored. A payload that cannot be read is reported in its own turn.
 func (v *validator) executePayload(ctx context.Context, payload *protocol.SealedPayload) (*execution.Block, error) {
 	if next, err := v.payloads.GetPayload(payload.Height + 1); err == nil {
 		v.chain.Speculate(payload)
 		v.chain.Speculate(next)
 	}
-	var preloader sync.WaitGroup
-	defer preloader.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	preloader.Go(func() {
-		if later, err := v.payloads.GetPayload(payload.Height + 2); err == nil {
-			v.transactions.Preload(ctx, later.Transactions)
-		}
-	})
 	return v.chain.Execute(ctx, payload)
 }
 
