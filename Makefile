@@ -12,9 +12,11 @@ build:
 demo: build
 	bin/pinchain demo
 
+# validator.pgo is a CPU profile of a validator under scenarios/mission.toml. A WINDOW.pprof of pinbench can replace it.
+# It saves about 4% of CPU time and recompiles every dependency, so only releases use it. See journal/execution-cpu.md.
 dist:
 	rm -rf dist/$(DIST_NAME)
-	go build -trimpath -ldflags=-w -o dist/$(DIST_NAME)/bin/ ./cmd/...
+	go build -pgo=cmd/pinchain/validator.pgo -trimpath -ldflags=-w -o dist/$(DIST_NAME)/bin/ ./cmd/...
 	tools/notices.sh > dist/$(DIST_NAME)/THIRD_PARTY_NOTICES
 	$(MAKE) dist-files DIST_DIRECTORY=dist/$(DIST_NAME)
 	tar -C dist --owner=0 --group=0 -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
