@@ -43,5 +43,5 @@ Only the last was built. The others were rejected by counterexample, not by meas
 | After an 8-block reorg | 820 bytes | 1.7-1.8 ms |
 | After a 1,000-block reorg | 82 KB | 2.9-3.1 ms |
 
-The pairing dominates. Attestations are not verified on arrival: the link authenticates the sender, and only the leader checks one aggregate. A failed
+The pairing dominates. Attestations are not verified on arrival: the link authenticates the sender, and only the leader checked one aggregate (with [duties](pin-and-anchor-duties.md), every validator does). A failed
 aggregate is bisected, and the forger's later votes are checked singly until a [probation](simplex.md#a-suspicion-that-never-ended) ends.

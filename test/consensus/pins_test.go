@@ -40,11 +40,13 @@ func checkPinFaults(t *testing.T, validatorCount, sampleCount int) {
 			t.Parallel()
 			s := startLoadedRegions(t, validatorCount)
 			before := s.GetLeaders()
-			for _, index := range listLiars(before.Leaders, fault.lyingLeaderCount) {
-				s.SetPinLie(index, fault.lie)
-			}
 			if fault.isSplit {
 				s.SplitExternalChain(before.Leaders[fault.lyingLeaderCount:][:validatorCount*3/10])
+				_, err := s.MeasurePinDelay(10) // The pin leaves the common chain.
+				require.NoError(t, err)
+			}
+			for _, index := range listLiars(before.Leaders, fault.lyingLeaderCount) {
+				s.SetPinLie(index, fault.lie)
 			}
 			var delays []time.Duration
 			for range sampleCount {
