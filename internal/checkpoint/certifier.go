@@ -18,9 +18,9 @@ const (
 	votesPerValidator = 2 * maxVoteLagBlocks
 	// TickInterval is the time between two calls of Certifier.Tick.
 	TickInterval = 100 * time.Millisecond
-	// After collectorTimeout without a new certificate, a validator sends its votes to everyone.
+	// After collectorTimeout without a new certificate, a validator sends its latest vote to everyone.
 	collectorTimeout = 300 * time.Millisecond
-	// forgerBanDuration is how long a peer is ignored after a bad signature. Its votes still count while a certificate is late.
+	// forgerBanDuration is how long the certificates of a peer are ignored after a forged one.
 	forgerBanDuration = time.Minute
 )
 
@@ -70,24 +70,18 @@ type Certifier struct {
 	votes          *quorum.Pool[protocol.Checkpoint]
 	executedHeight protocol.Height
 	// weak has the threshold f+1, and full has q.
-	weak, full    certificateLevel
-	ownVote       Vote
-	now, resendAt time.Duration
-	bannedUntil   []time.Duration
+	weak, full             certificateLevel
+	ownVote                Vote
+	now, votedAt, resendAt time.Duration
+	bannedUntil            []time.Duration
 }
 
 // NewCertifier returns a certifier that holds no votes.
 func NewCertifier(config CertifierConfig) *Certifier {
-	c := &Certifier{
+	return &Certifier{
 		config: config, votes: quorum.NewPool[protocol.Checkpoint](config.Set, votesPerValidator), bannedUntil: make([]time.Duration, config.Set.Size()),
 		weak: certificateLevel{threshold: config.Set.WeakQuorum()}, full: certificateLevel{threshold: config.Set.Quorum()},
 	}
-	c.votes.SetBanForger(c.banPeer)
-	return c
-}
-
-func (c *Certifier) banPeer(peer quorum.ValidatorIndex) {
-	c.bannedUntil[peer] = c.now + forgerBanDuration
 }
 
 func (c *Certifier) listLevels() [2]*certificateLevel { return [2]*certificateLevel{&c.weak, &c.full} }
@@ -103,31 +97,26 @@ func (c *Certifier) CastVote(now time.Duration, vote Vote) error {
 			level.waitingSince = now
 		}
 	}
-	if c.ownVote = vote; c.isWaiting() {
-		c.broadcastOwnVote(false)
-	} else {
-		c.config.Send(Message{Vote: &vote}, c.config.ListCollectors(uint64(vote.Checkpoint.Height))...)
-	}
+	c.ownVote, c.votedAt = vote, now
+	c.config.Send(Message{Vote: &vote}, c.config.ListCollectors(uint64(vote.Checkpoint.Height))...)
 	return c.addVote(c.config.Self, vote)
 }
 
-// Tick covers faulty collectors while no later block does.
+// Tick covers faulty collectors. A late certificate of q usually waits for a slow validator, which more
+// messages would slow further, so it counts only once no later block brings other collectors.
 func (c *Certifier) Tick(now time.Duration) {
-	if c.now = now; c.isWaiting() && now >= c.resendAt {
-		c.broadcastOwnVote(true)
+	if c.now = now; now >= c.resendAt && (c.isLate(&c.weak) || (c.isLate(&c.full) && now-c.votedAt >= 2*collectorTimeout)) {
+		c.resendAt = now + 2*collectorTimeout
+		c.config.Broadcast(Message{Vote: new(c.ownVote), IsWaiting: true})
 	}
 }
 
-func (c *Certifier) isWaiting() bool {
-	levels := c.listLevels()
-	return slices.ContainsFunc(levels[:], func(level *certificateLevel) bool {
-		return level.highest.Height < c.ownVote.Checkpoint.Height && c.now-level.waitingSince >= collectorTimeout
-	})
+func (c *Certifier) isLate(level *certificateLevel) bool {
+	return level.highest.Height < c.ownVote.Checkpoint.Height && c.now-level.waitingSince >= collectorTimeout
 }
 
-func (c *Certifier) broadcastOwnVote(needsReply bool) {
-	c.resendAt = c.now + collectorTimeout
-	c.config.Broadcast(Message{Vote: new(c.ownVote), IsWaiting: needsReply})
+func (c *Certifier) isCollector(height protocol.Height) bool {
+	return slices.Contains(c.config.ListCollectors(uint64(height)), c.config.Self)
 }
 
 // AddMessage takes a message whose sender the transport has authenticated.
@@ -135,13 +124,16 @@ func (c *Certifier) AddMessage(now time.Duration, from quorum.ValidatorIndex, me
 	if c.now = now; message.Certificate != nil {
 		return c.receiveCertificate(from, *message.Certificate)
 	}
-	if message.Vote == nil || (now < c.bannedUntil[from] && !c.isWaiting()) {
+	if message.Vote == nil {
 		return nil
 	}
 	for _, level := range c.listLevels() {
 		if message.IsWaiting && level.highest.Height >= max(message.Vote.Checkpoint.Height, 1) {
 			c.config.Send(Message{Certificate: new(level.highest)}, from)
 		}
+	}
+	if c.votes.IsSuspect(from) && (!c.isLate(&c.full) || !c.isCollector(message.Vote.Checkpoint.Height)) {
+		return nil
 	}
 	return c.addVote(from, *message.Vote)
 }
@@ -157,7 +149,7 @@ func (c *Certifier) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 		}
 		if certificate, isCertified := c.votes.Certify(vote.Checkpoint, level.threshold); isCertified {
 			certified := protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint, Certificate: certificate}
-			if slices.Contains(c.config.ListCollectors(uint64(certified.Height)), c.config.Self) {
+			if c.isCollector(certified.Height) {
 				c.config.Broadcast(Message{Certificate: &certified})
 			}
 			if err := c.addCertificate(certified); err != nil {
@@ -182,7 +174,7 @@ func (c *Certifier) receiveCertificate(from quorum.ValidatorIndex, certified pro
 		return nil
 	}
 	if c.config.Set.VerifyCertificate(certified.Statement(), certified.Certificate, c.weak.threshold) != nil {
-		c.banPeer(from)
+		c.bannedUntil[from] = c.now + forgerBanDuration
 		return nil
 	}
 	return c.addCertificate(certified)

@@ -49,6 +49,7 @@ type Parts struct {
 	// Collectors is nil on a follower.
 	Collectors          *collectors.Service
 	FindOldestDuty      func() consensus.Duty
+	IsUnfitToLead       func() bool
 	ObserveLeaderChange func()
 	// Server is nil in Hooks.NewEngine.
 	Server *rpc.Server
@@ -60,7 +61,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	config := simplex.Config{
 		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh,
 		Settings:       leadership.Settings{BlockInterval: parts.Config.Consensus.BlockInterval.Duration, TermDuration: parts.Config.Consensus.TermDuration.Duration},
-		ListCollectors: parts.Collectors.ListCollectors, FindOldestDuty: parts.FindOldestDuty,
+		ListCollectors: parts.Collectors.ListCollectors, FindOldestDuty: parts.FindOldestDuty, IsUnfitToLead: parts.IsUnfitToLead,
 		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
 		Application: parts.Application, ObserveLeaderChange: parts.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
 	}
@@ -76,6 +77,7 @@ func (v *validator) getParts() Parts {
 		Config: v.config, Network: v.network, Keys: v.keys, Signer: v.signer, Mesh: v.mesh, Observer: v.observer,
 		Application: v.application, Pool: v.pool, Chain: v.chain, Checkpoints: v.checkpoints, Server: v.server, Logger: v.logger,
 		Collectors: v.collectors, FindOldestDuty: func() consensus.Duty { return v.duties.FindOldestDuty(time.Since(start)) },
+		IsUnfitToLead: v.readiness.IsUnfitToLead,
 		ObserveLeaderChange: func() {
 			v.pool.ObserveLeaderChange()
 			v.metrics.ObserveLeadership(v.engine.GetLeadership())

@@ -43,8 +43,8 @@ func NewPool[S Subject](set *Set, votesPerValidator int) *Pool[S] {
 	}
 }
 
-// SetBanForger sets Aggregator.BanForger.
-func (p *Pool[S]) SetBanForger(ban func(ValidatorIndex)) { p.aggregator.BanForger = ban }
+// IsSuspect is Aggregator.IsSuspect.
+func (p *Pool[S]) IsSuspect(signer ValidatorIndex) bool { return p.aggregator.IsSuspect(signer) }
 
 // AddVote records the first vote of signer for subject, and reports whether it did. The transport
 // must have authenticated signer.
@@ -97,12 +97,8 @@ func (p *Pool[S]) VoteCount(subject S) int {
 }
 
 // Certify returns a verified certificate for subject with at least threshold signers, if any.
-// It ignores the unverified votes of a validator on probation, so that one bisection serves all subjects.
 func (p *Pool[S]) Certify(subject S, threshold int) (Certificate, bool) {
 	if entry := p.entries[subject]; entry != nil && entry.tally != nil {
-		if entry.tally.certifiedCount < threshold && entry.tally.VoteCount() >= threshold {
-			entry.tally.discardSuspectVotes()
-		}
 		return entry.tally.Certify(threshold)
 	}
 	return Certificate{}, false

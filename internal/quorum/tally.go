@@ -31,14 +31,17 @@ func (s *suspicion) restartProbation() {
 type Aggregator struct {
 	set        *Set
 	suspicions []suspicion
-	// BanForger, if set, receives each signer that a bisection finds. The ban then limits the bisections, and
-	// a probation does not grow: a long one would let the signer cause a pairing check with each valid vote.
-	BanForger func(ValidatorIndex)
 }
 
 // NewAggregator returns an aggregator that suspects no validator.
 func NewAggregator(set *Set) *Aggregator {
 	return &Aggregator{set: set, suspicions: make([]suspicion, set.Size())}
+}
+
+// IsSuspect reports whether the votes of signer are verified on arrival. Even its valid votes then cost a
+// pairing check each, so a caller with many tallies ignores them until a certificate is late.
+func (a *Aggregator) IsSuspect(signer ValidatorIndex) bool {
+	return a.suspicions[signer].remainingVotes > 0
 }
 
 // Tally collects the votes for one statement.
@@ -83,7 +86,7 @@ func (t *Tally) AddVote(signer ValidatorIndex, signature Signature) bool {
 // discardSuspectVotes discards the votes that arrived before the current probation of their signers began.
 func (t *Tally) discardSuspectVotes() {
 	maps.DeleteFunc(t.votes, func(signer ValidatorIndex, _ *Signature) bool {
-		return t.aggregator.suspicions[signer].remainingVotes > 0 && !slices.Contains(t.verifiedSigners, signer)
+		return t.aggregator.IsSuspect(signer) && !slices.Contains(t.verifiedSigners, signer)
 	})
 }
 
@@ -97,8 +100,12 @@ func (t *Tally) VoteCount() int { return len(t.votes) }
 func (t *Tally) ListSigners() []ValidatorIndex { return slices.Sorted(maps.Keys(t.votes)) }
 
 // Certify returns a verified certificate with at least threshold signers, if the votes make one.
+// It discards the unverified votes of suspects, so that one bisection serves all tallies.
 func (t *Tally) Certify(threshold int) (Certificate, bool) {
 	for t.certifiedCount < threshold {
+		if len(t.votes) >= threshold {
+			t.discardSuspectVotes()
+		}
 		if len(t.votes) < threshold {
 			return Certificate{}, false
 		}
@@ -132,10 +139,6 @@ func (t *Tally) aggregateOrEvict(signers []ValidatorIndex) *CompressedSignature 
 		delete(t.votes, signers[0])
 		s := &t.aggregator.suspicions[signers[0]]
 		s.offenseCount = min(s.offenseCount+1, maxOffenseCount)
-		if t.aggregator.BanForger != nil {
-			s.offenseCount = 1
-			t.aggregator.BanForger(signers[0])
-		}
 		s.restartProbation()
 		return nil
 	}

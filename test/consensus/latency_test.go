@@ -3,7 +3,7 @@ package consensus
 import (
 	"flag"
 	"math/rand/v2"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,7 +26,7 @@ var (
 )
 
 // startRegions returns a healthy network of 150 validators in three regions, after a warm-up. A
-// 200 ms block has 0.5 MB and executes in 100 ms.
+// 100 ms block has 0.25 MB and executes in 50 ms.
 func startRegions(t *testing.T, edits ...func(*simulation.Config)) *simulation.Simulation {
 	roundTripMilliseconds := [3][3]time.Duration{{1, 40, 150}, {40, 1, 110}, {150, 110, 1}}
 	getRegion := func(index quorum.ValidatorIndex) int { return min(int(index)/64, 1) + int(index)/(64+49) }
@@ -42,7 +42,7 @@ func startRegions(t *testing.T, edits ...func(*simulation.Config)) *simulation.S
 		edit(&config)
 	}
 	s := simulation.New(config)
-	// Distant validators find the network running at their start, and so finalize only after one horizon of views.
+	// Distant validators find the network running at their start, and so vote only later.
 	require.NoError(t, s.RunFor(12*time.Second))
 	return s
 }
@@ -52,6 +52,13 @@ func listRandomValidators() (indexes []quorum.ValidatorIndex) {
 		indexes = append(indexes, quorum.ValidatorIndex(index))
 	}
 	return indexes
+}
+
+// includeLeaders returns the leader, its successor and the first others of candidates, faultyCount in all.
+func includeLeaders(s *simulation.Simulation, candidates []quorum.ValidatorIndex) []quorum.ValidatorIndex {
+	leaders := s.GetLeaders().Leaders[:2]
+	others := slices.DeleteFunc(candidates, func(index quorum.ValidatorIndex) bool { return slices.Contains(leaders, index) })
+	return slices.Concat(leaders, others)[:faultyCount]
 }
 
 func crashValidators(s *simulation.Simulation, indexes []quorum.ValidatorIndex) {
@@ -91,25 +98,27 @@ func TestMeasureLatency(t *testing.T) {
 	}
 	setLies := func(lie simulation.Lie) func(*simulation.Simulation) {
 		return func(s *simulation.Simulation) {
-			for _, index := range listRandomValidators() {
+			for _, index := range includeLeaders(s, listRandomValidators()) {
 				s.SetLie(index, lie)
 			}
 		}
 	}
 	for name, injectFault := range map[string]func(*simulation.Simulation){
 		"healthy":       func(*simulation.Simulation) {},
-		"random down":   func(s *simulation.Simulation) { crashValidators(s, listRandomValidators()) },
+		"random down":   func(s *simulation.Simulation) { crashValidators(s, includeLeaders(s, listRandomValidators())) },
 		"adjacent down": func(s *simulation.Simulation) { crashValidators(s, s.GetLeaders().Leaders[:faultyCount]) },
 		"region down": func(s *simulation.Simulation) {
 			for offset := range quorum.ValidatorIndex(faultyCount) {
 				s.CrashValidator(64 + offset)
 			}
 		},
-		"lie never propose": setLies(simulation.NeverPropose),
-		"lie propose late":  setLies(simulation.ProposeLate),
-		"lie propose twice": setLies(simulation.ProposeTwice),
-		"lie header only":   setLies(simulation.WithholdPayload),
-		"lie withhold":      setLies(simulation.Withhold),
+		"lie never propose":    setLies(simulation.NeverPropose),
+		"lie propose late":     setLies(simulation.ProposeLate),
+		"lie propose twice":    setLies(simulation.ProposeTwice),
+		"lie header only":      setLies(simulation.WithholdPayload),
+		"lie withhold":         setLies(simulation.Withhold),
+		"lie silent collector": setLies(simulation.SilentCollector),
+		"lie false complaints": setLies(simulation.ComplainFalsely),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -117,10 +126,6 @@ func TestMeasureLatency(t *testing.T) {
 			injectFault(s)
 			measureWindow(t, s, "0-10 s", 10*time.Second)
 			measureWindow(t, s, "10-40 s", 30*time.Second)
-			if strings.HasPrefix(name, "lie") { // A liar is excluded only after its first turn.
-				measureWindow(t, s, "40-60 s", 20*time.Second)
-				measureWindow(t, s, "60-90 s", 30*time.Second)
-			}
 		})
 	}
 }

@@ -34,10 +34,10 @@ func endTerms(m *Monitor, count int, cause consensus.Cause) {
 	}
 }
 
-func TestFaultyLeadersAtMostDoubleTheTimeout(t *testing.T) {
-	for failedCount, expectedFactor := range map[int]time.Duration{7: 1, 8: 2, 49: 2, 50: 4, 100: 32} {
+func TestFaultyLeadersAtMostQuadrupleTheTimeout(t *testing.T) {
+	for failedCount, expectedFactor := range map[int]time.Duration{2: 1, 3: 2, 11: 2, 12: 4, 49: 4, 50: 8, 100: 32} {
 		m := NewMonitor(DefaultSettings(), 49, 0)
-		endTerms(m, 7, consensus.CauseTimeout)
+		endTerms(m, 2, consensus.CauseTimeout)
 		endTerms(m, 1, consensus.CausePlanned)
 		endTerms(m, 100, consensus.CauseInvalid)
 		endTerms(m, failedCount, consensus.CauseTimeout)

@@ -16,8 +16,9 @@ const (
 	payloadByteTime = 48 * time.Nanosecond
 
 	maxDoublings = 5
-	// improbableFailureCount faulty leaders in a row have a probability of at most 3^-8.
-	improbableFailureCount = 8
+	// The timeout doubles after earlyFailureCount failed terms, and again after four times as many, although
+	// faulty leaders may be the cause: in an overloaded network each change of leader adds to the load.
+	earlyFailureCount = 3
 	// A term that finalizes blocks for establishedTimeouts timeouts has not failed, however it ends.
 	establishedTimeouts = 10
 	// The deadlines halve after a decayInterval in which every wait would then have had a fifth to spare.
@@ -96,19 +97,6 @@ func (m *Monitor) RecordCause(cause consensus.Cause) {
 	}
 }
 
-// RecordResignation takes the leader's own complaint. The leader applies the same timers, and may
-// be the first whose timer ends.
-func (m *Monitor) RecordResignation(now time.Duration) {
-	switch margin := m.GetTimeout() / 2; {
-	case m.term.hasFinalized && now+margin-m.term.firstFinalizedAt >= m.TermDuration:
-		m.RecordCause(consensus.CausePlanned)
-	case now-m.term.progressAt >= margin:
-		m.RecordCause(consensus.CauseTimeout)
-	default:
-		m.RecordCause(consensus.CauseResigned)
-	}
-}
-
 // StartTerm lengthens the deadlines once faulty leaders no longer explain the failed terms.
 func (m *Monitor) StartTerm(now time.Duration) {
 	ended := m.term
@@ -117,12 +105,13 @@ func (m *Monitor) StartTerm(now time.Duration) {
 	case ended.cause == consensus.CausePlanned,
 		ended.hasFinalized && ended.progressAt-ended.firstFinalizedAt >= establishedTimeouts*m.GetTimeout():
 		m.failedTermCount = 0
-	case ended.cause != "" && ended.cause != consensus.CauseResigned && ended.cause != consensus.CauseInvalid:
-		m.failedTermCount++
-		m.decayAt = now + decayInterval
-		if m.failedTermCount > m.maxFaulty {
+	case (ended.cause != "" || ended.hasNotarized) && ended.cause != consensus.CauseResigned && ended.cause != consensus.CauseInvalid:
+		switch m.failedTermCount++; {
+		case m.failedTermCount > m.maxFaulty:
 			m.doublingCount = min(m.doublingCount+1, maxDoublings)
-		} else if m.failedTermCount >= improbableFailureCount {
+		case m.failedTermCount >= 4*earlyFailureCount:
+			m.doublingCount = max(m.doublingCount, 2)
+		case m.failedTermCount >= earlyFailureCount:
 			m.doublingCount = max(m.doublingCount, 1)
 		}
 	}
@@ -147,7 +136,7 @@ func (m *Monitor) RecordFinalization(now time.Duration, blockCount int) {
 			m.RecordCause(consensus.CauseTimeout)
 		}
 	} else {
-		m.term.hasFinalized, m.term.firstFinalizedAt = true, now
+		m.term.hasFinalized, m.term.firstFinalizedAt, m.decayAt = true, now, now+decayInterval
 	}
 	m.recordProgress(now)
 	if now-m.term.firstFinalizedAt >= m.TermDuration {
@@ -165,7 +154,8 @@ func (m *Monitor) RecordDuty(now time.Duration, duty consensus.Duty) {
 	if !m.term.hasNotarized {
 		return
 	}
-	wait, deadline := min(duty.Wait, now-m.term.firstNotarizedAt), InclusionDeadline<<m.doublingCount
+	// The first doubling is too easy for faulty leaders to cause, and the next one would keep it for its term.
+	wait, deadline := min(duty.Wait, now-m.term.firstNotarizedAt), InclusionDeadline<<max(m.doublingCount-1, 0)
 	// The deadline assumes the default interval, and the duty may just have missed a proposal.
 	deadline += 2 * max(m.BlockInterval-DefaultSettings().BlockInterval, 0)
 	if wait > deadline {

@@ -60,13 +60,14 @@ func (m *Machine) receiveCertificates(from quorum.ValidatorIndex, certificates [
 	}
 }
 
-// addCollectedCertificate applies a certificate that this validator aggregated, and sends it to everyone.
+// addCollectedCertificate applies a certificate that this validator aggregated. Only a
+// collector sends that of a block on: resent votes reach everyone.
 func (m *Machine) addCollectedCertificate(certificate *Certificate) {
 	m.addCertificate(certificate)
-	if certificate.Kind.isForBlock() {
-		m.emit(Broadcast{m.buildUpdate([]*Certificate{certificate}, nil)})
-	} else {
+	if !certificate.Kind.isForBlock() {
 		m.log.isAnnouncementDue = true
+	} else if slices.Contains(m.listCollectors(uint64(certificate.View)), m.self) {
+		m.emit(Broadcast{m.buildUpdate([]*Certificate{certificate}, nil)})
 	}
 }
 

@@ -22,6 +22,7 @@ type leaderState struct {
 	// endCause is why the term before monitoredTerm ended.
 	monitoredTerm leadership.Term
 	endCause      consensus.Cause
+	resignedTerm  leadership.Term
 	// broadcastAt is the last start of a term or of a wait, around which every working validator sends to everyone.
 	broadcastAt time.Duration
 }
@@ -62,20 +63,31 @@ func (m *Machine) hasPendingProposal() bool {
 	return (r != nil && len(r.candidates) > 0) || m.pace.requestedView > m.getBaseView()
 }
 
-// detectResignation checks no signature, because the link authenticates signer.
-func (m *Machine) detectResignation(signer quorum.ValidatorIndex, ballot Ballot) {
-	term := m.getTerm()
-	if leader, isKnown := m.findLeader(term); isKnown && signer == leader && ballot == NewComplainBallot(term+1) {
-		m.leaders.monitor.RecordResignation(m.now)
+func (m *Machine) handleResignation(from quorum.ValidatorIndex, term leadership.Term) {
+	if term == m.getTerm() && m.leaders.monitor.GetCause() == "" && m.isExpectedLeader(Header{View: GetFirstView(term), Leader: from}) {
+		m.leaders.monitor.RecordCause(consensus.CauseResigned)
 		m.scheduleRules()
 	}
 }
 
-func (m *Machine) handleDuty(duty consensus.Duty) {
-	if monitor := m.leaders.monitor; monitor.GetCause() == "" {
-		if monitor.RecordDuty(m.now, duty); monitor.GetCause() != "" {
+// handleDuty lets an unfit leader finalize one block first, so that blocks continue if all validators are unfit.
+func (m *Machine) handleDuty(polled DutyPolled) {
+	monitor, term := m.leaders.monitor, m.getTerm()
+	if polled.IsUnfitToLead && m.finalized.View.Term() == term && m.isExpectedLeader(Header{View: m.finalized.View, Leader: m.self}) {
+		m.resignTerm()
+	}
+	if monitor.GetCause() == "" {
+		if monitor.RecordDuty(m.now, polled.Duty); monitor.GetCause() != "" {
 			m.scheduleRules()
 		}
+	}
+}
+
+func (m *Machine) resignTerm() {
+	if m.leaders.resignedTerm != m.getTerm() {
+		m.leaders.resignedTerm, m.log.isAnnouncementDue = m.getTerm(), true
+		m.leaders.monitor.RecordCause(consensus.CauseResigned)
+		m.scheduleRules()
 	}
 }
 
@@ -109,7 +121,7 @@ func (m *Machine) checkLeader() {
 	monitor, term := m.leaders.monitor, m.getTerm()
 	switch {
 	case m.isUnableToLead():
-		monitor.RecordCause(consensus.CauseResigned)
+		m.resignTerm()
 	case m.isLeaderUnreachable(term):
 		monitor.RecordCause(consensus.CauseUnreachable)
 	case m.isDue(m.getProgressTime() + monitor.GetTimeout()), !m.hasPendingProposal() && m.isDue(monitor.GetProposalDeadline()):

@@ -49,7 +49,7 @@ func TestFaultyLeaderCausesAComplaintAtOnce(t *testing.T) {
 			h.receiveMessage(h.peers[0], &Proposal{h.signHeader(block.Header), block.Payload})
 		}},
 		"closed link": {consensus.CauseUnreachable, func(h *harness) { h.stepMachine(Disconnected{h.peers[0]}) }},
-		"resignation": {consensus.CauseResigned, func(h *harness) { h.receiveVotes(NewComplainBallot(2), h.peers[0]) }},
+		"resignation": {consensus.CauseResigned, func(h *harness) { h.receiveMessage(h.peers[0], &Update{ResignedTerm: 1}) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 4)
@@ -100,7 +100,7 @@ func TestFewerThanAQuorumOfComplaintsStopNoVote(t *testing.T) {
 	h := newHarness(t, 150)
 	h.effects = nil
 	h.advanceClock(initialTimeout)
-	h.receiveVotes(NewComplainBallot(2), h.peers[1:99]...)
+	h.receiveVotes(NewComplainBallot(2), h.peers[:98]...)
 	ref := h.receiveProposal(firstView, genesisRef, "a")
 	h.receiveCertificate(Ballot{Notarize, ref})
 	require.Equal(t, []Ballot{{Finalize, ref}}, h.listSentBallots(Finalize))
@@ -115,7 +115,7 @@ func TestOldDutyCausesAComplaintOneDeadlineIntoTheTerm(t *testing.T) {
 		parent = h.receiveProposal(view, parent, "")
 		h.receiveCertificate(Ballot{Finalize, parent})
 		h.advanceClock(DutyPollInterval)
-		h.stepMachine(DutyPolled{consensus.Duty{Cause: consensus.CausePin, Wait: time.Hour}})
+		h.stepMachine(DutyPolled{Duty: consensus.Duty{Cause: consensus.CausePin, Wait: time.Hour}})
 	}
 	require.Equal(t, leadership.InclusionDeadline+DutyPollInterval, h.now)
 	require.Equal(t, consensus.CausePin, h.endTerm())

@@ -31,6 +31,8 @@ type Config struct {
 	Application    consensus.Application
 	// FindOldestDuty returns the zero Duty if there is none.
 	FindOldestDuty func() consensus.Duty
+	// IsUnfitToLead makes this validator resign from its terms.
+	IsUnfitToLead func() bool
 	// ObserveLeaderChange is called after the term or the result of NextLeaders has changed. It must not block.
 	ObserveLeaderChange func()
 	Logger              *slog.Logger

@@ -111,7 +111,7 @@ func (c *testCluster) openEngine(index int) *Engine {
 		Directory: testDirectory, Application: c.validators[index].chain, Logger: discardLogger,
 		RetainedBlocks: testRetainedBlocks, Settings: leadership.Settings{BlockInterval: 10 * time.Millisecond, TermDuration: 100 * time.Millisecond},
 		ListCollectors: collectors.NewSingletonGroups(len(c.validators)).ListCollectors,
-		FindOldestDuty: func() consensus.Duty { return consensus.Duty{} }, ObserveLeaderChange: func() {},
+		FindOldestDuty: func() consensus.Duty { return consensus.Duty{} }, IsUnfitToLead: func() bool { return false }, ObserveLeaderChange: func() {},
 	})
 	require.NoError(c.t, err)
 	return engine

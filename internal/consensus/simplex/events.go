@@ -26,7 +26,11 @@ type Connected struct{ Peer quorum.ValidatorIndex }
 type Disconnected struct{ Peer quorum.ValidatorIndex }
 
 // DutyPolled carries the application's oldest duty. It is due every DutyPollInterval.
-type DutyPolled struct{ Duty consensus.Duty }
+type DutyPolled struct {
+	Duty consensus.Duty
+	// IsUnfitToLead is set while the application could not fulfill the duties of a leader.
+	IsUnfitToLead bool
+}
 
 // LogSynced completes a WriteLog.
 type LogSynced struct{}

@@ -95,7 +95,6 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 		delivery:   deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
 		syncer:     NewSyncer(set, set.Size(), random),
 	}
-	m.aggregator.BanForger = m.banPeer
 	m.replayLog(config.Records)
 	m.postponeStallPoll()
 	return m
@@ -119,7 +118,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 		m.peers[event.Peer].isDisconnected = true
 		m.scheduleRules()
 	case DutyPolled:
-		m.handleDuty(event.Duty)
+		m.handleDuty(event)
 	case LogSynced:
 		m.handleLogSynced()
 	case PayloadBuilt:

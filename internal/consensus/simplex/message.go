@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
@@ -33,7 +34,9 @@ type Update struct {
 	DeliveredHeight protocol.Height
 	// IsWaiting is set if the sender sees no progress. Certificates then holds all of its latest
 	// ones, and a peer that has newer ones replies with them.
-	IsWaiting    bool
+	IsWaiting bool
+	// ResignedTerm, unless 0, is a term that the sender leads and asks to end.
+	ResignedTerm leadership.Term
 	Certificates []*Certificate
 	Votes        []*Vote
 }

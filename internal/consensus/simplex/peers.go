@@ -25,8 +25,8 @@ type peerState struct {
 	// lastVotes holds the peer's latest vote of each kind, unverified.
 	lastVotes [voteKindCount]*Vote
 	// deferred holds the peer's latest proposals and shards whose leader could not be checked yet.
-	deferred    []proposalPart
-	bannedUntil time.Duration
+	deferred                     []proposalPart
+	bannedUntil, probationVoteAt time.Duration
 	// repliesPaidAt is when the peer's share will have covered the replies so far.
 	repliesPaidAt  time.Duration
 	hasEquivocated bool

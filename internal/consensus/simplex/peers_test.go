@@ -101,8 +101,9 @@ func TestBanEndsWhenFinalizationNeedsTheRepairedPeer(t *testing.T) {
 func TestForgedVoteDoesNotMaskTheVoteOfTheRepairedPeer(t *testing.T) {
 	h, ballot := newHarness(t, 4), NewNullifyBallot(1, 2)
 	h.receiveMessage(h.peers[0], &Update{Votes: []*Vote{{Ballot: ballot}}})
+	h.receiveCertificate(NewComplainBallot(2))
 	for range 2 { // A waiting validator resends its votes.
-		h.receiveVotes(ballot, h.peers...)
+		h.receiveVotes(ballot, h.peers[:2]...)
 		h.advanceClock(initialTimeout)
 	}
 	require.EqualValues(t, 2, h.machine.getTerm())
@@ -186,4 +187,43 @@ func TestValidVotesOfAPeerOnProbationCostNoPairingWithoutAQuorum(t *testing.T) {
 	scheme.checkCount = 0
 	h.sendNullifyVotesForLaterTerms(forger, parent, 100)
 	require.LessOrEqual(t, scheme.checkCount, 4*100, "pairings in 100 blocks")
+}
+
+// Whenever its ban has ended, each forger completes its probation, and then forges a vote for each open ballot.
+func TestRepeatedForgeryCostsAboutOnePairingForEachBan(t *testing.T) {
+	h, scheme := newHarness(t, 150), &countingScheme{}
+	h.network.ValidatorSet, h.signers = quorum.NewSetWithScheme(150, scheme, scheme.Sign)
+	h.restartAndRecover()
+	var forgers, honest []quorum.ValidatorIndex
+	for index, peer := range h.peers {
+		if index%3 == 2 {
+			forgers = append(forgers, peer)
+		} else {
+			honest = append(honest, peer)
+		}
+	}
+	parent := genesisRef
+	for range 5 {
+		scheme.checkCount = 0
+		var ballots []Ballot
+		for range 2 {
+			parent = h.receiveProposal(max(parent.View+1, firstView), parent, "a")
+			ballots = append(ballots, Ballot{Notarize, parent}, Ballot{Finalize, parent})
+		}
+		for _, forger := range forgers {
+			update := &Update{}
+			for term := range leadership.Term(8) {
+				update.Votes = append(update.Votes, h.signVote(forger, NewNullifyBallot(parent.View, term+2)))
+			}
+			for _, ballot := range ballots {
+				update.Votes = append(update.Votes, &Vote{Ballot: ballot})
+			}
+			h.receiveMessage(forger, update)
+		}
+		for _, ballot := range ballots {
+			h.receiveVotes(ballot, honest...)
+		}
+		h.advanceClock(initialTimeout)
+	}
+	require.Less(t, scheme.checkCount, 100)
 }

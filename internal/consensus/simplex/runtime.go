@@ -78,7 +78,7 @@ func (r *runtime) run(ctx context.Context) error {
 func (r *runtime) pollEnvironment(ctx context.Context) error {
 	isDisconnected := make([]bool, r.config.Network.ValidatorSet.Size())
 	for concurrency.Sleep(ctx, DutyPollInterval) {
-		events, connected := []Event{DutyPolled{r.config.FindOldestDuty()}}, r.config.Mesh.ListConnectedPeers()
+		events, connected := []Event{DutyPolled{r.config.FindOldestDuty(), r.config.IsUnfitToLead()}}, r.config.Mesh.ListConnectedPeers()
 		for peer := range quorum.ValidatorIndex(len(isDisconnected)) {
 			_, isConnected := slices.BinarySearch(connected, peer)
 			if isConnected && isDisconnected[peer] {

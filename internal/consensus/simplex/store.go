@@ -29,7 +29,8 @@ const (
 	evidencePrefix = 'e'
 	logPrefix      = 'l'
 
-	storeFormatVersion = 1
+	// Version 2 adds terms. The records of version 1 are a subset, but its program would misread a nullify vote.
+	storeFormatVersion = 2
 	// memTableBytes is large enough that most logged payloads are pruned before they reach a table.
 	memTableBytes = 64 << 20
 )
@@ -43,7 +44,7 @@ type store struct {
 }
 
 func openStore(filesystem vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) (*store, error) {
-	identity := kvstore.Identity{FormatVersion: storeFormatVersion, NetworkHash: network.GenesisHash}
+	identity := kvstore.Identity{FormatVersion: storeFormatVersion, OldestFormatVersion: 1, NetworkHash: network.GenesisHash}
 	db, err := kvstore.Open(directory, identity, &pebble.Options{FS: filesystem, MemTableSize: memTableBytes}, logger)
 	if err != nil {
 		return nil, errkind.MarkIrreplaceable(err)

@@ -26,6 +26,7 @@ func (m *Machine) handleUpdate(from quorum.ValidatorIndex, update *Update) {
 			m.addVote(from, vote)
 		}
 	}
+	m.handleResignation(from, update.ResignedTerm)
 	if update.IsWaiting {
 		m.serveNewerCertificates(from, update.Certificates)
 	}
@@ -43,10 +44,19 @@ func (m *Machine) addVote(signer quorum.ValidatorIndex, vote *Vote) {
 		}
 		earlierVotes[vote.Kind] = vote
 	}
-	m.detectResignation(signer, vote.Ballot)
-	if m.needsCertificate(vote.Ballot) {
+	if m.needsCertificate(vote.Ballot) && (!m.aggregator.IsSuspect(signer) || m.admitSuspectVote(signer, vote.Ballot)) {
 		m.tallyVote(signer, vote)
 	}
+}
+
+// admitSuspectVote reports whether a vote is worth its pairing check: a late certificate may need it,
+// or it is the suspect's first in a second, by which a repaired validator ends its probation.
+func (m *Machine) admitSuspectVote(signer quorum.ValidatorIndex, ballot Ballot) bool {
+	if peer := &m.peers[signer]; m.now >= peer.probationVoteAt {
+		peer.probationVoteAt = m.now + time.Second
+		return true
+	}
+	return m.resend.isWaiting && m.hasSigned(ballot)
 }
 
 // tallyVote accepts a resent vote once the signer's earlier one has proved forged, because the signer may have been repaired.
@@ -91,14 +101,14 @@ func (m *Machine) verifyVote(signer quorum.ValidatorIndex, vote *Vote) bool {
 }
 
 func (m *Machine) buildUpdate(certificates []*Certificate, votes []*Vote) *Update {
-	return &Update{DeliveredHeight: m.delivery.deliveredHeight, Certificates: certificates, Votes: votes}
+	return &Update{DeliveredHeight: m.delivery.deliveredHeight, ResignedTerm: m.leaders.resignedTerm, Certificates: certificates, Votes: votes}
 }
 
 // sendVotes sends durable votes: those for a block to its collectors, and the others to everyone.
 func (m *Machine) sendVotes(votes []*Vote) {
 	var termVotes []*Vote
 	for _, vote := range votes {
-		if vote.Kind.isForBlock() && !m.resend.isWaiting {
+		if vote.Kind.isForBlock() {
 			m.emit(Multicast{m.listCollectors(uint64(vote.View)), m.buildUpdate(nil, []*Vote{vote})})
 		} else {
 			termVotes = append(termVotes, vote)
@@ -115,7 +125,7 @@ func (m *Machine) announceCertificates(votes []*Vote) {
 }
 
 type resendState struct {
-	// isWaiting is set while progress is late. Votes then bypass the collectors.
+	// isWaiting is set while progress is late.
 	isWaiting bool
 	nextAt    time.Duration
 	// durableTermVotes is the part of signedBallots.termVotes that may be sent.

@@ -87,6 +87,11 @@ func New(config Config) *Simulation {
 	return s
 }
 
+// ListGenesisLeaders returns the order of the leaders before the first seed.
+func (s *Simulation) ListGenesisLeaders() []quorum.ValidatorIndex {
+	return leadership.NewSuccession(s.config.ValidatorCount, s.network.GenesisHash, leadership.Seed{}).ListLeaders(1)
+}
+
 // RunFor advances the clock by duration, and returns the first violation.
 func (s *Simulation) RunFor(duration time.Duration) error {
 	end := s.now + duration
