@@ -134,6 +134,7 @@ func (m *Machine) resetWaits() {
 			*e.late = lateState{origin: e.late.origin, declaredAt: e.late.declaredAt}
 		}
 	}
+	m.overrunCount = 0
 	m.inclusionWait.Store(0)
 }
 

@@ -179,3 +179,21 @@ func TestLateBatchesOfOnePeerHaveARate(t *testing.T) {
 	require.ErrorIs(t, n.nodes[0].ReceiveMessage(1, message), errLateRateExceeded)
 	require.NoError(t, n.nodes[0].ReceiveMessage(2, message))
 }
+
+func TestLeaderThatOutrunsExecutionIsLate(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	for _, node := range n.nodes {
+		node.slowdown = 7
+	}
+	n.editProposal = func([][]byte) [][]byte { return n.buildFullBlock(0) }
+	n.runFor(3 * time.Second)
+	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
+
+	n.editProposal = nil
+	n.changeLeader(1)
+	clear(n.maxWaits)
+	raw := n.submitTransaction(2, mempooltest.Transaction{Tip: 1})
+	n.runFor(25 * time.Second)
+	require.True(t, n.isExecuted(raw))
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}

@@ -116,6 +116,9 @@ type Machine struct {
 	forwarder                    forwarder
 	late                         *lateTracker
 	sweptAt                      time.Time
+	// overrunCount counts the leader's proposals beyond toleratedProposalLead. Each adds a block interval to the
+	// inclusion wait, because the execution lag that they cause stops all other waits.
+	overrunCount int
 	// judgedUntil is the time up to which the waits of entries are counted.
 	judgedUntil time.Time
 }

@@ -28,8 +28,14 @@ type payloadTracker struct {
 
 // ObservePayload records a payload that this validator has built or verified.
 func (m *Machine) ObservePayload(payload *protocol.SealedPayload) {
+	isAhead := countBlocksAbove(payload.Height, m.config.GetNetworkHeight()) > toleratedProposalLead
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if !isAhead {
+		m.overrunCount = 0
+	} else if len(payload.Transactions) > 0 && m.payloads.findPayload(payload.Hash) == nil {
+		m.overrunCount++
+	}
 	if payload.Height > m.payloads.finalizedHeight {
 		m.trackPayload(payload)
 		m.payloads.prunePayloads()

@@ -12,6 +12,10 @@ const (
 	maxBlockPercent = 125
 	// maxNetworkLag is the number of finalized blocks that f+1 validators may have left to execute.
 	maxNetworkLag = 5
+	// maxProposalLead bounds the height of a proposal with transactions above what they have executed. Voters enforce
+	// toleratedProposalLead, because they may learn that height later.
+	maxProposalLead       = 12
+	toleratedProposalLead = maxProposalLead + 5
 )
 
 // forecast is the expected state after the unexecuted ancestors of a proposal.
@@ -33,7 +37,8 @@ func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 	networkHeight := m.config.GetNetworkHeight()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.isExecutionFarBehind() || m.payloads.finalizedHeight-min(networkHeight, m.payloads.finalizedHeight) > maxNetworkLag {
+	if m.isExecutionFarBehind() || countBlocksAbove(m.payloads.finalizedHeight, networkHeight) > maxNetworkLag ||
+		countBlocksAbove(parent.Height+1, networkHeight) > maxProposalLead {
 		return nil
 	}
 	expected := m.forecastAncestors(parent, timestamp)
@@ -43,6 +48,10 @@ func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 	}
 	sortRanked(ranked)
 	return m.fillPayload(append(m.listOldest(ranked), ranked...), expected)
+}
+
+func countBlocksAbove(height, base protocol.Height) protocol.Height {
+	return height - min(base, height)
 }
 
 // listOldest returns the arrival share, from those of ranked that do not fit a block.

@@ -60,7 +60,7 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address, la
 		}
 	}
 	m.backlog = newBacklog(s.queued)
-	m.inclusionWait.Store(int64(s.longestWait))
+	m.inclusionWait.Store(int64(max(s.longestWait, time.Duration(m.overrunCount)*m.config.BlockInterval)))
 	m.competingTip.Store(s.getCompetingTip())
 
 	m.relayEntries(now, s.suspendedRuns)
