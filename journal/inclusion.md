@@ -33,7 +33,7 @@ The alternatives in this table were reasoned about, not built.
 | Two leaders fill blocks with their own work at a lower tip | 882 / 2,855 | 0 | 2 |
 | Twice the capacity: 8,190 receipts a second, and a p99 of 518 ms for higher tips | 1,247 / 1,472 | 38% | 0 |
 
-The rows with 49 down and with delays precede the last changes of admission.
+All rows precede the last change in the next table. Those with 49 down and with delays also precede the last changes of admission.
 
 ## What failed
 
@@ -50,6 +50,7 @@ Each row is one change, measured by itself unless it names two.
 | Two block intervals of queued execution | Blocks alternated between 1,257 and under 300 transactions | 1.25 intervals for each block | not measured by itself |
 | The wait runs while nothing is finalized | With links of 1 s, a term ended every 10 s | It stops 400 ms after a due finalization | The bound on block gaps holds again |
 | A voter's execution lag stops its wait | A leader that ordered more than validators execute kept its term for all 18 s, real | Proposals too far above the executed height count | Replaced within 3 s |
+| Voters report every batch at once, proposed transactions become late, and the leader's own speed limits its blocks | On 150 machines, after 49 paused, 45 terms ended in 80 s at half the throughput. Every transaction was late, and the reports slowed each leader. The simulator charges no CPU time for messages, and missed it. | Reports only for growing waits, five times a second; 500 ms for a new leader; the network's speed counts | not measured on machines |
 
 ## Limits
 

@@ -16,6 +16,8 @@ const (
 	minBatchInterval     = 5 * time.Millisecond
 	// retryInterval separates the retries of a submission that no payload holds, and its late batches.
 	retryInterval = time.Second
+	// handoverTime is how long a new leader needs until its first full block is executed, which excuses its backlog.
+	handoverTime = 500 * time.Millisecond
 	// gapTimeout ends the retries of blocked entries after their sender's last progress. Until then, other
 	// entry nodes may hold the missing nonces.
 	gapTimeout = 10 * time.Second
@@ -30,8 +32,8 @@ type recipient struct {
 
 type forwarder struct {
 	// recipients starts with the leader.
-	recipients []*recipient
-	retriedAt  time.Time
+	recipients                 []*recipient
+	retriedAt, leaderChangedAt time.Time
 }
 
 func (f *forwarder) isLeader(index quorum.ValidatorIndex) bool {
@@ -46,25 +48,27 @@ func (f *forwarder) queueEntry(e *entry) (needsTick bool) {
 	return needsTick
 }
 
-// updateLeaders queues the whole backlog for a new recipient, and for all of them if proposals may be discarded.
-func (m *Machine) updateLeaders(now time.Time, leaders []quorum.ValidatorIndex, mayDiscardProposals bool) {
+// updateLeaders queues the whole backlog for a new recipient. A new leader may discard the unfinalized proposals.
+func (m *Machine) updateLeaders(now time.Time, leaders []quorum.ValidatorIndex) {
 	f := &m.forwarder
-	if !mayDiscardProposals && slices.EqualFunc(f.recipients, leaders, func(r *recipient, leader quorum.ValidatorIndex) bool { return r.index == leader }) {
+	if slices.EqualFunc(f.recipients, leaders, func(r *recipient, leader quorum.ValidatorIndex) bool { return r.index == leader }) {
 		return
 	}
-	if len(leaders) > 0 && !f.isLeader(leaders[0]) {
+	isNewLeader := len(leaders) > 0 && !f.isLeader(leaders[0])
+	if isNewLeader {
+		f.leaderChangedAt = now
 		m.resetWaits()
-	}
-	for e := range m.table.iterateEntries() {
-		if mayDiscardProposals && e.orderedHeight > m.payloads.finalizedHeight {
-			e.orderedHeight = 0
+		for e := range m.table.iterateEntries() {
+			if e.wasDeferred = false; e.orderedHeight > m.payloads.finalizedHeight {
+				e.orderedHeight = 0
+			}
 		}
 	}
 	previous, unordered := f.recipients, m.listUnordered(now, 0)
 	f.recipients = nil
 	for _, leader := range leaders {
 		next := &recipient{index: leader, queue: slices.Clip(unordered)}
-		if index := slices.IndexFunc(previous, func(r *recipient) bool { return r.index == leader }); index >= 0 && !mayDiscardProposals {
+		if index := slices.IndexFunc(previous, func(r *recipient) bool { return r.index == leader }); index >= 0 && !isNewLeader {
 			next = previous[index]
 		}
 		f.recipients = append(f.recipients, next)

@@ -134,7 +134,9 @@ func (m *Machine) applyBlock(block *execution.Block) {
 		a.advancedAt = now
 	}
 	for _, skipped := range block.Skipped {
-		if e := t.entryByHash[skipped.Hash]; e != nil && !skipped.IsDeferred {
+		if e := t.entryByHash[skipped.Hash]; e != nil && skipped.IsDeferred {
+			e.wasDeferred = true
+		} else if e != nil {
 			if e.late != nil {
 				m.late.invalidateBatches()
 			}

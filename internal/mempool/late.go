@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,23 +23,26 @@ import (
 // Relays have a rate that the leader can take from all voters at once. So no number of withheld or conflicting batches
 // makes it late, and a leader that requests batches falsely must still serve a random sample from each voter.
 const (
-	// A submission is late if no payload holds it after a block interval and proposalTimeout, or if it is
-	// not executed after a further finalizationTimeout. Both exceed a healthy network with round trips of 150 ms.
-	proposalTimeout     = 250 * time.Millisecond
-	finalizationTimeout = 150 * time.Millisecond
-	lateBatchInterval   = 100 * time.Millisecond
+	// A submission is late if no payload holds it after a block interval and proposalTimeout, or if execution has
+	// deferred it by then. That exceeds a loaded network with round trips of 150 ms.
+	proposalTimeout   = 350 * time.Millisecond
+	lateBatchInterval = 100 * time.Millisecond
+	// Reports and relays leave once in reportInterval. A batch is reported only if an entry that no payload holds
+	// has a wait of minReportedWait, so a backlog that drains causes no report.
+	reportInterval  = 200 * time.Millisecond
+	minReportedWait = 150 * time.Millisecond
 	// lateWeightPerSecond and relayWeightPerSecond are divided equally among the validators.
 	lateWeightPerSecond  = 1 << 16
 	relayWeightPerSecond = 1 << 14
 	// maxLateMessageRate bounds the small late batches of one peer in a second.
 	maxLateMessageRate = 128
 
-	// batchLifetime is how long a digest is known, and watchLifetime how long a report or a relay is in force. A wait
-	// thus ends at most twice watchLifetime after the leader got the transaction, and so within peerLifetime.
-	batchLifetime = time.Second
+	// watchLifetime is how long a batch or a relay is in force, and batchLifetime how long a digest is known. A wait
+	// thus ends at most their sum after the leader got the transaction, and so within peerLifetime.
 	watchLifetime = 2 * time.Second
-	// requestAllowance is the round trip of a report and a request, which is not held against the leader.
-	requestAllowance = 200 * time.Millisecond
+	batchLifetime = watchLifetime + requestAllowance
+	// requestAllowance is the time from a batch to the request for it, which is not held against the leader.
+	requestAllowance = 450 * time.Millisecond
 	// overdueWait is the wait from which a leader ignores its estimates, and a voter checks the sender's balance again.
 	overdueWait = 200 * time.Millisecond
 )
@@ -86,19 +90,22 @@ func (a *account) resetLateWaits() {
 type lateBatch struct {
 	digest     batchDigest
 	receivedAt time.Time
-	states     []*lateState
+	entries    []*entry
 	// isComplete means that this node, as the leader, could propose each transaction whose nonce is unused.
 	isComplete  bool
 	isRequested bool
 }
 
 type lateTracker struct {
+	// batchMutex guards batches and their isComplete, so that reports do not delay a proposal. It is taken after Machine.mutex.
+	batchMutex sync.Mutex
 	batches    map[batchDigest]*lateBatch
+
 	unreported []*lateBatch
 	// receiveLimiters is indexed by validator, and has twice the rate of sendLimiter.
 	receiveLimiters           []*rate.Limiter
 	sendLimiter, relayLimiter *rate.Limiter
-	broadcastAt               time.Time
+	broadcastAt, reportedAt   time.Time
 	random                    *rand.Rand
 }
 
@@ -119,6 +126,8 @@ func newLateTracker(validatorCount int, self quorum.ValidatorIndex) *lateTracker
 
 // invalidateBatches follows the loss of a late entry whose nonce is unused, and which may so become valid again.
 func (t *lateTracker) invalidateBatches() {
+	t.batchMutex.Lock()
+	defer t.batchMutex.Unlock()
 	for _, batch := range t.batches {
 		batch.isComplete = false
 	}
@@ -140,11 +149,7 @@ func (m *Machine) resetWaits() {
 
 // isLate takes an executable submission.
 func (m *Machine) isLate(e *entry) bool {
-	timeout := m.config.BlockInterval + proposalTimeout
-	if m.isOrdered(e) {
-		timeout += finalizationTimeout
-	}
-	return e.submission.wait >= timeout
+	return e.submission.wait >= m.config.BlockInterval+proposalTimeout && (!m.isOrdered(e) || e.wasDeferred)
 }
 
 // buildLateBatches returns the messages for as many of due as the rate allows.
@@ -159,7 +164,8 @@ func (m *Machine) buildLateBatches(now time.Time, due []rankedEntry) [][]byte {
 		if !m.late.sendLimiter.AllowN(now, computeWeight(next.entry.Raw)) {
 			break
 		}
-		items, next.entry.submission.broadcastAt = append(items, next.entry.Raw), now
+		// The wait restarts, so that the batch is repeated only while the leader has no excuse.
+		items, next.entry.submission.broadcastAt, next.entry.submission.wait = append(items, next.entry.Raw), now, 0
 	}
 	m.lateCount.Add(uint64(len(items)))
 	return EncodeMessages(KindLate, items)
@@ -185,17 +191,19 @@ func (m *Machine) receiveLateBatch(from quorum.ValidatorIndex, message []byte, i
 		return errLateRateExceeded
 	}
 	batch.digest = sha256.Sum256(message)
-	var entries []*entry
 	err := m.admitBatch(items, &m.quotas.peers[from].late, func(e *entry) {
 		e.markLate(from, batch.receivedAt)
-		entries, batch.states = append(entries, e), append(batch.states, e.late)
+		e.late.renewWatch(batch.receivedAt)
+		batch.entries = append(batch.entries, e)
 	})
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	batch.isComplete = err == nil && !slices.ContainsFunc(entries, m.lacksLatePredecessor)
+	batch.isComplete = err == nil && !slices.ContainsFunc(batch.entries, m.lacksLatePredecessor)
+	m.late.batchMutex.Lock()
+	defer m.late.batchMutex.Unlock()
 	m.late.batches[batch.digest] = batch
-	if len(entries) > 0 {
+	if len(batch.entries) > 0 {
 		m.late.unreported = append(m.late.unreported, batch)
 	}
 	return err
@@ -204,33 +212,34 @@ func (m *Machine) receiveLateBatch(from quorum.ValidatorIndex, message []byte, i
 // lacksLatePredecessor reports whether e has been dropped, or needs a nonce that this node lacks or might evict.
 func (m *Machine) lacksLatePredecessor(e *entry) bool {
 	return e.account == nil ||
-		(e.nonce > e.account.nonce && !slices.ContainsFunc(m.table.listVariants(e.Sender, e.nonce-1), func(previous *entry) bool { return previous.late != nil }))
+		(e.nonce > e.account.nonce && !slices.ContainsFunc(m.table.listVariants(e.Sender, e.nonce-1), func(previous *entry) bool { return previous.late != nil || m.isOrdered(previous) }))
 }
 
-// reportBatches starts the waits of the batches since the last sweep.
 func (m *Machine) reportBatches(now time.Time) {
 	t := m.late
-	maps.DeleteFunc(t.batches, func(_ batchDigest, batch *lateBatch) bool { return now.Sub(batch.receivedAt) >= batchLifetime })
-	unreported := t.unreported
-	if t.unreported = nil; len(m.forwarder.recipients) == 0 {
-		return
-	}
 	var digests [][]byte
-	for _, batch := range unreported {
-		// The batch must still be known when the leader's request arrives.
-		if now.Sub(batch.receivedAt) < batchLifetime/2 {
-			for _, state := range batch.states {
-				state.renewWatch(now)
-			}
+	t.unreported = slices.DeleteFunc(t.unreported, func(batch *lateBatch) bool {
+		batch.entries = slices.DeleteFunc(batch.entries, func(e *entry) bool { return e.account == nil || e.late == nil })
+		if len(batch.entries) == 0 || now.Sub(batch.receivedAt) >= watchLifetime {
+			return true
+		}
+		isDue := slices.ContainsFunc(batch.entries, func(e *entry) bool { return e.late.wait >= minReportedWait && !m.isOrdered(e) })
+		if isDue {
 			digests = append(digests, batch.digest[:])
 		}
+		return isDue
+	})
+	if len(m.forwarder.recipients) > 0 {
+		m.sendItems(m.forwarder.recipients[0].index, KindReport, digests)
 	}
-	m.sendItems(m.forwarder.recipients[0].index, KindReport, digests)
+	t.batchMutex.Lock()
+	defer t.batchMutex.Unlock()
+	maps.DeleteFunc(t.batches, func(_ batchDigest, batch *lateBatch) bool { return now.Sub(batch.receivedAt) >= batchLifetime })
 }
 
 func (m *Machine) answerReport(from quorum.ValidatorIndex, digests [][]byte) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.late.batchMutex.Lock()
+	defer m.late.batchMutex.Unlock()
 	m.sendItems(from, KindRequest, slices.DeleteFunc(digests, func(digest []byte) bool {
 		batch := m.late.batches[batchDigest(digest)]
 		return batch != nil && batch.isComplete
@@ -240,11 +249,17 @@ func (m *Machine) answerReport(from quorum.ValidatorIndex, digests [][]byte) {
 func (m *Machine) suspendBatches(from quorum.ValidatorIndex, digests [][]byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.late.batchMutex.Lock()
+	defer m.late.batchMutex.Unlock()
 	now := m.config.Now()
 	for _, digest := range digests {
 		if batch := m.late.batches[batchDigest(digest)]; batch != nil && !batch.isRequested && m.forwarder.isLeader(from) {
 			batch.isRequested = true
-			for _, state := range batch.states {
+			for _, e := range batch.entries {
+				state := e.late
+				if state == nil {
+					continue
+				}
 				if !state.isSuspended && state.relayedAt.Before(state.watchedSince) {
 					state.wait = max(state.wait-requestAllowance, 0)
 				}

@@ -145,14 +145,14 @@ func (m *Machine) Tick() (deadline time.Time, err error) {
 	if _, err := m.syncHead(); err != nil {
 		return deadline, err
 	}
-	hasLeaderChanged := m.hasLeaderChanged.Swap(false)
+	m.hasLeaderChanged.Store(false)
 	leaders := m.config.NextLeaders(leaderFanout)
 
 	var staleSenders []common.Address
 	var lateBatches [][]byte
 	m.mutex.Lock()
 	now := m.config.Now()
-	m.updateLeaders(now, leaders, hasLeaderChanged)
+	m.updateLeaders(now, leaders)
 	if !now.Before(m.getSweepTime()) {
 		staleSenders, lateBatches = m.sweepEntries(now)
 	}
@@ -171,8 +171,7 @@ func (m *Machine) Tick() (deadline time.Time, err error) {
 	return deadline, nil
 }
 
-// ObserveLeaderChange records that the result of Config.NextLeaders has changed, and that
-// unfinalized proposals may be discarded. It does not block.
+// ObserveLeaderChange records that the result of Config.NextLeaders has changed. It does not block.
 func (m *Machine) ObserveLeaderChange() {
 	m.hasLeaderChanged.Store(true)
 	m.environment.RequestTick()

@@ -83,7 +83,7 @@ func newTestNetwork(t *testing.T, validatorCount int) *testNetwork {
 	for self := range quorum.ValidatorIndex(validatorCount) {
 		n.nodes, n.leaders = append(n.nodes, n.newNode(self)), append(n.leaders, self)
 	}
-	n.runFor(2 * blockInterval)
+	n.runFor(handoverTime)
 	return n
 }
 

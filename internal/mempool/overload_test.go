@@ -27,10 +27,11 @@ func TestOverloadIsRefusedAtPeakThroughputWithoutComplaints(t *testing.T) {
 			}
 			duration := time.Millisecond / max(slowdown, 1) // The capacity is 1,000 transactions a second.
 			ordinary, urgent := newClient(190, 1, duration), newClient(10, 2, duration)
-			n.runClients(time.Second, urgent) // Without any estimate, a proposal can exceed the budget.
 			n.runClients(4*time.Second, ordinary, urgent)
 			require.Positive(t, ordinary.refusedCount)
 			require.Zero(t, urgent.refusedCount)
+			require.Less(t, n.skippedCount, 1000, "only the proposals before the first estimate exceed the budget")
+			n.skippedCount = 0
 
 			n.runClients(5*time.Second, ordinary, urgent)
 			require.GreaterOrEqual(t, ordinary.executedCount+urgent.executedCount, 4800)
@@ -143,6 +144,36 @@ func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
 	}
 	require.Less(t, len(client.open), 2500)
 	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
+func TestCongestionRefusesAHotSenderButNoOther(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	cold, hot := newClient(10, 1, time.Millisecond), mempooltest.Transaction{Tip: 1, Work: computeWork(time.Millisecond)}
+	refusedCount := 0
+	for range 400 {
+		for range 20 {
+			if _, err := n.nodes[1].Submit(n.ledger.NewTransaction(hot)); err == nil {
+				hot.Nonce++
+			} else {
+				refusedCount++
+			}
+		}
+		n.runClients(stepDuration, cold)
+		require.Zero(t, cold.refusedCount)
+	}
+	require.Positive(t, refusedCount)
+}
+
+func TestLeaderThatIsSlowerThanTheNetworkKeepsItsBlocksLarge(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	leader := n.nodes[0]
+	for range 1000 {
+		n.submitTransaction(0, mempooltest.Transaction{Sender: n.allocateSender()})
+	}
+	leader.capacity.slowdownPercent = 1000
+	require.Less(t, len(leader.SelectTransactions(n.tip, n.getTimestamp()+100)), 500)
+	leader.config.GetNetworkHeight = func() protocol.Height { return n.tip.Height }
+	require.Len(t, leader.SelectTransactions(n.tip, n.getTimestamp()+100), 1000)
 }
 
 func TestCutTailIsProposedAgainInTheNextBlock(t *testing.T) {

@@ -34,8 +34,12 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 	for id, maxBytes := range map[p2p.ChannelID]int{
 		p2p.ChannelTransactions: maxBatchMessageBytes, p2p.ChannelLateTransactions: maxBatchMessageBytes, p2p.ChannelLateDigests: maxDigestMessageBytes,
 	} {
+		var maxDelay time.Duration
+		if id == p2p.ChannelLateTransactions {
+			maxDelay = config.BlockInterval // A batch shares the packet of the next shard.
+		}
 		channels[id] = mesh.OpenChannel(p2p.ChannelConfig{
-			ID: id, MaxMessageBytes: maxBytes, Bulk: true, IsOpenToFollowers: id == p2p.ChannelTransactions,
+			ID: id, MaxMessageBytes: maxBytes, Bulk: true, MaxDelay: maxDelay, IsOpenToFollowers: id == p2p.ChannelTransactions,
 			Handle: func(from quorum.ValidatorIndex, message []byte) {
 				if err := pool.ReceiveMessage(from, message); errors.Is(err, errkind.ErrInvalid) {
 					channels[id].ReportInvalid(from, err)

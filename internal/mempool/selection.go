@@ -47,7 +47,19 @@ func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 		ranked = m.appendRanked(ranked, a, expected.getNonce(a))
 	}
 	sortRanked(ranked)
-	return m.fillPayload(append(m.listOldest(ranked), ranked...), expected)
+	return m.fillPayload(append(m.listOldest(ranked), ranked...), expected, m.computeAccrualLimit(expected, networkHeight, timestamp.CountMillisecondsSince(parent.Timestamp)))
+}
+
+// computeAccrualLimit returns the most work, as accrual time, that a proposal may add to what validators execute.
+// A leader is the busiest node, so its own speed counts only while f+1 validators are not ahead of it.
+func (m *Machine) computeAccrualLimit(expected *forecast, networkHeight protocol.Height, elapsedMilliseconds int64) time.Duration {
+	interval, queued := m.config.BlockInterval, m.capacity.computeAccrualTime(expected.queued)
+	limit := min(max(time.Duration(elapsedMilliseconds)*time.Millisecond, interval), 3*interval) * maxBlockPercent / 100
+	if networkHeight > m.payloads.executedHeight {
+		return min(limit, maxNetworkLag*interval-queued)
+	}
+	limit = limit * 100 / time.Duration(m.capacity.slowdownPercent)
+	return min(limit, 2*limit-queued)
 }
 
 func countBlocksAbove(height, base protocol.Height) protocol.Height {
@@ -109,14 +121,12 @@ func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) 
 
 // fillPayload takes a prefix of ranked, which may repeat entries. It then adds the overdue entries whatever the estimates: if those
 // are too high, the voters see no paid work that excuses an omission.
-func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast) (selected [][]byte) {
+func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime time.Duration) (selected [][]byte) {
 	sum, limits := m.capacity.newLoad(), m.config.Network.Limits
 	allowance := expected.budget.Subtract(m.computeReserve())
 	// A budget at its cap accrues no further, so an entry that does not fit gains nothing by waiting.
 	mayOverdraw, isFull := expected.budget == m.capacity.rules.MaxBudget, false
 	remainingBytes := int(limits.TransactionBytes)
-	maxTime := m.config.BlockInterval * maxBlockPercent / 100
-	maxTime = min(maxTime, 2*maxTime-m.capacity.computeExecutionTime(expected.queued))
 	for _, next := range ranked {
 		e := next.entry
 		if e.nonce != expected.getNonce(e.account) || (isFull && !e.isOverdue()) {
@@ -126,7 +136,7 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast) (selecte
 			break
 		}
 		if !isFull {
-			hasTime := m.capacity.computeExecutionTime(sum.tally.Sum) < maxTime
+			hasTime := m.capacity.computeAccrualTime(sum.tally.Sum) < maxTime
 			if !hasTime && len(selected) == 0 {
 				break
 			}

@@ -63,8 +63,11 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address, la
 	m.inclusionWait.Store(int64(max(s.longestWait, time.Duration(m.overrunCount)*m.config.BlockInterval)))
 	m.competingTip.Store(s.getCompetingTip())
 
-	m.relayEntries(now, s.suspendedRuns)
-	m.reportBatches(now)
+	if now.Sub(m.late.reportedAt) >= reportInterval {
+		m.late.reportedAt = now
+		m.relayEntries(now, s.suspendedRuns)
+		m.reportBatches(now)
+	}
 	if s.isRetryDue {
 		m.retrySubmissions(now)
 	}
@@ -159,7 +162,7 @@ func (s *sweep) advanceSubmissionWaits(a *account) {
 		if e.submission == nil {
 			continue
 		}
-		e.submission.wait = s.advanceWait(e.submission.wait, e.submission.admittedAt, tip)
+		e.submission.wait = s.advanceWait(e.submission.wait, selectLater(e.submission.admittedAt, s.forwarder.leaderChangedAt.Add(handoverTime)), tip)
 		if s.now.Sub(e.submission.broadcastAt) >= retryInterval {
 			s.dueForBroadcast = append(s.dueForBroadcast, rankedEntry{entry: e, rank: rank{tip, time.Duration(e.nonce - a.nonce), e.sequence}})
 			if s.isLate(e) {

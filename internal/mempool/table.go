@@ -34,6 +34,8 @@ type entry struct {
 	rank rank
 	// orderedHeight is that of the last payload that holds the entry. Once the head reaches it, the entry is queued again.
 	orderedHeight protocol.Height
+	// wasDeferred means that a block has held the entry without executing it.
+	wasDeferred bool
 
 	// submission is nil unless this node is the entry node.
 	submission *Submission
