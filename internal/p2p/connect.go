@@ -35,6 +35,7 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 	tlsConfig := m.authenticator.newTLSConfig(m.authenticator.protocolNames[:],
 		func(index quorum.ValidatorIndex) bool { return m.config.isDialer(index, m.config.Self) })
 	recentHandshakes := make(chan context.CancelFunc, maxInboundHandshakes)
+	limiter := newHandshakeLimiter(m.config)
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -45,6 +46,11 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 			waitWithJitter(ctx, maxRetryDelay)
 			continue
 		}
+		host := parseHost(socket.RemoteAddr().String())
+		if !limiter.admitHandshake(host) {
+			_ = socket.Close()
+			continue
+		}
 		if len(recentHandshakes) == maxInboundHandshakes {
 			cancelOldest := <-recentHandshakes
 			cancelOldest()
@@ -53,13 +59,16 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 		recentHandshakes <- cancel
 		m.goroutines.Go(func() {
 			defer socket.Close()
-			connection := tls.Server(timeoutConn{socket, m.linkTimeout}, tlsConfig)
+			inbound := newInboundConn(socket)
+			connection := tls.Server(timeoutConn{inbound, m.linkTimeout}, tlsConfig)
 			index, lane, err := m.authenticateInbound(handshakeCtx, connection)
 			cancel()
 			if err != nil {
 				m.config.Logger.Debug("refused a connection", "address", socket.RemoteAddr(), "error", truncateError(err))
 				return
 			}
+			inbound.reader = socket
+			limiter.moveReservation(index, host)
 			m.runLink(ctx, m.peers[index], lane, connection)
 		})
 	}

@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	InboundLinkBurst      = inboundLinkBurst
-	InboundLinksPerSecond = inboundLinksPerSecond
-	MaxInboundHandshakes  = maxInboundHandshakes
-	MaxRequestsPerPeer    = maxRequestsPerPeer
-	MaxSendQueueBytes     = maxSendQueueBytes
+	HostHandshakesPerSecond = hostHandshakesPerSecond
+	InboundLinkBurst        = inboundLinkBurst
+	InboundLinksPerSecond   = inboundLinksPerSecond
+	MaxInboundHandshakes    = maxInboundHandshakes
+	MaxRequestsPerPeer      = maxRequestsPerPeer
+	MaxSendQueueBytes       = maxSendQueueBytes
 )
 
 func (m *Mesh) SetLinkTimeout(timeout time.Duration) { m.linkTimeout = timeout }
