@@ -75,7 +75,7 @@ func (c *cursor) readChanges(ctx context.Context, chain snapshot, maxBytes int) 
 			return nil, err
 		}
 		for ; index < len(changes) && byteCount < 2*maxBytes; index++ {
-			encoding, err := json.Marshal(changes[index])
+			encoding, err := encodeValue(changes[index])
 			encodings, byteCount = append(encodings, encoding), byteCount+len(encoding)
 			if err := cmp.Or(err, ctx.Err(), reserveResult(ctx, byteCount+len(encodings)+len("[]"))); err != nil {
 				return nil, err

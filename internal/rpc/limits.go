@@ -49,5 +49,8 @@ const (
 	maxFeeHistoryPercentiles = 100
 )
 
-// countReadWorkers returns the number of reads that run at once. They leave half of the cores to consensus and execution.
+// countTransportCores returns the CPU time, in cores, for transferring, decoding and dispatching messages.
+func countTransportCores() int { return max(1, process.CountCores()/4) }
+
+// countReadWorkers returns the number of reads that run at once.
 func countReadWorkers() int { return max(2, process.CountCores()/2) }

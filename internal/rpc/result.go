@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -28,7 +29,20 @@ func encodeResult(ctx context.Context, handle handler) (json.RawMessage, error) 
 	if err := reserveResult(ctx, estimateResultBytes(result)); err != nil {
 		return nil, err
 	}
-	return json.Marshal(result)
+	return encodeValue(result)
+}
+
+// encodeValue is json.Marshal, which would scan an encoded value again, and copy a hex string three times.
+func encodeValue(value any) (json.RawMessage, error) {
+	switch value := value.(type) {
+	case json.RawMessage:
+		return value, nil
+	case hexutil.Bytes:
+		encoding := append(make([]byte, 0, len(`"0x"`)+hex.EncodedLen(len(value))), `"0x`...)
+		return append(hex.AppendEncode(encoding, value), '"'), nil
+	default:
+		return json.Marshal(value)
+	}
 }
 
 // reserveResult must precede the encoding of a result of byteCount.

@@ -12,6 +12,7 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -117,6 +118,8 @@ type Server struct {
 	certifiedWaiters *heightWaiters
 	provers          *heightCache[*receiptproof.Prover]
 	blockProofs      *heightCache[receiptproof.BlockProof]
+	// headNotifications has the encodings that all newHeads subscriptions share.
+	headNotifications *heightCache[json.RawMessage]
 	// sendTimes has the time of each recent eth_sendRawTransaction.
 	sendTimes *lru.Cache[common.Hash, time.Time]
 	// storeUse is read-locked by each request that may use a store. Run locks it permanently.
@@ -145,7 +148,8 @@ func New(config Config) (*Server, error) {
 		failure:          make(chan error, 1),
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
-	s.transport = jsonrpc.NewServer(s.workers, config.Logger)
+	s.headNotifications = newHeightCache(s.encodeHeader)
+	s.transport = jsonrpc.NewServer(s.workers, fairshare.NewThrottle(countTransportCores()), config.Logger)
 	for namespace, api := range map[string]any{"eth": ethAPI{s}, "pin": pinAPI{s}, "debug": debugAPI{s}, "net": netAPI{s}, "web3": web3API{s}} {
 		if err := s.RegisterAPI(namespace, api); err != nil {
 			return nil, err

@@ -15,7 +15,7 @@ import (
 func (api ethAPI) Subscribe(ctx context.Context, kind string, arguments *filterArguments) (ethrpc.ID, error) {
 	switch kind {
 	case "newHeads":
-		return api.server.startSubscription(ctx, cursor{listChanges: listHeader}, 1)
+		return api.server.startSubscription(ctx, cursor{listChanges: api.server.listHeader}, 1)
 	case "logs":
 		logCursor, err := newLogCursor(getOrZero(arguments))
 		if err != nil {
@@ -32,13 +32,21 @@ func (ethAPI) Unsubscribe(ctx context.Context, id ethrpc.ID) (bool, error) {
 	return true, jsonrpc.Unsubscribe(ctx, id)
 }
 
-func listHeader(chain snapshot, height protocol.Height) ([]any, error) {
-	header, err := chain.executed.GetHeader(height)
+func (s *Server) listHeader(_ snapshot, height protocol.Height) ([]any, error) {
+	encoding, err := s.headNotifications.getValue(height)
+	return []any{encoding}, err
+}
+
+func (s *Server) encodeHeader(height protocol.Height) (json.RawMessage, error) {
+	header, err := s.config.Chain.GetHeader(height)
 	if err != nil {
 		return nil, err
 	}
 	notification, err := jsonObject{}.mergeObject(header.Header)
-	return []any{notification}, err
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(notification)
 }
 
 func (s *Server) startSubscription(ctx context.Context, position cursor, weight int64) (ethrpc.ID, error) {

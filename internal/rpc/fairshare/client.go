@@ -1,9 +1,9 @@
 // Package fairshare divides a server's resources among its clients: a Quota divides a quantity such as
-// memory, and a Pool divides the time of workers.
+// memory, a Pool the time of workers, and a Throttle the CPU time outside them.
 //
-// Both divide first among network addresses, and then among the connections of one address. So more
+// All divide first among network addresses, and then among the connections of one address. So more
 // connections take nothing from another address, and the clients behind one proxy are still separate.
-// Neither limits a client while the resource is not exhausted.
+// None limits a client while the resource is not exhausted.
 package fairshare
 
 import (

@@ -97,7 +97,7 @@ func (a *attempt) releasePermit() {
 }
 
 func (s *scheduler) runTask(ctx context.Context, client *Client, task func() error) error {
-	acquired := s.acquireWorker(ctx, client)
+	acquired := s.acquireWorker(ctx, client, 0)
 	if acquired == nil {
 		return cmp.Or(context.Cause(ctx), ErrQueueTimeout)
 	}

@@ -78,14 +78,15 @@ func (s *scheduler) tryAcquireWorker(client *Client) *worker {
 	if s.freeCount == 0 {
 		return nil
 	}
-	return s.newWorker(client).startRequest()
+	return s.newWorker(client, 0).startRequest()
 }
 
 // acquireWorker is tryAcquireWorker, except that it waits until QueueTimeout or the end of ctx.
-func (s *scheduler) acquireWorker(ctx context.Context, client *Client) *worker {
+// knownCost is zero unless the cost of the request is known, which then needs no history.
+func (s *scheduler) acquireWorker(ctx context.Context, client *Client, knownCost time.Duration) *worker {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	requested := s.newWorker(client)
+	requested := s.newWorker(client, knownCost)
 	if s.freeCount > 0 {
 		return requested.startRequest()
 	}
@@ -110,10 +111,18 @@ func (s *scheduler) acquireWorker(ctx context.Context, client *Client) *worker {
 	return requested
 }
 
-func (s *scheduler) newWorker(client *Client) *worker {
+func (s *scheduler) hasFreeWorker() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.freeCount > 0
+}
+
+func (s *scheduler) newWorker(client *Client, knownCost time.Duration) *worker {
 	flows := getAccount[addressFlows](client.address, s)
 	address, connection := &flows.knownConnections, getAccount[flow](client.connection, s)
-	if !client.hasRunTask.Load() {
+	if knownCost > 0 {
+		address.estimate, connection.estimate = knownCost, knownCost
+	} else if !client.hasRunTask.Load() {
 		address, connection = &flows.newConnections, &flows.firstRequests
 	}
 	address.admitMember(connection)
@@ -136,13 +145,14 @@ func (w *worker) startRequest() *worker {
 	return w
 }
 
-// endRequest charges the running time to the client, and passes the worker on.
-func (w *worker) endRequest() {
+func (w *worker) endRequest() { w.releaseWorker(time.Since(w.startTime)) }
+
+// releaseWorker charges duration to the client, and passes the worker on.
+func (w *worker) releaseWorker(duration time.Duration) {
 	s := w.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.freeCount++
-	duration := time.Since(w.startTime)
 	w.address.settleRequest(w.connection, w.charge, duration)
 	s.total.settleRequest(w.address, w.charge, duration)
 	if len(s.total.members) > 0 {

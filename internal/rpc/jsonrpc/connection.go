@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bytes"
+	"context"
 	"net"
 	"net/http"
 	"slices"
@@ -26,7 +27,8 @@ func (l budgetListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		address, _ := socket.RemoteAddr().(*net.TCPAddr)
-		accepted := &connection{Conn: socket, client: l.server.clients.NewClient(address.AddrPort().Addr())}
+		accepted := &connection{Conn: socket, client: l.server.clients.NewClient(address.AddrPort().Addr()), throttle: l.server.throttle}
+		accepted.ctx, accepted.cancel = context.WithCancel(context.Background())
 		accepted.lease = l.server.connectionMemory.NewLease(accepted.client, accepted.abortTransfers)
 		if accepted.addRequestBytes(0) {
 			accepted.lease.SetIdle(true)
@@ -50,8 +52,12 @@ func limitUnsentBytes(socket *net.TCPConn) {
 // connection is a TCP connection with a lease, whose idle time restarts at each write.
 type connection struct {
 	net.Conn
-	client *fairshare.Client
-	lease  *fairshare.Lease
+	client   *fairshare.Client
+	lease    *fairshare.Lease
+	throttle *fairshare.Throttle
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// isHeaderRead and requestBytes describe the current HTTP request. requestBytes excludes its body.
 	isHeaderRead atomic.Bool
 	requestBytes atomic.Int64
@@ -75,9 +81,21 @@ func (c *connection) observeState(state http.ConnState) {
 	}
 }
 
+// chargeTransfer waits for the client's share of the CPU time. After a failure c is closed.
+func (c *connection) chargeTransfer(byteCount int, byteCost time.Duration) bool {
+	err := c.throttle.ChargeTime(c.ctx, c.client, transferCost+time.Duration(byteCount)*byteCost)
+	if err != nil {
+		c.abortTransfers()
+	}
+	return err == nil
+}
+
 // Read accounts for the header lines, which net/http stores before it calls a handler.
 func (c *connection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	count, err := c.Conn.Read(buffer[:min(len(buffer), readChunkBytes)])
+	if count > 0 && !c.chargeTransfer(count, receivedByteCost) {
+		return 0, net.ErrClosed
+	}
 	if !c.isHeaderRead.Load() && !c.addRequestBytes(count+valueOverheadBytes*bytes.Count(buffer[:count], []byte("\n"))) {
 		c.abortTransfers()
 		return 0, net.ErrClosed
@@ -89,6 +107,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 func (c *connection) Write(data []byte) (writtenBytes int, err error) {
 	c.lease.SetIdle(true)
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		if !c.chargeTransfer(len(chunk), sentByteCost) {
+			return writtenBytes, net.ErrClosed
+		}
 		if err := c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 			return writtenBytes, err
 		}
@@ -108,6 +129,7 @@ func (c *connection) SetWriteDeadline(time.Time) error { return nil }
 func (c *connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 
 func (c *connection) Close() error {
+	c.cancel()
 	c.lease.Release()
 	return c.Conn.Close()
 }

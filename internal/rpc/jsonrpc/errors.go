@@ -8,6 +8,7 @@ import (
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/rpc/fairshare"
 )
 
 // CodeMethodNotFound is the JSON-RPC 2.0 error code for an unknown method.
@@ -25,6 +26,7 @@ const (
 var ErrOutOfMemory error = newError(pinapi.CodeOverloaded, "node is overloaded: the RPC memory budget is exhausted")
 
 var (
+	errOutOfCPUTime     = newError(pinapi.CodeOverloaded, "node is overloaded: the request waited %v for CPU time", fairshare.QueueTimeout)
 	errRequestTooLarge  = newError(codeInvalidRequest, "request too large: the limit is %d bytes", MaxRequestBytes)
 	errResponseTooLarge = newError(codeResponseTooLarge, "response too large: the limit of a batch is %d bytes", maxBatchReplyBytes)
 )

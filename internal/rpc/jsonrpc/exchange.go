@@ -7,12 +7,14 @@ import (
 	"io"
 	"net"
 	"slices"
+	"time"
 )
 
 // initialReadBytes holds an ordinary transaction.
 const initialReadBytes = 1024
 
 // receiveText reads one message. The lease grows with the bytes that have arrived, so a declared length reserves nothing.
+// Of a message with over maxRequestValues it keeps only a prefix that exceeds them too.
 func (m *message) receiveText(reader io.Reader) ([]byte, error) {
 	text := make([]byte, 0, initialReadBytes)
 	for {
@@ -25,8 +27,11 @@ func (m *message) receiveText(reader io.Reader) ([]byte, error) {
 			return text, nil
 		case err != nil:
 			return nil, err
+		case len(text) == cap(text) && countValues(text) > maxRequestValues:
+			defer m.setTransferring(false)
+			return text, discardText(reader, MaxRequestBytes-len(text))
 		case len(text) == cap(text):
-			capacity := min(4*len(text), MaxRequestBytes+1)
+			capacity := min(2*len(text), MaxRequestBytes+1)
 			if !m.holdOrCancel(capacity) && capacity > smallMessageBytes {
 				return nil, ErrOutOfMemory
 			}
@@ -36,11 +41,23 @@ func (m *message) receiveText(reader io.Reader) ([]byte, error) {
 	}
 }
 
+// discardText reads the remainder of a message, which may have maxBytes.
+func discardText(reader io.Reader, maxBytes int) error {
+	byteCount, err := io.Copy(io.Discard, io.LimitReader(reader, int64(maxBytes)+1))
+	if byteCount > int64(maxBytes) {
+		return errRequestTooLarge
+	}
+	return err
+}
+
 // decodeText returns an error if the message was refused before its ids were known.
 func (m *message) decodeText(text []byte) (request, error) {
 	valueCount := countValues(text)
 	if valueCount > maxRequestValues {
-		return newInvalidRequest(codeInvalidRequest, "request has %d values, and the limit is %d", valueCount, maxRequestValues), nil
+		return newInvalidRequest(codeInvalidRequest, "request has more than the limit of %d values", maxRequestValues), nil
+	}
+	if err := m.chargeTime(callCost + time.Duration(valueCount)*valueCost); err != nil && len(text) > smallMessageBytes {
+		return request{}, err
 	}
 	if !m.holdOrCancel(decodingCopyCount*len(text)+valueCount*valueOverheadBytes) && len(text) > smallMessageBytes {
 		return request{}, ErrOutOfMemory
@@ -57,13 +74,24 @@ func (m *message) decodeText(text []byte) (request, error) {
 	return decoded, err
 }
 
+// chargeTime waits for the client's share of the CPU time. After a failure, every further call is refused.
+func (m *message) chargeTime(cost time.Duration) error {
+	if m.server.throttle.ChargeTime(m.ctx, m.client, cost) != nil {
+		m.cancel(errOutOfCPUTime)
+	}
+	return context.Cause(m.ctx)
+}
+
 // runCalls runs the calls in order, and returns the parts of the reply. There are none if all calls are notifications.
 func (m *message) runCalls(decoded request) (reply net.Buffers) {
 	separator, terminator, replyBytes := "", "}\n", 0
 	if decoded.isBatch {
 		separator, terminator = "[", "}]\n"
 	}
-	for _, next := range decoded.calls {
+	for index, next := range decoded.calls {
+		if index > 0 { // decodeText has charged the first call.
+			next.err = cmp.Or(next.err, m.chargeTime(callCost))
+		}
 		if replyBytes > maxBatchReplyBytes {
 			next.err = errResponseTooLarge
 		}

@@ -75,7 +75,7 @@ type testServer struct {
 }
 
 func newTestServer(t testing.TB) *testServer {
-	s := &testServer{Server: NewServer(fairshare.NewPool(2), slog.New(slog.DiscardHandler)), testAPI: &testAPI{released: make(chan struct{})}, t: t}
+	s := &testServer{Server: NewServer(fairshare.NewPool(2), fairshare.NewThrottle(1), slog.New(slog.DiscardHandler)), testAPI: &testAPI{released: make(chan struct{})}, t: t}
 	require.NoError(t, s.RegisterAPI("test", s.testAPI))
 	return s
 }

@@ -33,6 +33,18 @@ const (
 	pageOverheadBytes = 256 << 10
 )
 
+// Estimates of the CPU time that the transport uses outside the workers.
+const (
+	// transferCost is a system call and the scheduling of its goroutine.
+	transferCost = 8 * time.Microsecond
+	// callCost is the dispatch of one call, and valueCost the decoding of one JSON value.
+	callCost  = 10 * time.Microsecond
+	valueCost = 500 * time.Nanosecond
+	// receivedByteCost includes the decoding of a byte, and sentByteCost its encoding.
+	receivedByteCost = 20 * time.Nanosecond
+	sentByteCost     = 2 * time.Nanosecond
+)
+
 // Limits of one message.
 const (
 	// MaxRequestBytes, MaxBatchLength and maxBatchReplyBytes are go-ethereum's defaults.
@@ -59,6 +71,9 @@ const (
 	// many unsent bytes.
 	writeChunkBytes = 256 << 10
 	writeTimeout    = 10 * time.Second
+
+	// readChunkBytes bounds one charge for received bytes, and so the delay that it causes for other clients.
+	readChunkBytes = 64 << 10
 
 	httpReadTimeout = 30 * time.Second
 	httpIdleTimeout = 2 * time.Minute

@@ -6,6 +6,7 @@
 //   - A message holds a lease on the budget from its first bytes until its reply is written. The lease grows
 //     before the memory is allocated; a method with a large result does that by calling ReserveResult.
 //   - A revoked lease cancels its message. If the message is being transferred, the connection is closed.
+//   - Every transfer, JSON value and call is charged to one throttle, which bounds the CPU time outside the workers.
 package jsonrpc
 
 import (
@@ -28,12 +29,13 @@ type Server struct {
 	clients                                        *fairshare.Registry
 	connectionMemory, waitingMemory, messageMemory *fairshare.Quota
 	workers                                        *fairshare.Pool
+	throttle                                       *fairshare.Throttle
 	// webSockets has each open *webSocket as a key.
 	webSockets sync.Map
 }
 
 // NewServer returns a server without methods, which decodes large messages on workers.
-func NewServer(workers *fairshare.Pool, logger *slog.Logger) *Server {
+func NewServer(workers *fairshare.Pool, throttle *fairshare.Throttle, logger *slog.Logger) *Server {
 	return &Server{
 		logger:           logger,
 		clients:          fairshare.NewRegistry(),
@@ -41,6 +43,7 @@ func NewServer(workers *fairshare.Pool, logger *slog.Logger) *Server {
 		waitingMemory:    fairshare.NewQuota(waitingBudgetBytes, waitingIdleTimeout),
 		messageMemory:    fairshare.NewQuota(messageBudgetBytes, transferIdleTimeout),
 		workers:          workers,
+		throttle:         throttle,
 	}
 }
 

@@ -1,0 +1,42 @@
+package fairshare
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// throttleBurst is the time for which an unused Throttle saves its rate. It is also the largest single charge.
+const throttleBurst = 250 * time.Millisecond
+
+// Throttle bounds the CPU time of work that runs outside a Pool and whose cost is known. Below its rate
+// it delays nothing. Above it, clients get equal shares. It is safe for concurrent use.
+type Throttle struct {
+	// nanoseconds has one token for each nanosecond of CPU time.
+	nanoseconds *rate.Limiter
+	// queue has one worker, which waits for tokens.
+	queue *scheduler
+}
+
+// NewThrottle returns a Throttle that admits the CPU time of coreCount cores.
+func NewThrottle(coreCount int) *Throttle {
+	return &Throttle{rate.NewLimiter(rate.Limit(coreCount*int(time.Second)), coreCount*int(throttleBurst)), &scheduler{freeCount: 1}}
+}
+
+// ChargeTime returns once client may use cost. The error is the cause of ctx, or ErrQueueTimeout.
+func (t *Throttle) ChargeTime(ctx context.Context, client *Client, cost time.Duration) error {
+	cost = min(cost, throttleBurst)
+	if t.queue.hasFreeWorker() && t.nanoseconds.AllowN(time.Now(), int(cost)) {
+		return nil
+	}
+	acquired := t.queue.acquireWorker(ctx, client, cost)
+	if acquired == nil {
+		return cmp.Or(context.Cause(ctx), ErrQueueTimeout)
+	}
+	defer acquired.releaseWorker(cost)
+	// The end of ctx does not shorten the wait, because the next client would pay the remainder.
+	time.Sleep(t.nanoseconds.ReserveN(time.Now(), int(cost)).Delay())
+	return nil
+}
