@@ -114,4 +114,5 @@ func (p *prober) recordReply(from quorum.ValidatorIndex, id uint64, height proto
 	heights := slices.Sorted(maps.Values(probe.heights))
 	p.networkHeight.Store(uint64(heights[len(heights)-set.WeakQuorum()]))
 	p.config.Readiness.RecordReport(readiness.Report{Height: heights[set.Quorum()-1], RequestedAt: probe.sentAt, ReceivedAt: p.config.Now()})
+	p.config.Readiness.RecordProbe(heights, max(len(heights), len(p.probes[max(0, index-1)].heights)), set.Size())
 }

@@ -64,8 +64,10 @@ type Monitor struct {
 	certifiedAt, leaseStart        time.Time
 	// unreached holds the unexpired reports above certifiedHeight.
 	unreached []Report
-	lag       lagDetector
-	isStopped bool
+	// lag compares this node with certificates of q votes. While f validators are down, those wait
+	// for the slowest of the rest, so probeLag compares it with the less frequent probes.
+	lag, probeLag lagDetector
+	isStopped     bool
 }
 
 // NewMonitor returns the monitor of a node that does not answer yet.
@@ -106,7 +108,7 @@ func (m *Monitor) GetState() pinapi.NodeState {
 		return pinapi.StateStalled
 	case !hasLease || !hasProgress:
 		return pinapi.StateSyncing
-	case m.lag.isLagging:
+	case m.IsLagging():
 		return pinapi.StateLagging
 	default:
 		return pinapi.StateCurrent
@@ -177,12 +179,32 @@ func (m *Monitor) RecordNetworkHeight(height protocol.Height) {
 func (m *Monitor) RecordProgress(quorumHeight protocol.Height) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	now := m.config.Now()
-	if m.isExpired(m.leaseStart, now) {
-		m.lag.samples = nil // The lag during catch-up does not predict the lag after it.
+	m.updateLag(quorumHeight, m.probeLag.quorumHeight)
+}
+
+// RecordProbe takes the ascending heights in the replies to one probe so far, and the number of
+// validators that are expected to reply. The node is compared with two thirds of those. They must
+// also be a majority of all validators, since after a stall only faulty ones may reply.
+func (m *Monitor) RecordProbe(heights []protocol.Height, activeCount, validatorCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	threshold := max((2*activeCount+2)/3, validatorCount/2+1)
+	if index := len(heights) - threshold; index >= 0 && heights[index] > m.probeLag.quorumHeight {
+		m.updateLag(m.lag.quorumHeight, heights[index])
 	}
-	m.lag.recordHeights(quorumHeight, m.config.GetExecutedHeight(), now)
-	m.isLagging.Store(m.lag.isLagging)
+}
+
+func (m *Monitor) updateLag(quorumHeight, probedHeight protocol.Height) {
+	now, executedHeight := m.config.Now(), m.config.GetExecutedHeight()
+	if m.isExpired(m.leaseStart, now) {
+		m.lag.samples, m.probeLag.samples = nil, nil // The lag during catch-up does not predict the lag after it.
+	}
+	if probedHeight > m.probeLag.quorumHeight && probedHeight <= executedHeight {
+		m.probeLag.samples = nil // Probes are rare, so one without lag ends it.
+	}
+	m.lag.recordHeights(quorumHeight, executedHeight, now)
+	m.probeLag.recordHeights(probedHeight, executedHeight, now)
+	m.isLagging.Store(m.lag.isLagging || m.probeLag.isLagging)
 }
 
 // RecordStop ends the lease for good, because the node no longer compares its results with certificates.
