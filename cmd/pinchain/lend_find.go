@@ -114,7 +114,7 @@ func describeStage(output *locate.Output) string {
 		return confirmations + " at the pin"
 	}
 	if output.Owner == nil {
-		return fmt.Sprintf("unclaimed, with %d confirmations at the pin", output.Confirmations)
+		return fmt.Sprintf("unknown address, with %d confirmations at the pin", output.Confirmations)
 	}
 	return fmt.Sprintf("unclaimed: run `pinchain lend claim %s %s --key-version %d`", output.Outpoint, output.Owner.Account, output.Owner.KeyVersion)
 }

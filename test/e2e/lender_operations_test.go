@@ -33,6 +33,7 @@ func (n *lenderNetwork) followDeposit() string {
 	t, address := n.t, n.runLend("address")
 	outpoint := outpointPattern.FindString(n.runCommand("sim", "pay", address, "1"))
 	dust := outpointPattern.FindString(n.runCommand("sim", "pay", address, "0.00001"))
+	misdirected := outpointPattern.FindString(n.runCommand("sim", "pay", payeeAddress, "1"))
 	txid, _, _ := strings.Cut(outpoint, ":")
 	requireStatus := func(expected string) {
 		t.Helper()
@@ -47,6 +48,7 @@ func (n *lenderNetwork) followDeposit() string {
 	requireStatus("5 of 6 confirmations")
 	n.runSimulator("mine", "1")
 	requireStatus("unclaimed")
+	require.Contains(t, n.runLend("find", misdirected), "status: unknown address")
 	n.runLend("claim", outpoint)
 	requireStatus("credited")
 	// With these flags only the loan book knows account 0.
