@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/errkind"
 	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/external/externaltest"
@@ -50,6 +51,30 @@ func TestCustodianWithOnlyItsKeyPaysThroughAPrunedNode(t *testing.T) {
 		f.AnchorHead()
 		f.requireRelease(later, firstFee)
 	})
+}
+
+func TestSkippedAnchorLetsNoLyingNodeCauseAnEarlyPayment(t *testing.T) {
+	f := newFixture(t)
+	f.AnchorHead()
+	f.AnchorHead()
+	f.PruneHistory()
+	_, outpoint := f.releaseDeposit()
+	f.useNodes(lyingNode{editPayout: func(view *contracts.PayoutView) {
+		view.Status, view.LocalHeight = uint8(lend.PayoutPayable), 1
+	}}, "liar")
+	f.recordPayouts()
+	require.Empty(t, f.custodian.verifier.Pending, "the second anchor is skipped")
+
+	f.AnchorHead()
+	// The new anchor lacks one confirmation at this tip.
+	f.chain.SetTip(f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)-1))
+	for range 4 {
+		require.NoError(t, f.custodian.runRound(t.Context()))
+	}
+	require.Len(t, f.custodian.verifier.Pending, 1)
+	require.Empty(t, f.chain.TakeTransactions())
+	require.Empty(t, f.runRounds(), "every node is first asked for the headers")
+	f.requireRelease(outpoint, firstFee)
 }
 
 func TestPayoutsAreRecordedAgainIfTheirRecordIsPruned(t *testing.T) {
