@@ -22,6 +22,8 @@ In the second, the certified block really is the latest, so nodes now keep answe
 "Lagging" was timed from the votes of two thirds of the validators that had voted lately. Certificates do not show single votes, so it is now timed from q votes. That loses one case: with exactly f validators down,
 a slow validator may be needed for each quorum, and is then not reported. Timing it from f+1 votes would let f Byzantine validators and the fastest honest one make all others refuse transactions.
 
+An independent review restored that test case, which then failed at all three block intervals. The height probes show single validators, so a second detector now applies the old two-thirds rule to them. It needs 8 probes, about 12 s, where release 0.1.0 needed 8 blocks.
+
 The window is 1.6 s and no longer 8 blocks. Running the old test cases at 50 and 100 ms a block showed a false positive in the first second, when 8 samples fit in one pause, so a node now needs a full window.
 
 | Other settings that counted blocks | Now |
