@@ -40,7 +40,7 @@ type lyingNetwork struct {
 }
 
 func startLyingNetwork(t *testing.T, lies string, flags ...string) *lyingNetwork {
-	n := &lyingNetwork{runningDevnet: startDevnet(t, t.TempDir()), lies: strings.Split(lies, ",")}
+	n := &lyingNetwork{runningDevnet: startDevnet(t, t.TempDir())}
 	n.runCommand("sim", "set", "--block-interval", "500ms", "--transactions-per-block", "10", "--fork-rate", "0")
 	for _, index := range honestIndexes {
 		n.honest = append(n.honest, n.dialValidator(index))
@@ -48,11 +48,35 @@ func startLyingNetwork(t *testing.T, lies string, flags ...string) *lyingNetwork
 	var err error
 	n.key, err = crypto.LoadECDSA(n.directory.AccountKeyPath("1"))
 	require.NoError(t, err)
-	command := liar.BuildCommand(filepath.Join(binaryDirectory, "pinbench"), n.killValidator(liarIndex), n.lies)
-	n.process, err = process.Start(process.Spec{Name: "liar", Command: append(command, flags...), LogPath: n.getLogPath(liarIndex)})
-	require.NoError(t, err)
+	n.killValidator(liarIndex)
+	n.startLiar(lies, flags...)
 	t.Cleanup(func() { process.Stop(n.process) })
 	return n
+}
+
+func (n *lyingNetwork) startLiar(lies string, flags ...string) {
+	n.lies = strings.Split(lies, ",")
+	command := liar.BuildCommand(filepath.Join(binaryDirectory, "pinbench"), n.getConfigPath(liarIndex), n.lies)
+	err := os.Truncate(n.getLogPath(liarIndex), 0)
+	require.NoError(n.t, err)
+	n.process, err = process.Start(process.Spec{Name: "liar", Command: append(command, flags...), LogPath: n.getLogPath(liarIndex)})
+	require.NoError(n.t, err)
+}
+
+func (n *lyingNetwork) waitUntilLiarVotes() {
+	require.Eventually(n.t, func() bool {
+		log, err := os.ReadFile(n.getLogPath(liarIndex))
+		return err == nil && strings.Contains(string(log), "consensus recovery finished")
+	}, waitTimeout, pollInterval)
+}
+
+// stopLiar returns how often the liar told each lie.
+func (n *lyingNetwork) stopLiar() map[string]uint64 {
+	process.Stop(n.process)
+	require.ErrorContains(n.t, n.process.ExitError(), "exit status 0")
+	counts, err := liar.ReadEvidence(n.getConfigPath(liarIndex))
+	require.NoError(n.t, err)
+	return counts
 }
 
 func (d *runningDevnet) getLogPath(index int) string {
@@ -131,11 +155,7 @@ func (n *lyingNetwork) checkHonestValidators() {
 	for line := range strings.Lines(n.readHonestLogs()) {
 		require.Less(t, len(line), 2*costtest.MaxErrorBytes, "length of the log line %.200s", line)
 	}
-	process.Stop(n.process)
-	require.ErrorContains(t, n.process.ExitError(), "exit status 0")
-	counts, err := liar.ReadEvidence(n.getConfigPath(liarIndex))
-	require.NoError(t, err)
-	t.Logf("lies told: %v", counts)
+	t.Logf("lies told: %v", n.stopLiar())
 }
 
 func TestHonestValidatorsTolerateEachLie(t *testing.T) {

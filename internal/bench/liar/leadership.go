@@ -4,7 +4,7 @@ import "slices"
 
 // leaderLies lists the lies that only a leader can tell.
 var leaderLies = []string{
-	"backward_pin", "bad_shards", "censorship", "costly_payloads", "equivocating_proposals", "extreme_payloads", "invalid_payloads", "junk_payloads",
+	"backward_pin", "bad_shards", "censorship", "costly_payloads", "delayed_transactions", "equivocating_proposals", "extreme_payloads", "invalid_payloads", "junk_payloads",
 	"late_proposals", "underlagged_pin", "unknown_pin", "withheld_proposals", "withheld_shards",
 }
 

@@ -28,6 +28,9 @@ const maxCachedSignatures = 256
 // sendFilter handles an outgoing message. Only what it passes to send leaves the node.
 type sendFilter func(send p2p.SendFunc, to quorum.ValidatorIndex, message []byte) bool
 
+// receiveFilter handles an incoming message. The node gets it only when handle is called.
+type receiveFilter func(from quorum.ValidatorIndex, message []byte, handle func())
+
 // liar turns the installed lies into node.Hooks. Its fields are constant once the node's services run.
 type liar struct {
 	config     node.Config
@@ -35,19 +38,22 @@ type liar struct {
 	signatures *lru.Cache[string, quorum.Signature]
 
 	// The installers fill these.
-	hooks        node.Hooks
-	proposer     proposer
-	sendFilters  map[p2p.ChannelID][]sendFilter
-	listeners    map[p2p.ChannelID]func(message []byte)
-	replyFilters []func(reply []byte) []byte
-	services     []func(context.Context, node.Parts) error
-	twin         *twin
+	hooks          node.Hooks
+	proposer       proposer
+	sendFilters    map[p2p.ChannelID][]sendFilter
+	receiveFilters map[p2p.ChannelID][]receiveFilter
+	replyFilters   []func(reply []byte) []byte
+	services       []func(context.Context, node.Parts) error
+	twin           *twin
+	// ignoresDuties makes the liar neither complain about a missed duty nor resign, so only honest validators can end a liar's term.
+	ignoresDuties bool
 
 	// These come from the node.
 	stopping <-chan struct{}
 	network  *protocol.Network
 	signer   *quorum.Signer
 	observer pin.Observer
+	engine   consensus.Engine
 	decoder  *simplex.Decoder
 	codec    *dispersal.Codec
 	// unfilteredSends bypasses sendFilters, so that one lie cannot suppress the messages of another.
@@ -57,8 +63,8 @@ type liar struct {
 func newLiar(config node.Config, logger *slog.Logger, counters evidence, startTime time.Time) *liar {
 	l := &liar{
 		config: config, logger: logger, signatures: lru.NewCache[string, quorum.Signature](maxCachedSignatures),
-		sendFilters: make(map[p2p.ChannelID][]sendFilter),
-		listeners:   make(map[p2p.ChannelID]func([]byte)), unfilteredSends: make(map[p2p.ChannelID]p2p.SendFunc),
+		sendFilters:    make(map[p2p.ChannelID][]sendFilter),
+		receiveFilters: make(map[p2p.ChannelID][]receiveFilter), unfilteredSends: make(map[p2p.ChannelID]p2p.SendFunc),
 	}
 	l.proposer.startTime = startTime
 	l.hooks = node.Hooks{Mesh: p2p.Hooks{WrapChannel: l.wrapChannel, WrapService: l.wrapService}, NewEngine: l.newEngine, RunService: l.runServices}
@@ -83,7 +89,22 @@ func (l *liar) runNode(ctx context.Context) error {
 func (l *liar) newEngine(parts node.Parts) (consensus.Engine, error) {
 	l.network, l.signer, l.observer = parts.Network, parts.Signer, parts.Observer
 	l.decoder, l.codec = simplex.NewDecoder(l.network), dispersal.NewCodec(l.network.ValidatorSet)
-	return l.proposer.newEngine(parts)
+	if findOldestDuty, isUnfitToLead := parts.FindOldestDuty, parts.IsUnfitToLead; l.ignoresDuties || len(l.proposer.validEdits) > 0 {
+		parts.IsUnfitToLead = func() bool { return !l.proposer.isLying() && isUnfitToLead() }
+		parts.FindOldestDuty = func() consensus.Duty {
+			if duty := findOldestDuty(); !l.proposer.isLying() {
+				return duty
+			}
+			return consensus.Duty{}
+		}
+	}
+	var err error
+	l.engine, err = l.proposer.newEngine(parts)
+	return l.engine, err
+}
+
+func (l *liar) isLeader(index quorum.ValidatorIndex) bool {
+	return slices.Contains(l.engine.NextLeaders(1), index)
 }
 
 func (l *liar) runServices(ctx context.Context, parts node.Parts) error {
@@ -101,15 +122,23 @@ func (l *liar) addSendFilter(channel p2p.ChannelID, filter sendFilter) {
 	l.sendFilters[channel] = append(l.sendFilters[channel], filter)
 }
 
+func (l *liar) addReceiveFilter(channel p2p.ChannelID, filter receiveFilter) {
+	l.receiveFilters[channel] = append(l.receiveFilters[channel], filter)
+}
+
 func (l *liar) wrapChannel(config *p2p.ChannelConfig, send p2p.SendFunc) p2p.SendFunc {
 	if l.twin != nil {
 		send = l.twin.shareChannel(config, send)
 	}
 	l.unfilteredSends[config.ID] = send
-	if listen, handle := l.listeners[config.ID], config.Handle; listen != nil {
+	for _, filter := range l.receiveFilters[config.ID] {
+		handle := config.Handle
 		config.Handle = func(from quorum.ValidatorIndex, message []byte) {
-			listen(message)
-			handle(from, message)
+			if l.proposer.isLying() {
+				filter(from, message, func() { handle(from, message) })
+			} else {
+				handle(from, message)
+			}
 		}
 	}
 	for _, filter := range l.sendFilters[config.ID] {

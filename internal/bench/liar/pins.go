@@ -55,11 +55,11 @@ func installUnderlaggedPin(l *liar, told *counter) {
 // the pin with no proof.
 func installBackwardPin(l *liar, told *counter) {
 	var lastMove, previousMove atomic.Pointer[protocol.SealedPayload]
-	l.proposer.observeDelivery = func(payload *protocol.SealedPayload) {
+	l.proposer.addDeliveryObserver(func(payload *protocol.SealedPayload) {
 		if payload.PinProof != nil {
 			previousMove.Store(lastMove.Swap(payload))
 		}
-	}
+	})
 	l.proposer.addExclusiveEdit(func(p *proposal) {
 		if earlier := previousMove.Load(); earlier != nil && told.selectVariant(2) == 0 {
 			p.Pin, p.PinProof = earlier.Pin, earlier.PinProof
@@ -101,14 +101,15 @@ func installFalseAttestations(l *liar, told *counter) {
 			told.countIfSent(l.unfilteredSends[p2p.ChannelPinAttestation](peer, message))
 		}
 	}
-	l.listeners[p2p.ChannelPinAttestation] = func(message []byte) {
+	l.addReceiveFilter(p2p.ChannelPinAttestation, func(_ quorum.ValidatorIndex, message []byte, handle func()) {
 		var votes []pin.Vote
 		if rlp.DecodeBytes(message, &votes) == nil {
 			for _, vote := range votes {
 				broadcastAttestation(vote.Attestation)
 			}
 		}
-	}
+		handle()
+	})
 	l.services = append(l.services, func(ctx context.Context, parts node.Parts) error {
 		return followValue(ctx, l.observer.Tip(), func(tip *headertree.Node) {
 			head := parts.Chain.Head().Load().Payload

@@ -34,8 +34,8 @@ type proposer struct {
 	validEdits []func(*proposal)
 	// exclusiveEdits take turns, because each would mask any other edit of the same proposal.
 	exclusiveEdits []func(*proposal)
-	// observeDelivery, if set, receives each finalized payload.
-	observeDelivery func(*protocol.SealedPayload)
+	// deliveryObservers receive each finalized payload.
+	deliveryObservers []func(*protocol.SealedPayload)
 
 	// lastHonest replaces lastEdited as a parent on which the application cannot build.
 	lastHonest, lastEdited            []byte
@@ -48,6 +48,10 @@ func (p *proposer) addValidEdit(edit func(*proposal)) { p.validEdits = append(p.
 
 func (p *proposer) addExclusiveEdit(edit func(*proposal)) {
 	p.exclusiveEdits = append(p.exclusiveEdits, edit)
+}
+
+func (p *proposer) addDeliveryObserver(observe func(*protocol.SealedPayload)) {
+	p.deliveryObservers = append(p.deliveryObservers, observe)
 }
 
 func (p *proposer) newEngine(parts node.Parts) (consensus.Engine, error) {
@@ -109,12 +113,12 @@ func (p *proposer) VerifyPayload(ctx context.Context, parent, payload []byte) er
 }
 
 func (p *proposer) DeliverPayload(ctx context.Context, encoding []byte) error {
-	if p.observeDelivery != nil {
+	for _, observe := range p.deliveryObservers {
 		payload, err := protocol.DecodePayload(encoding)
 		if err != nil {
 			return err
 		}
-		p.observeDelivery(payload)
+		observe(payload)
 	}
 	return p.Application.DeliverPayload(ctx, encoding)
 }

@@ -33,6 +33,7 @@ var installers = map[string]func(*liar, *counter){
 	"extreme_payloads":       installExtremePayloads,
 	"extreme_messages":       installExtremeMessages,
 	"censorship":             installCensorship,
+	"delayed_transactions":   installDelayedTransactions,
 	"false_checkpoint_votes": installFalseCheckpointVotes,
 	"false_receipts":         installFalseReceipts,
 	"false_anchors":          installFalseAnchors,
