@@ -18,6 +18,38 @@ The benchmark's pin does not move. Gains under 3% were read from the profiles of
 | Profile-guided optimization; dense, then plain | 157, 144; 123, 117 | 149, 138; 117, 110 | |
 | Recovering senders while the parent executes | wall 38.5, 35.3, 40.8 | wall 36.9, 34.5, 39.7 | |
 
+Reusing each transaction's encoding for its trie and its stored body was not measured by itself. Those two encodings were 1.0% of a validator's profile.
+
+## A whole validator
+One network of 6 validators ran three builds on the same shared VM, with the mission mix at 1,000 tx/s, 400,000 deposits and a moving pin. The leader is left out.
+
+| Cores, over four windows of 20 s | Validators | 85,000 queries/s | 175,000 queries/s | Anonymous memory at the end |
+|---|---|---|---|---|
+| Before | 2 | 0.74, 0.66 | 0.66, 0.67 | 1.2 GiB |
+| After | 1 | 0.71, 0.62 | 0.61, 0.60 | 1.4 GiB |
+| After, with the profile | 2 | 0.69, 0.61 | 0.59, 0.58 | 1.4 GiB |
+
+That is 7% and 12% less. An earlier run at a load average of 100 gave 3% and 4% without the profile. A run at 3,000 tx/s overloaded the VM, and measured nothing.
+**The 7,000 tx/s that are required would need far more:** the slowest VMs did not keep up with 3,000.
+
+## Rooflines
+The measured column is one of the 150 validators before these changes. The rooflines are estimates for a core with no busy sibling thread, and for go-ethereum unmodified.
+
+| Stage, µs for a mission transaction | Measured | Roofline | Basis |
+|---|---|---|---|
+| Running it: interpreter, Keccak, state and index reads | 251 | 70 | 2,500 instructions at 10 ns, 20 permutations, and 86 overlapped and 60 dependent cache misses |
+| Sender recovery | 61 | 37 | libsecp256k1 at its best |
+| Decoding, transaction and signing hashes | 27 | 7 | 750 bytes, hashed three times |
+| Both tries and the Bloom filters | 21 | 9 | about 22 permutations |
+| Encoding the block | 14 | 4 | Zstandard over the receipts |
+| State root | 9 | 4 | 4 KiB of AES for each changed word |
+| Writing the state | 17 | 4 | about 4 insertions |
+| Flushes and compactions | 27 | 10 | Compressing and writing each byte once |
+| Garbage collection | 20 | 0 | |
+| Mesh, consensus, scheduler and the rest | 201 | | Mostly for each block, not each transaction |
+
+In the benchmark, the interpreter and decoding with recovery now take half of the CPU time. No function of ours takes over 5%.
+
 ## The output cache
 A lookup probed up to five filters and then took three dependent cache misses in mapped files, with a search and two checksums. A loan book asks for the same million outputs every few seconds.
 
@@ -45,5 +77,6 @@ Decoding beyond the cut is still unpaid. It lasts only while the block's paid wo
 | Idea | Result |
 |---|---|
 | State root in chunks of 128 words, not 512 | Wall 36.9, 34.5, 39.7 ms against 36.5, 35.2, 40.1. Dropped. |
+| `GOGC=200` | One validator: no gain above the noise, and 550 MiB more memory. Dropped. |
 | Batch verification of signatures against hinted public keys, with gnark-crypto | Not built. Its secp256k1 field has no assembly: an estimated 30 µs against 37, for 64 more bytes a transaction. |
 | The signing hash from the encoded bytes | Not built. An estimated 0.5% of a validator, for a second implementation of a consensus rule. |
