@@ -94,6 +94,7 @@ func (m *Machine) insertLocal(candidate *entry, sender senderState, now time.Tim
 	for _, replaced := range slices.Clone(m.table.listVariants(candidate.Sender, candidate.nonce)) {
 		m.table.removeEntry(replaced, fmt.Errorf("%w by %s", ErrReplaced, candidate.Hash()))
 	}
+	candidate.wasAdmittedInCongestion = m.isCongested(now)
 	m.table.addEntry(candidate, sender, &m.quotas.local, now)
 	if candidate.rank.tip != blockedTip {
 		m.backlog.addEntry(rankedEntry{candidate, candidate.rank, m.estimateDuration(&candidate.offer)})

@@ -29,11 +29,18 @@ type backlog struct {
 	total  backlogSum
 }
 
-type backlogSum struct{ all, firstRound time.Duration }
+type backlogSum struct {
+	all, firstRound time.Duration
+	// outbidding is the part of firstRound that was admitted in a congestion.
+	outbidding time.Duration
+}
 
 func (s *backlogSum) addEntry(added rankedEntry) {
 	if s.all += added.duration; added.rank.isInFirstRound() {
 		s.firstRound += added.duration
+		if added.entry.wasAdmittedInCongestion {
+			s.outbidding += added.duration
+		}
 	}
 }
 
@@ -64,11 +71,11 @@ func (b *backlog) sumBefore(limit rank) (sum backlogSum) {
 	return sum
 }
 
-// sumDurationAhead includes half of the first round of the lower tips near that of candidate. Otherwise
+// sumDurationAhead includes half of the outbidding entries with lower tips near that of candidate. Otherwise
 // clients that follow a rising suggestion would all be admitted, each displacing an earlier one.
 func (b *backlog) sumDurationAhead(candidate rank) time.Duration {
 	ahead, near := b.sumBefore(candidate), b.sumBefore(rank{tip: candidate.tip / nearTipDivisor})
-	return ahead.all + max(near.firstRound-ahead.firstRound, 0)/2
+	return ahead.all + max(near.outbidding-ahead.outbidding, 0)/2
 }
 
 // checkBacklog is the admission rule: the submissions that go before candidate, by rank or in the arrival share, must fit

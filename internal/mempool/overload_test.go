@@ -184,3 +184,12 @@ func TestCutTailIsProposedAgainInTheNextBlock(t *testing.T) {
 	require.Equal(t, 1, n.skippedCount)
 	require.Equal(t, [][]byte{cut}, n.tip.Transactions)
 }
+
+func TestUserWhoJustOutbidsABurstIsAdmitted(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.runClients(time.Second, newClient(10, 10, time.Millisecond))
+	n.runClients(time.Second, newClient(1000, 10, time.Millisecond))
+	users := newClient(30, 11, time.Millisecond)
+	n.runClients(2*time.Second, users, newClient(300, 10, time.Millisecond))
+	require.Zero(t, users.refusedCount)
+}

@@ -38,7 +38,8 @@ type entry struct {
 	wasDeferred bool
 
 	// submission is nil unless this node is the entry node.
-	submission *Submission
+	submission              *Submission
+	wasAdmittedInCongestion bool
 	// late is nil unless a validator has declared the entry late.
 	late *lateState
 }
