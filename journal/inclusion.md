@@ -54,9 +54,9 @@ Each row is one change, measured by itself unless it names two.
 
 ## Limits
 
-- A leader that requests every batch keeps its term at a p99 of 2 s, and longer delays of that kind were not searched. Signed batches would close this.
+- A leader that requests every batch now keeps its term at a p99 of 2.5 s (4.4 s until a relay included the later nonces), and longer delays of that kind were not searched. Signed batches would close this.
 - Above a third of a voter's capacity the deadline stretches, and from two thirds on equal tips have none. A voter cannot tell a slower leader from one that pretends.
-- On one core each at 2,600 tx/s, throughput was 1,504 a second and the p99 was 155 ms from 2 s after the end. Two terms ended by timeout. At 6,000 tx/s the generator, on two cores,
+- On one core each at 2,600 tx/s, throughput was 1,896 a second and the p99 was under 190 ms from 2 s after the end. One term ended. At 6,000 tx/s, before the last change above, the generator, on two cores,
   sent up to 27 s late, so the overload outlasted the run and `overload.toml` failed; four terms ended by the inclusion deadline. Release 0.1.0 passed it at half the load average, with 1,803 a second.
 - The pool grew from 1,988 to about 2,800 lines. The late transactions and the estimates are new.
 

@@ -183,7 +183,8 @@ func (s *sweep) advanceLateWaits(a *account) {
 	var previous *lateState
 	for e, tip := range a.iterateExecutable(a.nonce, s.head.Load().nextBaseFee, func(e *entry) bool { return e.late != nil && s.now.Before(e.late.watchedUntil) }) {
 		state := e.late
-		state.isSuspended = state.isSuspended && !s.isOrdered(e) // A proposal proves that the leader has e.
+		// A relay includes the later nonces. A proposal proves that the leader has e.
+		state.isSuspended = (state.isSuspended || len(suspended) > 0) && !s.isOrdered(e)
 		if state.executableAt = s.now; state.isSuspended {
 			suspended = append(suspended, e)
 		} else if len(suspended) == 0 {
