@@ -100,8 +100,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// These are the default seeds, with only one of the slow runs of 150 validators.
-			output, err := runMutated(t, test.mutation, "-run", "TestRandomFaults", "-stop-at", test.expectedViolation, "-skip", "TestRandomFaults/^(100|150|200)$")
+			// Any change of the message flow redraws the faults, so rare bugs need more than the default seeds. Only one
+			// of the slow runs of 150 validators is included.
+			output, err := runMutated(t, test.mutation, "-run", "TestRandomFaults", "-stop-at", test.expectedViolation, "-seeds", "999", "-skip", "TestRandomFaults/^[1-9][05]0$")
 			require.Error(t, err, output)
 			require.Regexp(t, "safety violation .*"+test.expectedViolation, output)
 		})
