@@ -68,6 +68,7 @@ The profiles show the first two. The third recompiles every dependency, which to
 ## Unpaid optimistic runs
 A leader put 64 costly transactions in front of each payload. The budget admitted one, but four workers each ran one until the cut, and only the time after a cancellation was rate-limited.
 Now the whole duration of every run whose outcome is not used counts, less that of the block's paid runs. The allowance keeps honest conflicts and cuts from making execution serial in an overload.
+The burst fell from 1 s to 0.25 s, because 1 s absorbed the whole charge of the first such block.
 A block whose budget starts in debt starts no worker. In the regression test, cut entries had run for 9.6 s beside 2.4 s of paid work.
 
 Limiting the workers by declared gas was not built: an audit declares over ten times its work, so audits would run one at a time.

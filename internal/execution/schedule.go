@@ -16,13 +16,15 @@ import (
 
 const (
 	// Nobody pays for an optimistic run whose entry is cut or skipped, or whose outcome is discarded. Such runs may last as long
-	// as the paid runs of their block. Beyond a further quarter of a core, and an initial second, no optimistic run starts.
+	// as the paid runs of their block. Beyond a further quarter of a core, and a burst, no optimistic run starts.
 	unpaidMicrosecondsPerSecond = 250_000
-	maxUnpaidMicroseconds       = 1_000_000
+	unpaidBurstMicroseconds     = 250_000
+	// maxUnpaidMicroseconds bounds the charge for one block, and so the time without optimistic runs.
+	maxUnpaidMicroseconds = 1_000_000
 )
 
 func newUnpaidRunLimiter() *rate.Limiter {
-	return rate.NewLimiter(unpaidMicrosecondsPerSecond, maxUnpaidMicroseconds)
+	return rate.NewLimiter(unpaidMicrosecondsPerSecond, unpaidBurstMicroseconds)
 }
 
 // task is one decoded entry of a payload.
@@ -120,8 +122,10 @@ func (e environment) startScheduler(ctx context.Context, processor *processor, p
 
 // chargeUnpaidRuns is called once, with running held exclusively.
 func (s *scheduler) chargeUnpaidRuns() {
-	if excess := time.Duration(s.unpaidNanoseconds.Load()) - s.paidDuration; excess > 0 {
-		s.unpaidRunLimiter.ReserveN(time.Now(), int(min(excess.Microseconds(), maxUnpaidMicroseconds)))
+	excess := time.Duration(s.unpaidNanoseconds.Load()) - s.paidDuration
+	// The limiter ignores a reservation above its burst.
+	for charge := min(excess.Microseconds(), maxUnpaidMicroseconds); charge > 0; charge -= unpaidBurstMicroseconds {
+		s.unpaidRunLimiter.ReserveN(time.Now(), int(min(charge, unpaidBurstMicroseconds)))
 	}
 }
 
