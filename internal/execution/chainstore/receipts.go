@@ -2,10 +2,12 @@ package chainstore
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 )
 
@@ -92,16 +94,27 @@ func (s *receiptScanner) scanLog() bool {
 func ComputeBloom(logs []byte) (bloom types.Bloom, err error) {
 	var (
 		scanner receiptScanner
-		buffer  [6]byte
+		// Bloom.Add takes a hasher from a sync.Pool, which need not keep it.
+		hasher = crypto.NewKeccakState()
+		digest [6]byte
 	)
+	addKey := func(key []byte) {
+		hasher.Reset()
+		_, _ = hasher.Write(key) // Neither call fails.
+		_, _ = hasher.Read(digest[:])
+		for offset := 0; offset < len(digest); offset += 2 {
+			bitIndex := binary.BigEndian.Uint16(digest[offset:]) % types.BloomBitLength
+			bloom[types.BloomByteLength-1-bitIndex/8] |= 1 << (bitIndex % 8)
+		}
+	}
 	for scanner.logs = scanner.takeContent(&logs); scanner.scanLog(); {
 		// Without this, one byte of input could cost a hash.
 		if minBytes := common.AddressLength + len(scanner.logKeys.Topics)*common.HashLength; len(scanner.log) < minBytes {
 			return bloom, fmt.Errorf("log has %d bytes, expected at least %d", len(scanner.log), minBytes)
 		}
-		bloom.AddWithBuffer(scanner.logKeys.Address[:], &buffer)
+		addKey(scanner.logKeys.Address[:])
 		for index := range scanner.logKeys.Topics {
-			bloom.AddWithBuffer(scanner.logKeys.Topics[index][:], &buffer)
+			addKey(scanner.logKeys.Topics[index][:])
 		}
 	}
 	return bloom, scanner.err
