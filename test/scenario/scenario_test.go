@@ -84,9 +84,10 @@ func TestScenarioDiskFaultsDefectiveBranchesAndAFastPinStarveNoTransaction(t *te
 }
 
 // The windows of this scenario bound latency, which no test asserts. One liar cannot tell every lie in a proposal.
+// A region of one validator has no failover. The last liar gets its terms by restarts of honest leaders.
 func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
 	runScenario(t, "failover", 4, `window=[{name="run", max={failed_count=0}}]`, "load.clients.retry_refused=true",
-		"fault.4.min={}", "fault.6.min={}")
+		"fault.4.min={}", "fault.6.min={}", "regions=[]", "fault.6.leaders=0")
 }
 
 func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// minHonestTerm lets the previous leader vote again before the next restart.
+	minHonestTerm    = 2500 * time.Millisecond
 	termPollInterval = 50 * time.Millisecond
 	maxLieTerms      = 1000
 	minLieSetup      = 4 * time.Second
@@ -71,19 +73,21 @@ func (a *lie) selectLeaders(ctx context.Context, run *faultRun) error {
 func (a *lie) passLeadership(ctx context.Context, run *faultRun) error {
 	// A member's own restart ends the term that it led as an honest validator.
 	run.clock.WaitUntil(ctx, max(run.At.Duration, run.getStart()+selectionAdvance))
-	var handledTerm uint64
+	var term uint64
+	var termStart time.Time
 	for ledCount := 0; ledCount < a.TermCount && concurrency.Sleep(ctx, termPollInterval) && run.clock.GetOffset() < run.getEnd(); {
 		status, err := run.fetchLeadership(ctx)
 		if err != nil || status.Leader == nil {
 			return err
 		}
-		if status.Term <= handledTerm {
-			continue
+		if status.Term > term {
+			if term, termStart = status.Term, time.Now(); slices.Contains(run.listValidators(), *status.Leader) {
+				ledCount++
+			}
 		}
-		leader, isUnaffected := run.findLocalValidator(*status.Leader), slices.Contains(run.Schedule.listUnaffected(run.clock.GetOffset()), *status.Leader)
-		if handledTerm = status.Term; slices.Contains(run.listValidators(), *status.Leader) {
-			ledCount++
-		} else if leader != nil && isUnaffected {
+		leader, isDue := run.findLocalValidator(*status.Leader), status.Term == term && time.Since(termStart) > minHonestTerm
+		if leader != nil && isDue && slices.Contains(run.Schedule.listUnaffected(run.clock.GetOffset()), leader.Index) {
+			termStart = time.Now()
 			if err := run.runOnProcess(leader, func() error { return run.restartAndWait(ctx, leader) }); err != nil {
 				return err
 			}
