@@ -28,7 +28,9 @@ A fixed group of 49 holds a stable leader in one run of three.
 | Restart honest leaders until a liar leads | Three restarts on average, and nine for the successor too, so the onset has no fixed time. Kept for older scenario files and for repeated terms. |
 | Restart the successor as an inactive liar, then the leader, then the new successor | Three steps at fixed times, and no message between hosts. Chosen. |
 
-The first lying leader of that kind found a fault that wallets could not cause. It put 64 costly transactions in each payload, and kept its term for all 18 s.
+Restarting each honest leader at once caused outages of up to 5 s: a validator votes only about 1.5 s after its start, so two of four were out. An honest term now lasts 2.5 s.
+
+The first lying leader with a stable term found a fault that wallets could not cause. It put 64 costly transactions in each payload, and kept its term for all 18 s.
 No user had a receipt for the remaining 45 s of load. A block executed half a transaction on average, but 85% of the EVM's time was in parallel workers, which ran entries that the budget then cut.
 
 ## Regions
