@@ -7,21 +7,30 @@ import (
 
 // The types of this file take no lock, because every send of a MultiClient uses them.
 
-// hedgeBudget counts the receipts that hedges have yet to be paid with. Its zero value is full.
-type hedgeBudget struct{ debt atomic.Int64 }
+// tokenBucket holds up to maxBalance units, of which a token costs tokenCost and a receipt earns one.
+type tokenBucket struct {
+	tokenCost, maxBalance int64
+	balance               atomic.Int64
+}
 
-func (b *hedgeBudget) addReceipt() { b.changeDebt(-1) }
+func newTokenBucket(receiptsPerToken, initialTokens, maxTokens int64) *tokenBucket {
+	b := &tokenBucket{tokenCost: receiptsPerToken, maxBalance: maxTokens * receiptsPerToken}
+	b.balance.Store(initialTokens * receiptsPerToken)
+	return b
+}
 
-func (b *hedgeBudget) takeToken() (isTaken bool) { return b.changeDebt(receiptsPerHedge) }
+func (b *tokenBucket) addReceipt() { b.changeBalance(1) }
 
-// changeDebt does nothing if the debt would leave its range.
-func (b *hedgeBudget) changeDebt(change int64) (isChanged bool) {
+func (b *tokenBucket) takeToken() (isTaken bool) { return b.changeBalance(-b.tokenCost) }
+
+// changeBalance does nothing if the balance would leave its range.
+func (b *tokenBucket) changeBalance(change int64) (isChanged bool) {
 	for {
-		debt := b.debt.Load()
-		if debt+change < 0 || debt+change > maxHedgeTokens*receiptsPerHedge {
+		balance := b.balance.Load()
+		if balance+change < 0 || balance+change > b.maxBalance {
 			return false
 		}
-		if b.debt.CompareAndSwap(debt, debt+change) {
+		if b.balance.CompareAndSwap(balance, balance+change) {
 			return true
 		}
 	}

@@ -19,9 +19,9 @@ type MultiClient struct {
 	endLifetime context.CancelFunc
 	goroutines  sync.WaitGroup
 
-	shards      [senderShardCount]senderShard
-	latencies   latencyEstimate
-	hedgeTokens hedgeBudget
+	shards                  [senderShardCount]senderShard
+	latencies               latencyEstimate
+	hedgeTokens, moveTokens *tokenBucket
 	// answeredSentAt is the latest firstSentAt of the sends that have a receipt.
 	answeredSentAt latestTime
 	// probeHedgedAt is the last hedge of a request that no later one had overtaken.
@@ -51,7 +51,11 @@ func NewMultiClient(urls []string, verifier *Verifier, connectionsPerNode int) (
 }
 
 func newMultiClient(dials []dialFunc, verifier *Verifier, connectionsPerNode int) *MultiClient {
-	m := &MultiClient{verifier: verifier}
+	m := &MultiClient{
+		verifier:    verifier,
+		hedgeTokens: newTokenBucket(receiptsPerHedge, initialHedgeTokens, maxHedgeTokens),
+		moveTokens:  newTokenBucket(receiptsPerMove, maxMoveTokens, maxMoveTokens),
+	}
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
 	for index := range m.shards {
 		shard := &m.shards[index]

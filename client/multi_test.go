@@ -63,7 +63,6 @@ func TestHotSenderUsesOneNodeAndLeavesAFaultyOne(t *testing.T) {
 func TestHedgesStayWithinTheirBudgetWhenManyTransactionsAreOvertaken(t *testing.T) {
 	const nodeCount, seriesLength, delay, burstLength = 3, 500, 10 * time.Second, 50
 	runSimulation(t, nodeCount, 2*seriesLength, 2*seriesLength, func(t *testing.T, network *simulatedNetwork) {
-		network.client.hedgeTokens.debt.Store(maxHedgeTokens * receiptsPerHedge)
 		startTime := time.Now()
 		network.sendSeries(seriesLength, SendOptions{})
 		network.delay.Store(delay)
@@ -72,7 +71,7 @@ func TestHedgesStayWithinTheirBudgetWhenManyTransactionsAreOvertaken(t *testing.
 		_, requestCount := network.takeRequestCounts()
 		hedgeCount, freeCount := requestCount-2*seriesLength, nodeCount*int(time.Since(startTime)/freeHedgeInterval+1)
 		require.Greater(t, hedgeCount, freeCount)
-		require.LessOrEqual(t, hedgeCount, freeCount+2*seriesLength/receiptsPerHedge)
+		require.LessOrEqual(t, hedgeCount, freeCount+initialHedgeTokens+2*seriesLength/receiptsPerHedge)
 	})
 }
 
@@ -116,8 +115,8 @@ func TestHotSenderLeavesOneRefusingNodeWithoutAPause(t *testing.T) {
 
 func TestNodeThatAcceptsAndDropsCostsOneHedgeAndIsThenAvoided(t *testing.T) {
 	const seriesLength = 1500
-	runSimulation(t, 4, seriesLength+200, seriesLength+200, func(t *testing.T, network *simulatedNetwork) {
-		network.sendSeries(100, SendOptions{})
+	runSimulation(t, 4, seriesLength+900, seriesLength+900, func(t *testing.T, network *simulatedNetwork) {
+		network.sendSeries(800, SendOptions{}) // These earn the hedges.
 		network.nodes[0].behavior.Store(nodeBehavior{isDropping: true})
 		require.LessOrEqual(t, slices.Max(network.sendSeries(seriesLength, preferNode(0))), 3*baseLatency+lagTolerance)
 		require.Equal(t, baseLatency, slices.Max(network.sendSeries(100, preferNode(0))))
@@ -161,13 +160,28 @@ func TestSendersAvoidARefusingNode(t *testing.T) {
 	})
 }
 
-func TestSuspensionMovesEachOpenRequestOnce(t *testing.T) {
-	const seriesLength = 30
+func TestSuspensionMovesOnlyAsManyOpenRequestsAsItsBudget(t *testing.T) {
+	const seriesLength, moveCount = 30, 10
 	runSimulation(t, 2, 1, seriesLength, func(t *testing.T, network *simulatedNetwork) {
 		time.AfterFunc(seriesLength*sendInterval, func() { network.client.endpoints[0].suspend(maxSuspension) })
+		network.client.moveTokens.balance.Store(moveCount*receiptsPerMove - seriesLength)
 		network.sendSeries(seriesLength, preferNode(0))
 		counts, _ := network.takeRequestCounts()
-		require.Equal(t, []int{seriesLength, seriesLength}, counts)
+		require.Equal(t, seriesLength, counts[0])
+		require.Positive(t, counts[1])
+		require.LessOrEqual(t, counts[1], moveCount)
+	})
+}
+
+func TestRefusedSenderPausesWithoutAMoveIfTheBudgetIsSpent(t *testing.T) {
+	const capacity = 10
+	runSimulation(t, 2, 1, 2*capacity, func(t *testing.T, network *simulatedNetwork) {
+		network.delay.Store(12 * time.Second)
+		network.nodes[0].behavior.Store(nodeBehavior{maxPendingCount: capacity})
+		network.client.moveTokens.balance.Store(0)
+		var heldBackCount atomic.Int64
+		network.sendSeries(2*capacity, countHeldBack(preferNode(0), &heldBackCount))
+		require.Positive(t, heldBackCount.Load())
 	})
 }
 

@@ -173,7 +173,7 @@ func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack 
 	defer s.shard.mutex.Unlock()
 	if s.primary != nil {
 		isAvailable, changed := s.primary.node.isAvailable.Watch()
-		if isAvailable || !s.selectPrimaryNode().isAvailable.Load() {
+		if isAvailable || !s.selectPrimaryNode().isAvailable.Load() || !m.moveTokens.takeToken() {
 			return changed, false
 		}
 		s.hedge.cancelRequest()
@@ -307,7 +307,7 @@ func (s *send) handleOverloadRefusal(node, alternative *endpoint) {
 	node.refusedAt.advanceTo(time.Now(), 0)
 	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow || alternative.refusedAt.isAfter(time.Now().Add(-minRetryDelay))
 	s.wasRefused = true
-	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() {
+	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() || !m.moveTokens.takeToken() {
 		q.recordRefusal(s)
 		return
 	}
@@ -347,6 +347,7 @@ func (s *send) acceptReceipt(finished *attempt, primaryNode *endpoint) *types.Re
 		s.rejectedBy.suspend(minSuspension)
 	}
 	m.hedgeTokens.addReceipt()
+	m.moveTokens.addReceipt()
 	m.answeredSentAt.advanceTo(s.firstSentAt, 0)
 	if s.primaryCount == 1 && primaryNode != nil {
 		s.recordLatency(primaryNode, time.Since(s.firstSentAt))

@@ -18,11 +18,16 @@ const (
 	estimateLifetime = 5 * time.Second
 
 	// A hedge costs one token and only receipts earn them, so hedges cannot amplify an overload.
-	receiptsPerHedge = 10
-	maxHedgeTokens   = 500
+	receiptsPerHedge   = 10
+	initialHedgeTokens = 10
+	maxHedgeTokens     = 500
 	// freeHedgeInterval allows a hedge for each node without a token, which detects a stalled node.
 	// It also separates the hedges of all requests that no later one has overtaken.
 	freeHedgeInterval = time.Second
+	// Moving a request from a suspended or refusing node has a budget too, because an overload makes nodes
+	// lag in turn. maxMoveTokens covers a third of the nodes stalling for 2 s at 12,000 transactions a second.
+	receiptsPerMove = 4
+	maxMoveTokens   = 8192
 )
 
 func (m *MultiClient) checkRoute(route Route) error {

@@ -62,7 +62,7 @@ Each row is one change, measured by itself unless it names two.
 
 ## The client
 
-`MultiClient` lost its quantile window, move budget and refusal penalty. A new test showed a fault of release 0.1.0's design: a node that drops a transaction, and
+`MultiClient` lost its quantile window, backlog age and refusal penalty. Its move budget was removed and then restored, because nothing else bounds moves in an overload. A new test showed a fault of release 0.1.0's design: a node that drops a transaction, and
 delivers its receipt once a hedge has caused its execution, was never suspended. With all requests at that node, 1,200 sends drained at one hedge a second.
 Suspending on every receipt that follows a hedge by the usual latency failed too: in a slow network chance suspensions caused up to 1,307 extra requests for 1,000 transactions.
 A late hedge now needs two such receipts in a row.
