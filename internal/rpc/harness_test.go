@@ -102,6 +102,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 		NextLeaders:      func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
 		Now:              sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
 	}, mesh, node.Chain, node.Config.Transactions)
+	node.finalized.Store(node.GetHeadPayload())
 	config := Config{
 		Now:     func() time.Time { return time.UnixMilli(1234) },
 		Network: node.Network, Self: 1, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,

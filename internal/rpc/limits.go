@@ -49,6 +49,9 @@ const (
 	maxFeeHistoryPercentiles = 100
 )
 
+// backlogWindow is the time for which reads yield after execution has had a backlog. It spans the gaps between costly blocks.
+const backlogWindow = time.Second
+
 // countTransportCores returns the CPU time, in cores, for transferring, decoding and dispatching messages.
 func countTransportCores() int { return max(1, process.CountCores()/4) }
 

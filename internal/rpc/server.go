@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -89,7 +90,7 @@ type Config struct {
 	// ObserveSubmission receives the outcome of each synchronous send. Unless err is set, submission is done.
 	ObserveSubmission func(receivedAt time.Time, submission *mempool.Submission, err error)
 
-	// Finalized is the last ordered payload. It only shows progress.
+	// Finalized is the last ordered payload. No result is read from it.
 	Finalized    *watch.Value[*protocol.SealedPayload]
 	Chain        *execution.Chain
 	Checkpoints  Checkpoints
@@ -121,7 +122,8 @@ type Server struct {
 	// headNotifications has the encodings that all newHeads subscriptions share.
 	headNotifications *heightCache[json.RawMessage]
 	// sendTimes has the time of each recent eth_sendRawTransaction.
-	sendTimes *lru.Cache[common.Hash, time.Time]
+	sendTimes       *lru.Cache[common.Hash, time.Time]
+	lastBacklogTime atomic.Pointer[time.Time]
 	// storeUse is read-locked by each request that may use a store. Run locks it permanently.
 	storeUse sync.RWMutex
 
@@ -148,6 +150,7 @@ func New(config Config) (*Server, error) {
 		failure:          make(chan error, 1),
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
+	s.workers.SetYieldCondition(s.observeBacklog)
 	s.headNotifications = newHeightCache(s.encodeHeader)
 	s.transport = jsonrpc.NewServer(s.workers, fairshare.NewThrottle(countTransportCores()), config.Logger)
 	for namespace, api := range map[string]any{"eth": ethAPI{s}, "pin": pinAPI{s}, "debug": debugAPI{s}, "net": netAPI{s}, "web3": web3API{s}} {
@@ -196,6 +199,7 @@ func (s *Server) followCertified(ctx context.Context) error {
 	for {
 		certified, changed := s.config.Checkpoints.Certified().Watch()
 		s.certifiedWaiters.advanceHeight(certified.Height)
+		s.observeBacklog()
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -204,6 +208,16 @@ func (s *Server) followCertified(ctx context.Context) error {
 			return fmt.Errorf("RPC server: %w", err)
 		}
 	}
+}
+
+// observeBacklog reports whether a finalized block has waited for the execution of its parent within backlogWindow.
+func (s *Server) observeBacklog() bool {
+	now := time.Now()
+	if s.config.Finalized.Load().Height > s.config.Chain.Head().Load().Height()+1 {
+		s.lastBacklogTime.Store(&now)
+	}
+	last := s.lastBacklogTime.Load()
+	return last != nil && now.Sub(*last) < backlogWindow
 }
 
 func (s *Server) reportFailure(err error) {

@@ -109,3 +109,20 @@ func TestLongTaskContinuesWithAFreePermitAndOtherwiseRestarts(t *testing.T) {
 		require.Equal(t, 2, runCount)
 	})
 }
+
+func TestYieldingPoolRunsAQuarterOfTheTime(t *testing.T) {
+	for duration, workerCount := range map[time.Duration]time.Duration{time.Millisecond: 2, 15 * time.Millisecond: 2, 200 * time.Millisecond: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var shouldYield atomic.Bool
+			pool, client := NewPool(2), NewRegistry().connectFrom("192.0.2.1")
+			pool.SetYieldCondition(shouldYield.Load)
+			shouldYield.Store(true)
+			completed := startLoad(t, pool, func() *Client { return client }, 3, duration)
+			time.Sleep(10 * time.Second)
+			shouldYield.Store(false)
+			require.InEpsilon(t, workerCount*2500*time.Millisecond, completed.Swap(0), 0.1, "tasks of %v", duration)
+			time.Sleep(10 * time.Second)
+			require.InEpsilon(t, workerCount*10*time.Second, completed.Load(), 0.1, "tasks of %v", duration)
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,11 @@ type scheduler struct {
 	mutex     sync.Mutex
 	freeCount int
 	total     flow
+	// shouldYield is nil unless Pool.SetYieldCondition was called.
+	shouldYield func() bool
+	maxPause    time.Duration
+	// pendingPause is the time, in nanoseconds, for which no worker has paused yet.
+	pendingPause atomic.Int64
 }
 
 // flow is the queue of a connection, an address or a whole scheduler.
@@ -144,8 +150,6 @@ func (w *worker) startRequest() *worker {
 	w.chargeTime(w.charge)
 	return w
 }
-
-func (w *worker) endRequest() { w.releaseWorker(time.Since(w.startTime)) }
 
 // releaseWorker charges duration to the client, and passes the worker on.
 func (w *worker) releaseWorker(duration time.Duration) {
