@@ -12,6 +12,8 @@ import (
 const (
 	// TimeSlice is the running time after which a task is long. An ordinary read takes under a millisecond.
 	TimeSlice = 20 * time.Millisecond
+	// maxAttempts allows for a short task whose thread was descheduled for a whole time slice.
+	maxAttempts = 2
 	// QueueTimeout bounds each wait for a worker.
 	QueueTimeout = 5 * time.Second
 )
@@ -20,7 +22,8 @@ var (
 	// ErrQueueTimeout reports a task that got no worker.
 	ErrQueueTimeout = fmt.Errorf("the request waited %v for a worker", QueueTimeout)
 
-	errPreempted = errors.New("the task exceeded its time slice")
+	errPreempted    = errors.New("the task exceeded its time slice")
+	errDeclaredLong = errors.New("the task declared itself long")
 )
 
 // Pool runs tasks on a fixed number of workers, of which long tasks get at most half. So a short task
@@ -34,7 +37,7 @@ func NewPool(workerCount int) *Pool {
 	return &Pool{workers: &scheduler{freeCount: workerCount}, longPermits: &scheduler{freeCount: workerCount / 2}}
 }
 
-// attempt is the first run of a task.
+// attempt is a run of a task that starts without a permit.
 type attempt struct {
 	pool   *Pool
 	client *Client
@@ -47,20 +50,33 @@ type attempt struct {
 type attemptKey struct{}
 
 // RunTask runs task on a worker. If it becomes long while no permit is free, its context is canceled, and
-// if it then fails, it runs again as with RunLongTask. So a failed run must have no effects.
+// if it then fails, it runs again, finally as with RunLongTask. So a failed run must have no effects.
 func (p *Pool) RunTask(ctx context.Context, client *Client, task func(context.Context) error) error {
 	defer client.hasRunTask.Store(true)
-	first := &attempt{pool: p, client: client}
-	attemptCtx, cancel := context.WithCancelCause(context.WithValue(ctx, attemptKey{}, first))
+	for range maxAttempts {
+		err := p.runAttempt(ctx, client, task)
+		if errors.Is(err, errDeclaredLong) {
+			break
+		}
+		if !errors.Is(err, errPreempted) {
+			return err
+		}
+	}
+	return p.RunLongTask(ctx, client, task)
+}
+
+func (p *Pool) runAttempt(ctx context.Context, client *Client, task func(context.Context) error) error {
+	current := &attempt{pool: p, client: client}
+	attemptCtx, cancel := context.WithCancelCause(context.WithValue(ctx, attemptKey{}, current))
 	defer cancel(nil)
-	first.cancel = cancel
+	current.cancel = cancel
 	err := p.workers.runTask(ctx, client, func() error {
-		defer first.releasePermit()
-		defer time.AfterFunc(TimeSlice, first.promoteOrCancel).Stop()
+		defer current.releasePermit()
+		defer time.AfterFunc(TimeSlice, func() { current.promoteOrCancel(errPreempted) }).Stop()
 		return task(attemptCtx)
 	})
-	if err != nil && errors.Is(context.Cause(attemptCtx), errPreempted) {
-		return p.RunLongTask(ctx, client, task)
+	if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
+		return context.Cause(attemptCtx)
 	}
 	return err
 }
@@ -76,16 +92,16 @@ func (p *Pool) RunLongTask(ctx context.Context, client *Client, task func(contex
 // DeclareLong ends the time slice of the task whose context is ctx. A task calls it before long work that
 // cannot be canceled, and must return its error.
 func DeclareLong(ctx context.Context) error {
-	if first, isFirst := ctx.Value(attemptKey{}).(*attempt); isFirst {
-		first.promoteOrCancel()
+	if current, isAttempt := ctx.Value(attemptKey{}).(*attempt); isAttempt {
+		current.promoteOrCancel(errDeclaredLong)
 	}
 	return ctx.Err()
 }
 
-func (a *attempt) promoteOrCancel() {
+func (a *attempt) promoteOrCancel(cause error) {
 	a.once.Do(func() {
 		if a.permit = a.pool.longPermits.tryAcquireWorker(a.client); a.permit == nil {
-			a.cancel(errPreempted)
+			a.cancel(cause)
 		}
 	})
 }

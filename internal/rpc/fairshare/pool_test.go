@@ -126,3 +126,18 @@ func TestYieldingPoolRunsAQuarterOfTheTime(t *testing.T) {
 		})
 	}
 }
+
+func TestShortTaskThatWasDescheduledOnceDoesNotWaitForAPermit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, client := NewPool(2), NewRegistry().connectFrom("127.0.0.1")
+		startLoad(t, pool, func() *Client { return client }, 1, 2*time.Second)
+		time.Sleep(2 * TimeSlice)
+		startTime, delay := time.Now(), 2*TimeSlice
+		require.NoError(t, pool.RunTask(t.Context(), client, func(ctx context.Context) error {
+			time.Sleep(delay)
+			delay = 0
+			return ctx.Err()
+		}))
+		require.Equal(t, 2*TimeSlice, time.Since(startTime))
+	})
+}

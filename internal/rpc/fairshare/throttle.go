@@ -3,6 +3,7 @@ package fairshare
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,6 +15,8 @@ const throttleBurst = 250 * time.Millisecond
 // Throttle bounds the CPU time of work that runs outside a Pool and whose cost is known. Below its rate
 // it delays nothing. Above it, clients get equal shares. It is safe for concurrent use.
 type Throttle struct {
+	// mutex orders the clock readings: a rate.Limiter grants an interval again after it was given an earlier time.
+	mutex sync.Mutex
 	// nanoseconds has one token for each nanosecond of CPU time.
 	nanoseconds *rate.Limiter
 	// queue has one worker, which waits for tokens.
@@ -22,13 +25,13 @@ type Throttle struct {
 
 // NewThrottle returns a Throttle that admits the CPU time of coreCount cores.
 func NewThrottle(coreCount int) *Throttle {
-	return &Throttle{rate.NewLimiter(rate.Limit(coreCount*int(time.Second)), coreCount*int(throttleBurst)), &scheduler{freeCount: 1}}
+	return &Throttle{nanoseconds: rate.NewLimiter(rate.Limit(coreCount*int(time.Second)), coreCount*int(throttleBurst)), queue: &scheduler{freeCount: 1}}
 }
 
 // ChargeTime returns once client may use cost. The error is the cause of ctx, or ErrQueueTimeout.
 func (t *Throttle) ChargeTime(ctx context.Context, client *Client, cost time.Duration) error {
 	cost = min(cost, throttleBurst)
-	if t.queue.hasFreeWorker() && t.nanoseconds.AllowN(time.Now(), int(cost)) {
+	if t.queue.hasFreeWorker() && t.takeTokens(cost) {
 		return nil
 	}
 	acquired := t.queue.acquireWorker(ctx, client, cost)
@@ -37,6 +40,18 @@ func (t *Throttle) ChargeTime(ctx context.Context, client *Client, cost time.Dur
 	}
 	defer acquired.releaseWorker(cost)
 	// The end of ctx does not shorten the wait, because the next client would pay the remainder.
-	time.Sleep(t.nanoseconds.ReserveN(time.Now(), int(cost)).Delay())
+	time.Sleep(t.reserveTokens(cost))
 	return nil
+}
+
+func (t *Throttle) takeTokens(cost time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.nanoseconds.AllowN(time.Now(), int(cost))
+}
+
+func (t *Throttle) reserveTokens(cost time.Duration) (delay time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.nanoseconds.ReserveN(time.Now(), int(cost)).Delay()
 }

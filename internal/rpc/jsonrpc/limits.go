@@ -36,7 +36,7 @@ const (
 // Estimates of the CPU time that the transport uses outside the workers.
 const (
 	// transferCost is a system call and the scheduling of its goroutine.
-	transferCost = 8 * time.Microsecond
+	transferCost = 20 * time.Microsecond
 	// callCost is the dispatch of one call, and valueCost the decoding of one JSON value.
 	callCost  = 10 * time.Microsecond
 	valueCost = 500 * time.Nanosecond
