@@ -68,7 +68,7 @@ func (m *Machine) admitLocal(candidate *entry, sender senderState) (*Submission,
 	candidate.expiresAt = now.Add(submissionLifetime)
 	if candidate.submission == nil {
 		candidate.submission = newSubmission(candidate.Hash())
-		candidate.submission.admittedAt = now
+		candidate.submission.admittedAt, candidate.submission.isHeldBack = now, m.forwarder.isWindowFull
 		if m.forwarder.queueEntry(candidate) {
 			m.environment.RequestTick()
 		}

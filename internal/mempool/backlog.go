@@ -12,6 +12,8 @@ const (
 	// A congestion lasts for congestionHoldTime after full blocks have kept a submission waiting for congestionWait.
 	congestionWait     = maxQueueDelay / 2
 	congestionHoldTime = 2 * maxQueueDelay
+	// slowLeaderWait replaces congestionWait while blocks are not full. It outlasts a leader that censors this node.
+	slowLeaderWait = 3 * maxQueueDelay
 	// nearTipDivisor gives the lowest tip that is near another.
 	nearTipDivisor = 8
 )

@@ -150,6 +150,11 @@ func (c *capacityModel) isOccupied(tip int64, now time.Time) bool {
 	return false
 }
 
+// hasExecutedSince reports whether a block with paid work was executed after start.
+func (c *capacityModel) hasExecutedSince(start time.Time) bool {
+	return len(c.blocks) > 0 && c.blocks[len(c.blocks)-1].executedAt.After(start)
+}
+
 // computeLocalThroughput returns how much of period the transactions of this node's clients use, at their rate in the window.
 func (c *capacityModel) computeLocalThroughput(period time.Duration) time.Duration {
 	var sum time.Duration

@@ -14,6 +14,8 @@ const (
 	// minBatchInterval from each. A submission that follows a longer pause leaves at once.
 	maxLeaderMessageRate = 6000
 	minBatchInterval     = 5 * time.Millisecond
+	// backlogMessageRate applies when a delay of the batch matters less than the CPU time of the leader.
+	backlogMessageRate = maxLeaderMessageRate / 6
 	// retryInterval separates the retries of a submission that no payload holds, and its late batches.
 	retryInterval = time.Second
 	// handoverTime is how long a new leader needs until its first full block is executed, which excuses its backlog.
@@ -34,6 +36,30 @@ type forwarder struct {
 	// recipients starts with the leader.
 	recipients                 []*recipient
 	retriedAt, leaderChangedAt time.Time
+	// isBacklogged is set while a submission has waited for congestionWait.
+	isBacklogged bool
+	// While isWindowFull, a new submission waits for the next sweep to rank it.
+	isWindowFull bool
+}
+
+// updateWindow limits what a backlogged node forwards to about maxQueueDelay of its share of the blocks. The leader is
+// the busiest machine, and its cost of a proposal grows with its pool, so the rest of a backlog stays at the entry nodes.
+func (m *Machine) updateWindow(now time.Time) {
+	f := &m.forwarder
+	f.isBacklogged = slices.ContainsFunc(m.backlog.swept, func(queued rankedEntry) bool {
+		return now.Sub(queued.entry.submission.admittedAt) >= congestionWait
+	})
+	equalShare := maxQueueDelay / time.Duration(m.config.Network.ValidatorSet.Size())
+	window := max(m.capacity.computeLocalThroughput(maxQueueDelay), 2*equalShare)
+	f.isWindowFull = f.isBacklogged && m.backlog.total.all > window
+	for index, queued := range m.backlog.swept {
+		queued.entry.submission.isHeldBack = f.isWindowFull && m.backlog.sums[index].all > window
+	}
+	if f.isWindowFull {
+		for _, queued := range listOldest(m.backlog.swept, window) {
+			queued.entry.submission.isHeldBack = false
+		}
+	}
 }
 
 func (f *forwarder) isLeader(index quorum.ValidatorIndex) bool {
@@ -97,13 +123,19 @@ func (m *Machine) listUnordered(now time.Time, minAge time.Duration) (unordered 
 func (m *Machine) retrySubmissions(now time.Time) {
 	m.forwarder.retriedAt = now
 	for _, e := range m.listUnordered(now, retryInterval/2) {
-		m.forwarder.queueEntry(e)
+		if !e.submission.isHeldBack {
+			m.forwarder.queueEntry(e)
+		}
 	}
 }
 
 // sendQueued returns the earlier of deadline and the time at which the next batch is due.
 func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
-	interval := max(time.Duration(m.config.Network.ValidatorSet.Size())*time.Second/maxLeaderMessageRate, minBatchInterval)
+	messageRate := time.Duration(maxLeaderMessageRate)
+	if m.forwarder.isBacklogged {
+		messageRate = backlogMessageRate
+	}
+	interval := max(time.Duration(m.config.Network.ValidatorSet.Size())*time.Second/messageRate, minBatchInterval)
 	for index, r := range m.forwarder.recipients {
 		if index > 0 {
 			interval = max(interval, m.config.BlockInterval) // The successor cannot propose any sooner.
@@ -115,15 +147,20 @@ func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
 			continue
 		}
 		var items [][]byte
+		var held []*entry
 		for _, e := range r.queue {
 			if e.account == nil || m.isOrdered(e) {
+				continue
+			}
+			if e.submission.isHeldBack {
+				held, r.sentAt = append(held, e), now
 				continue
 			}
 			if items, r.sentAt = append(items, e.Raw), now; e.submission.forwardedAt.IsZero() {
 				e.submission.forwardedAt = now
 			}
 		}
-		r.queue = nil
+		r.queue = held
 		m.sendItems(r.index, KindForwarded, items)
 	}
 	return deadline

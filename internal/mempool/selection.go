@@ -47,7 +47,7 @@ func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 		ranked = m.appendRanked(ranked, a, expected.getNonce(a))
 	}
 	sortRanked(ranked)
-	return m.fillPayload(append(m.listOldest(ranked), ranked...), expected, m.computeAccrualLimit(expected, networkHeight, timestamp.CountMillisecondsSince(parent.Timestamp)))
+	return m.fillPayload(append(listOldest(ranked, m.config.BlockInterval), ranked...), expected, m.computeAccrualLimit(expected, networkHeight, timestamp.CountMillisecondsSince(parent.Timestamp)))
 }
 
 // computeAccrualLimit returns the most work, as accrual time, that a proposal may add to what validators execute.
@@ -66,16 +66,16 @@ func countBlocksAbove(height, base protocol.Height) protocol.Height {
 	return height - min(base, height)
 }
 
-// listOldest returns the arrival share, from those of ranked that do not fit a block.
-func (m *Machine) listOldest(ranked []rankedEntry) (oldest []rankedEntry) {
+// listOldest returns the arrival share of capacity, from those of ranked that do not fit in it.
+func listOldest(ranked []rankedEntry, capacity time.Duration) (oldest []rankedEntry) {
 	var totalDuration time.Duration
 	for _, next := range ranked {
-		if totalDuration += next.duration; next.rank.isInFirstRound() && totalDuration > m.config.BlockInterval {
+		if totalDuration += next.duration; next.rank.isInFirstRound() && totalDuration > capacity {
 			oldest = append(oldest, rankedEntry{next.entry, rank{0, next.rank.senderDuration, next.rank.sequence}, next.duration})
 		}
 	}
 	sortRanked(oldest)
-	remaining := m.config.BlockInterval / arrivalShareDivisor
+	remaining := capacity / arrivalShareDivisor
 	for index, next := range oldest {
 		if remaining -= next.duration; remaining < 0 {
 			return oldest[:index]

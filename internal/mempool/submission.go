@@ -32,6 +32,8 @@ type Submission struct {
 	// wait is the time for which the current leader has had no excuse. broadcastAt is the time of the last late batch.
 	wait        time.Duration
 	broadcastAt time.Time
+	// isHeldBack is set while the submission is outside the forwarding window.
+	isHeldBack bool
 }
 
 func newSubmission(hash common.Hash) *Submission {

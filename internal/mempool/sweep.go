@@ -60,6 +60,7 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address, la
 		}
 	}
 	m.backlog = newBacklog(s.queued)
+	m.updateWindow(now)
 	m.inclusionWait.Store(int64(max(s.longestWait, time.Duration(m.overrunCount)*m.config.BlockInterval)))
 	m.competingTip.Store(s.getCompetingTip())
 
@@ -106,6 +107,9 @@ func (m *Machine) expireEntries(now time.Time) {
 func (s *sweep) rankAccount(a *account) {
 	nonce := a.nonce
 	for _, e := range a.entries {
+		if e.submission != nil {
+			e.submission.isHeldBack = s.forwarder.isWindowFull // updateWindow decides again, unless e is blocked.
+		}
 		if !s.isOrdered(e) {
 			e.rank = rankBlocked(e, a.nonce)
 		} else if e.nonce == nonce {
@@ -123,11 +127,16 @@ func (s *sweep) rankAccount(a *account) {
 }
 
 // detectCongestion takes a queued submission. Blocks are also full after an outage, for about as long as it lasted.
+// Blocks that are not full but keep a backlog waiting come from a leader that is slower than this node.
 func (s *sweep) detectCongestion(e *entry) {
 	switch age, tip := s.now.Sub(e.submission.admittedAt), e.rank.tip; {
 	case age < congestionWait || tip <= s.highestWaitingTip:
 	case s.capacity.computeSparePercent(tip) > 0 && !s.capacity.isOccupied(tip, s.end):
-		if age >= maxQueueDelay && !s.isCongested(s.now) {
+		switch {
+		case age < maxQueueDelay:
+		case s.isCongested(s.now) || (age >= slowLeaderWait && s.now.After(s.catchingUpUntil)):
+			s.congestedAt = s.now
+		case !s.capacity.hasExecutedSince(s.now.Add(-congestionWait)):
 			s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(min(age, peerLifetime)))
 		}
 	case s.now.After(s.catchingUpUntil):
@@ -161,6 +170,9 @@ func (s *sweep) advanceSubmissionWaits(a *account) {
 	for e, tip := range a.iterateExecutable(a.nonce, s.head.Load().nextBaseFee, func(e *entry) bool { return e.submission != nil || e.late != nil }) {
 		if e.submission == nil {
 			continue
+		}
+		if !s.isOrdered(e) && e.submission.isHeldBack {
+			break
 		}
 		e.submission.wait = s.advanceWait(e.submission.wait, selectLater(e.submission.admittedAt, s.forwarder.leaderChangedAt.Add(handoverTime)), tip)
 		if s.now.Sub(e.submission.broadcastAt) >= retryInterval {

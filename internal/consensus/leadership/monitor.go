@@ -19,7 +19,7 @@ const (
 	// The timeout doubles after earlyFailureCount failed terms, and again after four times as many, although
 	// faulty leaders may be the cause: in an overloaded network each change of leader adds to the load.
 	earlyFailureCount = 3
-	// A term that finalizes blocks for establishedTimeouts timeouts has not failed, however it ends.
+	// A term that finalizes blocks for establishedTimeouts base timeouts beyond the inclusion deadline has not failed.
 	establishedTimeouts = 10
 	// The deadlines halve after a decayInterval in which every wait would then have had a fifth to spare.
 	decayInterval = 4 * time.Second
@@ -103,7 +103,7 @@ func (m *Monitor) StartTerm(now time.Duration) {
 	m.term = termRecord{progressAt: now, proposedAt: now}
 	switch {
 	case ended.cause == consensus.CausePlanned,
-		ended.hasFinalized && ended.progressAt-ended.firstFinalizedAt >= establishedTimeouts*m.GetTimeout():
+		ended.hasFinalized && ended.progressAt-ended.firstFinalizedAt >= establishedTimeouts*m.GetBaseTimeout()+InclusionDeadline<<m.doublingCount:
 		m.failedTermCount = 0
 	case (ended.cause != "" || ended.hasNotarized) && ended.cause != consensus.CauseResigned && ended.cause != consensus.CauseInvalid:
 		switch m.failedTermCount++; {
@@ -154,8 +154,12 @@ func (m *Monitor) RecordDuty(now time.Duration, duty consensus.Duty) {
 	if !m.term.hasNotarized {
 		return
 	}
-	// The first doubling is too easy for faulty leaders to cause, and the next one would keep it for its term.
-	wait, deadline := min(duty.Wait, now-m.term.firstNotarizedAt), InclusionDeadline<<max(m.doublingCount-1, 0)
+	age := now - m.term.firstNotarizedAt
+	wait, deadline := min(duty.Wait, age), InclusionDeadline<<m.doublingCount
+	// Faulty leaders easily cause one doubling, so it gives time only for the backlog of the failed terms.
+	if m.doublingCount > 0 && age > 2*establishedTimeouts*m.GetBaseTimeout() {
+		deadline /= 2
+	}
 	// The deadline assumes the default interval, and the duty may just have missed a proposal.
 	deadline += 2 * max(m.BlockInterval-DefaultSettings().BlockInterval, 0)
 	if wait > deadline {
