@@ -27,10 +27,10 @@ const (
 	// deferred it by then. That exceeds a loaded network with round trips of 150 ms.
 	proposalTimeout   = 350 * time.Millisecond
 	lateBatchInterval = 100 * time.Millisecond
-	// Reports and relays leave once in reportInterval. A batch is reported only if an entry that no payload holds
+	// Reports, and relays, leave at once after a pause, and otherwise once in reportInterval. A batch is reported only if an entry that no payload holds
 	// has a wait of minReportedWait, so a backlog that drains causes no report.
 	reportInterval  = 200 * time.Millisecond
-	minReportedWait = 150 * time.Millisecond
+	minReportedWait = 100 * time.Millisecond
 	// lateWeightPerSecond and relayWeightPerSecond are divided equally among the validators.
 	lateWeightPerSecond  = 1 << 16
 	relayWeightPerSecond = 1 << 14
@@ -41,7 +41,8 @@ const (
 	// thus ends at most their sum after the leader got the transaction, and so within peerLifetime.
 	watchLifetime = 2 * time.Second
 	batchLifetime = watchLifetime + requestAllowance
-	// requestAllowance is the time from a batch to the request for it, which is not held against the leader.
+	// requestAllowance is the time from a batch to the request for it, which is not held against the leader
+	// beyond one sweepInterval.
 	requestAllowance = 450 * time.Millisecond
 	// overdueWait is the wait from which a leader ignores its estimates, and a voter checks the sender's balance again.
 	overdueWait = 200 * time.Millisecond
@@ -103,10 +104,10 @@ type lateTracker struct {
 
 	unreported []*lateBatch
 	// receiveLimiters is indexed by validator, and has twice the rate of sendLimiter.
-	receiveLimiters           []*rate.Limiter
-	sendLimiter, relayLimiter *rate.Limiter
-	broadcastAt, reportedAt   time.Time
-	random                    *rand.Rand
+	receiveLimiters                    []*rate.Limiter
+	sendLimiter, relayLimiter          *rate.Limiter
+	broadcastAt, reportedAt, relayedAt time.Time
+	random                             *rand.Rand
 }
 
 func newLateTracker(validatorCount int, self quorum.ValidatorIndex) *lateTracker {
@@ -223,13 +224,14 @@ func (m *Machine) reportBatches(now time.Time) {
 		if len(batch.entries) == 0 || now.Sub(batch.receivedAt) >= watchLifetime {
 			return true
 		}
-		isDue := slices.ContainsFunc(batch.entries, func(e *entry) bool { return e.late.wait >= minReportedWait && !m.isOrdered(e) })
+		isDue := now.Sub(t.reportedAt) >= reportInterval && slices.ContainsFunc(batch.entries, func(e *entry) bool { return e.late.wait >= minReportedWait && !m.isOrdered(e) })
 		if isDue {
 			digests = append(digests, batch.digest[:])
 		}
 		return isDue
 	})
-	if len(m.forwarder.recipients) > 0 {
+	if len(digests) > 0 && len(m.forwarder.recipients) > 0 {
+		t.reportedAt = now
 		m.sendItems(m.forwarder.recipients[0].index, KindReport, digests)
 	}
 	t.batchMutex.Lock()
@@ -261,7 +263,7 @@ func (m *Machine) suspendBatches(from quorum.ValidatorIndex, digests [][]byte) {
 					continue
 				}
 				if !state.isSuspended && state.relayedAt.Before(state.watchedSince) {
-					state.wait = max(state.wait-requestAllowance, 0)
+					state.wait = max(state.wait-requestAllowance, min(state.wait, sweepInterval))
 				}
 				state.isSuspended = now.Sub(state.relayedAt) >= watchLifetime
 			}
@@ -272,9 +274,10 @@ func (m *Machine) suspendBatches(from quorum.ValidatorIndex, digests [][]byte) {
 // relayEntries draws an origin, and then one of its runs of suspended nonces, until the rate is used up. So
 // Byzantine origins cannot displace an honest one, and the voters' samples differ.
 func (m *Machine) relayEntries(now time.Time, runs [][]*entry) {
-	if len(runs) == 0 || len(m.forwarder.recipients) == 0 {
+	if len(runs) == 0 || len(m.forwarder.recipients) == 0 || now.Sub(m.late.relayedAt) < reportInterval {
 		return
 	}
+	m.late.relayedAt = now
 	byOrigin := make([][][]*entry, m.config.Network.ValidatorSet.Size())
 	for _, run := range runs {
 		byOrigin[run[0].late.origin] = append(byOrigin[run[0].late.origin], run)

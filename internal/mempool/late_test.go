@@ -61,7 +61,7 @@ func TestLeaderThatRequestsEveryBatchCannotCensor(t *testing.T) {
 	n := newTestNetwork(t, 7)
 	n.isDropped = func(message testMessage) bool { return message.to == 0 && message.getKind() != KindReport }
 	n.submitTransaction(6, mempooltest.Transaction{})
-	n.runFor(1200*time.Millisecond + requestAllowance)
+	n.runFor(1400 * time.Millisecond)
 	require.Greater(t, slices.Min(n.maxWaits[1:]), inclusionDeadline)
 	n.runFor(10 * time.Second)
 	require.Greater(t, slices.Min(n.maxWaits[1:]), 10*time.Second, "a doubled deadline expires too")

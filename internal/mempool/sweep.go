@@ -64,11 +64,8 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address, la
 	m.inclusionWait.Store(int64(max(s.longestWait, time.Duration(m.overrunCount)*m.config.BlockInterval)))
 	m.competingTip.Store(s.getCompetingTip())
 
-	if now.Sub(m.late.reportedAt) >= reportInterval {
-		m.late.reportedAt = now
-		m.relayEntries(now, s.suspendedRuns)
-		m.reportBatches(now)
-	}
+	m.relayEntries(now, s.suspendedRuns)
+	m.reportBatches(now)
 	if s.isRetryDue {
 		m.retrySubmissions(now)
 	}
