@@ -34,7 +34,11 @@ type Pool struct {
 
 // NewPool returns a Pool with workerCount workers, which must be at least 2.
 func NewPool(workerCount int) *Pool {
-	return &Pool{workers: &scheduler{freeCount: workerCount}, longPermits: &scheduler{freeCount: workerCount / 2}}
+	// A worker pauses only for a time slice, so that short tasks continue. The permit pauses for a whole long task.
+	return &Pool{
+		workers:     &scheduler{freeCount: workerCount, maxPause: pauseFactor * TimeSlice},
+		longPermits: &scheduler{freeCount: workerCount / 2, maxPause: QueueTimeout},
+	}
 }
 
 // attempt is a run of a task that starts without a permit.
@@ -70,15 +74,15 @@ func (p *Pool) runAttempt(ctx context.Context, client *Client, task func(context
 	attemptCtx, cancel := context.WithCancelCause(context.WithValue(ctx, attemptKey{}, current))
 	defer cancel(nil)
 	current.cancel = cancel
-	err := p.workers.runTask(ctx, client, func() error {
+	return p.workers.runTask(ctx, client, func() error {
 		defer current.releasePermit()
 		defer time.AfterFunc(TimeSlice, func() { current.promoteOrCancel(errPreempted) }).Stop()
-		return task(attemptCtx)
+		err := task(attemptCtx)
+		if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
+			return context.Cause(attemptCtx)
+		}
+		return err
 	})
-	if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
-		return context.Cause(attemptCtx)
-	}
-	return err
 }
 
 // RunLongTask runs task once, on a worker and with a permit.
@@ -108,15 +112,15 @@ func (a *attempt) promoteOrCancel(cause error) {
 
 func (a *attempt) releasePermit() {
 	if a.once.Do(func() {}); a.permit != nil {
-		a.permit.endRequest()
+		a.permit.endRequest(false)
 	}
 }
 
-func (s *scheduler) runTask(ctx context.Context, client *Client, task func() error) error {
+func (s *scheduler) runTask(ctx context.Context, client *Client, task func() error) (err error) {
 	acquired := s.acquireWorker(ctx, client, 0)
 	if acquired == nil {
 		return cmp.Or(context.Cause(ctx), ErrQueueTimeout)
 	}
-	defer acquired.endRequest()
+	defer func() { acquired.endRequest(errors.Is(err, errDeclaredLong)) }()
 	return task()
 }

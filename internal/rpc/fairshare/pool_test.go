@@ -141,3 +141,24 @@ func TestShortTaskThatWasDescheduledOnceDoesNotWaitForAPermit(t *testing.T) {
 		require.Equal(t, 2*TimeSlice, time.Since(startTime))
 	})
 }
+
+func TestDiscardedAttemptsUseAQuarterOfAWorker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) }) // The last pause must end before the test does.
+		pool, client := NewPool(2), NewRegistry().connectFrom("127.0.0.1")
+		startLoad(t, pool, func() *Client { return client }, 1, time.Minute)
+		time.Sleep(2 * TimeSlice)
+		var attemptCount atomic.Int64
+		for range 1500 {
+			go func() {
+				_ = pool.RunTask(t.Context(), client, func(ctx context.Context) error {
+					time.Sleep(5 * time.Millisecond)
+					attemptCount.Add(1)
+					return DeclareLong(ctx)
+				})
+			}()
+		}
+		time.Sleep(time.Second)
+		require.InDelta(t, 50, attemptCount.Load(), 1)
+	})
+}

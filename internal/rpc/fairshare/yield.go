@@ -17,22 +17,22 @@ const (
 // SetYieldCondition makes p use a quarter of its time while shouldYield reports that more urgent work needs the cores.
 // It must precede the first task.
 func (p *Pool) SetYieldCondition(shouldYield func() bool) {
-	// A worker pauses only for a time slice, so that short tasks continue. The permit pauses for a whole long task.
-	p.workers.shouldYield, p.workers.maxPause = shouldYield, pauseFactor*TimeSlice
-	p.longPermits.shouldYield, p.longPermits.maxPause = shouldYield, QueueTimeout
+	p.workers.shouldYield, p.longPermits.shouldYield = shouldYield, shouldYield
 }
 
-// endRequest passes the worker on, after a pause that does not delay the caller.
-func (w *worker) endRequest() {
+// endRequest passes the worker on, after a pause that does not delay the caller. An attempt that DeclareLong discarded always causes
+// a pause, so that a burst of long tasks cannot keep every worker busy.
+func (w *worker) endRequest(isDiscarded bool) {
 	s, duration := w.scheduler, time.Since(w.startTime)
-	if s.shouldYield == nil || !s.shouldYield() || s.pendingPause.Add(int64(min(pauseFactor*duration, s.maxPause))) < int64(minPause) {
+	shouldPause := func() bool { return isDiscarded || s.shouldYield != nil && s.shouldYield() }
+	if !shouldPause() || s.pendingPause.Add(int64(min(pauseFactor*duration, s.maxPause))) < int64(minPause) {
 		w.releaseWorker(duration)
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(s.pendingPause.Swap(0)))
 	go func() {
 		defer cancel()
-		concurrency.PollUntil(ctx, minPause, func() bool { return !s.shouldYield() })
+		concurrency.PollUntil(ctx, minPause, func() bool { return !shouldPause() })
 		w.releaseWorker(duration)
 	}()
 }
