@@ -42,5 +42,5 @@ In the last whole run, the p99 of the three RPC windows was 205, 1,261 and 453 m
 
 - `all` misses on these cores: p99 1,555 ms, 20 failed users and 2 unready polls. An earlier build missed it without any hostile RPC client too (1,683 ms).
   At the onset of the wallets' flood, blocks with one or two costly transactions took 1 to 1.7 s. Without optimistic runs of such transactions they took 0.7 s, and the worst second fell from 5.6 to 3.0 s.
-- The suggested tip is held for 3 s. Twice it fell to the idle value while only empty blocks and a liar's were executed, although the costly transactions still waited.
+- The suggested tip is held for 3 s. In one run it fell to the idle value while only empty blocks and a liar's were executed, although the costly transactions still waited.
 - TCP connections that send nothing are bounded in number, not in rate. Garbage collection is outside every limit.
