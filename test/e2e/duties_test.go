@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,37 +50,4 @@ func (d *runningDevnet) checkLeaderChangeIsReported(leader int) {
 	metrics, err := fetchPage(t.Context(), urls[survivor]+"/metrics", http.StatusOK)
 	require.NoError(t, err)
 	require.Regexp(t, `\npinchain_term_ends_total\{cause="`+status.TermEndCause+`"\} [1-9]`, metrics)
-}
-
-func TestLeaderThatOmitsADutyIsReplaced(t *testing.T) {
-	t.Parallel()
-	for lie, expectedCause := range map[string]string{"frozen_pin": "pin"} {
-		t.Run(lie, func(t *testing.T) {
-			runInParallel(t)
-			network := startLyingNetwork(t, lie)
-			waitForStatus(t, network.honest[0], func(status pinapi.NodeStatus) bool { return status.AnchorCount > 0 })
-			// On a busy machine a timeout can end the liar's term first.
-			for attempt := 0; !strings.Contains(network.readHonestLogs(), "cause="+expectedCause); attempt++ {
-				require.Less(t, attempt, 5, "terms of the liar")
-				start := network.pauseLeadersUntilLiarLeads()
-				end := waitForStatus(t, network.honest[0], func(status pinapi.NodeStatus) bool { return status.Term > start.Term })
-				t.Logf("the term ended after %d ms with cause %s", end.ClockMs-start.ClockMs, end.TermEndCause)
-			}
-			network.checkHonestValidators()
-		})
-	}
-}
-
-func (n *lyingNetwork) pauseLeadersUntilLiarLeads() pinapi.NodeStatus {
-	status := waitForStatus(n.t, n.honest[0], hasLeader)
-	for *status.Leader != liarIndex {
-		pid, term := n.childPIDs[*status.Leader], status.Term
-		witness := n.honest[slices.IndexFunc(honestIndexes, func(index int) bool { return index != *status.Leader })]
-		require.NoError(n.t, syscall.Kill(pid, syscall.SIGSTOP))
-		func() {
-			defer func() { require.NoError(n.t, syscall.Kill(pid, syscall.SIGCONT)) }()
-			status = waitForStatus(n.t, witness, func(status pinapi.NodeStatus) bool { return status.Term > term })
-		}()
-	}
-	return status
 }

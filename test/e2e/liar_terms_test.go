@@ -1,49 +1,259 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bench/dataset"
+	"github.com/pinchain/pinchain/internal/bench/liar"
+	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/consensus/simplex"
 )
 
-// maxTermCount bounds the terms that one check may use, because on a busy machine a timeout can end any term.
-const maxTermCount = 5
+const (
+	// maxTermCount bounds the terms that one check may use, because on a busy machine a timeout can end any term.
+	maxTermCount = 5
+	// keptTermDuration exceeds the time in which a missed deadline ends a term.
+	keptTermDuration = 3 * time.Second
+)
+
+var provenFaultPattern = regexp.MustCompile("signed conflicting votes|rejected a proposal")
+
+type lieCase struct {
+	lies         string
+	checkOutcome func(*lyingNetwork)
+	// expectedLog is what an honest validator must log. If it is empty, none may log provenFaultPattern.
+	expectedLog string
+}
+
+func TestHonestValidatorsTolerateEachLie(t *testing.T) {
+	t.Parallel()
+	// The cases of one list share a network. A validator logs conflicting votes only once, so a list has at most one such case.
+	for name, cases := range map[string][]lieCase{
+		"invalid proposals": {
+			{"unknown_pin", expectTermEnd(consensus.CauseInvalid), "signature does not match the pinchain/pin-attestation"},
+			{"underlagged_pin", expectTermEnd(consensus.CauseInvalid), "signature does not match the pinchain/pin-attestation"},
+			{"backward_pin", expectTermEnd(consensus.CauseInvalid), "the parent's pin"},
+			{"invalid_payloads", expectTermEnd(consensus.CauseInvalid), "payload header is {RulesVersion"},
+			{"extreme_payloads", expectTermEnd(consensus.CauseInvalid), "payload header has"},
+			{"bad_shards", expectTermEnd(consensus.CauseInvalid), ""},
+			{"equivocating_proposals", expectTermEnd(consensus.CauseInvalid), "signed conflicting votes"},
+		},
+		"missed deadlines": {
+			{"censorship", expectTermEnd(consensus.CauseTransaction), ""},
+			{"censored_sender", expectTermEnd(consensus.CauseTransaction), ""},
+			{"censored_entry", expectTermEnd(consensus.CauseTransaction), ""},
+			{"costly_payloads", expectTermEnd(consensus.CauseTransaction), ""},
+			{"frozen_pin", expectTermEnd(consensus.CausePin), ""},
+			{"omitted_anchors", expectTermEnd(consensus.CauseAnchor), ""},
+			{"withheld_proposals", expectTermEnd(consensus.CauseTimeout), ""},
+			{"withheld_payloads", expectTermEnd(consensus.CauseTimeout), ""},
+			{"equivocating_votes", checkHonestLeaderKeepsItsTerm, "signed conflicting votes"},
+		},
+		"slow leaders": {
+			{"delayed_transactions", checkDelayingLeaderKeepsItsTerm, ""},
+			{"false_requests", checkDelayingLeaderKeepsItsTerm, ""},
+			{"leading_junk", expectTermEnd(consensus.CauseTransaction, consensus.CauseTimeout), ""},
+			{"junk_payloads", checkReceiptsInLiarTerm, ""},
+			{"padded_payloads", checkReceiptsInLiarTerm, ""},
+			{"late_proposals", checkReceiptsInLiarTerm, ""},
+			{"withheld_shards", checkReceiptsInLiarTerm, ""},
+		},
+		"voters and entry validators": {
+			{"twins", expectTermEnd(consensus.CauseInvalid), "signed conflicting votes"},
+			{"silent_collector", checkHonestLeaderKeepsItsTerm, ""},
+			{"selective_collector", checkHonestLeaderKeepsItsTerm, ""},
+			{"withheld_batches,false_complaints", checkWithheldBatchesAreExecuted, ""},
+			{"dropped_transactions", checkMultiClientGetsReceipts, ""},
+			{"false_attestations,false_checkpoint_votes,false_anchors", checkReceiptsInLiarTerm, ""},
+			{"forged_votes", checkHonestLeaderKeepsItsTerm, ""},
+			{"extreme_messages", checkHonestLeaderKeepsItsTerm, "dropped an invalid message"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t)
+			network := startHonestNetwork(t)
+			for index, next := range cases {
+				if index > 0 { // A restart resets the timeouts, which the failed terms of a case have doubled.
+					require.NoError(t, network.stop(syscall.SIGTERM))
+					network.startValidators(t, string(network.directory))
+				}
+				network.startLiar(network.findSuccessor(), next.lies)
+				network.checkCase(next)
+				if liar.NeedsLeadership(network.lies) && index < len(cases)-1 {
+					network.stopLiar() // The check after a later case covers the blocks of this one.
+				} else {
+					network.checkHonestValidators()
+				}
+			}
+		})
+	}
+}
+
+// findSuccessor waits until the leader has renewed the seed.
+func (n *lyingNetwork) findSuccessor() int {
+	start := waitForStatus(n.t, n.nodes[0], hasLeader)
+	return *waitForStatus(n.t, n.nodes[0], func(status pinapi.NodeStatus) bool {
+		if status.Term != start.Term {
+			start = status
+		}
+		return status.CertifiedHeight > start.CertifiedHeight+simplex.SeedRenewalPosition+1
+	}).NextLeader
+}
+
+func (n *lyingNetwork) checkCase(c lieCase) {
+	c.checkOutcome(n)
+	n.waitForEvidence()
+	if c.expectedLog == "" {
+		require.Len(n.t, provenFaultPattern.FindAllString(n.readHonestLogs(), -1), len(provenFaultPattern.FindAllString(n.earlierLogs, -1)), "side effects of %s", c.lies)
+		return
+	}
+	n.transferUntil("the log line "+c.expectedLog, func() bool {
+		return strings.Count(n.readHonestLogs(), c.expectedLog) > strings.Count(n.earlierLogs, c.expectedLog)
+	})
+}
+
+// pauseLeadersUntilLiarLeads returns the liar's term, which cannot end while an honest validator is paused unless the liar complains too.
+func (n *lyingNetwork) pauseLeadersUntilLiarLeads() uint64 {
+	status := n.getStatus()
+	for *status.Leader != n.liarIndex {
+		leader, term := *status.Leader, status.Term
+		witness := n.honest[slices.IndexFunc(n.honest, func(node *client.Client) bool { return node != n.nodes[leader] })]
+		require.NoError(n.t, syscall.Kill(n.childPIDs[leader], syscall.SIGSTOP))
+		func() {
+			defer func() { require.NoError(n.t, syscall.Kill(n.childPIDs[leader], syscall.SIGCONT)) }()
+			status = waitForStatus(n.t, witness, func(status pinapi.NodeStatus) bool { return status.Term > term })
+		}()
+	}
+	return status.Term
+}
 
 func (n *lyingNetwork) getStatus() pinapi.NodeStatus {
 	return waitForStatus(n.t, n.honest[0], hasLeader)
 }
 
-// measureTransfer returns the time until a transfer has a verified receipt.
-func (n *lyingNetwork) measureTransfer() time.Duration {
-	start := time.Now()
-	n.transferUntil("a receipt", func() bool { return true })
-	return time.Since(start).Round(time.Millisecond)
+// measureTransfers sends transfers in turn until one has a receipt and isDone holds. It returns their extreme latencies.
+func (n *lyingNetwork) measureTransfers(description string, isDone func() bool) (shortest, longest time.Duration) {
+	shortest, sentAt := waitTimeout, time.Now()
+	n.transferUntil(description, func() bool {
+		latency := time.Since(sentAt).Round(time.Millisecond)
+		shortest, longest = min(shortest, latency), max(longest, latency)
+		defer func() { sentAt = time.Now().Add(pollInterval) }()
+		return isDone()
+	})
+	n.t.Logf("%v: receipts after %s to %s", n.lies, shortest, longest)
+	return shortest, longest
 }
 
-func (n *lyingNetwork) checkDelayingLeaderKeepsItsTerm() {
+// transferForTerm returns the shortest latency in keptTermDuration.
+func (n *lyingNetwork) transferForTerm() time.Duration {
+	start := time.Now()
+	shortest, _ := n.measureTransfers("receipts", func() bool { return time.Since(start) > keptTermDuration })
+	return shortest
+}
+
+// listEndCauses returns why term ended, from each honest validator that has started the next term.
+func (n *lyingNetwork) listEndCauses(term uint64) (causes []consensus.Cause) {
+	pattern := regexp.MustCompile(fmt.Sprintf(` term=%d leader=\d cause=(\w+)`, term+1))
+	for _, match := range pattern.FindAllStringSubmatch(n.readHonestLogs(), -1) {
+		causes = append(causes, consensus.Cause(match[1]))
+	}
+	n.t.Logf("%v: causes of the end of term %d: %v", n.lies, term, causes)
+	return causes
+}
+
+// checkSomeTerm requires that one of maxTermCount calls of checkTerm returns true.
+func (n *lyingNetwork) checkSomeTerm(description string, checkTerm func() bool) {
 	for range maxTermCount {
-		start := n.pauseLeadersUntilLiarLeads()
-		latencies := []time.Duration{n.measureTransfer(), n.measureTransfer(), n.measureTransfer()}
-		if n.getStatus().Term == start.Term {
-			n.t.Logf("%v: receipts after %v", n.lies, latencies)
-			for _, latency := range latencies {
-				require.Greater(n.t, latency, leadership.InclusionDeadline/2)
-			}
+		if checkTerm() {
 			return
 		}
 	}
-	require.Failf(n.t, "the liar kept no term", "lies %v, last cause %s", n.lies, n.getStatus().TermEndCause)
+	require.FailNowf(n.t, "unexpected outcome", "lies %v: none of %d terms %s", n.lies, maxTermCount, description)
 }
 
-func TestLyingLeaderKeepsItsTermOnlyInsideTheDeadlines(t *testing.T) {
-	runInParallel(t)
-	network := startLyingNetwork(t, "delayed_transactions")
-	network.waitUntilLiarVotes()
-	network.checkDelayingLeaderKeepsItsTerm()
-	network.waitForEvidence()
-	network.checkHonestValidators()
+func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
+	return func(n *lyingNetwork) {
+		n.checkSomeTerm("ended with the expected cause", func() bool {
+			term := n.pauseLeadersUntilLiarLeads()
+			n.measureTransfers("the end of the liar's term", func() bool { return n.getStatus().Term > term })
+			return slices.ContainsFunc(n.listEndCauses(term), func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) })
+		})
+	}
+}
+
+func checkDelayingLeaderKeepsItsTerm(n *lyingNetwork) {
+	n.checkSomeTerm("continued", func() bool {
+		term := n.pauseLeadersUntilLiarLeads()
+		shortestLatency := n.transferForTerm()
+		if n.getStatus().Term != term {
+			n.listEndCauses(term)
+			return false
+		}
+		require.Greater(n.t, shortestLatency, leadership.InclusionDeadline/2)
+		return true
+	})
+}
+
+// checkReceiptsInLiarTerm is for lies under which the speed of the machine decides whether the term ends.
+func checkReceiptsInLiarTerm(n *lyingNetwork) {
+	n.checkSomeTerm("had a lie", func() bool {
+		term := n.pauseLeadersUntilLiarLeads()
+		n.transferForTerm()
+		n.listEndCauses(term)
+		return n.hasTold(n.lies[0])
+	})
+}
+
+func checkHonestLeaderKeepsItsTerm(n *lyingNetwork) {
+	n.checkSomeTerm("continued", func() bool {
+		start := waitForStatus(n.t, n.honest[0], func(status pinapi.NodeStatus) bool { return hasLeader(status) && *status.Leader != n.liarIndex })
+		n.transferForTerm()
+		require.NotContains(n.t, n.listEndCauses(start.Term), consensus.CauseTransaction)
+		return n.getStatus().Term == start.Term
+	})
+}
+
+// checkWithheldBatchesAreExecuted also requires that the voters relay the liar's transactions to the leader.
+func checkWithheldBatchesAreExecuted(n *lyingNetwork) {
+	checkHonestLeaderKeepsItsTerm(n)
+	key, err := crypto.LoadECDSA(n.directory.AccountKeyPath(dataset.LiarAccountName))
+	require.NoError(n.t, err)
+	readNonce := func() uint64 {
+		nonce, err := n.honest[0].NonceAt(n.t.Context(), crypto.PubkeyToAddress(key.PublicKey), nil)
+		require.NoError(n.t, err)
+		return nonce
+	}
+	firstNonce := readNonce()
+	n.transferUntil("the execution of a withheld transaction", func() bool { return readNonce() > firstNonce })
+}
+
+// checkMultiClientGetsReceipts uses new clients until one has selected the liar as its entry node.
+func checkMultiClientGetsReceipts(n *lyingNetwork) {
+	urls, err := n.directory.ReadRPCURLs()
+	require.NoError(n.t, err)
+	ctx, cancel := context.WithTimeout(n.t.Context(), waitTimeout)
+	defer cancel()
+	for !n.hasTold(n.lies[0]) {
+		nodes, err := client.NewMultiClient([]string{urls[n.liarIndex], urls[(n.liarIndex+1)%len(urls)]}, n.honest[0].Verifier(), 1)
+		require.NoError(n.t, err)
+		start := time.Now()
+		_, err = nodes.SendTransactionVerified(ctx, n.signTransfer(), client.SendOptions{})
+		nodes.Close()
+		require.NoError(n.t, err)
+		n.nonce++
+		n.t.Logf("%v: receipt after %s", n.lies, time.Since(start).Round(time.Millisecond))
+	}
 }

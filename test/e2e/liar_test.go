@@ -1,12 +1,12 @@
 package e2e
 
 import (
-	"context"
 	"crypto/ecdsa"
 	"errors"
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,68 +24,79 @@ import (
 	"github.com/pinchain/pinchain/internal/process"
 )
 
-// liarIndex both dials and accepts links.
-const liarIndex = 2
-
-var honestIndexes = []int{0, 1, 3}
-
 // lyingNetwork is a devnet of 4 validators, one of which is a `pinbench liar` process.
 type lyingNetwork struct {
 	*runningDevnet
-	lies    []string
-	process *process.Child
-	honest  []*client.Client
-	key     *ecdsa.PrivateKey
-	nonce   uint64
+	key   *ecdsa.PrivateKey
+	nonce uint64
+
+	liarIndex int
+	lies      []string
+	process   *process.Child
+	// earlierLogs is the result of readHonestLogs before the liar started.
+	earlierLogs string
+	// nodes has a client of each validator, and honest those of all but the liar.
+	nodes, honest []*client.Client
 }
 
-func startLyingNetwork(t *testing.T, lies string, flags ...string) *lyingNetwork {
-	n := &lyingNetwork{runningDevnet: startDevnet(t, t.TempDir())}
-	n.runCommand("sim", "set", "--block-interval", "500ms", "--transactions-per-block", "10", "--fork-rate", "0")
-	for _, index := range honestIndexes {
-		n.honest = append(n.honest, n.dialValidator(index))
-	}
+// startHonestNetwork returns a network that has no liar until startLiar.
+func startHonestNetwork(t *testing.T) *lyingNetwork {
+	n := new(lyingNetwork)
+	n.startValidators(t, t.TempDir())
 	var err error
 	n.key, err = crypto.LoadECDSA(n.directory.AccountKeyPath("1"))
 	require.NoError(t, err)
-	n.killValidator(liarIndex)
-	n.startLiar(lies, flags...)
-	t.Cleanup(func() { process.Stop(n.process) })
 	return n
 }
 
-func (n *lyingNetwork) startLiar(lies string, flags ...string) {
-	n.lies = strings.Split(lies, ",")
-	command := liar.BuildCommand(filepath.Join(binaryDirectory, "pinbench"), n.getConfigPath(liarIndex), n.lies)
-	err := os.Truncate(n.getLogPath(liarIndex), 0)
-	require.NoError(n.t, err)
-	n.process, err = process.Start(process.Spec{Name: "liar", Command: append(command, flags...), LogPath: n.getLogPath(liarIndex)})
-	require.NoError(n.t, err)
+// startValidators creates or resumes the devnet in directory.
+func (n *lyingNetwork) startValidators(t *testing.T, directory string) {
+	n.runningDevnet, n.nodes = startDevnet(t, directory), nil
+	n.runCommand("sim", "set", "--block-interval", "500ms", "--transactions-per-block", "10", "--fork-rate", "0")
+	for index := range 4 {
+		n.nodes = append(n.nodes, n.dialValidator(index))
+	}
 }
 
-func (n *lyingNetwork) waitUntilLiarVotes() {
+func startLyingNetwork(t *testing.T, lies string, flags ...string) *lyingNetwork {
+	n := startHonestNetwork(t)
+	n.startLiar(2, lies, flags...) // This index both dials and accepts links.
+	return n
+}
+
+// startLiar returns once the liar votes.
+func (n *lyingNetwork) startLiar(index int, lies string, flags ...string) {
+	n.liarIndex, n.lies, n.honest = index, strings.Split(lies, ","), slices.Delete(slices.Clone(n.nodes), index, index+1)
+	n.earlierLogs = n.readHonestLogs()
+	command := liar.BuildCommand(filepath.Join(binaryDirectory, "pinbench"), n.killValidator(index), n.lies)
+	logPath := filepath.Join(n.t.TempDir(), "liar.log")
+	child, err := process.Start(process.Spec{Name: "liar", Command: append(command, flags...), LogPath: logPath})
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { process.Stop(child) })
+	n.process = child
+	nodeCount := 1 + strings.Count(lies, "twins")
 	require.Eventually(n.t, func() bool {
-		log, err := os.ReadFile(n.getLogPath(liarIndex))
-		return err == nil && strings.Contains(string(log), "consensus recovery finished")
+		log, err := os.ReadFile(logPath)
+		return err == nil && strings.Count(string(log), "consensus recovery finished") >= nodeCount
 	}, waitTimeout, pollInterval)
 }
 
-// stopLiar returns how often the liar told each lie.
-func (n *lyingNetwork) stopLiar() map[string]uint64 {
+func (n *lyingNetwork) stopLiar() {
 	process.Stop(n.process)
 	require.ErrorContains(n.t, n.process.ExitError(), "exit status 0")
-	counts, err := liar.ReadEvidence(n.getConfigPath(liarIndex))
+	counts, err := liar.ReadEvidence(n.getConfigPath(n.liarIndex))
 	require.NoError(n.t, err)
-	return counts
+	n.t.Logf("lies told: %v", counts)
 }
 
 func (d *runningDevnet) getLogPath(index int) string {
 	return filepath.Join(d.directory.ValidatorDirectory(index), "node.log")
 }
 
+// readHonestLogs returns what all validators have logged while they were honest.
 func (n *lyingNetwork) readHonestLogs() string {
 	var logs strings.Builder
-	for _, index := range honestIndexes {
+	for index := range n.nodes {
 		content, err := os.ReadFile(n.getLogPath(index))
 		require.NoError(n.t, err)
 		logs.Write(content)
@@ -93,10 +104,15 @@ func (n *lyingNetwork) readHonestLogs() string {
 	return logs.String()
 }
 
+// signTransfer offers a tip, so that the liar's own work does not go first, and a fee cap above any base fee that the liar causes.
+func (n *lyingNetwork) signTransfer() *types.Transaction {
+	return types.MustSignNewTx(n.key, n.honest[0].Verifier().Signer(), &types.DynamicFeeTx{
+		Nonce: n.nonce, Gas: params.TxGas, GasTipCap: big.NewInt(1), GasFeeCap: big.NewInt(1000 * params.GWei), To: &common.Address{1}, Value: big.NewInt(1),
+	})
+}
+
 func (n *lyingNetwork) sendTransfer(entry *client.Client) (*types.Receipt, error) {
-	receipt, err := entry.SendTransactionVerified(n.t.Context(), types.MustSignNewTx(n.key, entry.Verifier().Signer(), &types.DynamicFeeTx{
-		Nonce: n.nonce, Gas: params.TxGas, GasFeeCap: big.NewInt(10 * params.GWei), To: &common.Address{1}, Value: big.NewInt(1),
-	}))
+	receipt, err := entry.SendTransactionVerified(n.t.Context(), n.signTransfer())
 	if err == nil {
 		n.nonce++
 	}
@@ -125,12 +141,14 @@ func (n *lyingNetwork) transferUntil(description string, condition func() bool) 
 	return nil
 }
 
+func (n *lyingNetwork) hasTold(lie string) bool {
+	counts, err := liar.ReadEvidence(n.getConfigPath(n.liarIndex))
+	return err == nil && counts[lie] > 0
+}
+
 func (n *lyingNetwork) waitForEvidence() {
 	for _, lie := range n.lies {
-		n.transferUntil("evidence of "+lie, func() bool {
-			counts, err := liar.ReadEvidence(n.getConfigPath(liarIndex))
-			return err == nil && counts[lie] > 0
-		})
+		n.transferUntil("evidence of "+lie, func() bool { return n.hasTold(lie) })
 	}
 }
 
@@ -155,58 +173,15 @@ func (n *lyingNetwork) checkHonestValidators() {
 	for line := range strings.Lines(n.readHonestLogs()) {
 		require.Less(t, len(line), 2*costtest.MaxErrorBytes, "length of the log line %.200s", line)
 	}
-	t.Logf("lies told: %v", n.stopLiar())
-}
-
-func TestHonestValidatorsTolerateEachLie(t *testing.T) {
-	t.Parallel()
-	// The value is what an honest validator must log, if anything.
-	for lies, expectedLog := range map[string]string{
-		"unknown_pin":            "signature does not match the pinchain/pin-attestation",
-		"underlagged_pin":        "signature does not match the pinchain/pin-attestation",
-		"backward_pin":           "the parent's pin",
-		"invalid_payloads":       "exceeds the payload's limit",
-		"extreme_payloads":       "payload header has",
-		"extreme_messages":       "dropped an invalid message",
-		"junk_payloads":          "",
-		"twins":                  "signed conflicting votes",
-		"equivocating_proposals": "signed conflicting votes",
-		"equivocating_votes":     "signed conflicting votes",
-		"forged_votes":           "",
-		"bad_shards":             "",
-		"withheld_shards":        "",
-		"withheld_proposals":     "",
-		"late_proposals":         "",
-		"frozen_pin,censorship":  "",
-		"false_attestations,false_checkpoint_votes,false_anchors": "",
-	} {
-		t.Run(lies, func(t *testing.T) {
-			runInParallel(t)
-			network := startLyingNetwork(t, lies)
-			network.waitForEvidence()
-			network.transferUntil("the log line "+expectedLog, func() bool { return strings.Contains(network.readHonestLogs(), expectedLog) })
-			network.checkHonestValidators()
-			if expectedLog == "" {
-				require.NotRegexp(t, "signed conflicting votes|rejected a proposal", network.readHonestLogs(), "the lie has a side effect")
-			}
-		})
-	}
+	n.stopLiar()
 }
 
 func TestClientRefusesFalseReceiptsUntilTheLieEnds(t *testing.T) {
 	runInParallel(t)
 	network := startLyingNetwork(t, "false_receipts", "--after", "1s", "--for", "15s")
-	var entry *client.Client
-	require.NoError(t, network.process.WaitReady(t.Context(), func(ctx context.Context) error {
-		urls, err := network.directory.ReadRPCURLs()
-		require.NoError(t, err)
-		entry, err = client.Dial(ctx, urls[liarIndex], network.directory.GenesisPath())
-		return err
-	}))
-	defer entry.Close()
 	refusedCount := 0
 	network.transferUntil("a receipt after the lie", func() bool {
-		_, err := network.sendTransfer(entry)
+		_, err := network.sendTransfer(network.nodes[network.liarIndex])
 		if errors.Is(err, client.ErrInvalidProof) {
 			refusedCount++
 		}

@@ -44,6 +44,16 @@ func installFalseCheckpointVotes(l *liar, told *counter) {
 	})
 }
 
+// installOmittedAnchors claims no anchor.
+func installOmittedAnchors(l *liar, told *counter) {
+	l.proposer.addValidEdit(func(p *proposal) {
+		if p.AnchorClaim != nil {
+			p.AnchorClaim = nil
+			told.countLie()
+		}
+	})
+}
+
 // installFalseAnchors makes the real publisher announce and publish anchors of false block hashes.
 // Each proposal claims such an anchor once it is deep, or a genuine checkpoint that was never mined.
 func installFalseAnchors(l *liar, told *counter) {

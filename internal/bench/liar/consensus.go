@@ -1,14 +1,20 @@
 package liar
 
 import (
+	"context"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/concurrency"
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
 	"github.com/pinchain/pinchain/internal/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
+
+const falseComplaintInterval = 400 * time.Millisecond
 
 // installEquivocatingProposals sends each half of the peers the shards of a different valid payload.
 func installEquivocatingProposals(l *liar, told *counter) {
@@ -63,11 +69,38 @@ func installWithheldProposals(l *liar, told *counter) {
 	l.addProposalLie(told, func(simplex.Header, *protocol.SealedPayload) {})
 }
 
+// installWithheldPayloads sends every peer the header with the same shard, from which none can decode the payload.
+func installWithheldPayloads(l *liar, told *counter) {
+	l.addProposalLie(told, func(header simplex.Header, payload *protocol.SealedPayload) {
+		signed, shards := l.dispersePayload(header, payload.Encoding, nil)
+		for _, peer := range l.listPeers() {
+			l.sendShard(peer, signed, shards[l.signer.Index()])
+		}
+	})
+}
+
+// installFalseComplaints complains about every other leader and its successor.
+func installFalseComplaints(l *liar, told *counter) {
+	l.services = append(l.services, func(ctx context.Context, parts node.Parts) error {
+		for concurrency.Sleep(ctx, falseComplaintInterval) {
+			if current := l.engine.GetLeadership(); current.Leader != l.signer.Index() {
+				term, update := leadership.Term(current.Term), new(simplex.Update)
+				update.DeliveredHeight, _ = parts.Application.LastDelivered()
+				update.Votes = []*simplex.Vote{l.signBallot(simplex.NewComplainBallot(term + 1)), l.signBallot(simplex.NewComplainBallot(term + 2))}
+				for _, peer := range l.listPeers() {
+					told.countIfSent(l.unfilteredSends[p2p.ChannelConsensusVote](peer, simplex.EncodeMessage(update)))
+				}
+			}
+		}
+		return ctx.Err()
+	})
+}
+
 // installLateProposals delays each proposal by half of the timeout.
 func installLateProposals(l *liar, told *counter) {
 	l.addProposalLie(told, func(header simplex.Header, payload *protocol.SealedPayload) {
 		delay := leadership.Settings{BlockInterval: l.config.Consensus.BlockInterval.Duration}.GetBaseTimeout() / 2
-		time.AfterFunc(delay, func() { l.dispersePayload(header, payload.Encoding, l.listPeers()) })
+		time.AfterFunc(delay, func() { l.sendProposal(header, payload.Encoding) })
 	})
 }
 

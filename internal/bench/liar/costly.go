@@ -30,12 +30,10 @@ const (
 func installCostlyPayloads(l *liar, told *counter) {
 	var next atomic.Pointer[[][]byte]
 	l.services = append(l.services, func(ctx context.Context, parts node.Parts) error {
-		key, err := lend.LoadKey(layout.Directory(filepath.Dir(l.config.GenesisFile)).AccountKeyPath(dataset.LiarAccountName))
+		wallet, err := l.loadWallet()
 		if err != nil {
-			return fmt.Errorf("read the key that pays for costly_payloads: %w", err)
+			return err
 		}
-		signer := types.LatestSignerForChainID(new(big.Int).SetUint64(l.network.ChainID))
-		wallet := hostile.Wallet{Key: key, Signer: signer, Tip: new(big.Int), FeeCap: big.NewInt(costlyFeeCap)}
 		// signed has the transactions with the nonces below endNonce.
 		var signed [][]byte
 		var endNonce uint64
@@ -57,6 +55,15 @@ func installCostlyPayloads(l *liar, told *counter) {
 			told.countLie()
 		}
 	})
+}
+
+func (l *liar) loadWallet() (hostile.Wallet, error) {
+	key, err := lend.LoadKey(layout.Directory(filepath.Dir(l.config.GenesisFile)).AccountKeyPath(dataset.LiarAccountName))
+	if err != nil {
+		return hostile.Wallet{}, fmt.Errorf("read the key that pays for the liar's transactions: %w", err)
+	}
+	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(l.network.ChainID))
+	return hostile.Wallet{Key: key, Signer: signer, Tip: new(big.Int), FeeCap: big.NewInt(costlyFeeCap)}, nil
 }
 
 func readNonce(chain *execution.Chain, wallet hostile.Wallet) (uint64, error) {

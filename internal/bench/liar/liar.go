@@ -122,6 +122,13 @@ func (l *liar) addSendFilter(channel p2p.ChannelID, filter sendFilter) {
 	l.sendFilters[channel] = append(l.sendFilters[channel], filter)
 }
 
+func (l *liar) withholdMessages(channel p2p.ChannelID, told *counter) {
+	l.addSendFilter(channel, func(p2p.SendFunc, quorum.ValidatorIndex, []byte) bool {
+		told.countLie()
+		return true
+	})
+}
+
 func (l *liar) addReceiveFilter(channel p2p.ChannelID, filter receiveFilter) {
 	l.receiveFilters[channel] = append(l.receiveFilters[channel], filter)
 }

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"crypto/rand"
 	"math"
 	"math/big"
 	"slices"
@@ -9,8 +10,14 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/pinchain/pinchain/internal/execution"
 	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	// paddingEntryCount entries of the default byte limit are each below the size limit of a transaction.
+	paddingEntryCount = 64
+	// maxJunkFieldBytes bounds the size of a junk transaction without its data.
+	maxJunkFieldBytes = 128
 )
 
 // installCensorship omits every transaction.
@@ -23,26 +30,71 @@ func installCensorship(l *liar, told *counter) {
 	})
 }
 
-// installJunkPayloads fills each payload to a limit with transactions that execution must leave
-// out: those of the parent again, then ones with random signatures.
+// installCensoredSender omits the first transaction that it could propose in a term, and so blocks the later nonces of that sender.
+func installCensoredSender(l *liar, told *counter) {
+	var censored termTarget[string]
+	l.proposer.addValidEdit(func(p *proposal) {
+		if len(p.Transactions) == 0 {
+			return
+		}
+		target := censored.selectTarget(l, string(p.Transactions[0]))
+		if index := slices.IndexFunc(p.Transactions, func(raw []byte) bool { return string(raw) == target }); index >= 0 {
+			p.Transactions = slices.Delete(p.Transactions, index, index+1)
+			told.countLie()
+		}
+	})
+}
+
+// installJunkPayloads appends transactions that execution must leave out: those of the parent again,
+// then ones with random signatures up to the limit on their count.
 func installJunkPayloads(l *liar, told *counter) {
 	l.proposer.addValidEdit(func(p *proposal) {
 		p.Transactions = append(p.Transactions, p.parent.Transactions...)
-		limits := l.network.Limits
-		var count, byteCount, gas uint64
-		for ; count < limits.TransactionCount; count++ {
-			if count == uint64(len(p.Transactions)) {
-				p.Transactions = append(p.Transactions, l.buildJunkTransaction())
-			}
-			gasLimit, _ := execution.ReadGasLimit(p.Transactions[count]) // Each has passed this check before.
-			byteCount, gas = byteCount+uint64(len(p.Transactions[count])), gas+gasLimit
-			if byteCount > limits.TransactionBytes || gas > limits.Gas {
-				break
-			}
+		for uint64(len(p.Transactions)) < l.network.Limits.TransactionCount {
+			p.Transactions = append(p.Transactions, l.buildJunkTransaction(0))
 		}
-		p.Transactions = p.Transactions[:count]
 		told.countLie()
 	})
+}
+
+// installLeadingJunk puts so much junk before the transactions that the payload reaches its limits on count and bytes.
+func installLeadingJunk(l *liar, told *counter) {
+	l.proposer.addValidEdit(func(p *proposal) {
+		p.Transactions = append(l.buildPadding(p, int(l.network.Limits.TransactionCount)-len(p.Transactions)), p.Transactions...)
+		told.countLie()
+	})
+}
+
+// installPaddedPayloads appends junk up to the byte limit, in entries so few that they use hardly any sender recovery.
+func installPaddedPayloads(l *liar, told *counter) {
+	l.proposer.addValidEdit(func(p *proposal) {
+		p.Transactions = append(p.Transactions, l.buildPadding(p, paddingEntryCount)...)
+		told.countLie()
+	})
+}
+
+// buildPadding divides the bytes that p has left among entryCount junk transactions.
+func (l *liar) buildPadding(p *proposal, entryCount int) (padding [][]byte) {
+	remainingBytes := int(l.network.Limits.TransactionBytes)
+	for _, raw := range p.Transactions {
+		remainingBytes -= len(raw)
+	}
+	for entryCount = min(entryCount, remainingBytes/maxJunkFieldBytes); entryCount > 0; entryCount-- {
+		junk := l.buildJunkTransaction(remainingBytes/entryCount - maxJunkFieldBytes)
+		padding, remainingBytes = append(padding, junk), remainingBytes-len(junk)
+	}
+	return padding
+}
+
+// truncateTransactions drops the transactions that exceed limits.
+func (p *proposal) truncateTransactions(limits protocol.BlockLimits) {
+	var byteCount uint64
+	for index, raw := range p.Transactions {
+		if byteCount += uint64(len(raw)); byteCount > limits.TransactionBytes || uint64(index) == limits.TransactionCount {
+			p.Transactions = p.Transactions[:index]
+			return
+		}
+	}
 }
 
 // installInvalidPayloads breaks one validity rule in each payload.
@@ -63,10 +115,12 @@ func installInvalidPayloads(l *liar, told *counter) {
 }
 
 // buildJunkTransaction returns a transfer whose signature either is invalid or recovers an unfunded sender.
-func (l *liar) buildJunkTransaction() []byte {
-	random := drawHash()
+func (l *liar) buildJunkTransaction(dataBytes int) []byte {
+	random, data := drawHash(), make([]byte, dataBytes)
+	rand.Read(data) // Storage cannot compress it.
 	transaction := &types.DynamicFeeTx{
-		ChainID: new(big.Int).SetUint64(l.network.ChainID), Gas: params.TxGas, GasFeeCap: big.NewInt(params.Ether), To: new(common.Address),
+		ChainID: new(big.Int).SetUint64(l.network.ChainID), Gas: params.TxGas + uint64(dataBytes)*params.TxTokenPerNonZeroByte*params.TxCostFloorPerToken,
+		GasFeeCap: big.NewInt(params.Ether), To: new(common.Address), Data: data,
 		R: new(big.Int).SetBytes(random[:]), S: new(big.Int).SetBytes(random[1:]),
 	}
 	return append([]byte{types.DynamicFeeTxType}, protocol.MustEncodeRLP(transaction)...)

@@ -79,10 +79,7 @@ func installFrozenPin(l *liar, told *counter) {
 			told.countLie()
 		}
 	})
-	l.addSendFilter(p2p.ChannelPinAttestation, func(p2p.SendFunc, quorum.ValidatorIndex, []byte) bool {
-		told.countLie()
-		return true
-	})
+	l.withholdMessages(p2p.ChannelPinAttestation, told)
 }
 
 // installFalseAttestations signs whatever any validator attests, so both sides of a split. With

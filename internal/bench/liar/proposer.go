@@ -44,7 +44,12 @@ type proposer struct {
 
 func (p *proposer) isLying() bool { return time.Now().After(p.startTime) }
 
-func (p *proposer) addValidEdit(edit func(*proposal)) { p.validEdits = append(p.validEdits, edit) }
+func (p *proposer) addValidEdit(edit func(*proposal)) {
+	p.validEdits = append(p.validEdits, func(edited *proposal) {
+		edit(edited)
+		edited.truncateTransactions(p.network.Limits)
+	})
+}
 
 func (p *proposer) addExclusiveEdit(edit func(*proposal)) {
 	p.exclusiveEdits = append(p.exclusiveEdits, edit)

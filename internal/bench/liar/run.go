@@ -47,6 +47,18 @@ var installers = map[string]func(*liar, *counter){
 	"withheld_shards":        installWithheldShards,
 	"withheld_proposals":     installWithheldProposals,
 	"late_proposals":         installLateProposals,
+	"censored_sender":        installCensoredSender,
+	"censored_entry":         installCensoredEntry,
+	"omitted_anchors":        installOmittedAnchors,
+	"leading_junk":           installLeadingJunk,
+	"padded_payloads":        installPaddedPayloads,
+	"withheld_payloads":      installWithheldPayloads,
+	"false_requests":         installFalseRequests,
+	"silent_collector":       installSilentCollector,
+	"selective_collector":    installSelectiveCollector,
+	"false_complaints":       installFalseComplaints,
+	"withheld_batches":       installWithheldBatches,
+	"dropped_transactions":   installDroppedTransactions,
 }
 
 // ListLies returns the names of all lies, sorted.

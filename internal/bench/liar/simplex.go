@@ -2,7 +2,8 @@ package liar
 
 import (
 	"slices"
-	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/pinchain/pinchain/internal/consensus/dispersal"
 	"github.com/pinchain/pinchain/internal/consensus/simplex"
@@ -10,6 +11,8 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/quorum"
 )
+
+const maxRememberedProposals = 16
 
 // addSimplexFilter passes each outgoing message on channel to filter as a decoded copy, which it may modify.
 func (l *liar) addSimplexFilter(channel p2p.ChannelID, filter func(message simplex.Message, send func(encoding []byte) bool)) {
@@ -35,27 +38,28 @@ func (l *liar) editUpdates(told *counter, edit func(*simplex.Update) bool) {
 // addProposalLie adds an exclusive edit that drops the engine's messages for its proposal, and calls
 // propose once in their place.
 func (l *liar) addProposalLie(told *counter, propose func(simplex.Header, *protocol.SealedPayload)) {
-	var selected atomic.Pointer[protocol.SealedPayload]
-	var replacedView atomic.Uint64
-	l.proposer.addExclusiveEdit(func(p *proposal) { selected.Store(p.Seal()) })
+	// Several proposals are in flight, and the engine resends them.
+	selected := lru.NewCache[protocol.Height, *protocol.SealedPayload](maxRememberedProposals)
+	replacedViews := lru.NewCache[simplex.View, struct{}](maxRememberedProposals)
+	l.proposer.addExclusiveEdit(func(p *proposal) { selected.Add(p.Height, p.Seal()) })
 	l.addSimplexFilter(p2p.ChannelConsensusBlock, func(message simplex.Message, send func([]byte) bool) {
-		header, payload := l.findOwnHeader(message), selected.Load()
-		switch {
-		case header == nil || payload == nil:
-		case replacedView.Load() == uint64(header.View):
-			return
-		case l.codec.VerifyPayload(header.Payload, payload.Encoding) == nil:
-			replacedView.Store(uint64(header.View))
-			propose(*header, payload)
-			told.countLie()
-			return
+		if header := l.findOwnHeader(message); header != nil {
+			if replacedViews.Contains(header.View) {
+				return
+			}
+			if payload, found := selected.Get(header.Height()); found && l.codec.VerifyPayload(header.Payload, payload.Encoding) == nil {
+				replacedViews.Add(header.View, struct{}{})
+				propose(*header, payload)
+				told.countLie()
+				return
+			}
 		}
 		send(simplex.EncodeMessage(message))
 	})
 	// The engine's vote for the dropped proposal would turn every such lie into an equivocation.
 	l.editUpdates(told, func(update *simplex.Update) bool {
 		update.Votes = slices.DeleteFunc(update.Votes, func(vote *simplex.Vote) bool {
-			return vote.Kind == simplex.Notarize && uint64(vote.View) == replacedView.Load()
+			return vote.Kind == simplex.Notarize && replacedViews.Contains(vote.View)
 		})
 		return false
 	})
@@ -112,6 +116,18 @@ func (l *liar) signHeader(header simplex.Header, payload dispersal.Commitment) s
 
 func (l *liar) sendShard(to quorum.ValidatorIndex, header simplex.SignedHeader, shard dispersal.Shard) {
 	l.unfilteredSends[p2p.ChannelConsensusBlock](to, simplex.EncodeMessage(&simplex.ProposalShard{SignedHeader: header, Shard: shard}))
+}
+
+// sendProposal sends all peers the engine's own proposal, so that its next one extends it.
+func (l *liar) sendProposal(header simplex.Header, payload []byte) {
+	if header.Payload != dispersal.CommitDirect(payload) {
+		l.dispersePayload(header, payload, l.listPeers())
+		return
+	}
+	message := simplex.EncodeMessage(&simplex.Proposal{SignedHeader: l.signHeader(header, header.Payload), Payload: payload})
+	for _, peer := range l.listPeers() {
+		l.unfilteredSends[p2p.ChannelConsensusBlock](peer, message)
+	}
 }
 
 // dispersePayload sends each of peers the shard that it should relay.
