@@ -66,6 +66,10 @@ func TestAgreement(t *testing.T) {
 	s.requireViolation(t, "different finalized block", check.Agreement, "returned the finalized block", func(h *history) { h.Probes[s.loan].FinalizedHash[0]++ })
 	s.requireViolation(t, "different pin", check.Agreement, "validator 1 reported block", func(h *history) { h.Statuses[s.loan][1].Pin.Height++ })
 	s.requireViolation(t, "resynchronization", check.Agreement, "without an injected fault", restartExecution)
+	s.requireTolerated(t, "recomputation after an injected corruption", func(h *history) {
+		restartExecution(h)
+		h.addFault(record.EffectCorruption, s.loan, time.Second, 2)
+	})
 	s.requireViolation(t, "different state root", check.Agreement, "contradicts", func(h *history) { h.Blocks[s.loan].Header.Root[0]++ })
 	s.requireViolation(t, "another genesis", check.Agreement, "commits to genesis hash", func(h *history) { h.Network.GenesisHash[0]++ })
 	s.requireViolation(t, "repeated timestamp", check.Agreement, "has timestamp", func(h *history) { h.Blocks[2].TimestampMs = h.Blocks[1].TimestampMs })

@@ -47,7 +47,7 @@ func (c *checker) isFaulty(validator uint, period interval) bool {
 }
 
 func (c *checker) mayHaveRestarted(validator uint, period interval) bool {
-	return c.hasFault(validator, period, record.EffectLying, record.EffectUnavailable, record.EffectRestart)
+	return c.hasFault(validator, period, record.EffectLying, record.EffectUnavailable, record.EffectRestart, record.EffectCorruption)
 }
 
 func (c *checker) hasFault(validator uint, period interval, effects ...record.Effect) bool {

@@ -83,6 +83,9 @@ func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *s
 	if err != nil {
 		return err
 	}
+	if a.Disk == diskCorruptIndex {
+		defer run.writeRecord(record.EffectCorruption, record.Now(), validator.Index)
+	}
 	return observer.observeCatchUp(ctx)
 }
 

@@ -120,6 +120,9 @@ const (
 	// EffectRestart is EffectUnavailable for a graceful restart that ends once the new process answers.
 	// It has no grace period.
 	EffectRestart
+	// EffectCorruption lets the validators execute their blocks again, once they find the damage. They
+	// do not count against f.
+	EffectCorruption
 )
 
 // Fault is an injected fault. It is written once, when it ends or when the run does.
