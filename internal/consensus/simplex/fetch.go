@@ -36,6 +36,7 @@ func (m *Machine) listMissingBlocks() (refs []BlockRef) {
 		}
 	}
 	addBlock(m.notarized.BlockRef)
+	addBlock(m.finalized.BlockRef) // Its seed names the next leaders, also if a segment has delivered it.
 	if ref := m.delivery.missingBlock; ref.Height >= m.delivery.lowestRetainedHeight {
 		addBlock(ref)
 	}

@@ -107,6 +107,21 @@ func TestWithheldBlockIsRequestedFromOtherPeers(t *testing.T) {
 	}
 }
 
+func TestFinalizedBlockIsFetchedForItsSeedAfterDelivery(t *testing.T) {
+	h := newHarness(t, 4)
+	finalized, finalizedRef := h.newBlock(firstView, genesisRef, "finalized")
+	notarized, notarizedRef := h.newBlock(firstView+1, finalizedRef, "notarized")
+	h.stepMachine(Skipped{finalizedRef.Height})
+	h.receiveCertificate(Ballot{Finalize, finalizedRef})
+	h.receiveCertificate(Ballot{Notarize, notarizedRef})
+	h.receiveMessage(h.peers[0], notarized)
+	h.advanceClock(10 * time.Second)
+	require.Contains(t, h.effects, Send{h.peers[0], &BlockRequest{finalizedRef}})
+	h.receiveMessage(h.peers[0], finalized)
+	_, isKnown := h.machine.findLeader(firstView.Term() + 1)
+	require.True(t, isKnown)
+}
+
 func TestRelayedShardCarriesOnlyAVerifiedSignature(t *testing.T) {
 	h := newHarness(t, 7)
 	commitment, shards := h.decoder.codec.EncodePayload([]byte("a"))
