@@ -63,3 +63,18 @@ All runs used the mission's transactions and queries on a small dataset (2.3 mil
 - The leader sized blocks by its own execution time, and was the busiest machine.
 
 The simulator showed none of this, because messages cost it no CPU time. On these VMs 1,500 messages a second cost about half a core, and about one core is spare.
+
+**150 VMs, second run** (`a2c9500`), with those four loops removed together, so that their effects are not separated: 320 and 530 ms when healthy. With 49 paused, among them the leader and its successor,
+the longest block gap was 1,235 ms and the p99 of the first 10 s was 1,466 ms. The steady state was 523 and 663 ms. The dense window began while the 49 were still catching up, and **collapsed**, as did the overload after it:
+about 2,000 receipts a second, and 20 terms in 28 s. The overloaded leader made blocks that did not look full, so no node refused anything. Its pool grew to 20 s of load, a proposal took it
+200 ms, and each successor received that whole backlog again. 16 VMs at 10,000 tx/s did not show this: they changed the leader three times and recovered within 5 s.
+
+**150 VMs, third run** (`f0f2013`), with the backlog kept at the entry nodes, refusals behind a slow leader, and a longer deadline at the start of a term after failures.
+An overload then cost one change of leader. [The manual](../docs/performance.md#the-stable-leader-on-150-machines) has the figures.
+
+## What remains
+
+- The p50 is about 100 ms above the probe's. In the third run it fell from 316 to about 280 ms after a change of leader, so the leader's region or machine matters. We did not separate the two.
+- 500,000 queries a second need more CPU time than these VMs have. Release 0.1.0 saturated at about 450,000.
+- Every validator relays its shard to all 149 others for every block. Relaying to fewer might save 0.4 to 0.6 cores, estimated from the cost of a message. It is untried.
+- Selecting a payload and sweeping the pool take time in proportion to the pool.
