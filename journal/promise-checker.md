@@ -136,3 +136,48 @@ No promise was violated at that commit. Of seven earlier runs, two failed for th
   That predates the stage timeouts: 33 to 44 at `0fba7df`. The worst p99 was 1.4 s, and 1.9 s before.
 - **Claimed ages give liars a bounded advantage**: three quarters of a full payload, for which they pay, and two thirds of a leader's validation instead of one third. Rising ages also make each insertion into
   the inbox move a peer's whole queue. In a microbenchmark, 4 MB/s of such batches cut the validation of honest transactions from 28,400 to 16,200 a second.
+
+## Fourth independent check
+
+A reviewer who wrote none of the stable leader's code used a separate client, written in JavaScript, with its own Bitcoin peer client and output model.
+It ran 7 validators, a follower and a custodian on 6 cores of a shared 32-core VM. 100 accounts sent claims, racing duplicate claims, loans, rechecks, releases and transfers, and `pinchain lend` made one liquidation.
+
+The faults, in order: the leader killed; the leader and the follower paused for 13 s; the leader wiped; an old disk; four pairs of liars, one of them leading, with 12 lies told;
+a 4/3 split while the custodian loses its state; a reorg of 14 blocks; every disk wiped in turn, with reorgs of 5 and 13 blocks; all validators killed.
+
+| Check | Rule | Checked at `a2c9500` | At `0b2f386` |
+|---|---|---|---|
+| `agreement` | All 8 nodes end with the same blocks, and each polled hash is one of them | 17,280 | 25,842 |
+| Query answers | `pin_getOutputs` and each emitted collateral equal the model at the block's pin | 29,335 | 19,358 |
+| `replay` | `pinchain replay` of two wiped validators ends at the chain's last hash | 2 | 2 |
+| `no_loss` | Each receipt equals the final one, and no transaction executes twice | 49,668 | 32,114 |
+| `pin_monotonic` | More height, more work and 3 descendants | 1,624 | 2,762 |
+| `credit_once` | Once, unspent, with 6 confirmations and the right value | 241 | 309 |
+| `reorg_visible` | Each branch switch has its event, first in its block | 3 | 3 |
+| `superfinal` | It never falls, and never passes an anchor with 6 confirmations that the client found itself | 4,055 | 3,605 |
+| `blocks_continue` | Longest gap, except while all were killed | 0.7 s | 2.8 s |
+| `pin_recovery` | From the return of `sim heal` | 10 ms | 134 ms |
+| Read freshness | No block or null receipt that is 6 s out of date | 8,559 | 7,477 |
+| Payouts | Each is paid to its payee, and only after a deep anchor | 210 | 285 |
+
+Each check must also fail on a corrupted record. The client verifies no signature, so it ignores the liars' receipts. The first run included the fix of the lag detection.
+
+### Findings
+
+No promise was violated. Three failures were faults of the client:
+
+- In a trial run it misspelled `RECENTLY_SPENT`, and stopped before the last payments were pinned.
+- At `0b2f386` it reported a pin with 2 descendants. Its poll had missed the third, which a reorg orphaned at once. The simulator served that block afterward, and the same record then passed. The client now fetches announced and orphaned tips.
+
+The review of the tests that changed since release 0.1.0 found these:
+
+| Change | Outcome |
+|---|---|
+| A slow validator "with f stopped" became "with f-1 stopped" | Restored. It failed, and [the detection is fixed](readiness.md). |
+| A censor that requests every batch got 1,650 ms instead of 1,400 | Restored. It failed, and the pool is fixed. |
+| An overload test gained a warm-up | Removed. A cold estimate still overfills the first proposals, so the test bounds that cut and allows none later. |
+| The tests of a hot sender's refusal and of the client's move and hedge budgets were deleted or loosened | Restored, with the budgets. |
+| The catch-up scenario required a syncing validator to lead | Removed, because such a leader now resigns. Its quorum window still requires receipts. |
+
+The custodian's acceptance of an anchor on its certificate alone is safe with f liars: q signatures include honest ones, and the anchor's depth and the receipt's link to it are still checked.
+It gives up protection against q stolen keys together with one lying node, which can claim that the headers are pruned. Release 0.1.0 stopped there, unless the stolen keys anchored first.
