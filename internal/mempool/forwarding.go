@@ -42,15 +42,16 @@ type forwarder struct {
 	isWindowFull bool
 }
 
-// updateWindow limits what a backlogged node forwards to about maxQueueDelay of its share of the blocks. The leader is
+// updateWindow limits what a backlogged node forwards to twice maxQueueDelay of its share of the blocks. The leader is
 // the busiest machine, and its cost of a proposal grows with its pool, so the rest of a backlog stays at the entry nodes.
+// A smaller window would let a leader that delays within the inclusion deadline lower the throughput.
 func (m *Machine) updateWindow(now time.Time) {
 	f := &m.forwarder
 	f.isBacklogged = slices.ContainsFunc(m.backlog.swept, func(queued rankedEntry) bool {
 		return now.Sub(queued.entry.submission.admittedAt) >= congestionWait
 	})
 	equalShare := maxQueueDelay / time.Duration(m.config.Network.ValidatorSet.Size())
-	window := max(m.capacity.computeLocalThroughput(maxQueueDelay), 2*equalShare)
+	window := 2 * max(m.capacity.computeLocalThroughput(maxQueueDelay), equalShare)
 	f.isWindowFull = f.isBacklogged && m.backlog.total.all > window
 	for index, queued := range m.backlog.swept {
 		queued.entry.submission.isHeldBack = f.isWindowFull && m.backlog.sums[index].all > window

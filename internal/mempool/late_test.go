@@ -67,6 +67,31 @@ func TestLeaderThatRequestsEveryBatchCannotCensor(t *testing.T) {
 	require.Greater(t, slices.Min(n.maxWaits[1:]), 10*time.Second, "a doubled deadline expires too")
 }
 
+func TestBackloggedNodeForwardsAWindowAndDeclaresItLate(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	var transactions [][]byte
+	for nonce := range uint64(60) {
+		if nonce <= 2 { // Nonce 0 is executed, which gives the estimate, and nonce 1 starts the backlog.
+			n.runFor(congestionWait + sweepInterval)
+		}
+		if nonce == 1 {
+			n.editProposal = func([][]byte) [][]byte { return nil }
+		}
+		transactions = append(transactions, n.submitTransaction(6, mempooltest.Transaction{Nonce: nonce, GasLimit: 2_000_000, Work: computeWork(10 * time.Millisecond)}))
+		n.runFor(stepDuration)
+	}
+	last := transactions[len(transactions)-1]
+	n.changeLeader(3)
+	clear(n.maxWaits)
+	n.runFor(2 * time.Second)
+	require.Equal(t, []quorum.ValidatorIndex{6}, n.listHolders(last))
+	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
+
+	n.editProposal = nil
+	n.runFor(3 * time.Second)
+	require.True(t, n.isExecuted(last))
+}
+
 func TestExecutionLagOfAVoterIsNoWait(t *testing.T) {
 	n := newTestNetwork(t, 4)
 	n.nodes[2].busyUntil = n.now.Add(1500 * time.Millisecond)

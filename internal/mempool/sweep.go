@@ -104,8 +104,8 @@ func (m *Machine) expireEntries(now time.Time) {
 func (s *sweep) rankAccount(a *account) {
 	nonce := a.nonce
 	for _, e := range a.entries {
-		if e.submission != nil {
-			e.submission.isHeldBack = s.forwarder.isWindowFull // updateWindow decides again, unless e is blocked.
+		if e.submission != nil && e.rank.tip == blockedTip {
+			e.submission.isHeldBack = s.forwarder.isWindowFull // updateWindow decides for the others.
 		}
 		if !s.isOrdered(e) {
 			e.rank = rankBlocked(e, a.nonce)
