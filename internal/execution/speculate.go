@@ -163,3 +163,11 @@ func (s *speculator) stopAll() {
 	s.mutex.Unlock()
 	s.running.Wait()
 }
+
+// resumeAbove follows stopAll. It discards every speculation, and accepts new ones above finalizedHeight.
+func (s *speculator) resumeAbove(finalizedHeight protocol.Height) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.byPayloadHash)
+	s.finalizedHeight, s.isStopped = finalizedHeight, false
+}

@@ -70,7 +70,9 @@ func (i *Importer) InstallBlock() error {
 	if err := stores.blocks.AppendImportedBlock(chain.head.Load().Height(), i.block); err != nil {
 		return fmt.Errorf("store block %d: %w", i.block.Height(), err)
 	}
-	chain.speculator.finalizePayload(&protocol.SealedPayload{Payload: protocol.Payload{PayloadHeader: i.block.Payload}, Hash: i.block.PayloadHash()})
+	// Even a descendant of the block has a state in the replaced database.
+	chain.speculator.stopAll()
+	defer chain.speculator.resumeAbove(i.block.Height())
 	replaced := stores.states
 	chain.statesMutex.Lock()
 	stores.states, i.verified = i.verified, nil

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
@@ -46,6 +47,22 @@ func importBlock(chain *execution.Chain, block *execution.Block, records []state
 		}
 	}
 	return errors.Join(err, importer.Close())
+}
+
+func TestImportDiscardsSpeculationsOnTheReplacedState(t *testing.T) {
+	h := newHarness(t)
+	payloads := extendChain(h, 3)
+	block, records := exportBlock(t, h.Chain, 1)
+	replica := newReplica(t, h.External)
+	for _, payload := range payloads {
+		replica.Chain.Speculate(payload)
+	}
+	require.Eventually(t, func() bool { return replica.Chain.FindSpeculatedBlock(payloads[2].Hash) != nil }, time.Minute, time.Millisecond)
+	require.NoError(t, importBlock(replica.Chain, block, records))
+	for _, payload := range payloads[1:] {
+		replica.ExecutePayload(payload)
+	}
+	requireEqualBlocks(t, h.Chain.Head().Load(), replica.Chain.Head().Load())
 }
 
 func TestSkippedAndPrunedBlocksAreAnErrorUntilBackfilled(t *testing.T) {
