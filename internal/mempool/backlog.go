@@ -14,6 +14,8 @@ const (
 	congestionHoldTime = 2 * maxQueueDelay
 	// slowLeaderWait replaces congestionWait while blocks are not full. It outlasts a leader that censors this node.
 	slowLeaderWait = 3 * maxQueueDelay
+	// assumedBlockInterval is the wait for the next proposal that the durations above allow for.
+	assumedBlockInterval = 100 * time.Millisecond
 	// nearTipDivisor gives the lowest tip that is near another.
 	nearTipDivisor = 8
 )
@@ -84,9 +86,9 @@ func (b *backlog) sumDurationAhead(candidate rank) time.Duration {
 // in maxQueueDelay. In a congestion other nodes have a backlog too, so this one expects only its clients' recent throughput.
 func (m *Machine) checkBacklog(candidate rank) error {
 	arrivalLimit := maxQueueDelay / arrivalShareDivisor / time.Duration(m.config.Network.ValidatorSet.Size())
-	limit := maxQueueDelay
+	limit := maxQueueDelay + m.getExtraInterval()
 	if m.isCongested(m.config.Now()) {
-		limit = max(m.capacity.computeLocalThroughput(maxQueueDelay), arrivalLimit)
+		limit = max(m.capacity.computeLocalThroughput(limit), arrivalLimit)
 	}
 	if b := &m.backlog; b.total.all <= limit || (candidate.isInFirstRound() && b.total.firstRound <= arrivalLimit) || b.sumDurationAhead(candidate) <= limit {
 		return nil
@@ -95,6 +97,16 @@ func (m *Machine) checkBacklog(candidate rank) error {
 		m.lastRefusal = refusal{m.config.Now(), candidate.tip}
 	}
 	return errCongested
+}
+
+// getExtraInterval returns the wait that a long block interval adds without any backlog.
+func (m *Machine) getExtraInterval() time.Duration {
+	return max(m.config.BlockInterval-assumedBlockInterval, 0)
+}
+
+// computeQueueTime returns the age of a submission, without getExtraInterval.
+func (m *Machine) computeQueueTime(now time.Time, e *entry) time.Duration {
+	return now.Sub(e.submission.admittedAt) - m.getExtraInterval()
 }
 
 func (m *Machine) isCongested(now time.Time) bool { return now.Sub(m.congestedAt) < congestionHoldTime }

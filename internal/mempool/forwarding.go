@@ -48,7 +48,7 @@ type forwarder struct {
 func (m *Machine) updateWindow(now time.Time) {
 	f := &m.forwarder
 	f.isBacklogged = slices.ContainsFunc(m.backlog.swept, func(queued rankedEntry) bool {
-		return now.Sub(queued.entry.submission.admittedAt) >= congestionWait
+		return m.computeQueueTime(now, queued.entry) >= congestionWait
 	})
 	equalShare := maxQueueDelay / time.Duration(m.config.Network.ValidatorSet.Size())
 	window := 2 * max(m.capacity.computeLocalThroughput(maxQueueDelay), equalShare)

@@ -126,7 +126,7 @@ func (s *sweep) rankAccount(a *account) {
 // detectCongestion takes a queued submission. Blocks are also full after an outage, for about as long as it lasted.
 // Blocks that are not full but keep a backlog waiting come from a leader that is slower than this node.
 func (s *sweep) detectCongestion(e *entry) {
-	switch age, tip := s.now.Sub(e.submission.admittedAt), e.rank.tip; {
+	switch age, tip := s.computeQueueTime(s.now, e), e.rank.tip; {
 	case age < congestionWait || tip <= s.highestWaitingTip:
 	case s.capacity.computeSparePercent(tip) > 0 && !s.capacity.isOccupied(tip, s.end):
 		switch {
