@@ -8,11 +8,15 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bench/liar"
 	"github.com/pinchain/pinchain/internal/bench/record"
 	"github.com/pinchain/pinchain/internal/bench/scenario"
 	"github.com/pinchain/pinchain/internal/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/concurrency"
+	"github.com/pinchain/pinchain/internal/consensus/simplex"
 )
 
 const (
@@ -58,14 +62,40 @@ func (a *lie) selectLeaders(ctx context.Context, run *faultRun) error {
 		defer run.writeRecord(record.EffectLying, record.Now(), successor.Index)
 		err = run.runOnProcess(successor, func() error { return a.startLiar(run, successor) })
 	}
-	if run.clock.WaitUntil(ctx, run.At.Duration-2*step) && leader != nil {
-		err = cmp.Or(err, run.runOnProcess(leader, func() error { return run.restartAndWait(ctx, leader) }))
+	// A slow step delays the next. One that uses all the time shows in the evidence.
+	setup, cancel := context.WithDeadline(ctx, run.clock.Start.Add(run.At.Duration-selectionAdvance))
+	defer cancel()
+	var restart errgroup.Group
+	if run.clock.WaitUntil(ctx, run.getStart()+step/2) && leader != nil {
+		waitForSettledBlocks(setup, func() (pinapi.NodeStatus, error) { return run.getStatus(setup, leaders[1]) }, func(status pinapi.NodeStatus) bool { return status.Leader != nil })
+		if run.clock.WaitUntil(ctx, run.At.Duration-2*step) && setup.Err() == nil {
+			restart.Go(func() error { return run.runOnProcess(leader, func() error { return run.restartAndWait(ctx, leader) }) })
+		}
 	}
+	run.clock.WaitUntil(ctx, run.At.Duration-2*step)
+	waitForSettledBlocks(setup, func() (pinapi.NodeStatus, error) { return run.fetchLeadership(setup) }, func(status pinapi.NodeStatus) bool {
+		return status.Leader != nil && *status.Leader != leaders[0]
+	})
+	err = cmp.Or(err, restart.Wait())
 	run.clock.WaitUntil(ctx, run.At.Duration-step)
 	if err = cmp.Or(err, run.selectLeaders(ctx)); successor != nil && !slices.Contains(run.listValidators(), successor.Index) {
 		err = cmp.Or(err, a.stopLiar(successor))
 	}
 	return err
+}
+
+// waitForSettledBlocks returns once ctx ends, or condition has held for the blocks that a restarted validator needs
+// until it votes, and a new leader until its successor is known.
+func waitForSettledBlocks(ctx context.Context, fetchStatus func() (pinapi.NodeStatus, error), condition func(pinapi.NodeStatus) bool) {
+	var height uint64
+	advanceCount := 0
+	// It counts advances, because the height of a validator that catches up jumps.
+	concurrency.PollUntil(ctx, termPollInterval, func() bool {
+		if status, err := fetchStatus(); err == nil && condition(status) && status.OrderedHeight > height {
+			height, advanceCount = status.OrderedHeight, advanceCount+1
+		}
+		return advanceCount > simplex.SeedRenewalPosition+2
+	})
 }
 
 // passLeadership restarts each local, honest leader until the liars have led TermCount terms or the fault

@@ -89,8 +89,8 @@ func (l *liar) runNode(ctx context.Context) error {
 func (l *liar) newEngine(parts node.Parts) (consensus.Engine, error) {
 	l.network, l.signer, l.observer = parts.Network, parts.Signer, parts.Observer
 	l.decoder, l.codec = simplex.NewDecoder(l.network), dispersal.NewCodec(l.network.ValidatorSet)
-	if findOldestDuty, isUnfitToLead := parts.FindOldestDuty, parts.IsUnfitToLead; l.ignoresDuties || len(l.proposer.validEdits) > 0 {
-		parts.IsUnfitToLead = func() bool { return !l.proposer.isLying() && isUnfitToLead() }
+	if findOldestDuty := parts.FindOldestDuty; l.ignoresDuties || len(l.proposer.validEdits) > 0 {
+		parts.IsUnfitToLead = func() bool { return false } // It must keep a term that it gets before it lies.
 		parts.FindOldestDuty = func() consensus.Duty {
 			if duty := findOldestDuty(); !l.proposer.isLying() {
 				return duty
