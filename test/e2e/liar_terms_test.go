@@ -86,9 +86,8 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			runInParallel(t)
 			network := startHonestNetwork(t)
 			for index, next := range cases {
-				if index > 0 { // A restart resets the timeouts, which the failed terms of a case have doubled.
-					require.NoError(t, network.stop(syscall.SIGTERM))
-					network.startValidators(t, string(network.directory))
+				if index > 0 {
+					network.restartValidators()
 				}
 				network.startLiar(network.findSuccessor(), next.lies)
 				network.checkCase(next)
@@ -100,6 +99,12 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			}
 		})
 	}
+}
+
+// restartValidators resets the timeouts, which failed terms have doubled.
+func (n *lyingNetwork) restartValidators() {
+	require.NoError(n.t, n.stop(syscall.SIGTERM))
+	n.startValidators(n.t, string(n.directory))
 }
 
 // findSuccessor waits until the leader has renewed the seed.
@@ -189,7 +194,16 @@ func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
 		n.checkSomeTerm("ended with the expected cause", func() bool {
 			term := n.pauseLeadersUntilLiarLeads()
 			n.measureTransfers("the end of the liar's term", func() bool { return n.getStatus().Term > term })
-			return slices.ContainsFunc(n.listEndCauses(term), func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) })
+			if slices.ContainsFunc(n.listEndCauses(term), func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) }) {
+				return true
+			}
+			// A new process starts with the first variant of its lie again, which the expected log line belongs to.
+			earlierLogs := n.earlierLogs
+			n.stopLiar()
+			n.restartValidators()
+			n.startLiar(n.findSuccessor(), strings.Join(n.lies, ","))
+			n.earlierLogs = earlierLogs
+			return false
 		})
 	}
 }
