@@ -106,7 +106,7 @@ Means of block stages could not show where the slowest receipts wait, so nodes n
 ## Mission load, fifth run
 
 Commit `a6b021f` has the changes of [failed views](failed-views.md) and a client that moves a refused sender. The genesis, the seed and the liars were those of the fourth run.
-[The manual](../docs/performance.md#the-mission-on-150-machines) has every window. Nothing was refused outside the ramp, which held 5,200 receipts a second instead of 2,500.
+[The last section](#every-window-of-release-010) has every window. Nothing was refused outside the ramp, which held 5,200 receipts a second instead of 2,500.
 Spoiled proposals fell from infinite to 2,034 ms, and junk to **4,467 ms, which still misses the required 4 s**.
 
 | Miss | Bottleneck | Tried |
@@ -163,3 +163,40 @@ The VMs differ: the same `prepare` took 119 to 140 s. In the last run we gave re
 
 Of the 11 s until a vote, 6 to 9 s pass before the stores are open. We had expected the state cache, whose preload took 3.1 of 4.2 s with the files in RAM, and moved it to the
 background. On these disks, reading the index's runs takes most of the time instead. Starting consensus before the index is open would approach the goal of 5 s; it is not built.
+
+## Every window of release 0.1.0
+
+`scenarios/mission-faults.toml` at commit `a6b021f`, with uplinks of 1 Gbit/s. Healthy blocks held 56,000 queries. All nine promises held, the replay included, and 1.8 million receipts and
+152 million answers matched the models. No transaction failed outside the ramp. **The scenario fails** in the two bold figures.
+
+![p50 and p99 latency for each second of the run, with the faults marked](mission-latency.svg)
+
+| Window, ms | p50 | p99 | p99 of the first 10 to 12 s | p99 after the repair |
+|---|---|---|---|---|
+| Healthy, 40 s | 383 | 633 | | |
+| Observers split 105/45, and the heal | 371 | 629 | | |
+| Reorg of 8 blocks | 382 | 740 | | |
+| Reorg of 24, which removes credited deposits and superfinal anchors | 391 | 653 | | |
+| A region of 49 loses power | 508 | 785 | 1,199 | 890 |
+| That region is cut off | 502 | 770 | 1,285 | 837 |
+| 49 spoil their proposals, and forge votes and receipts | 803 | 2,034 | 1,359 | 777; from 13 s on, 914 |
+| 49 propose junk and censor, and forge votes and receipts | 1,900 | **4,467** | 5,407 | 2,636; from 13 s on, **1,070** |
+| One returns from an empty disk while anchors are orphaned, worst 30 s | 391 | 803 | | |
+| From 10 s after a ramp to 9,000 tx/s | 402 | 828 | | |
+
+The ramp saturates the network at 5,200 receipts a second, and it refuses the rest. The returning validator, in the first region, voted after 25 s and answered after 196 s.
+A return after 20,000 external blocks was [measured on 7 machines](../docs/catch-up.md#at-full-size) only.
+
+### The slowest 1%
+
+Mean milliseconds in each stage at the entry node, from `pinchain_receipt_stage_seconds_total` of all validators. Hedged requests count too.
+
+| Receipts | Entry | Forwarding | Waiting for a block | Dispersal | Votes | Execution | Checkpoint | Reply |
+|---|---|---|---|---|---|---|---|---|
+| Healthy, all | 0 | 1 | 136 | 88 | 105 | 13 | 20 | 1 |
+| Healthy, the 0.4% above 700 ms | 1 | 1 | 321 | 144 | 123 | 113 | 28 | 3 |
+| 49 without power, the 0.6% above 800 ms | 0 | 1 | 335 | 166 | 426 | 9 | 18 | 1 |
+| Spoiled proposals, the 1.2% above 2 s | 1 | 2 | 1,540 | 207 | 200 | 1,022 | 57 | 4 |
+| Junk, the 0.5% above 5 s | 1 | 4 | 5,934 | 250 | 255 | 278 | 93 | 8 |
+
+With junk, honest blocks are at the gas limit, and a backlog drains slowly.

@@ -72,9 +72,26 @@ about 2,000 receipts a second, and 20 terms in 28 s. The overloaded leader made 
 **150 VMs, third run** (`f0f2013`), with the backlog kept at the entry nodes, refusals behind a slow leader, and a longer deadline at the start of a term after failures.
 An overload then cost one change of leader. [The manual](../docs/performance.md#the-stable-leader-on-150-machines) has the figures.
 
+**150 VMs, fourth run** (`667bccc`): a split, a reorg, 49 liars and an overload. Honest leaders were restarted until a liar led. Liars that delayed every transaction kept terms of 10 and 15 s,
+in which 15 to 40% of the transactions failed. The simulator gives the same lie a p99 of 1.2 s. Every transaction is then late and goes to every validator, so we suspect CPU time, but we took no profile.
+One validator exited after it had installed a snapshot one block above its head: a speculative child of that block had its state in the replaced database. That is fixed.
+
+## What the long simulations found
+
+CI runs 200 seeds, and its tests of lying leaders have 10 validators. Both of these faults passed it.
+
+- 3 of about 10,000 seeds halted for good. A validator had received the highest finalized block only in a segment, so it lacked the seed and never learned a leader.
+  It now fetches that block, and all 10,000 pass.
+- With 150 validators, a leader censored a busy sender until its transactions expired. While the new forwarding window was full, a sweep took every submission for held back, and so none became late.
+  The third run had this fault. With a window of 1 s of throughput, a leader that requests every batch then caused a p99 of 7.7 s and refusals. With 2 s it causes 2.2 s and none.
+
+The scenario tests found a third. With blocks of 1 s that were over 70% full, the ordinary wait for a proposal counted as congestion, and up to 5% of the transactions were refused.
+The admission rule now allows for the interval, and three repeats refused none.
+
 ## What remains
 
 - The p50 is about 100 ms above the probe's. In the third run it fell from 316 to about 280 ms after a change of leader, so the leader's region or machine matters. We did not separate the two.
 - 500,000 queries a second need more CPU time than these VMs have. Release 0.1.0 saturated at about 450,000.
 - Every validator relays its shard to all 149 others for every block. Relaying to fewer might save 0.4 to 0.6 cores, estimated from the cost of a message. It is untried.
+- A leader that delays every transaction defeats the target on real machines. Broadcasting only a sample of the late transactions would cost less, and still end such a term if the leader cannot predict the sample.
 - Selecting a payload and sweeping the pool take time in proportion to the pool.
