@@ -27,6 +27,9 @@ type dialFunc func(context.Context) (*Client, error)
 
 // endpoint is a MultiClient's view of one node.
 type endpoint struct {
+	// failedAtNanos is the Unix time of the last call of suspend.
+	failedAtNanos atomic.Int64
+
 	index int
 	dial  dialFunc
 	// connections are set once, by the holder of dialSlot. Each reconnects by itself.
@@ -121,6 +124,7 @@ func isTimeout(err error) bool {
 }
 
 func (e *endpoint) suspend(duration time.Duration) {
+	e.failedAtNanos.Store(time.Now().UnixNano())
 	if e.isAvailable.Load() {
 		e.suspension.Store(int64(duration))
 		e.isAvailable.Store(false)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -64,7 +65,9 @@ func (m *MultiClient) selectEndpoint(route Route, excluded *endpoint) *endpoint 
 	case len(available) > 0:
 		return selectFastEndpoint(available, time.Now())
 	case len(unavailable) > 0:
-		return unavailable[rand.IntN(len(unavailable))]
+		// The node that failed longest ago is the likeliest to have recovered.
+		rand.Shuffle(len(unavailable), func(i, j int) { unavailable[i], unavailable[j] = unavailable[j], unavailable[i] })
+		return slices.MinFunc(unavailable, func(a, b *endpoint) int { return cmp.Compare(a.failedAtNanos.Load(), b.failedAtNanos.Load()) })
 	}
 	return excluded
 }

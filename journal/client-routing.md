@@ -86,3 +86,9 @@ and a certificate's waiters wake together. These were not measured separately.
 
 Receipts a second did not rise: in the 16-core runs the validators were [the limit](baseline-comparison.md#throughput). The send lag still reaches 1 s there. Collections of the generator, which
 scan a stack for each pending request, are the suspect. On one machine they also delay the link proxy, which is in the same process.
+
+## When every node is suspended
+
+With the leader of 4 validators restarted every 3 s, 6 of 10 runs had a few transactions that were refused as "syncing" twice. We first blamed the admission rule, and then an overlap of two restarts.
+The error counts excluded the first, and removing the second changed nothing. If all nodes are suspended, the client selected one at random, which could be the same one again.
+It now selects the one that failed longest ago, and none of 8 runs had such a refusal.
