@@ -99,13 +99,15 @@ func waitForSettledBlocks(ctx context.Context, fetchStatus func() (pinapi.NodeSt
 }
 
 // passLeadership restarts each local, honest leader until the liars have led TermCount terms or the fault
-// ends. The polls can miss a short term, which then does not count.
+// is about to end. The polls can miss a short term, which then does not count.
 func (a *lie) passLeadership(ctx context.Context, run *faultRun) error {
 	// A member's own restart ends the term that it led as an honest validator.
 	run.clock.WaitUntil(ctx, max(run.At.Duration, run.getStart()+selectionAdvance))
+	// The members restart at the end, and with one more validator down that would exceed f.
+	lastRestart := run.getEnd() - min(2*minHonestTerm, run.Duration.Duration/2)
 	var term uint64
 	var termStart time.Time
-	for ledCount := 0; ledCount < a.TermCount && concurrency.Sleep(ctx, termPollInterval) && run.clock.GetOffset() < run.getEnd(); {
+	for ledCount := 0; ledCount < a.TermCount && concurrency.Sleep(ctx, termPollInterval) && run.clock.GetOffset() < lastRestart; {
 		status, err := run.fetchLeadership(ctx)
 		if err != nil || status.Leader == nil {
 			return err
@@ -116,7 +118,7 @@ func (a *lie) passLeadership(ctx context.Context, run *faultRun) error {
 			}
 		}
 		leader, isDue := run.findLocalValidator(*status.Leader), status.Term == term && time.Since(termStart) > minHonestTerm
-		if leader != nil && isDue && slices.Contains(run.Schedule.listUnaffected(run.clock.GetOffset()), leader.Index) {
+		if leader != nil && isDue && slices.Contains(run.Schedule.listUnaffected(run.clock.GetOffset()), leader.Index) && run.areUnaffectedServing(ctx) {
 			termStart = time.Now()
 			if err := run.runOnProcess(leader, func() error { return run.restartAndWait(ctx, leader) }); err != nil {
 				return err
