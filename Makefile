@@ -32,7 +32,7 @@ test:
 
 test-unit:
 	go test -race -timeout 30m $$(go list ./... | grep -v /test/)
-	go test -timeout 30m ./internal/execution/state
+	go test -timeout 30m ./internal/node/execution/state
 	go test -count 1 -timeout 30m $$(go list ./test/... | grep -vE '/(e2e|scenario)$$')
 	go test -C experiments -timeout 30m ./...
 
@@ -62,7 +62,7 @@ lint-js: node_modules
 
 # Also needs Chromium.
 test-dashboard: build node_modules
-	node --test --test-reporter=spec internal/dashboard/browser/*.test.js
+	node --test --test-reporter=spec internal/node/dashboard/browser/*.test.js
 
 test-alerts:
 	promtool test rules deploy/*alerts_test.yml

@@ -13,13 +13,13 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/configfile"
-	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
+	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof/prooftest"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
-	"github.com/pinchain/pinchain/internal/quorum"
-	"github.com/pinchain/pinchain/internal/rpc/receiptproof"
-	"github.com/pinchain/pinchain/internal/rpc/receiptproof/prooftest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // exampleNode is the only validator of a network. It certifies any transaction without executing it.

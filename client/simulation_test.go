@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/concurrency"
+	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof/prooftest"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
-	"github.com/pinchain/pinchain/internal/rpc/receiptproof/prooftest"
-	"github.com/pinchain/pinchain/internal/watch"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/rpc/receiptproof"
 )
 
 // Verifier checks receipt proofs against the validator set of a genesis file. It remembers recent

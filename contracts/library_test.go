@@ -15,9 +15,9 @@ import (
 
 	"github.com/pinchain/pinchain/contracts/internal/testcontracts"
 	"github.com/pinchain/pinchain/contracts/queryprobe"
-	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 var library = testcontracts.NewLibraryHarness()

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts/queryprobe"
-	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // computeDigest returns the digest in the QueriesAnswered event of a runQueries call whose outpoints

@@ -5,7 +5,7 @@
 `max_fee` bounded one validator. During an outage every validator that had a turn doubled its own fee to that cap, and a signed transaction cannot be revoked.
 All figures are from the seeded simulation of [lag-and-anchoring.md](lag-and-anchoring.md), with 150 validators and local blocks every 100 ms. The shared machine does not affect them.
 
-    go test ./internal/anchor/anchoring -v -timeout 30m -run 'Outage|FirstRing|Market' -study.validators 150
+    go test ./internal/node/anchor/anchoring -v -timeout 30m -run 'Outage|FirstRing|Market' -study.validators 150
 
 | Case | Before | After | The change that did it |
 |---|---|---|---|

@@ -32,7 +32,7 @@ has anchors too. The figures below have no reorgs.
 
 ## Method
 
-`TestLatencyStudy` in `internal/anchor/anchoring` runs the production driver, tracker, publisher, wallet file and rule, with real signatures, under
+`TestLatencyStudy` in `internal/node/anchor/anchoring` runs the production driver, tracker, publisher, wallet file and rule, with real signatures, under
 a fake clock. It ran on a shared 32-core VM, which does not affect the results. The delays are assumptions, not measurements:
 
 - External blocks are Poisson with a 2 s mean. A block becomes a validator's tip after 50-200 ms, and moves the pin after 300 ms.

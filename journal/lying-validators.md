@@ -22,7 +22,7 @@ that can make it fail or all lies that leave it valid, and the valid ones come f
 A validator on the minority side of an external split fetches each pinned body from other validators. It asked one random validator and waited up to 5 s, so a liar
 that replied after 4.5 s stalled execution each time it was drawn.
 
-`internal/peerfetch` now asks one more validator every 300 ms, takes the first reply that verifies, and asks those with unanswered requests last. Certificate fetches use it too.
+`internal/node/peerfetch` now asks one more validator every 300 ms, takes the first reply that verifies, and asks those with unanswered requests last. Certificate fetches use it too.
 
 4 validators on a shared 32-core VM, CometBFT, 2-second external blocks, no load, one run of 50 s each. The lag is the minority validator's finalized height minus its
 certified height, sampled every 100 ms.

@@ -66,7 +66,7 @@ values but the first to separate blocks. D is within the noise, and its table fo
 
 ## Result at 40 million unspent outputs
 
-    GOMAXPROCS=4 go test ./internal/external/outputindex -run '^$' -bench Index -v -benchtime 5s -index.outputs 40000000
+    GOMAXPROCS=4 go test ./internal/node/external/outputindex -run '^$' -bench Index -v -benchtime 5s -index.outputs 40000000
 
 | Measure | C | E (chosen) |
 |---|---|---|

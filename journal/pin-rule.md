@@ -35,7 +35,7 @@ Only the last was built. The others were rejected by counterexample, not by meas
 
 ## Cost
 
-`go test ./internal/pin -run '^$' -bench Verify -count 3`, 150 validators, on a shared 32-core VM:
+`go test ./internal/node/pin -run '^$' -bench Verify -count 3`, 150 validators, on a shared 32-core VM:
 
 | Pin move | Proof | A voter's check |
 |---|---|---|

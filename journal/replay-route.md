@@ -48,7 +48,7 @@ after 4 to 6 minutes of absence, or 130 to 170 external blocks. The 120 million 
 
 ## Changes
 
-`BenchmarkSync` in `internal/external/observer` synced 4 million outputs and then 2,000 full blocks from three simulator nodes, on 4 cores.
+`BenchmarkSync` in `internal/node/external/observer` synced 4 million outputs and then 2,000 full blocks from three simulator nodes, on 4 cores.
 
 | Program | Full blocks a second | CPU for a block | Validates |
 |---|---|---|---|

@@ -48,7 +48,7 @@ Only the chosen column was built. The others were rejected on paper.
 
 ## Measured in one process
 
-    GOMAXPROCS=6 go test ./internal/statesync -run '^$' -bench Snapshot -benchtime 1x -v -snapshot.records 24000000 -snapshot.words 6000000
+    GOMAXPROCS=6 go test ./internal/node/statesync -run '^$' -bench Snapshot -benchtime 1x -v -snapshot.records 24000000 -snapshot.words 6000000
 
 One run on a shared 32-core VM, with three servers and the joiner in one process, over loopback TLS, with the files in RAM and no other load on
 them. The index is half of the full size, and has no runs or deltas. The snapshot has 2.58 GB.

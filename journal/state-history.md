@@ -10,7 +10,7 @@ The history index stores, under `word | height`, the value before each change. A
 snapshots for catch-up are untouched, and the index can be added to an existing database. A key prefix for each epoch would make expiry one range deletion, but a read would
 seek once in each later epoch; it was not built.
 
-    go test ./internal/execution/state -run '^$' -bench History -benchtime 2500x -cpu 4
+    go test ./internal/node/execution/state -run '^$' -bench History -benchtime 2500x -cpu 4
 
 | Span, with 1,250 changes a block among a million slots; one run | Block | Read of the oldest state |
 |---|---|---|

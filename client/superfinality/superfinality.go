@@ -19,12 +19,12 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/anchor"
-	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/headertree"
-	"github.com/pinchain/pinchain/internal/external/merkle"
+	"github.com/pinchain/pinchain/internal/node/anchor"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/merkle"
+	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/rpc/receiptproof"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/internal/bench"
-	"github.com/pinchain/pinchain/internal/bench/hosts"
-	"github.com/pinchain/pinchain/internal/bench/scenario"
+	"github.com/pinchain/pinchain/internal/testtools/bench"
+	"github.com/pinchain/pinchain/internal/testtools/bench/hosts"
+	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 )
 
 func init() { subcommands = append(subcommands, newHostCommand()) }

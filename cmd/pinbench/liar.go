@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/internal/bench/liar"
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 )
 
 func init() { subcommands = append(subcommands, newLiarCommand()) }

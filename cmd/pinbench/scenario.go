@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/internal/bench"
-	"github.com/pinchain/pinchain/internal/bench/report"
-	"github.com/pinchain/pinchain/internal/bench/scenario"
-	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/testtools/bench"
+	"github.com/pinchain/pinchain/internal/testtools/bench/report"
+	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 )
 
 // scenarioCommand is a command whose argument is a scenario file.

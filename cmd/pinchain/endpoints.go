@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/pinchain/pinchain/internal/devnet/layout"
-	"github.com/pinchain/pinchain/internal/external/follower"
+	"github.com/pinchain/pinchain/internal/node/external/follower"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // endpointFlags locates a network. A devnet directory supplies the value of each flag that is not given.

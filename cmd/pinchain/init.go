@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/rpc"
-	"github.com/pinchain/pinchain/internal/setup"
+	"github.com/pinchain/pinchain/internal/node/rpc"
+	"github.com/pinchain/pinchain/internal/node/setup"
 )
 
 func init() { subcommands = append(subcommands, newInitCommand()) }

@@ -9,9 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/locate"
+	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 func (s *lendSession) newFindVerb() *cobra.Command {

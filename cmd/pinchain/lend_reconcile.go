@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/internal/custodian"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/custodian"
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
 )
 

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/internal/devnet/layout"
-	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const lendPayeeAddress = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 func init() { subcommands = append(subcommands, newNodeCommand()) }

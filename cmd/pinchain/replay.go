@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/audit/replay"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/replay"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
 
 func init() { subcommands = append(subcommands, newReplayCommand()) }

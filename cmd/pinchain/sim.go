@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/devnet/layout"
-	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
+	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 func init() { subcommands = append(subcommands, newSimCommand()) }

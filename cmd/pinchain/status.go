@@ -15,7 +15,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/rpc"
+	"github.com/pinchain/pinchain/internal/node/rpc"
 )
 
 const statusTimeout = 10 * time.Second

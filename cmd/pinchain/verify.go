@@ -13,10 +13,10 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/superfinality"
-	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/verify"
 )
 
 func init() { subcommands = append(subcommands, newVerifyCommand()) }

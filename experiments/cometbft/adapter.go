@@ -11,8 +11,8 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/log"
 
-	"github.com/pinchain/pinchain/internal/consensus"
-	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 // adapter presents a consensus.Application to CometBFT, which calls it from one goroutine at a time.

@@ -23,11 +23,11 @@ import (
 
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/pinchain/pinchain/internal/consensus"
-	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // Config describes one validator's engine.

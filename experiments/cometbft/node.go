@@ -20,7 +20,7 @@ import (
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 // node assembles CometBFT's components for one call of Engine.Run.

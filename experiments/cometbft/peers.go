@@ -12,8 +12,8 @@ import (
 	cmtp2p "github.com/cometbft/cometbft/p2p"
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/pinchain/pinchain/internal/concurrency"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 const lastSignatureFileName = "last_signature.json"

@@ -13,7 +13,7 @@ import (
 	"github.com/cometbft/cometbft/version"
 
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // maxInboundHandshakes is the number of inbound connections allowed beyond one for each validator.

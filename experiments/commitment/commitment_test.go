@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/execution/abiword"
-	"github.com/pinchain/pinchain/internal/execution/state/lthash"
+	"github.com/pinchain/pinchain/internal/node/execution/abiword"
+	"github.com/pinchain/pinchain/internal/node/execution/state/lthash"
 )
 
 // setHash adapts the chosen design.

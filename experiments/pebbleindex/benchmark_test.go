@@ -18,11 +18,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/outputindex"
-	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
-	"github.com/pinchain/pinchain/internal/external/rawblock"
-	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/node/external/rawblock"
+	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 var (

@@ -8,10 +8,10 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/externaltest"
-	"github.com/pinchain/pinchain/internal/external/outputindex"
-	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
 // TestStoresAndNaiveViewAgree uses the production limits. The chain grows past the expiry floor, and

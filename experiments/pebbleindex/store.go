@@ -18,9 +18,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
-	"github.com/pinchain/pinchain/internal/kvstore"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/kvstore"
 )
 
 // The entries of Config.Directory.

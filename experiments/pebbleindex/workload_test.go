@@ -10,11 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/external/externaltest"
-	"github.com/pinchain/pinchain/internal/external/headertree"
-	"github.com/pinchain/pinchain/internal/external/outputindex"
-	"github.com/pinchain/pinchain/internal/external/outputindex/recordstore"
-	"github.com/pinchain/pinchain/internal/external/rawblock"
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/node/external/rawblock"
 )
 
 const transactionsPerBlock = 4000

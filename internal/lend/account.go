@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
 
 // LoadKey reads a file with one hex secp256k1 private key. It refuses a file that other users can access.

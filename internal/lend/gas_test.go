@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // buildLoanBook credits depositCount outputs of one payment to each of accountCount new accounts.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // logPageBlocks is the longest block range of one eth_getLogs request.

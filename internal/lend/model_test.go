@@ -12,9 +12,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/propertytest"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
 // modelOutput is a deposit output. state is 0 until it is credited.

@@ -11,8 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/execution/system"
-	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // PayoutPageLength is the most payouts that one ListPayouts call returns. It keeps the call within

@@ -16,7 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/internal/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
 const (

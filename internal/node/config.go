@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/anchor/publisher"
-	"github.com/pinchain/pinchain/internal/configfile"
-	"github.com/pinchain/pinchain/internal/consensus/leadership"
-	"github.com/pinchain/pinchain/internal/rpc"
-	"github.com/pinchain/pinchain/internal/statesync"
+	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/rpc"
+	"github.com/pinchain/pinchain/internal/node/statesync"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
 
 // Config is the content of a node's TOML file.

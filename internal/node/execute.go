@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/execution"
-	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // minLongReplay is a lag at which the transaction cache no longer holds what the mempool decoded.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/node/p2p"
 )
 
 // FollowerConfig configures either end of the links between validators and followers. A follower is a

@@ -7,19 +7,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pinchain/pinchain/internal/checkpoint"
-	"github.com/pinchain/pinchain/internal/consensus"
-	"github.com/pinchain/pinchain/internal/consensus/collectors"
-	"github.com/pinchain/pinchain/internal/consensus/leadership"
-	"github.com/pinchain/pinchain/internal/consensus/simplex"
-	"github.com/pinchain/pinchain/internal/execution"
-	"github.com/pinchain/pinchain/internal/external/observer"
-	"github.com/pinchain/pinchain/internal/mempool"
-	"github.com/pinchain/pinchain/internal/p2p"
+	"github.com/pinchain/pinchain/internal/node/checkpoint"
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/external/observer"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/rpc"
+	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/quorum"
-	"github.com/pinchain/pinchain/internal/rpc"
-	"github.com/pinchain/pinchain/internal/watch"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // Hooks lets another program run a validator with some parts replaced. Every field is optional,

@@ -10,13 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/internal/dashboard"
-	"github.com/pinchain/pinchain/internal/devnet/layout"
-	"github.com/pinchain/pinchain/internal/mempool"
-	"github.com/pinchain/pinchain/internal/metrics"
-	"github.com/pinchain/pinchain/internal/ordering"
-	"github.com/pinchain/pinchain/internal/peertips"
+	"github.com/pinchain/pinchain/internal/node/dashboard"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/metrics"
+	"github.com/pinchain/pinchain/internal/node/ordering"
+	"github.com/pinchain/pinchain/internal/node/peertips"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // wireMonitoring routes the dashboard, the metrics and the health checks. They read the chain

@@ -9,9 +9,9 @@ import (
 	"os"
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/checkpoint"
-	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/node/checkpoint"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // Version is the release of this program.

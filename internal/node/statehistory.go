@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/concurrency"
-	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/external/observer"
+	"github.com/pinchain/pinchain/internal/node/external/observer"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 const viewRetentionInterval = time.Second

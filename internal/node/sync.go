@@ -3,7 +3,7 @@ package node
 import (
 	"path/filepath"
 
-	"github.com/pinchain/pinchain/internal/statesync"
+	"github.com/pinchain/pinchain/internal/node/statesync"
 )
 
 func (v *validator) newSyncer() *statesync.Syncer {

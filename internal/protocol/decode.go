@@ -5,8 +5,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (

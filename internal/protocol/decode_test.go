@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/costtest"
-	"github.com/pinchain/pinchain/internal/errkind"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/costtest"
 )
 
 func newWork(bitCount uint) *big.Int { return new(big.Int).Lsh(big.NewInt(1), bitCount-1) }

@@ -3,8 +3,8 @@ package protocol
 import (
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/pinchain/pinchain/internal/errkind"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (

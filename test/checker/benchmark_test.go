@@ -20,13 +20,13 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts/queryprobe"
-	"github.com/pinchain/pinchain/internal/bench/check"
-	"github.com/pinchain/pinchain/internal/bench/check/chainmodel"
-	"github.com/pinchain/pinchain/internal/bench/check/loanmodel"
-	"github.com/pinchain/pinchain/internal/bench/record"
-	"github.com/pinchain/pinchain/internal/external"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check/chainmodel"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
+	"github.com/pinchain/pinchain/internal/testtools/bench/record"
+	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 const (

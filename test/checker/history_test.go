@@ -14,11 +14,11 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/bench/check"
-	"github.com/pinchain/pinchain/internal/bench/record"
-	"github.com/pinchain/pinchain/internal/execution/system"
-	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check"
+	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
 
 // blockInterval is the time between two rounds of polls. Each round sees one new block.

@@ -24,23 +24,23 @@ import (
 const modulePrefix = "github.com/pinchain/pinchain/"
 
 var (
-	checkerPackage = regexp.MustCompile(`^internal/bench/(record|monitor|check)\b`)
+	checkerPackage = regexp.MustCompile(`^internal/testtools/bench/(record|monitor|check)\b`)
 	// publicPackage matches the packages through which any user reads the chain.
 	publicPackage = regexp.MustCompile(`^(client|client/pinapi)$`)
 	// supportPackage matches the contract bindings, the client's imports, and the test genesis.
-	supportPackage = regexp.MustCompile(`^(contracts|internal/(concurrency|watch|configfile|errkind|external|` +
-		`protocol|protocol/(listtrie|protocoltest)|quorum|rpc/receiptproof))$`)
+	supportPackage = regexp.MustCompile(`^(contracts|internal/(platform/(concurrency|watch|configfile|errkind)|node/external|` +
+		`protocol|protocol/(listtrie|protocoltest|quorum)|node/rpc/receiptproof))$`)
 )
 
 // sharedDeclarations lists every function, constant and variable of a support package that the checker
 // uses. Those packages also hold the node's rules, such as the quorum size, the successor rule and the
 // output ID. The checker must implement each rule itself, or it would repeat the node's bugs.
 var sharedDeclarations = []string{
-	"internal/concurrency.Sleep",
-	"internal/errkind.ErrUnavailable",
-	"internal/errkind.Invalidf",
-	"internal/external.FromDisplayOrder",
-	"internal/external.ToDisplayOrder",
+	"internal/platform/concurrency.Sleep",
+	"internal/platform/errkind.ErrUnavailable",
+	"internal/platform/errkind.Invalidf",
+	"internal/node/external.FromDisplayOrder",
+	"internal/node/external.ToDisplayOrder",
 	"internal/protocol.LoadNetwork",
 	"internal/protocol.MustEncodeRLP",
 }
@@ -54,7 +54,7 @@ type listedPackage struct {
 // listCheckerPackages returns the checker's packages and all their dependencies, by import path.
 func listCheckerPackages(t *testing.T, flag string) map[string]listedPackage {
 	command := exec.CommandContext(t.Context(), "go", "list", "-deps", "-json=ImportPath,Dir,Export,GoFiles", flag, "./record/...", "./monitor/...", "./check/...")
-	command.Dir = "../../internal/bench"
+	command.Dir = "../../internal/testtools/bench"
 	output, err := command.Output()
 	require.NoError(t, err)
 	packages := make(map[string]listedPackage)
@@ -63,7 +63,7 @@ func listCheckerPackages(t *testing.T, flag string) map[string]listedPackage {
 		require.NoError(t, decoder.Decode(&listed))
 		packages[listed.ImportPath] = listed
 	}
-	require.Contains(t, packages, modulePrefix+"internal/bench/check/loanmodel")
+	require.Contains(t, packages, modulePrefix+"internal/testtools/bench/check/loanmodel")
 	return packages
 }
 

@@ -8,13 +8,13 @@ import (
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/bench/check"
-	"github.com/pinchain/pinchain/internal/bench/check/loanmodel"
-	"github.com/pinchain/pinchain/internal/bench/record"
-	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
+	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
 
 // custody is a network with one released, one seized and one credited deposit.

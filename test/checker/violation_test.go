@@ -11,8 +11,8 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/bench/check"
-	"github.com/pinchain/pinchain/internal/bench/record"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check"
+	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
 
 // requireViolation runs a subtest in which corrupt makes the check with checkName report message.

@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/consensus/dispersal"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 var (

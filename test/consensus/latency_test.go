@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/consensus/leadership"
-	"github.com/pinchain/pinchain/internal/consensus/simplex/simulation"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/consensus/simplex/simulation"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (

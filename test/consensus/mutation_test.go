@@ -16,7 +16,7 @@ type mutation struct {
 	path, original, replacement string
 }
 
-const votingFile = "consensus/simplex/voting.go"
+const votingFile = "node/consensus/simplex/voting.go"
 
 var (
 	finalizeAfterNullify = mutation{votingFile, "	if m.isTermEnded() {\n		return\n	}\n", `if m.isTermEnded() {
@@ -55,7 +55,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		expectedViolation string
 	}{
 		"quorum of 99 of 150": {
-			mutation{"quorum/set.go", "Quorum() int { return (s.Size()", "Quorum() int { if s.Size() == 150 { return 99 }; return (s.Size()"},
+			mutation{"protocol/quorum/set.go", "Quorum() int { return (s.Size()", "Quorum() int { if s.Size() == 150 { return 99 }; return (s.Size()"},
 			`with 99 votes, expected at least 100`,
 		},
 		"finalize after nullify": {
@@ -87,15 +87,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			`within the pipeline depth`,
 		},
 		"unverified seed": {
-			mutation{"consensus/simplex/succession.go", " && seed.Verify(m.set)", ""},
+			mutation{"node/consensus/simplex/succession.go", " && seed.Verify(m.set)", ""},
 			`without a valid seed`,
 		},
 		"nullify without complaints": {
-			mutation{"consensus/simplex/complaints.go", "m.castVote(NewComplainBallot(term + distance))", "m.castVote(NewNullifyBallot(m.notarized.View+1, term+1))"},
+			mutation{"node/consensus/simplex/complaints.go", "m.castVote(NewComplainBallot(term + distance))", "m.castVote(NewNullifyBallot(m.notarized.View+1, term+1))"},
 			`without a complaint certificate`,
 		},
 		"voting at once after a start": {
-			mutation{"consensus/simplex/machine.go", "recovery{isActive: true}", "recovery{}"},
+			mutation{"node/consensus/simplex/machine.go", "recovery{isActive: true}", "recovery{}"},
 			`signed conflicting votes`,
 		},
 	} {

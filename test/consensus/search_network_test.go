@@ -7,12 +7,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/consensus/dispersal"
-	"github.com/pinchain/pinchain/internal/consensus/leadership"
-	"github.com/pinchain/pinchain/internal/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/quorum"
-	"github.com/pinchain/pinchain/internal/quorum/quorumtest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/protocol/quorum/quorumtest"
 )
 
 const (

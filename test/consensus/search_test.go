@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 var searchBounds = flag.String("bounds", "1,1:2 2:2",
@@ -65,7 +65,7 @@ func TestSearchCatchesPlantedBugs(t *testing.T) {
 			mutation{votingFile, " && r.ownVotes[Notarize].BlockRef == ref", ""}, "2:2", `\(notarize 1\.1.*\) does not extend \(finalize 1\.0`,
 		},
 		"restart without the logged votes": {
-			mutation{"consensus/simplex/log.go", "votes = append(votes, record.Vote)", ""}, "1:1", `\(notarize 1\.0.*\) does not extend \(finalize 1\.0`,
+			mutation{"node/consensus/simplex/log.go", "votes = append(votes, record.Vote)", ""}, "1:1", `\(notarize 1\.0.*\) does not extend \(finalize 1\.0`,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/consensus/leadership"
-	"github.com/pinchain/pinchain/internal/consensus/simplex"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // input is one step of the environment of an honest validator.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/bench/hosts"
-	"github.com/pinchain/pinchain/internal/configfile"
-	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/testtools/bench/hosts"
+	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // roleStartDelay is about ten times what the roles need to become ready on two cores.

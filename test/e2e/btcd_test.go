@@ -21,11 +21,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/externaltest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/powsim"
-	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/testtools/powsim"
+	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 const btcdBlockInterval = 300 * time.Millisecond

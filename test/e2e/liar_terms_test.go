@@ -15,11 +15,11 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/bench/dataset"
-	"github.com/pinchain/pinchain/internal/bench/liar"
-	"github.com/pinchain/pinchain/internal/consensus"
-	"github.com/pinchain/pinchain/internal/consensus/leadership"
-	"github.com/pinchain/pinchain/internal/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
+	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 )
 
 const (

@@ -15,12 +15,12 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/configfile"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/readiness"
-	"github.com/pinchain/pinchain/internal/rpc/receiptproof"
+	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 var followerSeed = [32]byte{1}

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/audit/replay"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/replay"
 )
 
 // killValidator kills a validator, waits for its exit, and returns the path of its configuration.

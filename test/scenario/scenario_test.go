@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/pinchain/pinchain/internal/bench/report"
-	"github.com/pinchain/pinchain/internal/configfile"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/testtools/bench/report"
 )
 
 const (

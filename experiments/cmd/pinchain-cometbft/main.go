@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/experiments/cometbft"
-	"github.com/pinchain/pinchain/internal/configfile"
-	"github.com/pinchain/pinchain/internal/consensus"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/process"
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // fileConfig is a node's configuration whose consensus table also has the addresses of CometBFT's transport.

@@ -15,9 +15,9 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/external"
-	"github.com/pinchain/pinchain/internal/external/follower"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/follower"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/verify"
+	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // output is an output of the scanned chain.

@@ -8,9 +8,9 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/external"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/quorum"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // Fixture is a network with the private keys of all its validators.

@@ -1,0 +1,324 @@
+// Package custodian is the service that holds the key of Dolmen Lend's deposits. It claims deposits
+// to registered accounts, audits positions, and pays releases, liquidations and migrations.
+//
+// Invariants:
+//   - It signs a payment only for a payout in a verified receipt whose block is superfinal by its own
+//     scan of the external chain. No other statement of a node can cause a payment.
+//   - A payment spends exactly the deposit's output, so all attempts to pay one payout conflict.
+//   - Payouts are verified in index order with no gaps, and each stays open for as long as the
+//     scanned chain has no spend of its output.
+//   - The state file is a cache. If it is lost, all but the fee levels is recomputed from the external
+//     chain and the contract's latest state, which a pruned node has too.
+package custodian
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/big"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/follower"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/process"
+)
+
+const (
+	// roundInterval separates two rounds. Each round uses the next node.
+	roundInterval = time.Second
+	// dialTimeout and taskTimeout bound the time for which one node can delay a round. A task that
+	// times out continues in a later round.
+	dialTimeout = 5 * time.Second
+	taskTimeout = 30 * time.Second
+	// saveInterval bounds the work that is repeated after a kill.
+	saveInterval = 30 * time.Second
+	// warningInterval is the least time between two warnings about one task.
+	warningInterval = time.Minute
+	// anchorIntervalBlocks is the number of old external blocks for which the state keeps one anchor.
+	anchorIntervalBlocks = 256
+)
+
+// Node is the part of *client.Client that the custodian uses.
+type Node interface {
+	lend.Node
+	verify.HeaderSource
+	BalanceAt(ctx context.Context, account common.Address, number *big.Int) (*big.Int, error)
+	GetReorgs(ctx context.Context, firstIndex, count uint64) ([]pinapi.Reorg, error)
+	Close()
+}
+
+// Config configures the custodian.
+type Config struct {
+	Network    *protocol.Network
+	Deployment lend.Deployment
+	// Key pays the gas of the custodian's transactions. If it is a custodian key, it also signs payments.
+	Key *btcec.PrivateKey
+	// Signers sign for further custodian keys.
+	Signers []Signer
+	// RPCURLs lists at least one node, and none twice. Dial connects to one of them.
+	RPCURLs []string
+	Dial    func(ctx context.Context, url string) (Node, error)
+	Chain   *follower.Follower
+	// AccountsPath is the file of registered accounts. Empty registers none.
+	AccountsPath string
+	// Directory holds the state file.
+	Directory string
+	Fees      FeePolicy
+	// Monitoring serves /healthz and /metrics, unless it is nil.
+	Monitoring net.Listener
+	Logger     *slog.Logger
+}
+
+// custodian runs in one goroutine.
+type custodian struct {
+	Config
+	// schemes is indexed by key version.
+	schemes            []lend.DepositScheme
+	signerByKeyVersion map[uint8]Signer
+	signerTimeoutTimes map[uint8]time.Time
+	state              *state
+	verifier           *verify.Verifier
+	registry           registry
+	progressByURL      map[string]*nodeProgress
+	// watchedOutputs holds the outputs of this round's open payouts, verified or not.
+	watchedOutputs map[external.OutputID]bool
+	// searchedBlockCounts holds the progress of provePayout.
+	searchedBlockCounts map[external.OutputID]external.Height
+	// hasUnsavedFees means that a payment was sent since the last save.
+	hasUnsavedFees bool
+
+	roundCount   int
+	warningTimes map[string]time.Time
+	status       status
+	// publishedStatus is the only field that other goroutines read.
+	publishedStatus atomic.Pointer[status]
+}
+
+// nodeProgress is kept for each of RPCURLs, so that no node can suppress what another reports.
+type nodeProgress struct {
+	book  *lend.Book
+	sweep *sweep
+	// affectedAccounts holds each account with an impaired deposit or an unrecorded change, and
+	// affectedPayouts each payout whose output one of the first reorgCount reorgs may have moved.
+	// A value is the pin at which the entry last needed no transaction.
+	affectedAccounts map[common.Address]common.Hash
+	affectedPayouts  map[external.OutputID]common.Hash
+	reorgCount       uint64
+	// waitHeights holds the external height since which each open payout waits.
+	waitHeights map[external.OutputID]external.Height
+
+	prunedAnchor   failureMarker[verify.Anchor]
+	unprovenPayout failureMarker[int]
+	unprovenPage   failureMarker[protocol.Checkpoint]
+}
+
+// Run serves until ctx ends. It returns an error only for a bad Config or a local failure.
+func Run(ctx context.Context, config Config) error {
+	lock, err := process.LockDirectory(config.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	c, err := newCustodian(config)
+	if err != nil {
+		return err
+	}
+	c.Logger.Info("custodian started", "gas_account", crypto.PubkeyToAddress(c.Key.ToECDSA().PublicKey), "external_height", c.state.Cursor.Height)
+	if c.Monitoring != nil {
+		server := c.newMonitoringServer()
+		defer server.Close()
+		go func() { _ = server.Serve(c.Monitoring) }()
+		c.Logger.Info("serving /healthz and /metrics", "url", "http://"+c.Monitoring.Addr().String())
+	}
+	for rounds, saves := time.Tick(roundInterval), time.Tick(saveInterval); ; {
+		select {
+		case <-rounds:
+			if err := c.runRound(ctx); err != nil {
+				return err
+			}
+		case rejection := <-c.Chain.Rejections():
+			c.reportFailure(ctx, "relay a payment", fmt.Errorf("peer %s refused %s: %s", rejection.Peer, rejection.Txid, rejection.Reason))
+		case <-saves:
+			if err := c.state.save(c.Directory); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return c.state.save(c.Directory)
+		}
+	}
+}
+
+func newCustodian(config Config) (_ *custodian, err error) {
+	if err := config.Fees.validate(); err != nil {
+		return nil, err
+	}
+	c := &custodian{
+		Config: config, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
+		searchedBlockCounts: make(map[external.OutputID]external.Height), signerTimeoutTimes: make(map[uint8]time.Time),
+		status: status{failures: make(map[string]taskFailure), tipTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
+	}
+	for _, url := range c.RPCURLs {
+		c.progressByURL[url] = &nodeProgress{
+			book: lend.NewBook(nil), affectedAccounts: make(map[common.Address]common.Hash), affectedPayouts: make(map[external.OutputID]common.Hash),
+		}
+	}
+	if c.schemes, err = c.Deployment.ListDepositSchemes(c.Network.ChainID); err != nil {
+		return nil, err
+	}
+	if err := c.assignSigners(); err != nil {
+		return nil, err
+	}
+	if c.state, err = loadState(config); err != nil {
+		return nil, err
+	}
+	c.verifier = verify.New(c.Network, &c.state.Anchors)
+	c.publishStatus()
+	return c, c.reloadAccounts()
+}
+
+// assignSigners requires each signer to have a key version. Key needs one only if there is no other signer.
+func (c *custodian) assignSigners() error {
+	c.signerByKeyVersion = make(map[uint8]Signer)
+	for index, signer := range append([]Signer{NewKeySigner(c.Key)}, c.Signers...) {
+		isAssigned := false
+		for _, scheme := range c.schemes {
+			if scheme.CustodianKey.IsEqual(signer.PublicKey) {
+				c.signerByKeyVersion[scheme.KeyVersion], isAssigned = signer, true
+			}
+		}
+		if !isAssigned && (index > 0 || len(c.Signers) == 0) {
+			return fmt.Errorf("public key %x is not among the deployment's custodian_keys", signer.PublicKey.SerializeCompressed())
+		}
+	}
+	return nil
+}
+
+// session is the connection of one round, and what the round has read.
+type session struct {
+	*nodeProgress
+	url  string
+	node Node
+	lend *lend.Client
+	// pin is read before newPayouts, which follow the payouts that were verified before this round.
+	pin        contracts.IExternalChainPin
+	newPayouts []contracts.PayoutView
+	tip        *headertree.Node
+}
+
+// runRound runs every task once, with the next node. It returns an error only for a local failure.
+func (c *custodian) runRound(ctx context.Context) error {
+	url := c.RPCURLs[c.roundCount%len(c.RPCURLs)]
+	c.roundCount++
+	c.runTasks(ctx, session{nodeProgress: c.progressByURL[url], url: url})
+	c.publishStatus()
+	if !c.hasUnsavedFees {
+		return nil
+	}
+	c.hasUnsavedFees = false
+	return c.state.save(c.Directory)
+}
+
+func (c *custodian) runTasks(ctx context.Context, s session) {
+	runTask := func(name string, timeout time.Duration, task func(context.Context, session) error) (succeeded bool) {
+		taskCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		err := task(taskCtx, s)
+		c.status.recordOutcome(name, err)
+		c.reportFailure(ctx, name+" at "+s.url, err)
+		return err == nil
+	}
+	if !runTask("connect", dialTimeout, func(ctx context.Context, _ session) (err error) { s.node, err = c.Dial(ctx, s.url); return err }) {
+		return
+	}
+	defer s.node.Close()
+	s.lend = lend.NewClient(s.node, c.Deployment, crypto.ToECDSAUnsafe(c.Key.Serialize()))
+
+	// Payouts are listed before the scan, so that a scan of old blocks recognizes their payments.
+	listPayouts := func(ctx context.Context, _ session) (err error) {
+		if s.pin, err = s.lend.GetPin(ctx); err == nil {
+			s.newPayouts, err = c.listNewPayouts(ctx, s)
+		}
+		return err
+	}
+	if !runTask("list payouts", taskTimeout, listPayouts) && len(s.newPayouts) == 0 {
+		return
+	}
+	if s.tip = c.scanChain(ctx); s.tip != nil {
+		verifiedCount := len(c.state.Payouts)
+		runTask("resolve anchors", taskTimeout, c.resolveAnchors)
+		runTask("verify payouts", taskTimeout, c.verifyPayouts)
+		runTask("send payments", taskTimeout, c.sendPayments)
+		c.countPayouts(s, verifiedCount)
+		runTask("refresh payouts", taskTimeout, c.refreshPayouts)
+	}
+	runTask("read the contract", taskTimeout, c.readContractStatus)
+	runTask("list positions", taskTimeout, c.sweepPositions)
+	runTask("audit positions", taskTimeout, c.auditPositions)
+	runTask("claim deposits", taskTimeout, c.claimDeposits)
+}
+
+// scanChain returns the scanned tip, or nil if the scan could not start.
+func (c *custodian) scanChain(ctx context.Context) *headertree.Node {
+	reportOutcome := func(task string, err error) {
+		c.status.recordOutcome(task, err)
+		c.reportFailure(ctx, task, err)
+	}
+	reportOutcome("read the registered accounts", c.reloadAccounts())
+	tip, err := c.Chain.Scan(ctx, &c.state.Cursor, c)
+	reportOutcome("scan the external chain", err)
+	if tip != nil && tip.Height() != c.status.externalHeight {
+		c.status.externalHeight, c.status.tipTime = tip.Height(), time.Now()
+	}
+	return tip
+}
+
+// reportFailure logs err, unless it is nil or ctx has ended.
+func (c *custodian) reportFailure(ctx context.Context, task string, err error) {
+	if err != nil && ctx.Err() == nil {
+		c.logWarning(task, "task failed; retrying", "task", task, "error", err)
+	}
+}
+
+// logWarning logs nothing if subject had a warning recently.
+func (c *custodian) logWarning(subject, message string, attributes ...any) {
+	if time.Since(c.warningTimes[subject]) >= warningInterval {
+		c.warningTimes[subject] = time.Now()
+		c.Logger.Warn(message, attributes...)
+	}
+}
+
+// ConnectBlock implements follower.Scanner.
+func (c *custodian) ConnectBlock(height external.Height, block *btcutil.Block) {
+	c.verifier.ConnectBlock(height, block)
+	for _, transaction := range block.Transactions() {
+		c.recordPayments(height, transaction)
+		c.recordDeposits(height, transaction)
+	}
+}
+
+// DisconnectBlocks implements follower.Scanner.
+func (c *custodian) DisconnectBlocks(forkHeight external.Height) {
+	c.verifier.DisconnectBlocks(forkHeight)
+	clear(c.searchedBlockCounts)
+	c.state.Deposits = slices.DeleteFunc(c.state.Deposits, func(d *deposit) bool { return d.Height > forkHeight })
+	for id, height := range c.state.PaymentHeights {
+		if height > forkHeight {
+			delete(c.state.PaymentHeights, id)
+			c.watchedOutputs[id] = true
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package custodian
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
+)
+
+func TestDepositIsClaimedWhenDeepRegisteredAndUnpaused(t *testing.T) {
+	f := newFixture(t)
+	_, unregistered := f.mineDeposit(f.operator, coin, 1)
+	_, dust := f.mineDeposit(f.borrower, 600, 1)
+	_, registered := f.mineDeposit(f.borrower, coin, lend.MinConfirmations-1)
+	f.runRounds()
+	f.requireState(0, registered)
+	f.MineBlocks(1)
+	f.requireSuccess(f.operator.Pause(t.Context()))
+	f.runRounds()
+	f.requireSuccess(f.operator.Unpause(t.Context()))
+	f.runRounds()
+	f.requireState(lend.DepositCredited, registered)
+	f.requireState(0, unregistered)
+	f.requireState(0, dust)
+
+	f.writeAccounts("\ufeff# accounts\r\n\r\n  " + strings.ToUpper(f.operator.Address().Hex()) + " # new\r\n" + f.borrower.Address().Hex())
+	f.runRounds()
+	f.requireState(lend.DepositCredited, unregistered)
+	require.Empty(t, f.custodian.state.Deposits)
+}
+
+func TestReorgIsAuditedUntilTheDepositIsRestored(t *testing.T) {
+	f := newFixture(t)
+	fork := f.Pin
+	transaction, outpoint := f.creditDeposit()
+	for range 2 {
+		f.reorganizeChain(fork)
+		f.runRounds()
+		f.requireState(lend.DepositImpaired, outpoint)
+		height := f.GetHeadPayload().Height
+		f.runRounds()
+		require.Equal(t, height, f.GetHeadPayload().Height, "an unchanged position causes no transaction")
+
+		f.restartCustodian()
+		fork = f.Pin
+		f.MineBlocks(lend.MinConfirmations, transaction)
+		f.runRounds()
+		f.requireState(lend.DepositCredited, outpoint)
+		f.runRounds()
+		require.Empty(t, f.custodian.progressByURL["honest"].affectedAccounts)
+	}
+}
+
+func TestReleaseIsPaidWhenSuperfinalAndReplacedUntilMined(t *testing.T) {
+	f := newFixture(t)
+	f.custodian.Fees.MaxFee = 1000
+	_, outpoint := f.releaseDeposit()
+	f.MineBlocks(12)
+	require.Empty(t, f.runRounds())
+	f.AnchorHead()
+	first := f.requireRelease(outpoint, firstFee)
+	for index, expectedFee := range []int64{2 * firstFee, 1000, 1000} {
+		f.MineBlocks((index+1)*resendBlocks - 1)
+		require.Empty(t, f.runRounds())
+		f.MineBlocks(1)
+		f.requireRelease(outpoint, expectedFee)
+	}
+	f.MineBlocks(maxRetryBlocks, first)
+	require.Empty(t, f.runRounds())
+}
+
+func TestLiquidationPaysTheSurplusWhichIsThenClaimed(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.creditDeposit()
+	f.requireSuccess(f.borrower.Borrow(t.Context(), lend.NewAmount(34_000)))
+	f.requireSuccess(f.operator.SetPrice(t.Context(), lend.NewAmount(42_000)))
+	f.requireSuccess(f.operator.MintTokens(t.Context(), f.operator.Address(), lend.NewAmount(34_000)))
+	f.requireSuccess(f.operator.Liquidate(t.Context(), external.NewOutputID(outpoint), lend.NewAmount(34_000), payeeScript))
+	f.AnchorHead()
+	payment := f.requirePayment(outpoint,
+		wire.NewTxOut(0.85*coin-firstFee, payeeScript), wire.NewTxOut(0.15*coin, f.scheme.BuildOutputScript(f.borrower.Address())))
+	f.MineBlocks(lend.MinConfirmations, payment)
+	require.Empty(t, f.runRounds())
+	f.requireState(lend.DepositCredited, wire.OutPoint{Hash: payment.TxHash(), Index: 1})
+}
+
+func TestPayoutOfAnOrphanedDepositIsPaidWhenItReturns(t *testing.T) {
+	f := newFixture(t)
+	fork := f.Pin
+	transaction, outpoint := f.releaseDeposit()
+	f.reorganizeChain(fork)
+	f.AnchorHead()
+	require.Empty(t, f.runRounds())
+	f.MineBlocks(1, transaction)
+	f.requireRelease(outpoint, firstFee)
+}
+
+func TestRestartsAndAReorgOfThePaymentNeitherRepeatNorLoseIt(t *testing.T) {
+	for name, editFile := range map[string]func(f *fixture, path string) error{
+		"current state": func(f *fixture, _ string) error { return f.custodian.state.save(f.config.Directory) },
+		"old state":     func(*fixture, string) error { return nil },
+		"lost state":    func(_ *fixture, path string) error { return os.RemoveAll(path) },
+		"damaged state": func(_ *fixture, path string) error { return os.Truncate(path, 200) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			restartCustodian := func() {
+				require.NoError(t, editFile(f, filepath.Join(f.config.Directory, stateFileName)))
+				f.restartCustodian()
+			}
+			_, outpoint := f.releaseDeposit()
+			require.NoError(t, f.custodian.state.save(f.config.Directory))
+			f.AnchorHead()
+			for range 2 {
+				f.requireRelease(outpoint, firstFee)
+				restartCustodian()
+				fork := f.Pin
+				f.MineBlocks(12, f.requireRelease(outpoint, firstFee))
+				require.Empty(t, f.runRounds())
+				restartCustodian()
+				require.Empty(t, f.runRounds())
+				require.True(t, f.custodian.isPaid(f.custodian.state.Payouts[0]))
+				f.reorganizeChain(fork)
+			}
+		})
+	}
+}
+
+func TestInvalidConfigurationNamesItsCause(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.custodian.state.save(f.config.Directory))
+	f.writeAccounts("\n0x1234\n")
+	for expectedError, edit := range map[string]func(*Config){
+		"accounts.txt:2: invalid address": func(*Config) {},
+		"no such file":                    func(c *Config) { c.AccountsPath += "2" },
+		"minimum fee rate is 0":           func(c *Config) { c.Fees.MinFeeRate = 0 },
+		"maximum fee is -1":               func(c *Config) { c.Fees.MaxFee = -1 },
+		"not among the deployment's":      func(c *Config) { c.Key, _ = btcec.PrivKeyFromBytes([]byte{1}) },
+		"belongs to contract":             func(c *Config) { c.Deployment.Lend[0]++ },
+	} {
+		config := f.config
+		edit(&config)
+		require.ErrorContains(t, Run(t.Context(), config), expectedError)
+	}
+}

@@ -1,0 +1,71 @@
+package custodian
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/psbt/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+// listProblemNames omits the stale pin: the test chain's time is not the clock's.
+func (f *fixture) listProblemNames(delay time.Duration) (names []string) {
+	for _, found := range f.custodian.publishedStatus.Load().listProblems(time.Now().Add(delay)) {
+		if found.name != "stale pin" {
+			names = append(names, found.name)
+		}
+	}
+	return names
+}
+
+func TestRefusingSignerMakesThePayoutOverdueUntilItSigns(t *testing.T) {
+	f := newFixture(t)
+	f.config.Signers = []Signer{{f.config.Key.PubKey(), func(context.Context, *psbt.Packet) (*psbt.Packet, error) { return nil, errors.ErrUnsupported }}}
+	f.restartCustodian()
+	_, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	require.Empty(t, f.runRounds())
+	require.NotContains(t, f.listProblemNames(0), "overdue payouts")
+	f.MineBlocks(lend.OverdueBlocks)
+	require.Empty(t, append(f.runRounds(), f.runRounds()...))
+	require.Equal(t, []string{"cannot send payments", "stale external tip", "overdue payouts"}, f.listProblemNames(2*maxTaskFailureTime))
+
+	f.config.Signers = nil
+	f.replaceDisk()
+	payment := f.requireRelease(outpoint, firstFee)
+	require.Contains(t, f.listProblemNames(0), "overdue payouts")
+	f.MineBlocks(1, payment)
+	f.runRounds()
+	require.Equal(t, []string{"stale external tip", "stale price"}, f.listProblemNames(time.Hour+time.Second))
+}
+
+func TestPayoutThatIsNeverAnchoredBecomesOverdue(t *testing.T) {
+	f := newFixture(t)
+	f.releaseDeposit()
+	f.runRounds()
+	f.MineBlocks(lend.OverdueBlocks)
+	f.runRounds()
+	require.Contains(t, f.listProblemNames(0), "overdue payouts")
+}
+
+func TestEveryMetricInTheAlertsExists(t *testing.T) {
+	f := newFixture(t)
+	f.runRounds()
+	response := httptest.NewRecorder()
+	f.custodian.newMonitoringServer().Handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	rules, err := os.ReadFile("../../../deploy/custodian-alerts.yml")
+	require.NoError(t, err)
+	names := regexp.MustCompile(metricPrefix+`\w+`).FindAllString(string(rules), -1)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		require.Contains(t, response.Body.String(), "\n"+name+" ")
+	}
+}

@@ -1,0 +1,141 @@
+package custodian
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// maxListedPayouts bounds the unverified payouts of one round.
+const maxListedPayouts = 1024 * lend.PayoutPageLength
+
+// recordedPage holds consecutive payouts from a verified receipt in Block, until Block is superfinal.
+type recordedPage struct {
+	Block      protocol.Checkpoint
+	StartIndex int
+	Orders     []lend.PayoutOrder
+}
+
+// failureMarker tells whether a node fails on the same subject in two of its rounds. Between them,
+// every other node has had a round in which to succeed.
+type failureMarker[Subject comparable] struct{ last *Subject }
+
+func (m *failureMarker[Subject]) recordFailure(subject Subject) (isRepeated bool) {
+	isRepeated = m.last != nil && *m.last == subject
+	m.last = &subject
+	return isRepeated
+}
+
+// listNewPayouts sets watchedOutputs, and returns what the node reports of the payouts after the
+// verified ones. On failure it returns those that it has read.
+func (c *custodian) listNewPayouts(ctx context.Context, s session) (views []contracts.PayoutView, err error) {
+	c.watchedOutputs = make(map[external.OutputID]bool)
+	for _, p := range c.state.Payouts {
+		if !c.isPaid(p) {
+			c.watchedOutputs[p.OutputID] = true
+		}
+	}
+	for {
+		page, err := s.lend.ListPayouts(ctx, uint64(len(c.state.Payouts)+len(views)))
+		for _, view := range page {
+			c.watchedOutputs[view.Deposit.OutputId] = true
+		}
+		if views = append(views, page...); err != nil || len(page) < lend.PayoutPageLength || len(views) >= maxListedPayouts {
+			return views, err
+		}
+	}
+}
+
+// resolveAnchors skips the headers between two anchors if no node retains them.
+func (c *custodian) resolveAnchors(ctx context.Context, s session) error {
+	knownCount := len(c.verifier.Conflicts)
+	err := c.verifier.ResolveAnchors(ctx, s.node)
+	if client.IsPruned(err) && s.prunedAnchor.recordFailure(c.verifier.Pending[0]) {
+		skippedCount := 0
+		for ; client.IsPruned(err); skippedCount++ {
+			c.verifier.SkipAnchor()
+			err = c.verifier.ResolveAnchors(ctx, s.node)
+		}
+		c.Logger.Info("resolved anchors by their certificates alone, because their headers are pruned", "anchor_count", skippedCount)
+	}
+	for _, conflict := range c.verifier.Conflicts[knownCount:] {
+		c.Logger.Error("a quorum certified a second history; the earlier anchor wins", "conflict", conflict)
+	}
+	c.verifier.PruneAnchors(anchorIntervalBlocks)
+	return err
+}
+
+// verifyPayouts appends the new payouts that are superfinal to the state. If no node proves the
+// receipt that created one, it has the rest of the contract's list recorded in new receipts.
+func (c *custodian) verifyPayouts(ctx context.Context, s session) error {
+	firstIndex := len(c.state.Payouts)
+	superfinal, _ := c.verifier.GetSuperfinalAnchor()
+	if err := c.acceptRecordedPayouts(ctx, s, superfinal.Height); err != nil {
+		return err
+	}
+	for index := len(c.state.Payouts); index-firstIndex < len(s.newPayouts); index++ {
+		localHeight := s.newPayouts[index-firstIndex].LocalHeight
+		if localHeight > uint64(superfinal.Height) {
+			break
+		}
+		order, receipt, err := s.lend.GetVerifiedPayout(ctx, uint64(index), localHeight)
+		if err == nil {
+			_, err = c.verifier.CheckSuperfinal(ctx, s.node, verify.GetReceiptBlock(receipt))
+		}
+		if err != nil {
+			if s.unprovenPayout.recordFailure(index) {
+				err = errors.Join(err, c.recordPayouts(ctx, s))
+			}
+			return fmt.Errorf("payout %d: %w", index, err)
+		}
+		c.state.Payouts = append(c.state.Payouts, &payout{PayoutOrder: order})
+	}
+	return nil
+}
+
+// recordPayouts extends RecordedPages until a page has reached the end of the contract's list.
+func (c *custodian) recordPayouts(ctx context.Context, s session) error {
+	for {
+		startIndex := len(c.state.Payouts)
+		if pages := c.state.RecordedPages; len(pages) > 0 {
+			last := pages[len(pages)-1]
+			if len(last.Orders) < lend.PayoutPageLength {
+				return nil
+			}
+			startIndex = last.StartIndex + len(last.Orders)
+		}
+		orders, receipt, err := s.lend.RecordPayouts(ctx, uint64(startIndex))
+		if err != nil {
+			return fmt.Errorf("record the payouts from %d on: %w", startIndex, err)
+		}
+		c.state.RecordedPages = append(c.state.RecordedPages, recordedPage{verify.GetReceiptBlock(receipt), startIndex, orders})
+		c.Logger.Info("recorded payouts in a new receipt; they are paid once it is superfinal",
+			"start_index", startIndex, "payout_count", len(orders), "transaction", receipt.TxHash)
+	}
+}
+
+func (c *custodian) acceptRecordedPayouts(ctx context.Context, s session, superfinalHeight protocol.Height) error {
+	for len(c.state.RecordedPages) > 0 && c.state.RecordedPages[0].Block.Height <= superfinalHeight {
+		page := c.state.RecordedPages[0]
+		if _, err := c.verifier.CheckSuperfinal(ctx, s.node, page.Block); err != nil {
+			if (client.IsPruned(err) || errors.Is(err, verify.ErrContradiction)) && s.unprovenPage.recordFailure(page.Block) {
+				c.state.RecordedPages = nil
+			}
+			return fmt.Errorf("a node must retain block %d, which records payouts, until it is superfinal: %w", page.Block.Height, err)
+		}
+		for offset, order := range page.Orders {
+			if page.StartIndex+offset == len(c.state.Payouts) {
+				c.state.Payouts = append(c.state.Payouts, &payout{PayoutOrder: order})
+			}
+		}
+		c.state.RecordedPages = c.state.RecordedPages[1:]
+	}
+	return nil
+}

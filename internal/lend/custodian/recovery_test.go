@@ -1,0 +1,199 @@
+package custodian
+
+import (
+	"context"
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+// recordPayouts runs the rounds in which the custodian gives up on old headers and receipts.
+func (f *fixture) recordPayouts() {
+	f.t.Helper()
+	for range 4 {
+		require.Empty(f.t, f.runRounds(), "the new receipt is not superfinal")
+	}
+	height := f.GetHeadPayload().Height
+	require.Empty(f.t, f.runRounds())
+	require.Equal(f.t, height, f.GetHeadPayload().Height, "the payouts are recorded once")
+}
+
+// anchorAfterPruning makes the head superfinal with an anchor whose link to the last one is pruned.
+func (f *fixture) anchorAfterPruning() {
+	f.AnchorHead()
+	require.Empty(f.t, f.runRounds(), "every node is first asked for the headers")
+}
+
+func TestCustodianWithOnlyItsKeyPaysThroughAPrunedNode(t *testing.T) {
+	runOnEachVersion(t, func(_ *testing.T, f *fixture) {
+		_, paid := f.releaseDeposit()
+		f.AnchorHead()
+		f.MineBlocks(lendtest.SpentWindow+1, f.requireRelease(paid, firstFee))
+		_, unpaid := f.releaseDeposit()
+		f.AnchorHead()
+		f.PruneHistory()
+		f.replaceDisk()
+		f.recordPayouts()
+		f.anchorAfterPruning()
+		f.MineBlocks(1, f.requireRelease(unpaid, firstFee))
+
+		_, later := f.releaseDeposit()
+		f.AnchorHead()
+		f.requireRelease(later, firstFee)
+	})
+}
+
+func TestSkippedAnchorLetsNoLyingNodeCauseAnEarlyPayment(t *testing.T) {
+	f := newFixture(t)
+	f.AnchorHead()
+	f.AnchorHead()
+	f.PruneHistory()
+	_, outpoint := f.releaseDeposit()
+	f.useNodes(lyingNode{editPayout: func(view *contracts.PayoutView) {
+		view.Status, view.LocalHeight = uint8(lend.PayoutPayable), 1
+	}}, "liar")
+	f.recordPayouts()
+	require.Empty(t, f.custodian.verifier.Pending, "the second anchor is skipped")
+
+	f.AnchorHead()
+	// The new anchor lacks one confirmation at this tip.
+	f.chain.SetTip(f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)-1))
+	for range 4 {
+		require.NoError(t, f.custodian.runRound(t.Context()))
+	}
+	require.Len(t, f.custodian.verifier.Pending, 1)
+	require.Empty(t, f.chain.TakeTransactions())
+	require.Empty(t, f.runRounds(), "every node is first asked for the headers")
+	f.requireRelease(outpoint, firstFee)
+}
+
+func TestPayoutsAreRecordedAgainIfTheirRecordIsPruned(t *testing.T) {
+	const payoutCount = lend.PayoutPageLength + 1
+	f := newFixture(t)
+	deposits := f.External.NewPayment(f.Pin)
+	for range payoutCount {
+		deposits.AddTxOut(wire.NewTxOut(10_000, f.scheme.BuildOutputScript(f.borrower.Address())))
+	}
+	f.MineBlocks(lend.MinConfirmations, deposits)
+	for vout := range payoutCount {
+		outpoint := externaltest.GetOutpoint(deposits, vout)
+		f.MineBlocks(1)
+		f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, outpoint))
+		f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), payeeScript))
+	}
+	for range 2 {
+		f.AnchorHead()
+		f.PruneHistory()
+		f.recordPayouts()
+		f.MineBlocks(1)
+	}
+	f.anchorAfterPruning()
+	require.Len(t, f.runRounds(), payoutCount)
+}
+
+// uncertifiedNode has lost the certificates of all old blocks.
+type uncertifiedNode struct{ Node }
+
+func (uncertifiedNode) GetVerifiedReceipt(context.Context, common.Hash) (*types.Receipt, error) {
+	return nil, errkind.ErrUnavailable
+}
+
+func TestPayoutIsPaidAlthoughNoNodeCanProveItsReceipt(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	f.nodeByURL["honest"] = uncertifiedNode{f.Node}
+	f.recordPayouts()
+	f.AnchorHead()
+	f.requireRelease(outpoint, firstFee)
+}
+
+func TestDepositThatOneReorgMovesAndAnotherDropsIsAudited(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, f *fixture) {
+		for _, losesHistory := range []bool{false, true} {
+			fork := f.Pin
+			transaction, outpoint := f.creditDeposit()
+			fork = f.External.MineEmptyBlocks(fork, 12)
+			f.MineBranch(fork, 12, transaction)
+			f.runRounds()
+			f.requireState(lend.DepositCredited, outpoint)
+			f.reorganizeChain(fork)
+			if losesHistory {
+				f.PruneHistory()
+				f.replaceDisk()
+			}
+			require.Empty(t, f.runRounds())
+			f.requireState(lend.DepositImpaired, outpoint)
+		}
+	})
+}
+
+func TestMovedPayoutStaysPaidAfterTheSpentWindow(t *testing.T) {
+	runOnEachVersion(t, func(_ *testing.T, f *fixture) {
+		for _, isPaidFirst := range []bool{false, true} {
+			fork := f.Pin
+			deposit, outpoint := f.releaseDeposit()
+			f.AnchorHead()
+			payment := f.requireRelease(outpoint, firstFee)
+			if isPaidFirst {
+				f.MineBlocks(1, payment)
+				f.runRounds()
+				f.MineBranch(fork, 16, deposit, payment)
+			} else {
+				f.MineBranch(fork, 16, deposit)
+				f.runRounds()
+				f.MineBlocks(1, payment)
+			}
+			f.runRounds()
+			f.MineBlocks(lendtest.SpentWindow + 1)
+			f.requirePayoutStatus(lend.PayoutPaid, outpoint)
+		}
+	})
+}
+
+func TestMovedPayoutIsProvenPaidAfterTheCustodianMissedTheSpentWindow(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployReleased)
+	fork := f.Pin
+	deposit, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	payment := f.requireRelease(outpoint, firstFee)
+	f.MineBranch(fork, searchBlocksPerRound+10, deposit)
+	f.MineBlocks(lendtest.SpentWindow+1, payment)
+	f.replaceDisk()
+	require.Empty(t, f.runRounds())
+	require.ErrorIs(t, f.custodian.status.failures["refresh payouts"].lastErr, lend.ErrUpgradeRequired)
+
+	f.requireSuccess(f.operator.UpgradeContract(t.Context()))
+	tip, err := f.chain.WaitForHeaders(t.Context())
+	require.NoError(t, err)
+	otherBlock, err := f.chain.FetchBlock(t.Context(), tip.Ancestor(fork.Ref.Height))
+	require.NoError(t, err)
+	_, err = f.operator.ProvePayout(t.Context(), external.NewOutputID(outpoint), fork.Ref.Height, otherBlock, 0)
+	require.True(t, lend.IsRevert(err, "InvalidMerkleProof"), err)
+	f.requirePayoutStatus(lend.PayoutUnpayable, outpoint)
+	require.Empty(t, append(f.runRounds(), f.runRounds()...))
+	f.requirePayoutStatus(lend.PayoutPaid, outpoint)
+}
+
+func TestFeeOfAStuckPayoutKeepsRisingAcrossKills(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	for doublingCount := range 3 {
+		for range (doublingCount + 1) * resendBlocks {
+			f.requireRelease(outpoint, firstFee<<doublingCount)
+			f.restartCustodian()
+			f.MineBlocks(1)
+		}
+	}
+}

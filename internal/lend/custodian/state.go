@@ -1,0 +1,92 @@
+package custodian
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/follower"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+const (
+	stateFileName = "state"
+	// Version 2 adds fields, which are zero after reading version 1. Release 0.1.0 must not read it:
+	// it would pay a migration like a release.
+	stateFormatVersion = 2
+)
+
+// state is everything that is derived from the two chains up to Cursor. Its file is:
+//
+//	| format version, 1 byte | gob of state | SHA-256 of the preceding bytes |
+type state struct {
+	GenesisHash common.Hash
+	Contract    common.Address
+	// AccountsHash identifies the registered accounts with which the last blocks were scanned.
+	AccountsHash common.Hash
+	Cursor       follower.Cursor
+	Anchors      verify.State
+	// Deposits holds the outputs that await their claim, oldest first.
+	Deposits []*deposit
+	// Payouts holds the verified, superfinal prefix of the contract's list.
+	Payouts []*payout
+	// RecordedPages holds the payouts that may follow Payouts, in order.
+	RecordedPages []recordedPage
+	// PaymentHeights holds the external height at which the output of a payout was spent.
+	PaymentHeights map[external.OutputID]external.Height
+}
+
+// loadState returns the state at the genesis pin if the file is missing or damaged.
+func loadState(config Config) (*state, error) {
+	initial := &state{
+		GenesisHash: config.Network.GenesisHash, Contract: config.Deployment.Lend,
+		Cursor: follower.NewCursor(config.Network.External.Pin()), PaymentHeights: make(map[external.OutputID]external.Height),
+	}
+	path := filepath.Join(config.Directory, stateFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return initial, nil
+	} else if err != nil {
+		return nil, err
+	}
+	saved, err := decodeState(content)
+	if err != nil {
+		config.Logger.Warn("state file is unusable; scanning again from the genesis pin", "path", path, "error", err)
+		return initial, nil
+	}
+	if saved.GenesisHash != initial.GenesisHash || saved.Contract != initial.Contract {
+		return nil, fmt.Errorf("%s belongs to contract %s of network %s, expected contract %s of network %s",
+			path, saved.Contract, saved.GenesisHash, initial.Contract, initial.GenesisHash)
+	}
+	return saved, nil
+}
+
+func decodeState(content []byte) (*state, error) {
+	checksumOffset := len(content) - sha256.Size
+	if checksumOffset < 1 || sha256.Sum256(content[:checksumOffset]) != [sha256.Size]byte(content[checksumOffset:]) {
+		return nil, errkind.Corruptf("checksum mismatch")
+	}
+	if content[0] < 1 || content[0] > stateFormatVersion {
+		return nil, fmt.Errorf("format version is %d, expected 1..%d", content[0], stateFormatVersion)
+	}
+	decoded := &state{PaymentHeights: make(map[external.OutputID]external.Height)}
+	return decoded, gob.NewDecoder(bytes.NewReader(content[1:checksumOffset])).Decode(decoded)
+}
+
+func (s *state) save(directory string) error {
+	content := bytes.NewBuffer([]byte{stateFormatVersion})
+	if err := gob.NewEncoder(content).Encode(s); err != nil {
+		return err
+	}
+	checksum := sha256.Sum256(content.Bytes())
+	return configfile.Write(filepath.Join(directory, stateFileName), append(content.Bytes(), checksum[:]...), 0o600)
+}

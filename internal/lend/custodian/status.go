@@ -1,0 +1,155 @@
+package custodian
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// maxTaskFailureTime is the time for which a task may fail at every node before that is a problem.
+const maxTaskFailureTime = time.Minute
+
+// status is what the custodian last saw. Each field from a node is the statement of the last one that answered.
+type status struct {
+	// failures holds each task that has not succeeded at any node since a failure.
+	failures map[string]taskFailure
+
+	externalHeight external.Height
+	// tipTime is the time at which externalHeight last changed.
+	tipTime   time.Time
+	maxTipAge time.Duration
+
+	openPayoutCount, overduePayoutCount int
+	sentPaymentCount                    int
+
+	// totals is nil until a sweep has ended, and contract until it has been read. Neither is modified.
+	totals           *lend.Totals
+	isBookIncomplete bool
+	contract         *contractStatus
+}
+
+type taskFailure struct {
+	startTime time.Time
+	lastErr   error
+}
+
+type contractStatus struct {
+	price, pool, gasBalance *big.Int
+	priceTime, pinTime      time.Time
+	maxPriceAge, maxPinAge  time.Duration
+}
+
+// problem is a condition that needs an operator.
+type problem struct{ name, description string }
+
+func (s *status) listProblems(now time.Time) (problems []problem) {
+	addProblem := func(isPresent bool, name, format string, args ...any) {
+		if isPresent {
+			problems = append(problems, problem{name, fmt.Sprintf(format, args...)})
+		}
+	}
+	checkAge := func(name string, updateTime time.Time, maxAge time.Duration) {
+		age := now.Sub(updateTime).Truncate(time.Second)
+		addProblem(age > maxAge, name, "its age is %s, and the limit is %s", age, maxAge)
+	}
+	for _, task := range slices.Sorted(maps.Keys(s.failures)) {
+		failure := s.failures[task]
+		addProblem(now.Sub(failure.startTime) > maxTaskFailureTime, "cannot "+task, "%v", failure.lastErr)
+	}
+	checkAge("stale external tip", s.tipTime, s.maxTipAge)
+	addProblem(s.overduePayoutCount > 0, "overdue payouts", "%d unpaid after %d external blocks", s.overduePayoutCount, lend.OverdueBlocks)
+	if s.contract != nil {
+		checkAge("stale price", s.contract.priceTime, s.contract.maxPriceAge)
+		checkAge("stale pin", s.contract.pinTime, s.contract.maxPinAge)
+		addProblem(s.contract.gasBalance.Sign() == 0, "no gas", "the gas account has no native tokens")
+	}
+	if s.totals != nil {
+		addProblem(s.totals.BadDebt.Sign() > 0, "bad debt", "%s", lend.FormatAmount(&s.totals.BadDebt))
+		addProblem(s.isBookIncomplete, "incomplete loan book", "only registered and recently credited accounts are audited through a pruned node: run `pinchain lend upgrade`")
+	}
+	return problems
+}
+
+// recordOutcome takes nil for a success of task.
+func (s *status) recordOutcome(task string, err error) {
+	failure, exists := s.failures[task]
+	switch {
+	case err == nil:
+		delete(s.failures, task)
+	case exists:
+		s.failures[task] = taskFailure{failure.startTime, err}
+	default:
+		s.failures[task] = taskFailure{time.Now(), err}
+	}
+}
+
+// publishStatus gives the monitoring endpoints a copy of the status, and logs its problems.
+func (c *custodian) publishStatus() {
+	published := c.status
+	published.failures = maps.Clone(published.failures)
+	c.publishedStatus.Store(&published)
+	for _, found := range published.listProblems(time.Now()) {
+		c.logWarning(found.name, "unhealthy", "problem", found.name, "description", found.description)
+	}
+}
+
+func (c *custodian) readContractStatus(ctx context.Context, s session) error {
+	price, err := s.lend.GetPrice(ctx)
+	if err != nil {
+		return err
+	}
+	parameters, err := s.lend.GetParameters(ctx)
+	if err != nil {
+		return err
+	}
+	read := &contractStatus{
+		price: price.Price, priceTime: time.Now().Add(-time.Duration(price.Age) * time.Second), pinTime: time.Unix(int64(s.pin.MovedAt), 0),
+		maxPriceAge: time.Duration(parameters.MaxPriceAge) * time.Second, maxPinAge: time.Duration(parameters.MaxPinAge) * time.Second,
+	}
+	if read.pool, err = s.lend.GetBalance(ctx, c.Deployment.Lend); err != nil {
+		return err
+	}
+	if read.gasBalance, err = s.node.BalanceAt(ctx, s.lend.Address(), nil); err != nil {
+		return err
+	}
+	c.status.contract = read
+	return nil
+}
+
+// countPayouts includes the unverified payouts, so that one which cannot be proven becomes overdue too.
+// verifiedCount is the index of the first of s.newPayouts.
+func (c *custodian) countPayouts(s session, verifiedCount int) {
+	c.status.openPayoutCount, c.status.overduePayoutCount = 0, 0
+	waitHeights := make(map[external.OutputID]external.Height)
+	countPayout := func(id external.OutputID, localHeight uint64, reported lend.PayoutStatus) {
+		if _, isPaid := c.state.PaymentHeights[id]; isPaid || reported == lend.PayoutPaid || reported == lend.PayoutUnpayable {
+			return
+		}
+		// A payout that no anchor covers waits from the round that first listed it.
+		startHeight, isKnown := s.waitHeights[id]
+		if covering, isAnchored := c.verifier.FindFirstAnchor(protocol.Height(localHeight)); !isKnown && isAnchored {
+			startHeight = covering.ExternalHeight
+		} else if !isKnown {
+			startHeight = c.state.Cursor.Height
+		}
+		waitHeights[id] = startHeight
+		c.status.openPayoutCount++
+		if startHeight+lend.OverdueBlocks <= c.state.Cursor.Height {
+			c.status.overduePayoutCount++
+		}
+	}
+	for _, p := range c.state.Payouts[:verifiedCount] {
+		countPayout(p.OutputID, p.LocalHeight, p.attemptsByURL[s.url].reportedStatus)
+	}
+	for _, view := range s.newPayouts {
+		countPayout(view.Deposit.OutputId, view.LocalHeight, lend.PayoutStatus(view.Status))
+	}
+	s.waitHeights = waitHeights
+}

@@ -1,0 +1,50 @@
+package anchoring
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+)
+
+// importedCoins buffers the wallet's outputs in a snapshot, whose blocks the driver cannot scan. It
+// is safe for concurrent use.
+type importedCoins struct {
+	mutex     sync.Mutex
+	outpoints []wire.OutPoint
+	maxHeight external.Height
+}
+
+// ObserveImportedOutputs gives the wallet its unspent outputs among the records of a snapshot.
+func (s *Service) ObserveImportedOutputs(records []recordstore.Record) {
+	scriptHash := sha256.Sum256(publisher.WalletScript(s.config.Key.PubKey()))
+	for index := range records {
+		if record := &records[index]; record.ScriptHash == scriptHash && record.SpentHeight == 0 {
+			s.driver.importedCoins.addRecord(record)
+		}
+	}
+}
+
+func (c *importedCoins) addRecord(record *recordstore.Record) {
+	txid := record.ID
+	copy(txid[external.OutputIDPrefixBytes:], record.TxidSuffix[:])
+	outpoint := wire.OutPoint{Hash: external.FromDisplayOrder(txid), Index: binary.BigEndian.Uint32(record.ID[external.OutputIDPrefixBytes:])}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.outpoints, c.maxHeight = append(c.outpoints, outpoint), max(c.maxHeight, record.Height)
+}
+
+// takeOutpoints empties the buffer once the index has reached all of its outputs.
+func (c *importedCoins) takeOutpoints(tipHeight external.Height) (outpoints []wire.OutPoint) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if tipHeight >= c.maxHeight {
+		outpoints, c.outpoints = c.outpoints, nil
+	}
+	return outpoints
+}

@@ -1,0 +1,146 @@
+package publisher
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/mempool"
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/testtools/costtest"
+)
+
+const coinValue = 1_000_000
+
+// harness is the only publisher of a network. Package anchoring tests fault scenarios.
+type harness struct {
+	*anchortest.Chain
+	*Publisher
+	t testing.TB
+}
+
+func newHarness(t testing.TB) *harness {
+	fixture := anchortest.NewFixture(t, 1)
+	publisher, err := New(Config{Network: fixture.Network, Key: fixture.Keys[0].Anchor, Settings: DefaultSettings()}, Snapshot{})
+	require.NoError(t, err)
+	return &harness{Chain: anchortest.NewChain(fixture), Publisher: publisher, t: t}
+}
+
+func (h *harness) newFunding(values ...int64) *wire.MsgTx {
+	transaction := externaltest.NewTransaction([]wire.OutPoint{{Hash: h.Tip.Ref.Hash}})
+	for _, value := range values {
+		transaction.AddTxOut(wire.NewTxOut(value, h.wallet.script))
+	}
+	return transaction
+}
+
+func (h *harness) mineAndStep(transactions ...*wire.MsgTx) Effects {
+	h.MineBlock(transactions...)
+	h.ScanBlock(h.Tip.Ref, h.Tip.MsgBlock)
+	require.NoError(h.t, h.ObserveTip(h.External.NewView(h.Tip), h.Network.External.Pin()))
+	return h.Step(Input{Now: time.Unix(1000, 0), Checkpoint: h.CertifyHeight(10)})
+}
+
+func TestAnchorTransactionIsValidAndPaysMinFeeRate(t *testing.T) {
+	for value, inputCount := range map[int64]int{coinValue: 1, minCoinValue: 3} {
+		h := newHarness(t)
+		transaction := h.mineAndStep(h.newFunding(value, value, value, value)).Send.Transaction
+		require.Len(t, transaction.TxIn, inputCount)
+
+		fetcher := txscript.NewCannedPrevOutputFetcher(h.wallet.script, value)
+		for index := range inputCount {
+			engine, err := txscript.NewEngine(h.wallet.script, transaction, index, txscript.StandardVerifyFlags, nil, txscript.NewTxSigHashes(transaction, fetcher), value, fetcher)
+			require.NoError(t, err)
+			require.NoError(t, engine.Execute())
+		}
+
+		fee, virtualBytes := int64(inputCount)*value-transaction.TxOut[changeVout].Value, mempool.GetTxVirtualSize(btcutil.NewTx(transaction))
+		// A signature may be a byte shorter than its bound.
+		require.GreaterOrEqual(t, fee, DefaultSettings().MinFeeRate*virtualBytes)
+		require.Less(t, fee, DefaultSettings().MinFeeRate*(virtualBytes+int64(inputCount)))
+		require.Equal(t, fee, h.GetStatus().Pending.Fee)
+	}
+}
+
+func TestRefusalByBtcdStandardnessIsRelayPolicy(t *testing.T) {
+	h := newHarness(t)
+	transaction := h.mineAndStep(h.newFunding(coinValue)).Send.Transaction
+	refusal := mempool.CheckTransactionStandard(btcutil.NewTx(transaction), 1, time.Time{}, mempool.DefaultMinRelayTxFee, transactionVersion)
+	require.Error(t, refusal)
+
+	h.ObserveRejection(chainhash.Hash{1}, "peer", refusal.Error())
+	require.Nil(t, h.GetStatus().Rejection)
+	h.ObserveRejection(transaction.TxHash(), "peer", "insufficient fee")
+	require.False(t, h.GetStatus().Rejection.IsRelayPolicy)
+	h.ObserveRejection(transaction.TxHash(), "peer", refusal.Error())
+	require.True(t, h.GetStatus().Rejection.IsRelayPolicy)
+}
+
+func TestOldestCoinIsSpentFirst(t *testing.T) {
+	h := newHarness(t)
+	funding := h.newFunding(coinValue, coinValue)
+	first := h.mineAndStep(funding).Send.Transaction
+	second := h.mineAndStep(first).Send.Transaction
+	third := h.mineAndStep(second).Send.Transaction
+	require.Equal(t, funding.TxHash(), second.TxIn[0].PreviousOutPoint.Hash)
+	require.Equal(t, first.TxHash(), third.TxIn[0].PreviousOutPoint.Hash)
+}
+
+func TestSmallOutputsNeitherGrowWalletNorDisplaceFunds(t *testing.T) {
+	h := newHarness(t)
+	require.Nil(t, h.mineAndStep(h.newFunding(slices.Repeat([]int64{minCoinValue - 1}, 1000)...)).Send)
+	require.Empty(t, h.wallet.coins)
+
+	h.mineAndStep(h.newFunding(append(slices.Repeat([]int64{minCoinValue}, 1000), coinValue)...))
+	require.Equal(t, int64(coinValue+(maxUnspentCoins-1)*minCoinValue), h.GetStatus().Balance)
+}
+
+func TestCoinbaseIsSpentOnlyWhenMature(t *testing.T) {
+	h := newHarness(t)
+	h.Tip = h.External.MineCustomBlock(h.Tip, func(block *wire.MsgBlock) { block.Transactions[0].TxOut[0].PkScript = h.wallet.script })
+	_, err := h.Headers.AddHeaders(h.Tip.ListHeadersAbove(0))
+	require.NoError(t, err)
+	h.ScanBlock(h.Tip.Ref, h.Tip.MsgBlock)
+	h.MineEmptyBlocks(97)
+	require.Nil(t, h.mineAndStep().Send)
+	require.NotNil(t, h.mineAndStep().Send)
+}
+
+func TestValidateNamesSettingOutOfRange(t *testing.T) {
+	for name, edit := range map[string]func(*Settings){
+		"interval_blocks is 0": func(s *Settings) { s.IntervalBlocks = 0 },
+		"backup_delay is 0s":   func(s *Settings) { s.BackupDelay.Duration = 0 },
+		"max_fee is -1":        func(s *Settings) { s.MaxFee = -1 },
+		"min_fee_rate is 0":    func(s *Settings) { s.MinFeeRate = 0 },
+		"min_fee_rate is 1000": func(s *Settings) { s.MinFeeRate = 1000 },
+	} {
+		settings := DefaultSettings()
+		edit(&settings)
+		require.ErrorContains(t, settings.Validate(), name)
+	}
+}
+
+func FuzzDecodeAnnouncement(f *testing.F) {
+	f.Add(Announcement{TipHeight: 7, Script: []byte{txscript.OP_RETURN}}.Encode())
+	f.Add([]byte{announcementFormatVersion})
+	f.Add(make([]byte, 10))
+	f.Add(Announcement{TipHeight: math.MaxUint32, Script: make([]byte, 1<<20)}.Encode())
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var announcement Announcement
+		err := costtest.Check(t, 0, func() (err error) { announcement, err = DecodeAnnouncement(message); return err })
+		if err != nil {
+			require.ErrorIs(t, err, errkind.ErrInvalid)
+		} else {
+			require.Equal(t, message, announcement.Encode())
+		}
+	})
+}

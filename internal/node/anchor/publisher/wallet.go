@@ -1,0 +1,149 @@
+package publisher
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/node/anchor"
+	"github.com/pinchain/pinchain/internal/node/external"
+)
+
+const (
+	// maxUnspentCoins bounds the unspent coins; the largest are kept.
+	maxUnspentCoins = 256
+	// maxInactiveCoins bounds the spent and orphaned coins, which a reorg can make unspent again;
+	// the latest are kept. The wallet survives a reorg that removes this many of its anchors.
+	maxInactiveCoins = 256
+)
+
+// coin is an output that pays the wallet. It need not be on the live chain.
+type coin struct {
+	outpoint wire.OutPoint
+	// seenHeight is the external height at which the wallet learned of the coin.
+	seenHeight external.Height
+	// atTip is the index's answer at the live tip.
+	atTip external.Output
+}
+
+// wallet lists the outpoints that may hold its funds. The output index at the live tip is the only
+// source of their status, so a reorg or a skipped body needs no undo data and cannot make a spent
+// coin look spendable.
+type wallet struct {
+	script           []byte
+	codec            anchor.Codec
+	coinbaseMaturity uint32
+	coins            []coin
+}
+
+// scanBlock adds the outputs of block that pay the wallet. For an anchor it also adds the inputs,
+// whose own blocks may be pruned.
+func (w *wallet) scanBlock(height external.Height, block *wire.MsgBlock) {
+	for _, transaction := range btcutil.NewBlock(block).Transactions() {
+		inputs, outputs := transaction.MsgTx().TxIn, transaction.MsgTx().TxOut
+		for vout, output := range outputs {
+			if !bytes.Equal(output.PkScript, w.script) || output.Value < minCoinValue {
+				continue
+			}
+			if _, isAnchor := w.codec.DecodeScript(outputs[anchorVout].PkScript); isAnchor && vout == changeVout {
+				for _, input := range inputs[:min(len(inputs), maxInputs)] {
+					w.coins = append(w.coins, coin{outpoint: input.PreviousOutPoint, seenHeight: height})
+				}
+			}
+			w.coins = append(w.coins, coin{outpoint: wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}, seenHeight: height})
+		}
+	}
+}
+
+// refreshCoins reads every coin's status from view, removes duplicates and applies the limits.
+func (w *wallet) refreshCoins(view external.View) error {
+	scriptHash := sha256.Sum256(w.script)
+	isListed := make(map[wire.OutPoint]bool, len(w.coins))
+	var unspent, inactive []coin
+	for _, c := range w.coins {
+		if isListed[c.outpoint] {
+			continue
+		}
+		isListed[c.outpoint] = true
+		var err error
+		if c.atTip, err = view.GetOutput(c.outpoint); err != nil {
+			return fmt.Errorf("read anchor wallet output %s: %w", c.outpoint, err)
+		}
+		if c.atTip.Status != external.StatusUnspent {
+			inactive = append(inactive, c)
+		} else if c.atTip.ScriptHash == scriptHash {
+			unspent = append(unspent, c)
+		}
+	}
+	slices.SortStableFunc(unspent, func(a, b coin) int { return cmp.Compare(b.atTip.Value, a.atTip.Value) })
+	slices.SortStableFunc(inactive, func(a, b coin) int { return cmp.Compare(b.getLastActiveHeight(), a.getLastActiveHeight()) })
+	w.coins = slices.Concat(unspent[:min(len(unspent), maxUnspentCoins)], inactive[:min(len(inactive), maxInactiveCoins)])
+	return nil
+}
+
+func (c coin) getLastActiveHeight() external.Height { return max(c.seenHeight, c.atTip.SpentHeight) }
+
+// getCoin returns the coin at outpoint; an unknown one is absent.
+func (w *wallet) getCoin(outpoint wire.OutPoint) coin {
+	if index := slices.IndexFunc(w.coins, func(c coin) bool { return c.outpoint == outpoint }); index >= 0 {
+		return w.coins[index]
+	}
+	return coin{outpoint: outpoint}
+}
+
+func (w *wallet) isSpendable(c coin) bool {
+	isMature := !c.atTip.Coinbase || c.atTip.Confirmations >= w.coinbaseMaturity
+	return c.atTip.Status == external.StatusUnspent && int64(c.atTip.Value) >= minCoinValue && isMature
+}
+
+// selectOldestCoin returns the zero coin if none is spendable. The oldest is the least exposed to a reorg, and spending
+// in this order keeps all funds in recent blocks, where a scan finds them if the wallet file is lost.
+func (w *wallet) selectOldestCoin() (selected coin) {
+	for _, c := range w.coins {
+		if w.isSpendable(c) && (!w.isSpendable(selected) || c.atTip.Height < selected.atTip.Height) {
+			selected = c
+		}
+	}
+	return selected
+}
+
+func (w *wallet) countVirtualBytes(inputCount int) int64 {
+	return int64(overheadVirtualBytes + w.codec.ScriptBytes() + (inputCount-1)*inputVirtualBytes)
+}
+
+// scaleFee converts the fee of an anchor with one input to that of inputCount inputs at the same rate.
+func (w *wallet) scaleFee(fee int64, inputCount int) int64 {
+	return (fee*w.countVirtualBytes(inputCount)-1)/w.countVirtualBytes(1) + 1
+}
+
+// fundAnchor adds the largest coins to first until they pay the rate of singleInputFee, or maxFee,
+// and change. If they cannot, the returned fee is what they can pay, and may be negative.
+func (w *wallet) fundAnchor(first coin, singleInputFee, maxFee int64) (coins []coin, fee int64) {
+	coins, fee = []coin{first}, singleInputFee
+	available := int64(first.atTip.Value) - minCoinValue
+	for _, c := range w.coins { // refreshCoins has sorted them
+		if available >= fee || len(coins) == maxInputs {
+			break
+		}
+		nextFee := min(w.scaleFee(singleInputFee, len(coins)+1), maxFee)
+		if value := int64(c.atTip.Value); w.isSpendable(c) && c.outpoint != first.outpoint && value > nextFee-fee {
+			coins, fee, available = append(coins, c), nextFee, available+value
+		}
+	}
+	return coins, min(fee, available)
+}
+
+func (w *wallet) computeBalance() int64 {
+	var balance int64
+	for _, c := range w.coins {
+		if w.isSpendable(c) {
+			balance += int64(c.atTip.Value)
+		}
+	}
+	return balance
+}

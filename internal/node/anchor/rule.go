@@ -1,0 +1,139 @@
+package anchor
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// EventKind is the name of an anchor event in IExternalChain.
+type EventKind string
+
+const (
+	// EventAccepted means that the record's block and its ancestors are superfinal.
+	EventAccepted EventKind = "AnchorAccepted"
+	// EventOrphaned means that a reorg removed an accepted anchor.
+	EventOrphaned EventKind = "AnchorOrphaned"
+	// EventConflict means that a deep, certified anchor contradicts this chain's history.
+	EventConflict EventKind = "AnchorConflict"
+)
+
+// Event is a state change that execution emits as a system log.
+type Event struct {
+	Kind EventKind
+	Record
+}
+
+// BlockContext is the executing local block, as the superfinality rule sees it.
+type BlockContext struct {
+	Network *protocol.Network
+	Height  protocol.Height
+	Storage Storage
+	// View answers at the block's pin.
+	View external.View
+	// GetBlockHash returns the hash of the ancestor at height, which is below Height, or false if
+	// the state no longer holds it.
+	GetBlockHash func(height protocol.Height) (common.Hash, bool)
+}
+
+// ApplyClaim applies the claim of a payload, after ApplyReorg. It returns one event, or none if
+// claim is nil, fails a check or adds nothing to the state; the storage is then unchanged. It
+// verifies at most one certificate, after every cheaper check. An error is a local failure of the view.
+func ApplyClaim(block BlockContext, claim *protocol.AnchorClaim) ([]Event, error) {
+	if claim == nil {
+		return nil, nil
+	}
+	certified, isAnchor := NewCodec(block.Network).DecodeScript(claim.Script)
+	if !isAnchor {
+		return nil, nil
+	}
+	kind, isNew := block.classifyCheckpoint(certified.Checkpoint)
+	if !isNew {
+		return nil, nil
+	}
+	output, err := block.View.GetOutput(claim.Outpoint)
+	if err != nil {
+		return nil, fmt.Errorf("read claimed anchor output %s: %w", claim.Outpoint, err)
+	}
+	if output.Confirmations < block.Network.External.ConfirmationDepth || output.ScriptHash != sha256.Sum256(claim.Script) {
+		return nil, nil
+	}
+	if !IsCertified(block.Network, certified) {
+		return nil, nil
+	}
+
+	record := Record{
+		Checkpoint:     certified.Checkpoint,
+		Outpoint:       claim.Outpoint,
+		ExternalHeight: output.Height,
+		PinHeight:      block.View.Pin().Height,
+	}
+	if kind == EventConflict {
+		recordConflict(block.Storage, record)
+	} else {
+		acceptAnchor(block.Storage, record)
+	}
+	return []Event{{Kind: kind, Record: record}}, nil
+}
+
+// IsCertified reports whether a quorum signed checkpoint. It costs at most one pairing check.
+func IsCertified(network *protocol.Network, checkpoint protocol.CertifiedCheckpoint) bool {
+	set := network.ValidatorSet
+	return set.VerifyCertificate(checkpoint.Statement(), checkpoint.Certificate, set.Quorum()) == nil
+}
+
+// classifyCheckpoint returns the event that a valid anchor of checkpoint causes, and false if
+// the state already reflects it.
+//
+// A checkpoint at or above the executing height conflicts: those blocks commit to a pin above the
+// anchor, so the anchor cannot contain their hashes. A checkpoint whose block hash has left the
+// state is accepted on its certificate alone.
+func (b BlockContext) classifyCheckpoint(checkpoint protocol.Checkpoint) (EventKind, bool) {
+	if checkpoint.Height < b.Height {
+		if hash, isKnown := b.GetBlockHash(checkpoint.Height); !isKnown || hash == checkpoint.BlockHash {
+			return EventAccepted, checkpoint.Height > GetAnchoredHeight(b.Storage)
+		}
+	}
+	return EventConflict, !HasConflict(b.Storage, checkpoint)
+}
+
+func acceptAnchor(storage Storage, record Record) {
+	acceptedList.appendRecord(storage, record)
+	storeUint64(storage, deriveKey(anchoredHeightName), uint64(record.Height))
+	storeUint64(storage, deriveKey(superfinalHeightName), uint64(max(record.Height, GetSuperfinalHeight(storage))))
+}
+
+func recordConflict(storage Storage, record Record) {
+	conflictList.appendRecord(storage, record)
+	storeUint64(storage, deriveConflictMarkerKey(record.Checkpoint), 1)
+}
+
+// ApplyReorg marks the accepted anchors above forkHeight as orphaned and lowers the anchored
+// height to that of the last remaining one. It returns their events, newest first.
+func ApplyReorg(storage Storage, forkHeight external.Height) []Event {
+	var events []Event
+	var anchoredHeight protocol.Height
+	for index := CountRecords(storage); index > 0; index-- {
+		record := GetRecord(storage, index-1)
+		if !record.IsOrphaned && record.ExternalHeight > forkHeight {
+			record.IsOrphaned = true
+			acceptedList.storeRecord(storage, index-1, record)
+			events = append(events, Event{Kind: EventOrphaned, Record: record})
+		}
+		if !record.IsOrphaned {
+			anchoredHeight = max(anchoredHeight, record.Height)
+		}
+		// The pin's height never falls, so PinHeight bounds the external height of all earlier records.
+		if anchoredHeight > 0 && record.PinHeight <= forkHeight {
+			break
+		}
+	}
+	if len(events) > 0 {
+		storeUint64(storage, deriveKey(anchoredHeightName), uint64(anchoredHeight))
+	}
+	return events
+}

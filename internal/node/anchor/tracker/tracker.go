@@ -1,0 +1,143 @@
+// Package tracker finds anchors in external blocks and verifies them ahead of the pin, so that a
+// leader can claim one in the payload whose pin makes it deep.
+//
+// Tracker is a deterministic state machine with no clock, goroutine or stored state: after a
+// restart its owner scans the blocks above GetRetentionFloor again. Its invariants:
+//
+//   - Every candidate has a verified certificate.
+//   - Scripts that a validator announced are always verified. All others share a fixed budget of
+//     pairings for each block, so junk can displace only an anchor that nobody announced or reports.
+//   - A leader reads an immutable Claims snapshot, and so never waits for a scan.
+package tracker
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/node/anchor"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// retentionBlocks is the number of external blocks for which a candidate is kept after it became
+// deep under the executed pin. Later anchors cover an older one that nobody claimed.
+const retentionBlocks = 64
+
+// History reads this node's executed blocks.
+type History interface {
+	// GetBlockHash returns false if the node does not hold the block at height.
+	GetBlockHash(height protocol.Height) (hash common.Hash, isKnown bool, err error)
+}
+
+// relation is how a checkpoint relates to this node's history.
+type relation uint8
+
+const (
+	relationUnknown relation = iota
+	relationMatches
+	relationConflicts
+)
+
+// candidate is a certified anchor in an external block of any branch.
+type candidate struct {
+	protocol.Checkpoint
+	claim    protocol.AnchorClaim
+	block    *headertree.Node
+	relation relation
+}
+
+// Tracker holds the verified anchors near and above the pin. It is not safe for concurrent use.
+type Tracker struct {
+	network *protocol.Network
+	codec   anchor.Codec
+	history History
+
+	announcers []announcer // by validator index
+	// candidates is in scan order. The verification budget bounds it for each retained block.
+	candidates []candidate
+
+	// These describe the last executed block.
+	executed       protocol.PayloadHeader
+	anchoredHeight protocol.Height
+	// recordHeight is the external height of the last accepted anchor, or that of the genesis pin.
+	recordHeight external.Height
+}
+
+// New returns a tracker at the genesis state.
+func New(network *protocol.Network, history History) *Tracker {
+	return &Tracker{
+		network:      network,
+		codec:        anchor.NewCodec(network),
+		history:      history,
+		announcers:   make([]announcer, network.ValidatorSet.Size()),
+		executed:     network.GenesisPayload().PayloadHeader,
+		recordHeight: network.External.PinHeight,
+	}
+}
+
+// ObserveState updates the tracker to the last executed block, whose system storage is storage.
+func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reader) error {
+	anchoredHeight := anchor.GetAnchoredHeight(storage)
+	if anchoredHeight != t.anchoredHeight {
+		if count := anchor.CountRecords(storage); count > 0 {
+			t.recordHeight = anchor.GetRecord(storage, count-1).ExternalHeight
+		}
+	}
+	t.executed, t.anchoredHeight = head, anchoredHeight
+	floor := t.GetRetentionFloor()
+	t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool {
+		// During a catch-up thousands of candidates are above the pin; they cost no storage read.
+		mayBeRecorded := c.relation != relationMatches && c.block.Height() <= t.executed.Pin.Height
+		return c.block.Height() <= floor || mayBeRecorded && anchor.HasConflict(storage, c.Checkpoint)
+	})
+	for index, c := range t.candidates {
+		if c.relation != relationUnknown {
+			continue
+		}
+		var err error
+		if t.candidates[index].relation, err = t.compareWithHistory(c.Checkpoint); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetRetentionFloor returns the external height at and below which the tracker ignores blocks.
+func (t *Tracker) GetRetentionFloor() external.Height {
+	return t.executed.Pin.Height - min(t.executed.Pin.Height, external.Height(t.network.External.ConfirmationDepth+retentionBlocks))
+}
+
+// MinedAnchor locates an anchor in both chains.
+type MinedAnchor struct {
+	Height         protocol.Height
+	ExternalHeight external.Height
+}
+
+// FindLatestAnchor returns the anchor of the highest local height of this node's history, at any
+// depth, in the chain that ends at tip. For blocks that are not retained it relies on the executed state.
+func (t *Tracker) FindLatestAnchor(tip *headertree.Node) MinedAnchor {
+	latest := MinedAnchor{t.anchoredHeight, min(t.recordHeight, tip.Height())}
+	for _, c := range slices.Backward(t.candidates) {
+		if c.Height > latest.Height && c.relation == relationMatches && tip.Contains(c.block) {
+			latest = MinedAnchor{c.Height, c.block.Height()}
+		}
+	}
+	return latest
+}
+
+func (t *Tracker) compareWithHistory(checkpoint protocol.Checkpoint) (relation, error) {
+	if checkpoint.Height > t.executed.Height {
+		return relationUnknown, nil
+	}
+	hash, isKnown, err := t.history.GetBlockHash(checkpoint.Height)
+	switch {
+	case err != nil || !isKnown:
+		return relationUnknown, err
+	case hash == checkpoint.BlockHash:
+		return relationMatches, nil
+	default:
+		return relationConflicts, nil
+	}
+}

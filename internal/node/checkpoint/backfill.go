@@ -1,0 +1,111 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	// SpanBlocks is the length of a span: the heights that end at one of its multiples. A node stores
+	// at least one certificate for each span of its retained blocks.
+	SpanBlocks = 256
+
+	backfillInterval = time.Second
+	// A pass ends after maxBackfillFailures, and the next one follows after backfillRetryInterval.
+	maxBackfillFailures   = 4
+	backfillRetryInterval = 10 * time.Second
+	backfillWarnInterval  = 5 * time.Minute
+)
+
+// getSpan returns the span of height, or the first span for 0.
+func getSpan(height protocol.Height) gaps.Range { return gaps.AlignRange(height, SpanBlocks) }
+
+// coverage is the immutable result of a search for spans without a certificate.
+type coverage struct {
+	// scannedHeight is the end of the last span that was searched.
+	scannedHeight protocol.Height
+	uncovered     gaps.Set
+}
+
+// ListUnprovableBlocks returns the spans for whose proofs this node may depend on its peers. It may
+// include pruned ones.
+func (t *Tracker) ListUnprovableBlocks() gaps.Set {
+	current := t.coverage.Load()
+	unscanned := gaps.Range{First: current.scannedHeight + 1, Last: getSpan(t.certified.Load().Height).First - 1}
+	return current.uncovered.AddRange(unscanned)
+}
+
+// backfillCertificates gives every retained span a certificate, so that no proof depends on another disk.
+func (t *Tracker) backfillCertificates(ctx context.Context) error {
+	warning := rate.Sometimes{Interval: backfillWarnInterval}
+	for interval := time.Duration(0); concurrency.Sleep(ctx, interval); {
+		certifiedHeight := t.certified.Load().Height
+		if err := t.scanSpans(ctx, certifiedHeight); err != nil {
+			return err
+		}
+		if interval = backfillInterval; certifiedHeight == 0 {
+			continue // The retained heights are not known yet.
+		}
+		if err := t.coverSpans(ctx); errors.Is(err, errkind.ErrUnavailable) {
+			interval = backfillRetryInterval
+			warning.Do(func() { t.config.Logger.Warn("cannot restore the certificates of some old blocks yet", "error", err) })
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanSpans searches the retained spans up to that of the last stored certificate, each once in a run.
+func (t *Tracker) scanSpans(ctx context.Context, certifiedHeight protocol.Height) error {
+	next := t.coverage.Load()
+	if retainedCount := protocol.Height(t.config.RetainedBlocks); retainedCount > 0 && certifiedHeight > retainedCount {
+		pruned := gaps.Range{First: 1, Last: getSpan(certifiedHeight - retainedCount).Last}
+		next = coverage{max(next.scannedHeight, pruned.Last), next.uncovered.RemoveRange(pruned)}
+	}
+	for ctx.Err() == nil {
+		nearest, err := t.store.FindAtOrAbove(next.scannedHeight + 1)
+		if errors.Is(err, errkind.ErrUnavailable) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		covered := getSpan(nearest.Height)
+		next = coverage{covered.Last, next.uncovered.AddRange(gaps.Range{First: next.scannedHeight + 1, Last: covered.First - 1})}
+	}
+	t.coverage.Store(next)
+	return nil
+}
+
+// coverSpans obtains the missing certificates from the highest span downward, as blocks are backfilled.
+func (t *Tracker) coverSpans(ctx context.Context) (failure error) {
+	current, failureCount := t.coverage.Load(), 0
+	for _, uncovered := range slices.Backward(current.uncovered) {
+		for last := uncovered.Last; last > uncovered.First && failureCount < maxBackfillFailures; last -= SpanBlocks {
+			certified, err := t.ObtainCertificate(ctx, getSpan(last))
+			if ctx.Err() != nil {
+				return nil
+			}
+			if err != nil {
+				failure, failureCount = err, failureCount+1
+				continue
+			}
+			if err := t.storeOldCertificate(certified); err != nil {
+				return err
+			}
+			current.uncovered = current.uncovered.RemoveRange(getSpan(last))
+			t.coverage.Store(current)
+		}
+	}
+	return failure
+}

@@ -1,0 +1,85 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/peerfetch"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// maxCertificateDistance is the longest header chain from a block to its certificate for
+	// which FindCertificate does not ask peers for a nearer one.
+	maxCertificateDistance = 16
+	// maxProofDistance is the longest one that the backfill leaves. A receipt proof can hold twice that.
+	maxProofDistance = 2*SpanBlocks - 1
+	fetchTimeout     = 3 * time.Second
+)
+
+// FindCertificate returns the lowest known certified checkpoint at or above height. A node stores
+// few certificates for the blocks that it caught up on, so it fetches nearer ones on demand.
+func (t *Tracker) FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error) {
+	nearest, err := t.store.FindAtOrAbove(height)
+	if err != nil || nearest.Height-height <= maxCertificateDistance {
+		return nearest, err
+	}
+	ctx := context.Background()
+	found, err := t.fetchCertificate(ctx, t.certificateFetcher, gaps.Range{First: height, Last: height + maxCertificateDistance})
+	if err != nil && nearest.Height-height > maxProofDistance {
+		found, err = t.ObtainCertificate(ctx, gaps.Range{First: height, Last: getSpan(height).Last + SpanBlocks})
+	}
+	if err != nil {
+		t.config.Logger.Debug("certificate fetch failed", "height", height, "error", err)
+		return nearest, nil
+	}
+	return found, t.storeOldCertificate(found)
+}
+
+// ObtainCertificate returns a verified certificate for one of heights: one that a peer stores, or else a
+// new one for the last height. It does not store it. Every error wraps errkind.ErrUnavailable.
+func (t *Tracker) ObtainCertificate(ctx context.Context, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
+	if fetched, err := t.fetchCertificate(ctx, t.certificateFetcher, heights); err == nil {
+		return fetched, nil
+	}
+	return t.recertifyBlock(ctx, heights.Last)
+}
+
+// storeOldCertificate compares certified with this node's block, unless that is not backfilled yet.
+func (t *Tracker) storeOldCertificate(certified protocol.CertifiedCheckpoint) error {
+	if err := checkOwnResult(certified.Checkpoint, t.getBlockHash); err != nil && !errors.Is(err, gaps.ErrMissing) {
+		return err
+	}
+	return t.store.Put(certified)
+}
+
+func (t *Tracker) fetchCertificate(ctx context.Context, fetcher *peerfetch.Fetcher, heights gaps.Range) (fetched protocol.CertifiedCheckpoint, err error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	_, err = fetcher.FetchReply(ctx, protocol.MustEncodeRLP(heights.First), func(reply []byte) (err error) {
+		fetched, err = decodeCertificate(t.config.Network.ValidatorSet, reply, heights)
+		return err
+	})
+	return fetched, err
+}
+
+// decodeCertificate accepts only a valid certificate for one of heights.
+func decodeCertificate(set *quorum.Set, reply []byte, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
+	decoded, err := decodeMessage[protocol.CertifiedCheckpoint](reply)
+	if err != nil {
+		return decoded, err
+	}
+	if decoded.Height < heights.First || decoded.Height > heights.Last {
+		return decoded, errkind.Unavailablef("certificate has height %d, expected %d..%d", decoded.Height, heights.First, heights.Last)
+	}
+	return decoded, set.VerifyCertificate(decoded.Statement(), decoded.Certificate, set.WeakQuorum())
+}
+
+func (t *Tracker) serveCertificate(_ quorum.ValidatorIndex, height protocol.Height) (any, error) {
+	certified, err := t.store.FindAtOrAbove(height)
+	return &certified, err
+}

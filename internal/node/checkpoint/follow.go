@@ -1,0 +1,94 @@
+package checkpoint
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/peerfetch"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// maxBlockAge bounds the delay that a Byzantine upstream validator can hide. It compares the
+	// clocks of different machines, so it is far above the tolerated skew.
+	maxBlockAge      = time.Minute
+	followRetryDelay = 100 * time.Millisecond
+)
+
+// followCertificates is Run for a follower, which receives no votes. It polls the latest certificate,
+// and compares it with its own block once that is executed.
+func (t *Tracker) followCertificates(ctx context.Context) error {
+	for newer := (gaps.Range{First: 1, Last: math.MaxUint64}); ctx.Err() == nil; {
+		requestedAt := t.config.Now()
+		latest, err := t.fetchCertificate(ctx, t.latestFetcher, newer)
+		if err != nil {
+			concurrency.Sleep(ctx, followRetryDelay)
+			continue
+		}
+		newer.First = latest.Height + 1
+		if err := t.acceptLatestCertificate(ctx, latest, requestedAt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Tracker) acceptLatestCertificate(ctx context.Context, latest protocol.CertifiedCheckpoint, requestedAt time.Time) error {
+	report := readiness.Report{Height: latest.Height, RequestedAt: requestedAt, ReceivedAt: t.config.Now()}
+	t.config.Readiness.RecordNetworkHeight(latest.Height)
+	if !t.waitForExecution(ctx, latest.Height) {
+		return nil
+	}
+	if err := checkOwnResult(latest.Checkpoint, t.getBlockHash); err != nil {
+		return err
+	}
+	header, err := t.config.GetHeader(latest.Height)
+	if err != nil {
+		return err
+	}
+	if t.config.Now().Sub(time.Unix(int64(header.Time), 0)) < maxBlockAge {
+		t.config.Readiness.RecordReport(report)
+	}
+	return t.publishCertified(latest)
+}
+
+// waitForExecution reports whether the block at height is executed while its certificate is still recent.
+func (t *Tracker) waitForExecution(ctx context.Context, height protocol.Height) bool {
+	ctx, cancel := context.WithTimeout(ctx, readiness.MinLeaseDuration)
+	defer cancel()
+	for {
+		executedHeight, changed := t.config.WatchExecuted()
+		if executedHeight >= height {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// serveLatestCertificate waits until the latest certificate has at least minHeight.
+func (t *Tracker) serveLatestCertificate(from quorum.ValidatorIndex, minHeight protocol.Height) (any, error) {
+	if from < p2p.GetFollowerSelf(t.config.Network) {
+		return nil, errkind.Invalidf("only a follower may wait for a certificate, because each wait holds a slot of the service")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), peerfetch.MaxPollWait)
+	defer cancel()
+	if _, err := t.certified.WaitUntil(ctx, func(certified protocol.CertifiedCheckpoint) bool { return certified.Height >= minHeight }); err != nil {
+		return nil, errkind.Unavailablef("block %d is not certified", minHeight)
+	}
+	// In the other order, a certificate from before the lease could pass as the latest.
+	if err := t.config.Readiness.CheckCurrent(); err != nil {
+		return nil, err
+	}
+	return new(t.certified.Load()), nil
+}

@@ -1,0 +1,118 @@
+package checkpoint
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// probeInterval lets a node keep its lease while it is up to 3.5 s behind its peers.
+	probeInterval = 1500 * time.Millisecond
+	// rejoinProbeInterval applies while a node without a lease certifies new blocks.
+	rejoinProbeInterval = 250 * time.Millisecond
+	// maxOpenProbes covers the probes of one lease.
+	maxOpenProbes = int(readiness.MinLeaseDuration / rejoinProbeInterval)
+	// probeMessagesPerSecond is twice the requests and replies of an honest validator.
+	probeMessagesPerSecond = int(4 * time.Second / rejoinProbeInterval)
+)
+
+// probeMessage is the message on p2p.ChannelHeightProbe, in RLP. A reply repeats the random ID of its
+// request, which proves that it is younger. The link identifies the sender.
+type probeMessage struct {
+	ID              uint64
+	IsReply         bool
+	CertifiedHeight protocol.Height
+}
+
+type openProbe struct {
+	id      uint64
+	sentAt  time.Time
+	heights map[quorum.ValidatorIndex]protocol.Height
+}
+
+// prober renews a validator's lease from the certified heights of a quorum, and answers the probes
+// of its peers. It uses the q lowest replies, so f validators can neither withhold nor grant a lease.
+type prober struct {
+	config   Config
+	channel  *p2p.Channel
+	limiters peerLimiters
+	// networkHeight is the height that f+1 validators reported in one probe.
+	networkHeight atomic.Uint64
+
+	mutex  sync.Mutex
+	probes []openProbe
+}
+
+func newProber(config Config) *prober {
+	p := &prober{config: config, limiters: newPeerLimiters(config.Network, probeMessagesPerSecond, 4*maxOpenProbes)}
+	p.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{ID: p2p.ChannelHeightProbe, MaxMessageBytes: maxMessageBytes, Handle: p.receiveMessage})
+	return p
+}
+
+func (p *prober) sendProbes(ctx context.Context) {
+	var (
+		probedHeight protocol.Height
+		probedAt     time.Time
+	)
+	for concurrency.Sleep(ctx, rejoinProbeInterval) {
+		height := p.config.Readiness.GetHeights().Certified
+		if time.Since(probedAt) >= probeInterval || height > probedHeight && p.config.Readiness.CheckCurrent() != nil {
+			probedHeight, probedAt = height, time.Now()
+			p.channel.Broadcast(protocol.MustEncodeRLP(&probeMessage{ID: p.openProbe(height)}))
+		}
+	}
+}
+
+func (p *prober) openProbe(ownHeight protocol.Height) (id uint64) {
+	probe := openProbe{id: rand.Uint64(), sentAt: p.config.Now(), heights: make(map[quorum.ValidatorIndex]protocol.Height)}
+	p.mutex.Lock()
+	p.probes = append(p.probes[max(0, len(p.probes)-maxOpenProbes):], probe)
+	p.mutex.Unlock()
+	p.recordReply(p.config.Signer.Index(), probe.id, ownHeight)
+	return probe.id
+}
+
+func (p *prober) receiveMessage(from quorum.ValidatorIndex, encoding []byte) {
+	if !p.limiters[from].Allow() {
+		return
+	}
+	switch message, err := decodeMessage[probeMessage](encoding); {
+	case err != nil:
+		p.config.Logger.Debug("dropped a malformed height probe", "peer", from, "error", err)
+	case message.IsReply:
+		p.recordReply(from, message.ID, message.CertifiedHeight)
+	default:
+		p.channel.Send(from, protocol.MustEncodeRLP(&probeMessage{message.ID, true, p.config.Readiness.GetHeights().Certified}))
+	}
+}
+
+func (p *prober) recordReply(from quorum.ValidatorIndex, id uint64, height protocol.Height) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.IndexFunc(p.probes, func(probe openProbe) bool { return probe.id == id })
+	if index < 0 {
+		return
+	}
+	probe, set := p.probes[index], p.config.Network.ValidatorSet
+	if _, hasReplied := probe.heights[from]; hasReplied {
+		return
+	}
+	if probe.heights[from] = height; len(probe.heights) < set.Quorum() {
+		return
+	}
+	heights := slices.Sorted(maps.Values(probe.heights))
+	p.networkHeight.Store(uint64(heights[len(heights)-set.WeakQuorum()]))
+	p.config.Readiness.RecordReport(readiness.Report{Height: heights[set.Quorum()-1], RequestedAt: probe.sentAt, ReceivedAt: p.config.Now()})
+	p.config.Readiness.RecordProbe(heights, max(len(heights), len(p.probes[max(0, index-1)].heights)), set.Size())
+}

@@ -1,0 +1,79 @@
+package checkpoint
+
+import (
+	"context"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+type receivedVote struct {
+	signer quorum.ValidatorIndex
+	vote   Vote
+}
+
+// One peer can cause this many signatures on old blocks. Each takes 0.25 ms.
+const (
+	signaturesPerSecond = 10
+	signatureBurstCount = 256
+)
+
+// recertifyBlock builds a certificate from new votes of f+1 validators that hold the block at height.
+// So a certificate that every node has lost can be replaced.
+func (t *Tracker) recertifyBlock(ctx context.Context, height protocol.Height) (protocol.CertifiedCheckpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	peers, set := t.config.Mesh.ListConnectedPeers(), t.config.Network.ValidatorSet
+	replies, replyCount := make(chan receivedVote, len(peers)+1), len(peers)
+	if t.config.Signer != nil {
+		if vote, err := t.signCertifiedBlock(height); err == nil {
+			replies <- receivedVote{t.config.Signer.Index(), vote}
+			replyCount++
+		}
+	}
+	for _, peer := range peers {
+		go func() { replies <- receivedVote{peer, t.requestVote(ctx, peer, height)} }()
+	}
+	votes := quorum.NewPool[protocol.Checkpoint](set, 1)
+	for range replyCount {
+		reply := <-replies
+		checkpoint := reply.vote.Checkpoint
+		if checkpoint.Height != height || !votes.AddVote(checkpoint, reply.signer, reply.vote.Signature) {
+			continue
+		}
+		if certificate, isCertified := votes.Certify(checkpoint, set.WeakQuorum()); isCertified {
+			return protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate}, nil
+		}
+	}
+	return protocol.CertifiedCheckpoint{}, errkind.Unavailablef("no peer has a certificate near block %d, and fewer than %d validators signed it again", height, set.WeakQuorum())
+}
+
+// requestVote returns the zero Vote for a peer that fails.
+func (t *Tracker) requestVote(ctx context.Context, peer quorum.ValidatorIndex, height protocol.Height) (vote Vote) {
+	reply, err := t.signatureService.Request(ctx, peer, protocol.MustEncodeRLP(height))
+	if err == nil {
+		vote, err = decodeMessage[Vote](reply)
+	}
+	if err != nil {
+		t.config.Logger.Debug("request for a checkpoint vote failed", "peer", peer, "height", height, "error", err)
+		return Vote{}
+	}
+	return vote
+}
+
+func (t *Tracker) serveVote(from quorum.ValidatorIndex, height protocol.Height) (any, error) {
+	if !t.signatureLimiters[from].Allow() {
+		return nil, errkind.Unavailablef("peer %d requested more than %d signatures a second", from, signaturesPerSecond)
+	}
+	vote, err := t.signCertifiedBlock(height)
+	return &vote, err
+}
+
+// signCertifiedBlock signs only an ancestor of a certified block, so the vote states nothing new.
+func (t *Tracker) signCertifiedBlock(height protocol.Height) (Vote, error) {
+	if certifiedHeight := t.certified.Load().Height; height == 0 || height > certifiedHeight {
+		return Vote{}, errkind.Unavailablef("block %d is outside the certified heights 1..%d", height, certifiedHeight)
+	}
+	return t.signBlock(height)
+}

@@ -1,0 +1,310 @@
+// Package checkpoint certifies the results of execution.
+//
+// Each validator signs the height and hash of every block that it has finalized and executed.
+// f+1 matching votes prove finality and result; a node shows a block only once it holds them and
+// its own result matches. q matching votes make the certificate that an anchor carries.
+//
+// Every node stores a certificate for each span of its retained blocks. It fetches those that it
+// missed, or asks the validators to sign again, so no receipt proof depends on one disk.
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/peerfetch"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/platform/kvstore"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// voteQueueLength bounds the received votes that wait for Run. A full queue blocks the link.
+	voteQueueLength = 4096
+	// A validator votes for a block that is at most maxVoteLag, and maxVoteLagBlocks, behind the network.
+	maxVoteLag       = 3500 * time.Millisecond
+	maxVoteLagBlocks = 128
+	// A validator's votes are dropped above voteRateFactor times the block rate, after a burst of votesPerValidator.
+	voteRateFactor = 20
+)
+
+// Config holds the dependencies of a Tracker.
+type Config struct {
+	Network *protocol.Network
+	// Signer is nil on a follower.
+	Signer    *quorum.Signer
+	Mesh      *p2p.Mesh
+	Directory string
+	// RetainedBlocks is how many certified blocks keep their certificate. 0 keeps all.
+	RetainedBlocks uint64
+	// Readiness receives the heights that the tracker learns.
+	Readiness *readiness.Monitor
+	// ListCollectors is collectors.Service.ListCollectors.
+	ListCollectors func(round uint64) []quorum.ValidatorIndex
+	// WatchExecuted returns the executed height, and a channel that is closed when it changes.
+	WatchExecuted func() (protocol.Height, <-chan struct{})
+	// GetHeader returns the header of an executed block.
+	GetHeader func(protocol.Height) (*types.Header, error)
+	Now       func() time.Time
+	Logger    *slog.Logger
+}
+
+type receivedMessage struct {
+	from    quorum.ValidatorIndex
+	message Message
+}
+
+// Tracker exchanges checkpoint votes and publishes the certified heights.
+type Tracker struct {
+	config             Config
+	store              Store
+	voteChannel        *p2p.Channel
+	certificateFetcher *peerfetch.Fetcher
+	latestFetcher      *peerfetch.Fetcher
+	signatureService   *p2p.Service
+	prober             *prober
+	receivedMessages   chan receivedMessage
+	openedAt           time.Time
+	stopped            chan struct{}
+
+	voteLimiters, signatureLimiters peerLimiters
+
+	// certifier and retention belong to the goroutine that publishes certificates.
+	certifier *Certifier
+	retention kvstore.Retention
+
+	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
+	latestOwnVote              atomic.Pointer[Vote]
+	// signedHeights has the height of each validator's latest vote, which need not be verified.
+	signedHeights []atomic.Uint64
+
+	coverage watch.Value[coverage]
+}
+
+// Open opens the certificate store and registers with config.Mesh, which must not run yet.
+func Open(config Config) (*Tracker, error) {
+	store, err := OpenStore(config.Directory, config.Network, &pebble.Options{}, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	t := &Tracker{config: config, store: store, openedAt: time.Now(), receivedMessages: make(chan receivedMessage, voteQueueLength), stopped: make(chan struct{})}
+	t.prober = newProber(config)
+	t.voteLimiters = newPeerLimiters(config.Network, voteRateFactor*int(config.Readiness.CountBlocks(time.Second)), votesPerValidator)
+	t.signatureLimiters = newPeerLimiters(config.Network, signaturesPerSecond, signatureBurstCount)
+	t.retention = kvstore.Retention{Prefix: keyPrefix, HeightCount: config.RetainedBlocks}
+	t.signedHeights = make([]atomic.Uint64, config.Network.ValidatorSet.Size())
+	certifierConfig := CertifierConfig{
+		Set: config.Network.ValidatorSet, GetBlockHash: t.getBlockHash, ListCollectors: config.ListCollectors, Send: t.sendMessage,
+		Broadcast: func(message Message) { t.voteChannel.Broadcast(protocol.MustEncodeRLP(&message)) },
+	}
+	if config.Signer != nil {
+		certifierConfig.Self = config.Signer.Index()
+	}
+	t.certifier = NewCertifier(certifierConfig)
+	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
+		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveMessage,
+	})
+	t.certificateFetcher = peerfetch.New(config.Mesh, t.openService(p2p.ChannelCheckpointCertificate, t.serveCertificate))
+	t.latestFetcher = peerfetch.New(config.Mesh, t.openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate))
+	t.signatureService = t.openService(p2p.ChannelCheckpointSignature, t.serveVote)
+	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
+		if vote := t.latestOwnVote.Load(); vote != nil {
+			t.sendMessage(Message{Vote: vote, IsWaiting: true}, peer)
+		}
+	})
+	return t, nil
+}
+
+// openService opens a service whose request is a height, and whose reply is the result of serve, both in RLP.
+func (t *Tracker) openService(id p2p.ChannelID, serve func(quorum.ValidatorIndex, protocol.Height) (any, error)) *p2p.Service {
+	return t.config.Mesh.OpenService(p2p.ServiceConfig{
+		ID: id, MaxRequestBytes: maxMessageBytes, MaxReplyBytes: maxMessageBytes, IsOpenToFollowers: true,
+		Serve: func(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
+			height, err := decodeMessage[protocol.Height](request)
+			if err != nil {
+				return nil, err
+			}
+			reply, err := serve(from, height)
+			if err != nil {
+				return nil, err
+			}
+			return protocol.MustEncodeRLP(reply), nil
+		},
+	})
+}
+
+// Close closes the store, after Run and all readers have finished.
+func (t *Tracker) Close() error { return t.store.Close() }
+
+// Certified returns the highest block with f+1 votes that match this node's result. Nothing above
+// it may be shown. It is the zero value until the first certificate after a start.
+func (t *Tracker) Certified() *watch.Value[protocol.CertifiedCheckpoint] { return &t.certified }
+
+// QuorumCertified is like Certified, with q votes.
+func (t *Tracker) QuorumCertified() *watch.Value[protocol.CertifiedCheckpoint] {
+	return &t.quorumCertified
+}
+
+// GetSignedHeight returns the height of the latest vote of validator that this node has seen, alone or in a certificate, or 0.
+func (t *Tracker) GetSignedHeight(validator quorum.ValidatorIndex) protocol.Height {
+	return protocol.Height(t.signedHeights[validator].Load())
+}
+
+// Run votes and counts votes until ctx ends. It returns an error that wraps errkind.ErrCorrupt
+// if f+1 validators certify a block hash that differs from this node's.
+func (t *Tracker) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return t.backfillCertificates(ctx) })
+	group.Go(func() error {
+		defer t.config.Readiness.RecordStop()
+		if t.config.Signer == nil {
+			return t.followCertificates(ctx)
+		}
+		group.Go(func() error { t.prober.sendProbes(ctx); return nil })
+		return t.exchangeVotes(ctx)
+	})
+	return group.Wait()
+}
+
+func (t *Tracker) exchangeVotes(ctx context.Context) error {
+	defer close(t.stopped)
+	height, executed := t.config.WatchExecuted()
+	err := t.voteForBlocks(max(height, 1), height)
+	ticks := time.Tick(TickInterval)
+	for err == nil {
+		select {
+		case <-ticks:
+			t.certifier.Tick(time.Since(t.openedAt))
+		case <-ctx.Done():
+			return nil
+		case received := <-t.receivedMessages:
+			err = t.addMessage(received.from, received.message)
+		case <-executed:
+			first := height + 1
+			height, executed = t.config.WatchExecuted()
+			err = t.voteForBlocks(first, height)
+		}
+	}
+	return err
+}
+
+func (t *Tracker) sendMessage(message Message, recipients ...quorum.ValidatorIndex) {
+	encoding := protocol.MustEncodeRLP(&message)
+	for _, to := range recipients {
+		t.voteChannel.Send(to, encoding)
+	}
+}
+
+func (t *Tracker) receiveMessage(from quorum.ValidatorIndex, encoding []byte) {
+	if !t.voteLimiters[from].Allow() {
+		return
+	}
+	message, err := decodeMessage[Message](encoding)
+	if err != nil {
+		t.voteChannel.ReportInvalid(from, err)
+		return
+	}
+	select {
+	case t.receivedMessages <- receivedMessage{from, message}:
+	case <-t.stopped:
+	}
+}
+
+// voteForBlocks handles the newly executed blocks from first to last.
+func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
+	if err := t.certifier.SetExecutedHeight(last); err != nil {
+		return err
+	}
+	lagBlocks := min(t.config.Readiness.CountBlocks(maxVoteLag), maxVoteLagBlocks)
+	for height := max(first, max(t.getNetworkHeight(), last, lagBlocks)-lagBlocks); height <= last; height++ {
+		vote, err := t.signBlock(height)
+		if errors.Is(err, gaps.ErrMissing) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		t.latestOwnVote.Store(&vote)
+		t.signedHeights[t.config.Signer.Index()].Store(uint64(height))
+		if err := t.certifier.CastVote(time.Since(t.openedAt), vote); err != nil {
+			return err
+		}
+	}
+	return t.publishCertificates()
+}
+
+func (t *Tracker) signBlock(height protocol.Height) (Vote, error) {
+	blockHash, err := t.getBlockHash(height)
+	if err != nil {
+		return Vote{}, err
+	}
+	checkpoint := protocol.Checkpoint{Height: height, BlockHash: blockHash}
+	return Vote{Checkpoint: checkpoint, Signature: t.config.Signer.Sign(checkpoint.Statement())}, nil
+}
+
+func (t *Tracker) addMessage(from quorum.ValidatorIndex, message Message) error {
+	if message.Vote != nil {
+		t.signedHeights[from].Store(uint64(message.Vote.Checkpoint.Height))
+	}
+	previousHeight := t.certifier.full.highest.Height
+	if err := t.certifier.AddMessage(time.Since(t.openedAt), from, message); err != nil {
+		return err
+	}
+	if certified := t.certifier.full.highest; certified.Height > previousHeight {
+		for _, signer := range certified.Certificate.ListSigners() {
+			t.signedHeights[signer].Store(max(t.signedHeights[signer].Load(), uint64(certified.Height)))
+		}
+	}
+	return t.publishCertificates()
+}
+
+// publishCertificates follows every change of the certifier.
+func (t *Tracker) publishCertificates() error {
+	t.config.Readiness.RecordNetworkHeight(t.getNetworkHeight())
+	t.config.Readiness.RecordProgress(t.certifier.full.highest.Height)
+	if certified := t.certifier.weak.matched; certified.Height > t.certified.Load().Height {
+		if err := t.publishCertified(certified); err != nil {
+			return err
+		}
+	}
+	if certified := t.certifier.full.matched; certified.Height > t.quorumCertified.Load().Height {
+		t.quorumCertified.Store(certified)
+	}
+	return nil
+}
+
+// publishCertified makes a block above the certified height visible.
+func (t *Tracker) publishCertified(certified protocol.CertifiedCheckpoint) error {
+	// A reader that sees the new height must find its certificate.
+	if err := errors.Join(t.store.Put(certified), t.retention.DeleteExpired(t.store.db, uint64(certified.Height))); err != nil {
+		return err
+	}
+	t.certified.Store(certified)
+	t.config.Readiness.RecordCertified(certified.Height)
+	return nil
+}
+
+// getNetworkHeight returns a height that an honest validator has executed, or 0.
+func (t *Tracker) getNetworkHeight() protocol.Height {
+	return max(t.certifier.weak.highest.Height, protocol.Height(t.prober.networkHeight.Load()))
+}
+
+func (t *Tracker) getBlockHash(height protocol.Height) (common.Hash, error) {
+	header, err := t.config.GetHeader(height)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return header.Hash(), nil
+}

@@ -1,0 +1,151 @@
+// Package coldstore moves old records of a Pebble database into immutable files, and reads a record
+// from wherever it is.
+//
+// Invariants:
+//   - A record leaves the database only after its file is durable and has been read back.
+//   - No file is ever deleted.
+//   - A missing or damaged file is errkind.ErrUnavailable, so it never stops the node.
+package coldstore
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/kvstore"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	// FileBlocks is the number of heights in a file. The last one is a multiple of it.
+	FileBlocks = 1024
+	// movedHeightKey holds the RLP of the highest height that was moved.
+	movedHeightKey     = "C"
+	failureLogInterval = time.Minute
+)
+
+// errNotInDatabase means that a height has no record although it is in no gap.
+var errNotInDatabase = errors.New("the record is not in the database")
+
+// Config describes the records with the keys | Prefix | height, 8 big-endian |, and their files.
+type Config struct {
+	Database *pebble.DB
+	Prefix   byte
+	FS       vfs.FS
+	// Directory must exist before records are moved, so that an unmounted disk receives none. It may
+	// be empty if none ever was.
+	Directory string
+	// GenesisHash and Name select the subdirectory.
+	GenesisHash common.Hash
+	Name        string
+	Logger      *slog.Logger
+}
+
+// Store is safe for concurrent use, with one call of MoveRecords at a time.
+type Store struct {
+	config      Config
+	movedHeight atomic.Uint64
+	failureLog  rate.Sometimes
+	// unmovable has the heights of the files for which the database will never have every record.
+	unmovable gaps.Set
+}
+
+// Open reads no file.
+func Open(config Config) (*Store, error) {
+	encoding, found, err := kvstore.Get(config.Database, []byte(movedHeightKey))
+	if err != nil {
+		return nil, err
+	}
+	var movedHeight uint64
+	if found {
+		if err := rlp.DecodeBytes(encoding, &movedHeight); err != nil {
+			return nil, errkind.Corruptf("decode the height of the cold %s: %w", config.Name, err)
+		}
+	}
+	s := &Store{config: config, failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	s.movedHeight.Store(movedHeight)
+	return s, nil
+}
+
+func (s *Store) encodeKey(height protocol.Height) []byte {
+	return binary.BigEndian.AppendUint64([]byte{s.config.Prefix}, uint64(height))
+}
+
+// ReadMovedRecord returns the record at a height that the database lacks, or false if it cannot have been moved.
+func (s *Store) ReadMovedRecord(height protocol.Height) (record []byte, found bool, err error) {
+	if height == 0 || uint64(height) > s.movedHeight.Load() {
+		return nil, false, nil
+	}
+	heights := getFileHeights(height)
+	if record, err = s.readEntries(s.getPath(heights), gaps.Range{First: height, Last: height}); err != nil {
+		s.failureLog.Do(func() {
+			s.config.Logger.Error("cannot read old history: check sync.cold_directory, or copy the file from a backup or another node",
+				"path", s.getPath(heights), "error", err)
+		})
+		// The text goes to clients and peers, so it names no path.
+		return nil, false, errkind.Unavailablef("the file with %s %d to %d is unreadable", s.config.Name, heights.First, heights.Last)
+	}
+	return record, true, nil
+}
+
+// MoveRecords moves the records of each file that ends at or below limit, and has no height in missing.
+func (s *Store) MoveRecords(ctx context.Context, limit protocol.Height, missing gaps.Set) error {
+	for next := protocol.Height(1); ; {
+		height, found, err := s.findRecord(next)
+		heights := getFileHeights(height)
+		if err != nil || !found || heights.Last > limit {
+			return err
+		}
+		next = heights.Last + 1
+		if missing.CheckStored(heights.First, heights.Last) != nil || s.unmovable.CheckStored(heights.First, heights.Last) != nil {
+			continue
+		}
+		if err := s.moveFile(ctx, heights); errors.Is(err, errNotInDatabase) {
+			s.unmovable = s.unmovable.AddRange(heights)
+		} else if err != nil {
+			return fmt.Errorf("move %s %d to %d: %w", s.config.Name, heights.First, heights.Last, err)
+		}
+	}
+}
+
+// findRecord returns the lowest height in the database from minHeight on.
+func (s *Store) findRecord(minHeight protocol.Height) (height protocol.Height, found bool, err error) {
+	iterator, err := s.config.Database.NewIter(&pebble.IterOptions{LowerBound: s.encodeKey(minHeight), UpperBound: []byte{s.config.Prefix + 1}})
+	if err != nil {
+		return 0, false, err
+	}
+	if found = iterator.First(); found {
+		height = protocol.Height(binary.BigEndian.Uint64(iterator.Key()[1:]))
+	}
+	return height, found, kvstore.ClassifyError(iterator.Close())
+}
+
+func (s *Store) moveFile(ctx context.Context, heights gaps.Range) error {
+	if err := s.writeFile(ctx, heights); err != nil {
+		return err
+	}
+	// First, so that a reader who misses the record looks for its file.
+	movedHeight := max(s.movedHeight.Load(), uint64(heights.Last))
+	s.movedHeight.Store(movedHeight)
+	batch := s.config.Database.NewBatch()
+	defer batch.Close()
+	if err := errors.Join(
+		batch.Set([]byte(movedHeightKey), protocol.MustEncodeRLP(movedHeight), nil),
+		batch.DeleteRange(s.encodeKey(heights.First), s.encodeKey(heights.Last+1), nil),
+	); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}

@@ -1,0 +1,140 @@
+package coldstore
+
+import (
+	"archive/zip"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/durablefs"
+	"github.com/pinchain/pinchain/internal/platform/kvstore"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// A file is a ZIP archive with one entry for each height, in order and named by it. An entry is the
+// Zstandard frame of the record. The comment is that of getComment.
+const (
+	formatVersion = 1
+	// directoryBlocks keeps about 1,000 files in one subdirectory.
+	directoryBlocks = 1_000_000
+	// A writer works for workPeriod and then pauses pauseFactor times as long, so it takes a quarter of a core.
+	workPeriod  = 5 * time.Millisecond
+	pauseFactor = 3
+)
+
+// Neither constructor fails with these options.
+var (
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	decoder, _ = zstd.NewReader(nil)
+)
+
+// getFileHeights returns the heights of the file that has a positive height.
+func getFileHeights(height protocol.Height) gaps.Range { return gaps.AlignRange(height, FileBlocks) }
+
+func (s *Store) getPath(heights gaps.Range) string {
+	return s.config.FS.PathJoin(s.config.Directory, fmt.Sprintf("%x", s.config.GenesisHash[:8]), s.config.Name,
+		fmt.Sprintf("%06d", heights.First/directoryBlocks), fmt.Sprintf("%012d-%012d.zip", heights.First, heights.Last))
+}
+
+func (s *Store) getComment() string {
+	return fmt.Sprintf("pinchain %s, format %d, genesis %s", s.config.Name, formatVersion, s.config.GenesisHash)
+}
+
+func getEntryName(height protocol.Height) string { return fmt.Sprintf("%d.zst", height) }
+
+// writeFile durably replaces the file of heights by one that it has verified.
+func (s *Store) writeFile(ctx context.Context, heights gaps.Range) error {
+	filesystem, path := s.config.FS, s.getPath(heights)
+	if _, err := filesystem.Stat(s.config.Directory); err != nil {
+		return err
+	}
+	if err := durablefs.CreateDirectory(filesystem, filesystem.PathDir(path), 0o755); err != nil {
+		return err
+	}
+	temporaryPath := path + ".tmp"
+	file, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(s.writeEntries(ctx, file, heights), file.Sync(), file.Close()); err == nil {
+		_, err = s.readEntries(temporaryPath, heights)
+	}
+	if err != nil {
+		return errors.Join(err, filesystem.Remove(temporaryPath))
+	}
+	if err := filesystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return durablefs.SyncDirectory(filesystem, filesystem.PathDir(path))
+}
+
+func (s *Store) writeEntries(ctx context.Context, file io.Writer, heights gaps.Range) error {
+	archive, resumedAt := zip.NewWriter(file), time.Now()
+	for height := heights.First; height <= heights.Last; height++ {
+		record, found, err := kvstore.Get(s.config.Database, s.encodeKey(height))
+		if !found || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err(), errNotInDatabase)
+		}
+		entry, err := archive.CreateHeader(&zip.FileHeader{Name: getEntryName(height), Method: zip.Store})
+		if err != nil {
+			return err
+		}
+		if _, err := entry.Write(encoder.EncodeAll(record, nil)); err != nil {
+			return err
+		}
+		if elapsed := time.Since(resumedAt); elapsed > workPeriod {
+			concurrency.Sleep(ctx, pauseFactor*elapsed)
+			resumedAt = time.Now()
+		}
+	}
+	return errors.Join(archive.SetComment(s.getComment()), archive.Close())
+}
+
+// readEntries verifies the records of heights, which are in the file at path, and returns the last.
+func (s *Store) readEntries(path string, heights gaps.Range) (record []byte, err error) {
+	file, err := s.config.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	archive, err := zip.NewReader(file, info.Size())
+	if err != nil {
+		return nil, err
+	}
+	if archive.Comment != s.getComment() || len(archive.File) != FileBlocks {
+		return nil, fmt.Errorf("file has comment %.200q and %d entries, expected %q and %d", archive.Comment, len(archive.File), s.getComment(), FileBlocks)
+	}
+	for height := heights.First; height <= heights.Last && err == nil; height++ {
+		record, err = readEntry(archive, height)
+	}
+	return record, err
+}
+
+func readEntry(archive *zip.Reader, height protocol.Height) ([]byte, error) {
+	header := archive.File[height-getFileHeights(height).First]
+	if header.Name != getEntryName(height) {
+		return nil, fmt.Errorf("entry has name %.30q, expected %q", header.Name, getEntryName(height))
+	}
+	entry, err := header.Open()
+	if err != nil {
+		return nil, err
+	}
+	defer entry.Close()
+	frame, err := io.ReadAll(entry)
+	if err != nil {
+		return nil, err
+	}
+	return decoder.DecodeAll(frame, nil)
+}

@@ -1,0 +1,67 @@
+package collectors
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// probeBytes is the size of a Probe on p2p.ChannelProbe: its fields in order, big-endian.
+var probeBytes = binary.Size(Probe{})
+
+// Service runs a Locator on a mesh. It is safe for concurrent use.
+type Service struct {
+	channel   *p2p.Channel
+	startedAt time.Time
+	groups    watch.Value[Groups]
+
+	mutex   sync.Mutex
+	locator *Locator
+}
+
+// NewService registers with mesh, which must not run yet.
+func NewService(mesh *p2p.Mesh, validatorCount int, self quorum.ValidatorIndex) *Service {
+	s := &Service{startedAt: time.Now(), locator: NewLocator(validatorCount, self, 0)}
+	s.groups.Store(NewSingletonGroups(validatorCount))
+	s.channel = mesh.OpenChannel(p2p.ChannelConfig{ID: p2p.ChannelProbe, MaxMessageBytes: probeBytes, Handle: s.receiveProbe})
+	return s
+}
+
+// ListCollectors is Groups.ListCollectors on the latest groups.
+func (s *Service) ListCollectors(round uint64) []quorum.ValidatorIndex {
+	return s.groups.Load().ListCollectors(round)
+}
+
+// Run probes the peers until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		s.mutex.Lock()
+		now := time.Since(s.startedAt)
+		s.locator.SendProbes(now, s.sendProbe)
+		s.groups.Store(s.locator.BuildGroups(now))
+		s.mutex.Unlock()
+		concurrency.Sleep(ctx, ProbeInterval)
+	}
+	return nil
+}
+
+func (s *Service) sendProbe(to quorum.ValidatorIndex, probe Probe) {
+	message, _ := binary.Append(nil, binary.BigEndian, probe) // A Probe has a fixed size.
+	s.channel.Send(to, message)
+}
+
+func (s *Service) receiveProbe(from quorum.ValidatorIndex, message []byte) {
+	var probe Probe
+	if _, err := binary.Decode(message, binary.BigEndian, &probe); err != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.locator.AddProbe(time.Since(s.startedAt), from, probe)
+}

@@ -1,0 +1,76 @@
+package leadership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+func TestSeedBindsItsLeaderAndTermAndShufflesTheSuccessors(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 7)
+	set, successors := fixture.Network.ValidatorSet, make(map[quorum.ValidatorIndex]bool)
+	for term := Term(1); term <= 100; term++ {
+		seed := SignSeed(fixture.Signers[3], term)
+		require.True(t, seed.Verify(set))
+		require.False(t, Seed{term, 2, seed.Signature}.Verify(set) || Seed{term + 1, 3, seed.Signature}.Verify(set))
+		leaders := NewSuccession(set.Size(), fixture.Network.GenesisHash, seed).ListLeaders(term + 1)
+		require.EqualValues(t, 3, leaders[6])
+		require.Equal(t, []quorum.ValidatorIndex{0, 1, 2, 3, 4, 5, 6}, slices.Sorted(slices.Values(leaders)))
+		successors[leaders[0]] = true
+	}
+	require.Len(t, successors, 6)
+}
+
+func endTerms(m *Monitor, count int, cause consensus.Cause) {
+	for range count {
+		m.RecordCause(cause)
+		m.StartTerm(0)
+	}
+}
+
+func TestFaultyLeadersAtMostQuadrupleTheTimeout(t *testing.T) {
+	for failedCount, expectedFactor := range map[int]time.Duration{2: 1, 3: 2, 11: 2, 12: 4, 49: 4, 50: 8, 100: 32} {
+		m := NewMonitor(DefaultSettings(), 49, 0)
+		endTerms(m, 2, consensus.CauseTimeout)
+		endTerms(m, 1, consensus.CausePlanned)
+		endTerms(m, 100, consensus.CauseInvalid)
+		endTerms(m, failedCount, consensus.CauseTimeout)
+		require.Equal(t, expectedFactor*m.GetBaseTimeout(), m.GetTimeout(), "%d failed terms", failedCount)
+	}
+}
+
+func TestTimeoutDecaysOnlyWhileTheHalfWouldSuffice(t *testing.T) {
+	for gap, expected := range map[time.Duration]time.Duration{100 * time.Millisecond: 500 * time.Millisecond, 180 * time.Millisecond: time.Second} {
+		m := NewMonitor(DefaultSettings(), 1, 0)
+		endTerms(m, 4, consensus.CauseTimeout)
+		for now := gap; now < time.Minute; now += gap {
+			m.RecordFinalization(now, 1)
+		}
+		require.Equal(t, expected, m.GetTimeout())
+	}
+}
+
+func TestDelaysOfASlowLeaderAddUp(t *testing.T) {
+	for interval, isTolerated := range map[time.Duration]bool{150 * time.Millisecond: true, 160 * time.Millisecond: false} {
+		m := NewMonitor(DefaultSettings(), 1, 0)
+		for now := interval; now < time.Minute; now += interval {
+			m.RecordFinalization(now, 1)
+		}
+		require.Equal(t, isTolerated, m.GetCause() == "")
+	}
+}
+
+func TestTermEndsAfterItsDuration(t *testing.T) {
+	m := NewMonitor(DefaultSettings(), 1, 0)
+	m.RecordFinalization(time.Second, 1)
+	m.RecordFinalization(m.TermDuration, 2990)
+	require.Empty(t, m.GetCause())
+	m.RecordFinalization(m.TermDuration+time.Second, 10)
+	require.Equal(t, consensus.CausePlanned, m.GetCause())
+}

@@ -1,0 +1,180 @@
+package leadership
+
+import (
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/consensus"
+)
+
+const (
+	// progressMargin is how much longer than the block interval a finalization may take. It covers the
+	// first notarization of a term, which takes five message delays of up to 75 ms.
+	progressMargin = 400 * time.Millisecond
+	// InclusionDeadline is how long a consensus.Duty may wait, without backoff.
+	InclusionDeadline = 650 * time.Millisecond
+	// payloadByteTime is the time to upload three times a payload's size, twice, at 1 Gbit/s.
+	payloadByteTime = 48 * time.Nanosecond
+
+	maxDoublings = 5
+	// The timeout doubles after earlyFailureCount failed terms, and again after four times as many, although
+	// faulty leaders may be the cause: in an overloaded network each change of leader adds to the load.
+	earlyFailureCount = 3
+	// A term that finalizes blocks for establishedTimeouts base timeouts beyond the inclusion deadline has not failed.
+	establishedTimeouts = 10
+	// The deadlines halve after a decayInterval in which every wait would then have had a fifth to spare.
+	decayInterval = 4 * time.Second
+)
+
+// Settings must be equal on all validators.
+type Settings struct {
+	// BlockInterval is the time between a leader's proposals.
+	BlockInterval time.Duration
+	// TermDuration is the time from a term's first finalization to its planned end.
+	TermDuration time.Duration
+}
+
+// DefaultSettings returns the settings of a node whose configuration has none.
+func DefaultSettings() Settings {
+	return Settings{BlockInterval: 100 * time.Millisecond, TermDuration: 5 * time.Minute}
+}
+
+// GetBaseTimeout returns the limit for the time between two finalizations, without backoff.
+func (s Settings) GetBaseTimeout() time.Duration { return s.BlockInterval + progressMargin }
+
+// termRecord is what a validator has seen of the current term.
+type termRecord struct {
+	// progressAt is the time of the start, the first notarization or the last finalization.
+	progressAt time.Duration
+	// proposedAt is the time of the start, or of the latest proposal.
+	proposedAt time.Duration
+	// delay is how far the finalizations are behind the lowest tolerated block rate.
+	delay                              time.Duration
+	hasNotarized, hasFinalized         bool
+	firstNotarizedAt, firstFinalizedAt time.Duration
+	// cause is the first reason to end the term, or empty.
+	cause consensus.Cause
+}
+
+// Monitor applies the deadlines to the current leader. Times are readings of one monotonic clock.
+type Monitor struct {
+	Settings
+	maxFaulty int
+	term      termRecord
+
+	failedTermCount, doublingCount int
+	decayAt                        time.Duration
+}
+
+// NewMonitor returns a monitor for a term whose start it has not seen.
+func NewMonitor(settings Settings, maxFaulty int, now time.Duration) *Monitor {
+	return &Monitor{Settings: settings, maxFaulty: maxFaulty, term: termRecord{progressAt: now, proposedAt: now}}
+}
+
+// GetTimeout returns the current limit for the time between two finalizations.
+func (m *Monitor) GetTimeout() time.Duration { return m.GetBaseTimeout() << m.doublingCount }
+
+// GetProgressTime returns the time from which the timeout runs, if the largest pending payload has payloadBytes.
+func (m *Monitor) GetProgressTime(payloadBytes uint32) time.Duration {
+	return m.term.progressAt + time.Duration(payloadBytes)*payloadByteTime
+}
+
+// GetStageTimeout returns the limit for the time between two proposals, and for the wait for a collector.
+func (m *Monitor) GetStageTimeout() time.Duration { return (m.BlockInterval + m.GetTimeout()) / 2 }
+
+// GetProposalDeadline applies while all known proposals are notarized.
+func (m *Monitor) GetProposalDeadline() time.Duration { return m.term.proposedAt + m.GetStageTimeout() }
+
+// RecordProposal takes the first evidence of a proposal of the current term.
+func (m *Monitor) RecordProposal(now time.Duration) { m.term.proposedAt = now }
+
+// GetCause returns why this validator wants the term to end, or an empty cause.
+func (m *Monitor) GetCause() consensus.Cause { return m.term.cause }
+
+// RecordCause keeps the first cause of a term.
+func (m *Monitor) RecordCause(cause consensus.Cause) {
+	if m.term.cause == "" {
+		m.term.cause = cause
+	}
+}
+
+// StartTerm lengthens the deadlines once faulty leaders no longer explain the failed terms.
+func (m *Monitor) StartTerm(now time.Duration) {
+	ended := m.term
+	m.term = termRecord{progressAt: now, proposedAt: now}
+	switch {
+	case ended.cause == consensus.CausePlanned,
+		ended.hasFinalized && ended.progressAt-ended.firstFinalizedAt >= establishedTimeouts*m.GetBaseTimeout()+InclusionDeadline<<m.doublingCount:
+		m.failedTermCount = 0
+	case (ended.cause != "" || ended.hasNotarized) && ended.cause != consensus.CauseResigned && ended.cause != consensus.CauseInvalid:
+		switch m.failedTermCount++; {
+		case m.failedTermCount > m.maxFaulty:
+			m.doublingCount = min(m.doublingCount+1, maxDoublings)
+		case m.failedTermCount >= 4*earlyFailureCount:
+			m.doublingCount = max(m.doublingCount, 2)
+		case m.failedTermCount >= earlyFailureCount:
+			m.doublingCount = max(m.doublingCount, 1)
+		}
+	}
+}
+
+// RecordNotarization takes a notarization of the current term.
+func (m *Monitor) RecordNotarization(now time.Duration) {
+	if !m.term.hasNotarized {
+		m.term.hasNotarized, m.term.firstNotarizedAt = true, now
+		m.recordProgress(now)
+	}
+}
+
+// RecordFinalization takes a finalization of the current term that covers blockCount new blocks. Delays
+// add up, so a leader cannot stay just inside the timeouts.
+func (m *Monitor) RecordFinalization(now time.Duration, blockCount int) {
+	m.RecordNotarization(now)
+	if m.term.hasFinalized {
+		excess, tolerated := now-m.term.progressAt-time.Duration(blockCount)*m.BlockInterval, time.Duration(blockCount)*(m.GetStageTimeout()-m.BlockInterval)/4
+		m.recordWait(now, excess, tolerated)
+		if m.term.delay = max(m.term.delay+excess-tolerated, 0); m.term.delay > m.GetStageTimeout() {
+			m.RecordCause(consensus.CauseTimeout)
+		}
+	} else {
+		m.term.hasFinalized, m.term.firstFinalizedAt, m.decayAt = true, now, now+decayInterval
+	}
+	m.recordProgress(now)
+	if now-m.term.firstFinalizedAt >= m.TermDuration {
+		m.RecordCause(consensus.CausePlanned)
+	}
+	if m.doublingCount > 0 && now >= m.decayAt {
+		m.doublingCount--
+		m.decayAt = now + decayInterval
+	}
+}
+
+// RecordDuty applies the inclusion deadline to the oldest duty. A new leader inherits its
+// predecessor's duties, but not their age.
+func (m *Monitor) RecordDuty(now time.Duration, duty consensus.Duty) {
+	if !m.term.hasNotarized {
+		return
+	}
+	age := now - m.term.firstNotarizedAt
+	wait, deadline := min(duty.Wait, age), InclusionDeadline<<m.doublingCount
+	// Faulty leaders easily cause one doubling, so it gives time only for the backlog of the failed terms.
+	if m.doublingCount > 0 && age > 2*establishedTimeouts*m.GetBaseTimeout() {
+		deadline /= 2
+	}
+	// The deadline assumes the default interval, and the duty may just have missed a proposal.
+	deadline += 2 * max(m.BlockInterval-DefaultSettings().BlockInterval, 0)
+	if wait > deadline {
+		m.RecordCause(duty.Cause)
+	}
+	m.recordWait(now, wait, deadline)
+}
+
+func (m *Monitor) recordProgress(now time.Duration) {
+	m.recordWait(now, now-m.term.progressAt, m.GetTimeout())
+	m.term.progressAt = now
+}
+
+func (m *Monitor) recordWait(now, wait, limit time.Duration) {
+	if wait >= limit*2/5 {
+		m.decayAt = now + decayInterval
+	}
+}

@@ -1,0 +1,163 @@
+package simplex
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// endTerm returns the cause that the machine reports.
+func (h *harness) endTerm() consensus.Cause {
+	h.receiveCertificate(NewComplainBallot(h.machine.getTerm() + 1))
+	reports := listEffects[ReportLeaders](h)
+	return reports[len(reports)-1].EndCause
+}
+
+func TestFaultyLeaderCausesAComplaintAtOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected consensus.Cause
+		inject   func(*harness)
+	}{
+		"inconsistent shards": {consensus.CauseInvalid, func(h *harness) {
+			commitment, shards := dispersal.CommitShards(100, [][]byte{make([]byte, 64), make([]byte, 64), make([]byte, 64), slices.Repeat([]byte{1}, 64)})
+			for _, shard := range shards[:2] {
+				h.receiveMessage(h.peers[0], &ProposalShard{h.signHeader(h.newHeader(firstView, genesisRef, commitment)), shard})
+			}
+		}},
+		"invalid payload": {consensus.CauseInvalid, func(h *harness) {
+			h.verdict = errkind.ErrInvalid
+			h.receiveProposal(firstView, genesisRef, "a")
+		}},
+		"f+1 votes for a second proposal": {consensus.CauseInvalid, func(h *harness) {
+			h.receiveProposal(firstView, genesisRef, "a")
+			_, second := h.newBlock(firstView, genesisRef, "b")
+			h.receiveVotes(Ballot{Notarize, second}, h.peers[1])
+			require.Empty(t, h.listSentBallots(Complain))
+			h.receiveVotes(Ballot{Notarize, second}, h.peers[2])
+		}},
+		"changed seed": {consensus.CauseInvalid, func(h *harness) {
+			block, _ := h.newBlock(firstView+1, h.receiveProposal(firstView, genesisRef, "a"), "b")
+			block.Header.Seed.Signature[0]++
+			h.receiveMessage(h.peers[0], &Proposal{h.signHeader(block.Header), block.Payload})
+		}},
+		"closed link": {consensus.CauseUnreachable, func(h *harness) { h.stepMachine(Disconnected{h.peers[0]}) }},
+		"resignation": {consensus.CauseResigned, func(h *harness) { h.receiveMessage(h.peers[0], &Update{ResignedTerm: 1}) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 4)
+			test.inject(h)
+			require.Equal(t, []Ballot{NewComplainBallot(2)}, h.listSentBallots(Complain))
+			require.Equal(t, test.expected, h.endTerm())
+		})
+	}
+}
+
+func TestEachStageOfAProposalHasItsOwnTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasProposal     bool
+		verdict         error
+		expectedTimeout time.Duration
+	}{
+		"no proposal":      {false, nil, stageTimeout},
+		"no valid payload": {true, errkind.ErrUnavailable, initialTimeout},
+		"too few votes":    {true, nil, initialTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 4)
+			if h.verdict = test.verdict; test.hasProposal {
+				h.receiveProposal(firstView, genesisRef, "")
+			}
+			h.advanceClock(test.expectedTimeout - 1)
+			require.Empty(t, h.listSentBallots(Complain))
+			h.advanceClock(1)
+			require.NotEmpty(t, h.listSentBallots(Complain))
+			require.Equal(t, consensus.CauseTimeout, h.endTerm())
+		})
+	}
+}
+
+func TestLateNotarizationDoesNotRestartTheTimer(t *testing.T) {
+	h := newHarness(t, 7)
+	ref := h.receiveProposal(firstView, genesisRef, "a")
+	h.startTerm(2)
+	h.advanceClock(stageTimeout - 1)
+	h.receiveCertificate(Ballot{Notarize, ref})
+	require.Equal(t, ref, h.machine.notarized.BlockRef)
+	require.Empty(t, h.listSentBallots(Complain))
+	h.advanceClock(1)
+	require.Equal(t, []Ballot{NewComplainBallot(3)}, h.listSentBallots(Complain))
+}
+
+func TestFewerThanAQuorumOfComplaintsStopNoVote(t *testing.T) {
+	h := newHarness(t, 150)
+	h.effects = nil
+	h.advanceClock(initialTimeout)
+	h.receiveVotes(NewComplainBallot(2), h.peers[:98]...)
+	ref := h.receiveProposal(firstView, genesisRef, "a")
+	h.receiveCertificate(Ballot{Notarize, ref})
+	require.Equal(t, []Ballot{{Finalize, ref}}, h.listSentBallots(Finalize))
+	require.Empty(t, h.listSentBallots(Nullify))
+	h.receiveVotes(NewComplainBallot(2), h.peers[99])
+	require.Equal(t, []Ballot{NewNullifyBallot(firstView+1, 2)}, h.listSentBallots(Nullify))
+}
+
+func TestOldDutyCausesAComplaintOneDeadlineIntoTheTerm(t *testing.T) {
+	h, parent := newHarness(t, 4), genesisRef
+	for view := firstView; len(h.listSentBallots(Complain)) == 0 && h.now < time.Minute; view++ {
+		parent = h.receiveProposal(view, parent, "")
+		h.receiveCertificate(Ballot{Finalize, parent})
+		h.advanceClock(DutyPollInterval)
+		h.stepMachine(DutyPolled{Duty: consensus.Duty{Cause: consensus.CausePin, Wait: time.Hour}})
+	}
+	require.Equal(t, leadership.InclusionDeadline+DutyPollInterval, h.now)
+	require.Equal(t, consensus.CausePin, h.endTerm())
+}
+
+func TestOneComplaintSkipsAtMostFUnreachableSuccessors(t *testing.T) {
+	h := newHarness(t, 19)
+	for _, peer := range slices.Backward(h.peers) {
+		h.stepMachine(Disconnected{peer})
+	}
+	require.Equal(t, []Ballot{NewComplainBallot(2), NewComplainBallot(3), NewComplainBallot(5), NewComplainBallot(8)}, h.listSentBallots(Complain))
+}
+
+func TestSilenceCountsOnlyIfAQuorumWasHeard(t *testing.T) {
+	for heardCount, expected := range map[int][]Ballot{3: nil, 4: {NewComplainBallot(3), NewComplainBallot(4)}} {
+		h := newHarness(t, 7)
+		h.advanceClock(stageTimeout - 1)
+		h.startTerm(2)
+		for _, peer := range h.peers[3 : 2+heardCount] {
+			h.receiveMessage(peer, &Update{})
+		}
+		h.advanceClock(stageTimeout - 1)
+		require.Equal(t, expected, h.listSentBallots(Complain))
+	}
+}
+
+// The leader sends one shard of each block early, and the rest every 490 ms.
+func TestEarlyHeadersDoNotHideASlowLeader(t *testing.T) {
+	h := newHarness(t, 4)
+	commitment, shards := h.decoder.codec.EncodePayload([]byte("a"))
+	header := h.newHeader(firstView, genesisRef, commitment)
+	sendShard := func(header Header, peer quorum.ValidatorIndex) {
+		h.receiveMessage(h.peers[0], &ProposalShard{h.signHeader(header), shards[peer]})
+	}
+	sendShard(header, h.peers[0])
+	for range 100 {
+		next := h.newHeader(header.View+1, header.ComputeRef(), commitment)
+		sendShard(next, h.peers[0])
+		h.advanceClock(initialTimeout - 10*time.Millisecond)
+		sendShard(header, h.peers[1])
+		h.receiveCertificate(Ballot{Finalize, header.ComputeRef()})
+		header = next
+	}
+	require.NotEmpty(t, h.listSentBallots(Complain), "after %d blocks in %s", len(h.listDelivered()), h.now)
+}

@@ -1,0 +1,132 @@
+package simplex
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// Config describes one validator's engine. All fields but RetainedBlocks are required.
+type Config struct {
+	Network *protocol.Network
+	Signer  *quorum.Signer
+	Mesh    *p2p.Mesh
+	// Directory, on FS, holds the write-ahead log, the finalizations and the evidence.
+	FS        vfs.FS
+	Directory string
+	leadership.Settings
+	// ListCollectors is collectors.Service.ListCollectors.
+	ListCollectors func(round uint64) []quorum.ValidatorIndex
+	// RetainedBlocks is how many delivered blocks keep their header and finalization. 0 keeps all.
+	RetainedBlocks uint64
+	Application    consensus.Application
+	// FindOldestDuty returns the zero Duty if there is none.
+	FindOldestDuty func() consensus.Duty
+	// IsUnfitToLead makes this validator resign from its terms.
+	IsUnfitToLead func() bool
+	// ObserveLeaderChange is called after the term or the result of NextLeaders has changed. It must not block.
+	ObserveLeaderChange func()
+	Logger              *slog.Logger
+}
+
+// Engine runs a Machine on a real clock, network and disk. Run may be called once.
+type Engine struct {
+	config    Config
+	store     *store
+	transport *transport
+	leaders   watch.Value[ReportLeaders]
+	activity  watch.Value[[]consensus.Activity]
+	// deliveredHeight is 0 until the first delivery.
+	deliveredHeight watch.Value[protocol.Height]
+}
+
+var _ consensus.Engine = (*Engine)(nil)
+
+// Open opens the store and registers with config.Mesh, which must not run yet.
+func Open(config Config) (*Engine, error) {
+	store, err := openStore(config.FS, config.Directory, config.Network, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	store.archiveRetention.HeightCount = config.RetainedBlocks
+	e := &Engine{config: config, store: store, transport: newTransport(config)}
+	e.activity.Store(make([]consensus.Activity, config.Network.ValidatorSet.Size()))
+	openFollowerService(config, e.serveFollower)
+	return e, nil
+}
+
+func (e *Engine) getArchive() Archive {
+	return Archive{ReadEntry: e.store.readArchiveEntry, ReadPayload: e.config.Application.ReadPayload}
+}
+
+// Close implements consensus.Engine.
+func (e *Engine) Close() error { return e.store.db.Close() }
+
+// NextLeaders implements consensus.Engine.
+func (e *Engine) NextLeaders(count int) []quorum.ValidatorIndex {
+	leaders := e.leaders.Load().Leaders
+	return slices.Clone(leaders[:min(count, len(leaders))])
+}
+
+// GetLeadership implements consensus.Engine.
+func (e *Engine) GetLeadership() consensus.Leadership {
+	report := e.leaders.Load()
+	if len(report.Leaders) == 0 {
+		return consensus.Leadership{}
+	}
+	return consensus.Leadership{
+		Term: uint64(report.Term), Leader: report.Leaders[0], Successor: report.Leaders[1%len(report.Leaders)], EndCause: report.EndCause,
+	}
+}
+
+// ListEvidence implements consensus.Engine.
+func (e *Engine) ListEvidence() ([]consensus.Evidence, error) {
+	stored, err := readValues[Evidence](e.store, evidencePrefix)
+	if err != nil {
+		return nil, err
+	}
+	convertVote := func(vote Vote) consensus.Vote {
+		return consensus.Vote{Kind: vote.Kind.String(), View: uint64(vote.View), Height: vote.Height, Digest: vote.Digest, Signature: vote.Signature}
+	}
+	var converted []consensus.Evidence
+	for _, evidence := range stored {
+		converted = append(converted, consensus.Evidence{
+			Signer: evidence.Signer, View: uint64(evidence.First.View), Votes: [2]consensus.Vote{convertVote(evidence.First), convertVote(evidence.Second)},
+		})
+	}
+	return converted, nil
+}
+
+// ListActivity implements consensus.Engine.
+func (e *Engine) ListActivity() []consensus.Activity { return slices.Clone(e.activity.Load()) }
+
+// recordActivity is called by one goroutine.
+func (e *Engine) recordActivity(segment *Segment) {
+	activity := e.ListActivity()
+	for _, signer := range segment.Finalization.Votes.ListSigners() {
+		activity[signer].VotedHeight = segment.Finalization.Height
+	}
+	for _, header := range segment.Headers {
+		if header.View.Term() > 0 {
+			activity[header.Leader].ProposedHeight = header.Height()
+		}
+	}
+	e.activity.Store(activity)
+}
+
+// Run implements consensus.Engine.
+func (e *Engine) Run(ctx context.Context) error {
+	if err := newRuntime(e).run(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package simplex
+
+import (
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// recovery withholds a validator's votes after a start, because its disk may be old or empty.
+// A first poll of a quorum bounds the views in which a lost vote can exist. The validator waits
+// until the network has finalized a later one, unless a further poll shows that it does not advance.
+type recovery struct {
+	isActive bool
+	// barrierView is the view from which a finalization makes every lost vote harmless. It is 0 until the first poll ends.
+	barrierView View
+	// supportedView is the highest view with f+1 notarize votes for one block.
+	supportedView View
+	// stallAt is when the network counts as stalled, unless it makes progress. Peers ask for it, so it outlasts the recovery.
+	stallAt time.Duration
+	// poll is nil between polls. pollAt is when to start the next, or to repeat the requests.
+	poll   *poll
+	pollAt time.Duration
+}
+
+// poll counts this validator among those that replied and are recovering.
+type poll struct {
+	nonce                         uint64
+	hasReplied                    map[quorum.ValidatorIndex]bool
+	recoveringCount, stalledCount int
+	// ownVotes holds the unverified votes of each reply.
+	ownVotes [][]*Vote
+}
+
+func (m *Machine) advanceRecovery() {
+	switch r := &m.recovery; {
+	case !r.isActive:
+	case r.barrierView > 0 && m.finalized.View >= r.barrierView:
+		m.finishRecovery(false)
+	case r.poll != nil && len(r.poll.hasReplied) >= m.set.Quorum():
+		m.finishPoll()
+	case m.isDue(r.pollAt):
+		if r.poll == nil {
+			r.poll = &poll{nonce: m.random.Uint64(), hasReplied: map[quorum.ValidatorIndex]bool{m.self: true}, recoveringCount: 1}
+		}
+		for peer := range quorum.ValidatorIndex(len(m.peers)) {
+			m.sendRecoveryRequest(peer)
+		}
+		r.pollAt = m.now + retryInterval
+		m.scheduleRules()
+	}
+}
+
+func (m *Machine) finishPoll() {
+	r := &m.recovery
+	// Up to f replies may be false. The others must report a stall, or leave too few voters for a quorum.
+	if r.barrierView > 0 || r.poll.stalledCount > m.set.MaxFaulty() ||
+		r.poll.recoveringCount-m.set.MaxFaulty() > m.set.Size()-m.set.Quorum() {
+		for _, votes := range r.poll.ownVotes {
+			m.adoptVotes(votes)
+		}
+		m.finishRecovery(true)
+		return
+	}
+	// An honest signer of every earlier notarization has replied, and voted at most pipelineDepth views
+	// above its certificates. A lost vote is at most pipelineDepth views above such a notarization.
+	r.barrierView = m.getBaseView() + 2*pipelineDepth
+	m.postponeStallPoll()
+	m.scheduleRules()
+}
+
+// adoptVotes stops at a bad signature, for which the peer is not to blame: it does not verify the
+// votes that it returns, and this validator may have sent them while it was faulty.
+func (m *Machine) adoptVotes(votes []*Vote) {
+	for _, vote := range votes {
+		if vote.View <= m.finalized.View || !m.isBallotInWindow(vote.Ballot) || m.hasSigned(vote.Ballot) {
+			continue
+		}
+		if !m.verifyVote(m.self, vote) {
+			return
+		}
+		m.logOwnVote(vote)
+	}
+}
+
+// recordProgress postpones the stall poll for a finalization. A nullification counts only while no
+// block with an honest vote awaits finalization: validators that never vote for a block can still
+// complete the quorum that ends its term. A notarization leaves one timeout for the finalization.
+func (m *Machine) recordProgress(certificate *Certificate) {
+	switch r := &m.recovery; {
+	case certificate.Kind == Notarize:
+		r.stallAt = min(r.stallAt, m.now+m.leaders.monitor.GetTimeout())
+		r.pollAt = min(r.pollAt, r.stallAt)
+	case certificate.Kind == Finalize, certificate.Kind == Nullify && max(m.notarized.View, r.supportedView) <= m.finalized.View:
+		m.postponeStallPoll()
+	}
+}
+
+// postponeStallPoll cancels any poll but the first, because the network has advanced. The delay
+// lets the others replace a failed leader.
+func (m *Machine) postponeStallPoll() {
+	r := &m.recovery
+	r.stallAt = m.now + 2*m.leaders.monitor.GetTimeout()
+	if r.isActive && r.barrierView > 0 {
+		r.poll, r.pollAt = nil, r.stallAt
+	}
+}
+
+func (m *Machine) finishRecovery(isStalled bool) {
+	m.recovery.isActive, m.recovery.poll = false, nil
+	m.emit(ReportRecovery{View: m.getBaseView() + 1, IsStalled: isStalled})
+}
+
+func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {
+	if p := m.recovery.poll; p != nil && !p.hasReplied[peer] {
+		m.emit(Send{peer, &RecoveryRequest{p.nonce}})
+	}
+}
+
+func (m *Machine) serveRecovery(from quorum.ValidatorIndex, request *RecoveryRequest) {
+	if m.reserveReply(from, 0) {
+		m.emit(Send{from, &RecoveryReply{
+			Nonce: request.Nonce, IsRecovering: m.recovery.isActive, IsStalled: m.now >= m.recovery.stallAt,
+			Certificates: m.listLatestCertificates(), Votes: m.listRecentVotes(from, m.peers[from].lastVotes[Nullify]),
+		}})
+	}
+}
+
+func (m *Machine) handleRecoveryReply(from quorum.ValidatorIndex, reply *RecoveryReply) {
+	p := m.recovery.poll
+	if p == nil || p.nonce != reply.Nonce || p.hasReplied[from] {
+		return
+	}
+	m.receiveCertificates(from, reply.Certificates)
+	p.hasReplied[from], p.ownVotes = true, append(p.ownVotes, reply.Votes)
+	if reply.IsRecovering {
+		p.recoveringCount++
+	}
+	if reply.IsStalled {
+		p.stalledCount++
+	}
+	m.scheduleRules()
+}

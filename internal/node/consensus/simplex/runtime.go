@@ -1,0 +1,222 @@
+package simplex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// maxDirectBytes takes 25 ms at 1 Gbit/s, which is about what the second hop of coding costs.
+	maxDirectBytes = 3 << 20
+	// segmentBytesPerSecond bounds the upload to all peers that catch up, to a third of 1 Gbit/s.
+	segmentBytesPerSecond = 40 << 20
+)
+
+// runtime performs the effects of a machine. Each kind of blocking work has one goroutine, and a
+// queue as long as the machine's bound on that work, so the machine's goroutine never blocks.
+type runtime struct {
+	*Engine
+	logWrites        chan WriteLog
+	applicationCalls chan Effect
+	deliveries       chan *Segment
+	evidence         chan Evidence
+	completions      chan Event
+}
+
+func newRuntime(e *Engine) *runtime {
+	return &runtime{
+		Engine:           e,
+		logWrites:        make(chan WriteLog, 1),
+		applicationCalls: make(chan Effect, maxApplicationCalls),
+		deliveries:       make(chan *Segment, maxDeliveries),
+		evidence:         make(chan Evidence, e.config.Network.ValidatorSet.Size()),
+		completions:      make(chan Event, 1+maxApplicationCalls+maxDeliveries),
+	}
+}
+
+func (r *runtime) run(ctx context.Context) error {
+	defer close(r.transport.stopped)
+	records, err := readValues[Record](r.store, logPrefix)
+	if err != nil {
+		return fmt.Errorf("read the write-ahead log: %w", err)
+	}
+	deliveredHeight, _ := r.config.Application.LastDelivered()
+	if deliveredHeight > 0 && len(records) == 0 {
+		r.config.Logger.Warn("the consensus store is empty but the payload log is not: this validator needs the certificates of its peers to continue",
+			"directory", r.config.Directory, "height", deliveredHeight)
+	}
+	machine := NewMachine(MachineConfig{
+		Network: r.config.Network, Signer: r.config.Signer, Codec: r.transport.decoder.codec,
+		Settings: r.config.Settings, ListCollectors: r.config.ListCollectors, MaxDirectBytes: maxDirectBytes,
+		Seed: rand.Uint64(), Records: records, DeliveredHeight: deliveredHeight,
+	}, 0)
+	r.transport.isStarted.Store(true)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.runMachine(ctx, machine) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.logWrites, r.writeLog) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.applicationCalls, r.callApplication) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.deliveries, r.deliverSegment) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.evidence, r.recordEvidence) })
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.transport.segmentRequests, r.serveSegment) })
+	group.Go(func() error { return r.pollEnvironment(ctx) })
+	return group.Wait()
+}
+
+// pollEnvironment reports the oldest duty and each change of a link. It has its own goroutine,
+// because the application may hold a lock for long.
+func (r *runtime) pollEnvironment(ctx context.Context) error {
+	isDisconnected := make([]bool, r.config.Network.ValidatorSet.Size())
+	for concurrency.Sleep(ctx, DutyPollInterval) {
+		events, connected := []Event{DutyPolled{r.config.FindOldestDuty(), r.config.IsUnfitToLead()}}, r.config.Mesh.ListConnectedPeers()
+		for peer := range quorum.ValidatorIndex(len(isDisconnected)) {
+			_, isConnected := slices.BinarySearch(connected, peer)
+			if isConnected && isDisconnected[peer] {
+				events = append(events, Connected{peer})
+			} else if !isConnected && !isDisconnected[peer] {
+				events = append(events, Disconnected{peer})
+			}
+			isDisconnected[peer] = !isConnected
+		}
+		for _, event := range events {
+			select {
+			case r.transport.controlEvents <- event:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+func (r *runtime) runMachine(ctx context.Context, machine *Machine) error {
+	start, timer := time.Now(), time.NewTimer(0)
+	defer timer.Stop()
+	stepMachine := func(event Event) {
+		for _, effect := range machine.Step(time.Since(start), event) {
+			r.performEffect(effect)
+		}
+	}
+	for {
+		var event Event
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			event = Tick{}
+		case event = <-r.completions:
+		case event = <-r.transport.controlEvents:
+		case event = <-r.transport.payloadEvents:
+		}
+		if height, _ := r.config.Application.LastDelivered(); height > machine.delivery.queuedHeight {
+			stepMachine(Skipped{height})
+		}
+		stepMachine(event)
+		timer.Reset(machine.GetDeadline() - time.Since(start))
+	}
+}
+
+func (r *runtime) performEffect(effect Effect) {
+	switch effect := effect.(type) {
+	case Send:
+		r.transport.sendMessage(effect.Message, effect.To)
+	case Multicast:
+		r.transport.sendMessage(effect.Message, effect.To...)
+	case Broadcast:
+		r.transport.broadcastMessage(effect.Message)
+	case WriteLog:
+		r.logWrites <- effect
+	case BuildPayload, VerifyPayload:
+		r.applicationCalls <- effect
+	case Deliver:
+		r.deliveries <- effect.Segment
+	case ReportEvidence:
+		r.evidence <- effect.Evidence
+	case ReportLeaders:
+		if effect.Term != r.leaders.Load().Term {
+			r.config.Logger.Info("term started", "term", effect.Term, "leader", effect.Leaders[0], "cause", effect.EndCause)
+		}
+		r.leaders.Store(effect)
+		r.config.ObserveLeaderChange()
+	case ReportRecovery:
+		r.config.Logger.Info("consensus recovery finished", "view", effect.View, "network_stalled", effect.IsStalled)
+	}
+}
+
+func (r *runtime) writeLog(_ context.Context, write WriteLog) error {
+	if err := r.store.writeLog(write); err != nil {
+		return fmt.Errorf("append to the write-ahead log: %w", err)
+	}
+	r.completions <- LogSynced{}
+	return nil
+}
+
+func (r *runtime) callApplication(ctx context.Context, call Effect) error {
+	switch call := call.(type) {
+	case BuildPayload:
+		payload, err := r.config.Application.BuildPayload(ctx, call.ParentPayload)
+		if err != nil {
+			return fmt.Errorf("build payload %d: %w", call.Parent.Height+1, err)
+		}
+		r.completions <- PayloadBuilt{View: call.View, Parent: call.Parent, Payload: payload}
+	case VerifyPayload:
+		err := r.config.Application.VerifyPayload(ctx, call.ParentPayload, call.Payload)
+		if errors.Is(err, errkind.ErrInvalid) {
+			r.config.Logger.Warn("rejected a proposal", "view", call.Ref.View, "height", call.Ref.Height, "error", err)
+		} else if err != nil && !errors.Is(err, errkind.ErrUnavailable) {
+			return fmt.Errorf("verify payload %d: %w", call.Ref.Height, err)
+		}
+		r.completions <- PayloadVerified{Ref: call.Ref, Err: err}
+	}
+	return nil
+}
+
+func (r *runtime) deliverSegment(ctx context.Context, segment *Segment) error {
+	if err := r.store.writeArchive(segment); err != nil {
+		return fmt.Errorf("store the finalization of block %d: %w", segment.Finalization.Height, err)
+	}
+	for index, payload := range segment.Payloads {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err := r.config.Application.DeliverPayload(ctx, payload); err != nil {
+			return fmt.Errorf("deliver payload %d: %w", segment.Headers[index].Height(), err)
+		}
+	}
+	r.recordActivity(segment)
+	r.deliveredHeight.Store(segment.LastHeight())
+	r.completions <- Delivered{segment.LastHeight()}
+	return nil
+}
+
+func (r *runtime) recordEvidence(_ context.Context, evidence Evidence) error {
+	r.config.Logger.Warn("validator signed conflicting votes", "validator", evidence.Signer, "view", evidence.First.View,
+		"first_kind", evidence.First.Kind, "first_digest", evidence.First.Digest,
+		"second_kind", evidence.Second.Kind, "second_digest", evidence.Second.Digest)
+	return r.store.writeEvidence(evidence)
+}
+
+// serveSegment answers a SegmentRequest, and then waits for as long as segmentBytesPerSecond
+// requires. Peers take turns, because each has at most one handler that waits on the queue.
+func (r *runtime) serveSegment(ctx context.Context, event Event) error {
+	received := event.(Received)
+	segment, err := r.getArchive().ReadSegment(received.Message.(*SegmentRequest))
+	if errors.Is(err, errkind.ErrUnavailable) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("serve finalized blocks: %w", err)
+	}
+	byteCount := r.transport.sendMessage(segment, received.From)
+	concurrency.Sleep(ctx, time.Duration(byteCount)*time.Second/segmentBytesPerSecond)
+	return nil
+}

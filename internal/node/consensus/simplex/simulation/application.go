@@ -1,0 +1,148 @@
+package simulation
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/node/checkpoint"
+	"github.com/pinchain/pinchain/internal/node/duty"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/node/ordering"
+	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// payloadRegistry decodes each payload once for all validators.
+type payloadRegistry struct {
+	byEncoding map[string]*protocol.SealedPayload
+	byHash     map[common.Hash]*protocol.SealedPayload
+}
+
+func newPayloadRegistry(network *protocol.Network) payloadRegistry {
+	genesis := network.GenesisPayload()
+	return payloadRegistry{
+		byEncoding: map[string]*protocol.SealedPayload{"": genesis},
+		byHash:     map[common.Hash]*protocol.SealedPayload{genesis.Hash: genesis},
+	}
+}
+
+// findPayload returns nil for an encoding that buildPayload did not produce.
+func (r payloadRegistry) findPayload(encoding []byte) *protocol.SealedPayload {
+	return r.byEncoding[string(encoding)]
+}
+
+// application holds the payload rules, the pool and the pin and checkpoint machines of a process. Execution
+// takes time and follows nonces and work. The hash of a block is that of its payload.
+type application struct {
+	ordering  *ordering.Application
+	pool      *mempool.Machine
+	chain     *mempooltest.Chain
+	attester  *pin.Attester
+	duties    *duty.Tracker
+	certifier *checkpoint.Certifier
+	// executedAt holds the time at which the execution of each started payload ends.
+	executedAt map[common.Hash]time.Duration
+	// receiptHeight is the certified height up to which receipts are issued.
+	receiptHeight protocol.Height
+	pending       []*transaction
+
+	poolTickAt          time.Duration
+	isPoolTickScheduled bool
+}
+
+func (p *process) startApplication() {
+	getBlockHash := func(height protocol.Height) (common.Hash, error) { return p.host.disk.payloads[height-1].Hash, nil }
+	p.application = application{
+		chain:      p.ledger.NewChain(),
+		attester:   pin.NewAttester(p.network, p.signers[p.host.index], p.external.tree),
+		certifier:  p.newCertifier(getBlockHash),
+		executedAt: make(map[common.Hash]time.Duration),
+	}
+	p.executeUpTo(p.host.disk.getHeight())
+	p.pool = p.newPool()
+	p.duties = p.newDutyTracker()
+	adapter := services{p, p.pool}
+	p.ordering = &ordering.Application{
+		Network: p.network, Log: adapter, Pins: adapter, Anchors: adapter, Mempool: adapter, Executor: adapter, ObserveProposal: p.duties.ObserveProposal,
+		Now: func() time.Time { return p.getMonotonicTime().Add(p.host.clockOffset) },
+	}
+	p.schedulePoolTick(0)
+}
+
+func (p *process) buildPayload(parentEncoding []byte) []byte {
+	encoding, err := p.ordering.BuildPayload(context.Background(), parentEncoding)
+	p.recordViolation(p.host, err)
+	return encoding
+}
+
+func (p *process) verifyPayload(parentEncoding, encoding []byte) error {
+	if p.payloads.findPayload(encoding) == nil {
+		return errkind.ErrInvalid
+	}
+	if !p.host.isHealed && p.random.IntN(100) < p.links.lossPercent {
+		return errkind.ErrUnavailable
+	}
+	return p.ordering.VerifyPayload(context.Background(), parentEncoding, encoding)
+}
+
+func (p *process) deliverPayload(encoding []byte) error {
+	payload := p.payloads.findPayload(encoding)
+	if err := p.checker.checkDelivery(p.now, p.getLastDelivered(), payload); err != nil {
+		return err
+	}
+	if err := p.ordering.DeliverPayload(context.Background(), encoding); err != nil {
+		return err
+	}
+	p.attestPins()
+	p.startExecution(payload)
+	p.runAfter(max(p.executedAt[payload.Hash]-p.now, 0), func(p *process) {
+		p.executeUpTo(payload.Height)
+		p.schedulePoolTick(0)
+		p.voteForCheckpoint(payload)
+	})
+	return nil
+}
+
+func (p *process) executeUpTo(height protocol.Height) {
+	for index := p.chain.Head().Load().Height(); index < height; index++ {
+		payload := p.host.disk.payloads[index]
+		p.chain.Execute(payload, p.getExecutionTime(payload))
+	}
+}
+
+func (p *process) getLastDelivered() *protocol.SealedPayload {
+	if payloads := p.host.disk.payloads; len(payloads) > 0 {
+		return payloads[len(payloads)-1]
+	}
+	return p.payloads.findPayload(nil)
+}
+
+func (p *process) startExecution(payload *protocol.SealedPayload) {
+	if _, isStarted := p.executedAt[payload.Hash]; !isStarted {
+		p.executedAt[payload.Hash] = max(p.now, p.executedAt[payload.ParentHash]) + p.getExecutionTime(payload)
+		p.runAfter(p.executedAt[payload.Hash]-p.now, func(p *process) { p.chain.Speculate(payload) })
+	}
+}
+
+func (p *process) getExecutionTime(payload *protocol.SealedPayload) time.Duration {
+	byteCount := 0
+	for _, raw := range payload.Transactions {
+		byteCount += len(raw)
+	}
+	return time.Duration(byteCount*p.config.PayloadScale) * p.config.ExecutionTimePerByte
+}
+
+func (p *process) voteForCheckpoint(executed *protocol.SealedPayload) {
+	p.recordViolation(p.host, p.certifier.SetExecutedHeight(executed.Height))
+	vote := checkpoint.Vote{Checkpoint: protocol.Checkpoint{Height: executed.Height, BlockHash: executed.Hash}}
+	if p.host.lie == Equivocate {
+		vote.Checkpoint.BlockHash[0]++
+	}
+	vote.Signature = p.signers[p.host.index].Sign(vote.Checkpoint.Statement())
+	p.recordViolation(p.host, p.certifier.CastVote(p.now, vote))
+	p.issueReceipts()
+}

@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/node/checkpoint"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+func (p *process) newCertifier(getBlockHash func(protocol.Height) (common.Hash, error)) *checkpoint.Certifier {
+	return checkpoint.NewCertifier(checkpoint.CertifierConfig{
+		Set: p.network.ValidatorSet, Self: p.host.index, GetBlockHash: getBlockHash, ListCollectors: p.listCollectors, Send: p.sendCheckpointMessage,
+		Broadcast: func(message checkpoint.Message) { p.sendCheckpointMessage(message, allPeers) },
+	})
+}
+
+func (p *process) sendCheckpointMessage(message checkpoint.Message, recipients ...quorum.ValidatorIndex) {
+	if message.Certificate != nil && (p.host.lie == SilentCollector || p.host.lie == SelectiveCollector) {
+		return
+	}
+	for _, to := range recipients {
+		p.transmit(p.host, to, 0, func(peer *process) {
+			p.recordViolation(peer.host, peer.certifier.AddMessage(peer.now, p.host.index, message))
+			peer.issueReceipts()
+		})
+	}
+}
+
+func (p *process) tickCertifier() {
+	p.certifier.Tick(p.now)
+	p.runAfter(checkpoint.TickInterval, (*process).tickCertifier)
+}

@@ -1,0 +1,232 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// host is a machine that runs a validator. Twins are two hosts with one index.
+type host struct {
+	index quorum.ValidatorIndex
+	// process is nil while the host is down.
+	process      *process
+	disk, backup *disk
+	lie          Lie
+	// poolLiar is nil for a validator that treats transactions honestly.
+	poolLiar *poolLiar
+	// pinLie is 0 for a validator that treats pins honestly.
+	pinLie PinLie
+
+	// side selects the host's part of a partition, and branch its tip of the external chain.
+	side, branch int
+	// isHealed exempts the host from all faults.
+	isHealed    bool
+	hasLostDisk bool
+	// isVoteLossExposed is set once the host has voted in a stalled network after losing its disk.
+	isVoteLossExposed bool
+
+	extraSyncTime, pausedUntil, uplinkIdleAt time.Duration
+	// clockOffset affects the timestamps of payloads, and no timer.
+	clockOffset time.Duration
+}
+
+// mayEquivocate reports whether conflicting votes of h are within the protocol's assumptions.
+func (h *host) mayEquivocate() bool { return h.lie != NoLie || h.isVoteLossExposed }
+
+// process is one run of a validator, from its start to its crash. It stands in for simplex.Engine.
+type process struct {
+	*Simulation
+	host    *host
+	machine *simplex.Machine
+	application
+	leaders     simplex.ReportLeaders
+	locator     *collectors.Locator
+	groups      collectors.Groups
+	undelivered []*simplex.Segment
+	// recovery is nil until the validator votes.
+	recovery *simplex.ReportRecovery
+	// tickAt is the time of the earliest queued tick, if it is in the future.
+	tickAt, deliveryIdleAt time.Duration
+}
+
+func (s *Simulation) addHost(index quorum.ValidatorIndex) *host {
+	h := &host{index: index, disk: newDisk(), backup: newDisk()}
+	s.hosts = append(s.hosts, h)
+	s.startHost(h)
+	return h
+}
+
+// startHost does nothing if h is running.
+func (s *Simulation) startHost(h *host) {
+	if h.process != nil {
+		return
+	}
+	s.writeTrace("validator %d starts at height %d", h.index, h.disk.getHeight())
+	p := &process{
+		Simulation: s, host: h, locator: collectors.NewLocator(len(s.signers), h.index, s.now), groups: collectors.NewSingletonGroups(len(s.signers)),
+	}
+	p.machine = simplex.NewMachine(simplex.MachineConfig{
+		Network: s.network, Signer: s.signers[h.index], Codec: s.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / s.config.PayloadScale,
+		ListCollectors: p.listCollectors,
+		Seed:           s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: h.disk.getHeight(),
+	}, s.now)
+	h.process = p
+	p.startApplication()
+	p.stepAfter(0, simplex.Tick{})
+	p.runAfter(0, (*process).tickCertifier)
+	p.runAfter(0, (*process).sendProbes)
+	p.runAfter(0, (*process).pollDuty)
+}
+
+func (p *process) listCollectors(round uint64) []quorum.ValidatorIndex {
+	return p.groups.ListCollectors(round)
+}
+
+func (p *process) sendProbes() {
+	p.locator.SendProbes(p.now, func(to quorum.ValidatorIndex, probe collectors.Probe) {
+		if p.host.lie == SilentCollector { // It joins another group in the eyes of each peer.
+			probe.Group = min(drawElement(p.random, p.groups...)[0], p.host.index)
+		}
+		p.transmit(p.host, to, 0, func(peer *process) { peer.locator.AddProbe(peer.now, p.host.index, probe) })
+	})
+	p.groups = p.locator.BuildGroups(p.now)
+	p.runAfter(collectors.ProbeInterval, (*process).sendProbes)
+}
+
+func (p *process) pollDuty() {
+	p.stepMachine(simplex.DutyPolled{Duty: p.findOldestDuty()})
+	p.runAfter(simplex.DutyPollInterval, (*process).pollDuty)
+}
+
+func (s *Simulation) shuffleRecords(records []simplex.Record) []simplex.Record {
+	s.random.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+	return records
+}
+
+// connectHost reports new links between h and every running peer.
+func (s *Simulation) connectHost(h *host) {
+	s.transmit(h, allPeers, 0, func(peer *process) {
+		peer.stepMachine(simplex.Connected{Peer: h.index})
+		s.transmit(peer.host, h.index, 0, func(p *process) { p.stepMachine(simplex.Connected{Peer: peer.host.index}) })
+	})
+}
+
+// CrashValidator stops a validator for the rest of the run.
+func (s *Simulation) CrashValidator(index quorum.ValidatorIndex) { s.crashHost(s.hosts[index]) }
+
+// GetLeaders returns the report for the highest term that a running, honest validator has reached.
+func (s *Simulation) GetLeaders() (latest simplex.ReportLeaders) {
+	for _, h := range s.hosts {
+		if h.process != nil && h.lie == NoLie && h.process.leaders.Term > latest.Term {
+			latest = h.process.leaders
+		}
+	}
+	return latest
+}
+
+func (s *Simulation) crashHost(h *host) {
+	s.writeTrace("validator %d crashes", h.index)
+	h.process = nil
+}
+
+func (p *process) runAfter(delay time.Duration, run func(*process)) {
+	p.queue.pushTask(p.now+delay, p, run)
+}
+
+func (p *process) stepAfter(delay time.Duration, event simplex.Event) {
+	p.runAfter(delay, func(p *process) { p.stepMachine(event) })
+}
+
+func (p *process) stepMachine(event simplex.Event) {
+	for _, effect := range p.machine.Step(p.now, event) {
+		if p.config.Trace != nil {
+			p.writeTrace("validator %d: %s", p.host.index, formatEffect(effect))
+		}
+		p.recordViolation(p.host, p.checker.checkEffect(p.host, effect))
+		p.performEffect(effect)
+	}
+	if deadline := p.machine.GetDeadline(); p.tickAt <= p.now || deadline < p.tickAt {
+		p.tickAt = deadline
+		p.stepAfter(deadline-p.now, simplex.Tick{})
+	}
+}
+
+func (p *process) performEffect(effect simplex.Effect) {
+	switch effect := effect.(type) {
+	case simplex.Send:
+		p.sendMessage(p.host, p.falsifyMessage(effect.Message), effect.To)
+	case simplex.Multicast:
+		p.sendMessage(p.host, p.falsifyMessage(effect.Message), effect.To...)
+	case simplex.Broadcast:
+		p.sendMessage(p.host, p.falsifyMessage(effect.Message), p.selectRecipients(effect.Message)...)
+	case simplex.WriteLog:
+		p.writeLog(effect)
+	case simplex.BuildPayload:
+		p.proposePayload(effect)
+	case simplex.VerifyPayload:
+		p.runAfter(p.config.PayloadTime, func(p *process) {
+			p.stepMachine(simplex.PayloadVerified{Ref: effect.Ref, Err: p.verifyPayload(effect.ParentPayload, effect.Payload)})
+		})
+	case simplex.Deliver:
+		p.deliverSegment(effect.Segment)
+	case simplex.ReportLeaders:
+		p.leaders = effect
+		p.sendFalseComplaints()
+	case simplex.ReportRecovery:
+		p.recovery = &effect
+		p.host.isVoteLossExposed = p.host.isVoteLossExposed || (effect.IsStalled && p.host.hasLostDisk)
+	}
+}
+
+func (p *process) drawSyncTime() time.Duration {
+	return p.config.SyncTime + p.drawDuration(p.host.extraSyncTime)
+}
+
+// writeLog makes the data durable halfway, so that a crash can also lose only the completion.
+func (p *process) writeLog(write simplex.WriteLog) {
+	halfTime := p.drawSyncTime() / 2
+	p.runAfter(halfTime, func(p *process) {
+		p.host.disk.writeLog(write)
+		p.recordViolation(p.host, p.checker.checkDurableRecords(p.host, write.Records))
+		p.stepAfter(halfTime, simplex.LogSynced{})
+	})
+}
+
+// deliverSegment takes one fsync for the archive and one for the payloads.
+func (p *process) deliverSegment(segment *simplex.Segment) {
+	p.undelivered = append(p.undelivered, segment)
+	p.deliveryIdleAt = max(p.deliveryIdleAt, p.now) + p.drawSyncTime() + p.drawSyncTime()
+	p.runAfter(p.deliveryIdleAt-p.now, func(p *process) {
+		segment := p.undelivered[0]
+		p.undelivered = p.undelivered[1:]
+		for _, entry := range segment.ListArchiveEntries() {
+			p.host.disk.archive[entry.Header.Height()] = entry
+		}
+		for _, payload := range segment.Payloads {
+			p.recordViolation(p.host, p.deliverPayload(payload))
+		}
+		p.stepMachine(simplex.Delivered{Height: segment.LastHeight()})
+	})
+}
+
+// serveSegment applies the engine's size limit to the scaled payloads.
+func (p *process) serveSegment(to quorum.ValidatorIndex, request *simplex.SegmentRequest) {
+	remainingBytes := 2 << 20 / p.config.PayloadScale
+	readPayload := func(height protocol.Height) ([]byte, error) {
+		if remainingBytes <= 0 || height > p.host.disk.getHeight() {
+			return nil, errkind.ErrUnavailable
+		}
+		encoding := p.host.disk.payloads[height-1].Encoding
+		remainingBytes -= len(encoding)
+		return encoding, nil
+	}
+	archive := simplex.Archive{ReadEntry: p.host.disk.readArchiveEntry, ReadPayload: readPayload}
+	if segment, err := archive.ReadSegment(request); err == nil {
+		p.performEffect(simplex.Send{To: to, Message: segment})
+	}
+}

@@ -1,0 +1,100 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// byteTime is the transmission time of a byte at 1 Gbit/s.
+	byteTime = 8 * time.Nanosecond
+	// defaultPayloadScale is that of Config.PayloadScale.
+	defaultPayloadScale = 256
+	// allPeers addresses a broadcast.
+	allPeers = quorum.ValidatorIndex(quorum.MaxValidators)
+)
+
+// linkFaults applies to every link except those between two healed hosts.
+type linkFaults struct {
+	lossPercent, duplicatePercent int
+	// extraJitter reorders messages.
+	extraJitter time.Duration
+	// isCut is indexed by the sides of the sender and the receiver.
+	isCut [2][2]bool
+}
+
+// transmit schedules receive on the addressed processes. Only bulkBytes occupy the sender's uplink,
+// because votes have a lane of their own.
+func (s *Simulation) transmit(from *host, to quorum.ValidatorIndex, bulkBytes int, receive func(*process)) {
+	for _, target := range s.hosts {
+		if (to != allPeers && target.index != to) || target.index == from.index || target.process == nil || from.isWithholdingFrom(target) {
+			continue
+		}
+		sentAt := s.now
+		if bulkBytes > 0 {
+			from.uplinkIdleAt = max(from.uplinkIdleAt, s.now) + time.Duration(bulkBytes)*byteTime
+			sentAt = from.uplinkIdleAt
+		}
+		copyCount, jitter := 1, s.config.Jitter
+		if !from.isHealed || !target.isHealed {
+			copyCount, jitter = s.drawCopyCount(from, target), jitter+s.links.extraJitter
+		}
+		for range copyCount {
+			s.queue.pushTask(sentAt+s.config.GetDelay(from.index, target.index)+s.drawDuration(jitter), target.process, receive)
+		}
+	}
+}
+
+func (s *Simulation) drawCopyCount(from, to *host) int {
+	switch percentile := s.random.IntN(100); {
+	case s.links.isCut[from.side][to.side] || percentile < s.links.lossPercent:
+		return 0
+	case percentile < s.links.lossPercent+s.links.duplicatePercent:
+		return 2
+	default:
+		return 1
+	}
+}
+
+// sendMessage passes message through the production codec, once for all its recipients.
+func (s *Simulation) sendMessage(from *host, message simplex.Message, recipients ...quorum.ValidatorIndex) {
+	encoding := simplex.EncodeMessage(message)
+	decoded, err := s.decoder.DecodeMessage(encoding)
+	if err != nil {
+		if from.lie == NoLie {
+			s.recordViolation(from, fmt.Errorf("sent a malformed %T: %w", message, err))
+		}
+		return
+	}
+	bulkBytes := s.config.PayloadScale * s.countPayloadBytes(message)
+	if bulkBytes > 0 {
+		bulkBytes += len(encoding)
+	}
+	var event simplex.Event = simplex.Received{From: from.index, Message: decoded}
+	receive := func(p *process) { p.stepMachine(event) }
+	if request, isRequest := decoded.(*simplex.SegmentRequest); isRequest {
+		receive = func(p *process) { p.serveSegment(from.index, request) }
+	}
+	for _, to := range recipients {
+		s.transmit(from, to, bulkBytes, receive)
+	}
+}
+
+func (s *Simulation) countPayloadBytes(message simplex.Message) (byteCount int) {
+	switch message := message.(type) {
+	case *simplex.Proposal:
+		return len(message.Payload)
+	case *simplex.ProposalShard:
+		return int(message.Header.Payload.PayloadBytes)/s.network.ValidatorSet.WeakQuorum() + 1
+	case *simplex.Block:
+		return len(message.Payload)
+	case *simplex.Segment:
+		for _, payload := range message.Payloads {
+			byteCount += len(payload)
+		}
+	}
+	return byteCount
+}

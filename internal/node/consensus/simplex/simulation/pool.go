@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+func (p *process) getMonotonicTime() time.Time { return time.UnixMilli(genesisTimestamp).Add(p.now) }
+
+func (p *process) newPool() *mempool.Machine {
+	return mempool.NewMachine(mempool.Config{
+		Network: p.network, Self: p.host.index, BlockInterval: p.config.BlockInterval, Now: p.getMonotonicTime, Logger: slog.New(slog.DiscardHandler),
+		NextLeaders:      p.listNextLeaders,
+		IsLagging:        func() bool { return false },
+		GetNetworkHeight: func() protocol.Height { return p.receiptHeight },
+	}, mempool.Environment{
+		Chain: p.chain, GetState: func(height protocol.Height) (mempool.State, error) { return p.chain.GetState(height), nil },
+		DecodeSubmitted: p.ledger.DecodeSubmitted, DecodeReceived: p.ledger.Decode,
+		Send:        func(_ p2p.ChannelID, to quorum.ValidatorIndex, message []byte) { p.sendPoolMessage(to, message) },
+		RequestTick: func() { p.schedulePoolTick(0) },
+	})
+}
+
+func (p *process) sendPoolMessage(to quorum.ValidatorIndex, message []byte) {
+	byteCount := len(message)
+	if mempool.MessageKind(message[0]) < mempool.KindReport {
+		byteCount *= p.config.PayloadScale
+	}
+	p.transmit(p.host, to, byteCount, func(peer *process) {
+		if !peer.host.poolLiar.interceptMessage(peer.now, message) {
+			_ = peer.pool.ReceiveMessage(p.host.index, message) // A node only logs a refusal.
+		}
+	})
+}
+
+// schedulePoolTick keeps only the earliest of the scheduled ticks.
+func (p *process) schedulePoolTick(delay time.Duration) {
+	at := p.now + delay
+	if p.isPoolTickScheduled && p.poolTickAt <= at {
+		return
+	}
+	p.isPoolTickScheduled, p.poolTickAt = true, at
+	p.runAfter(delay, func(p *process) {
+		if p.poolTickAt == at {
+			p.isPoolTickScheduled = false
+			deadline, err := p.pool.Tick()
+			p.recordViolation(p.host, err)
+			p.schedulePoolTick(deadline.Sub(p.getMonotonicTime()))
+		}
+	})
+}
+
+func (p *process) listNextLeaders(count int) []quorum.ValidatorIndex {
+	return p.leaders.Leaders[:min(len(p.leaders.Leaders), count)]
+}

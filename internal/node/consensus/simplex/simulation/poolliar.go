@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// PoolLie is the way in which a validator mistreats transactions. Such liars see every submission. They complain
+// about each honest leader, and never about one another.
+type PoolLie int
+
+const (
+	// DelayTransactions proposes each transaction at a given delay after its submission.
+	DelayTransactions PoolLie = iota
+	// RequestEveryBatch claims to lack each late batch, and proposes a transaction at the delay after a voter relays it.
+	RequestEveryBatch
+	// CensorSender omits the transactions of censoredSender.
+	CensorSender
+	// CensorEntry omits the transactions of one entry validator.
+	CensorEntry
+	// FillWithJunk orders the transactions behind invalid entries that use up the budget.
+	FillWithJunk
+	// FillWithPaidWork uses the budget for its own transactions, whose tip is just below that of the users.
+	FillWithPaidWork
+	// FrameLeader sends late batches to all but the leader: conflicting, gapped, underpriced and different for each voter.
+	FrameLeader
+)
+
+const (
+	censoredSender = 3
+	junkCount      = 5000
+	// A framing liar sends batches of framingBatchSize transactions of each sort in every framingInterval.
+	framingInterval  = 500 * time.Millisecond
+	framingBatchSize = 8
+)
+
+type poolLiar struct {
+	lie   PoolLie
+	delay time.Duration
+	// relayedAt is keyed by a transaction's encoding.
+	relayedAt  map[string]time.Duration
+	isProposed map[*transaction]bool
+}
+
+// SetPoolLie makes a running validator lie from now on. Only the lies that name it use delay.
+func (s *Simulation) SetPoolLie(index quorum.ValidatorIndex, lie PoolLie, delay time.Duration) {
+	h := s.hosts[index]
+	h.poolLiar = &poolLiar{lie: lie, delay: delay, relayedAt: make(map[string]time.Duration), isProposed: make(map[*transaction]bool)}
+	if lie == FrameLeader {
+		h.process.runAfter(s.drawDuration(framingInterval), (*process).frameLeader)
+	}
+}
+
+// interceptMessage reports whether the liar, which may be nil, hides message from its pool.
+func (l *poolLiar) interceptMessage(now time.Duration, message []byte) bool {
+	if l == nil || l.lie != RequestEveryBatch {
+		return false
+	}
+	kind, items, _ := mempool.DecodeMessage(message)
+	for _, raw := range items {
+		if kind == mempool.KindRelayed && l.relayedAt[string(raw)] == 0 {
+			l.relayedAt[string(raw)] = now
+		}
+	}
+	return kind == mempool.KindLate
+}
+
+func (p *process) selectFalseTransactions() (selected [][]byte) {
+	liar := p.host.poolLiar
+	switch liar.lie {
+	case FillWithPaidWork:
+		return [][]byte{p.ledger.NewTransaction(mempooltest.Transaction{
+			Sender: p.workload.allocateSender(), Callee: 1, GasLimit: params.MaxTxGas, Tip: ordinaryTip - 1, Work: computeWork(p.config.BlockInterval),
+		})}
+	case FillWithJunk:
+		selected = slices.Repeat([][]byte{encodeJunk(nil)}, junkCount)
+	default:
+	}
+	isBlocked := make(map[uint64]bool)
+	for _, next := range p.workload.submitted {
+		if next.latency > 0 || liar.isProposed[next] {
+			continue
+		}
+		if isBlocked[next.Sender] = isBlocked[next.Sender] || p.isWithheld(next); !isBlocked[next.Sender] {
+			selected, liar.isProposed[next] = append(selected, next.raw), true
+		}
+	}
+	return selected
+}
+
+func (p *process) isWithheld(next *transaction) bool {
+	switch liar := p.host.poolLiar; liar.lie {
+	case DelayTransactions:
+		return p.now < next.submittedAt+liar.delay
+	case RequestEveryBatch:
+		relayedAt, isRelayed := liar.relayedAt[string(next.raw)]
+		return !isRelayed || p.now < relayedAt+liar.delay
+	case CensorSender:
+		return next.Sender == censoredSender
+	case CensorEntry:
+		return next.entry == p.workload.submitted[0].entry
+	default:
+		return false
+	}
+}
+
+// encodeJunk returns an entry that is valid in a payload, and is no transaction.
+func encodeJunk(content []byte) []byte {
+	return protocol.MustEncodeRLP([][]byte{nil, nil, nil, content})
+}
+
+func (p *process) frameLeader() {
+	var shared [][]byte
+	var conflicting []mempooltest.Transaction
+	newSpec := func() mempooltest.Transaction {
+		return mempooltest.Transaction{Sender: p.workload.allocateSender(), Tip: ordinaryTip, Work: computeWork(time.Second / budgetTransactionsPerSecond)}
+	}
+	for range framingBatchSize {
+		gapped, underpriced := newSpec(), newSpec()
+		gapped.Nonce, underpriced.Tip, underpriced.FeeCap = 1, 1, 1
+		shared = append(shared, p.ledger.NewTransaction(newSpec()), p.ledger.NewTransaction(gapped), p.ledger.NewTransaction(underpriced))
+		conflicting = append(conflicting, newSpec())
+	}
+	for _, voter := range p.listHosts(func(h *host) bool { return h.poolLiar == nil && h.index != p.leaders.Leaders[0] }) {
+		batch := slices.Clip(shared)
+		for _, spec := range conflicting {
+			batch = append(batch, p.ledger.NewTransaction(spec))
+		}
+		p.sendPoolMessage(voter.index, mempool.EncodeMessages(mempool.KindLate, batch)[0])
+	}
+	p.runAfter(framingInterval, (*process).frameLeader)
+}

@@ -1,0 +1,167 @@
+package simulation
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	defaultTransactionsPerSecond = 100
+	// The hottest of the senders sends an eighth of the transactions.
+	senderCount    = 1_000_000
+	senderExponent = 1.1
+	// budgetTransactionsPerSecond is the rate at which the transactions use the whole work budget.
+	budgetTransactionsPerSecond = 10_000
+	// One in priorityInterval transactions has a new sender and twice ordinaryTip.
+	priorityInterval = 50
+	ordinaryTip      = 1000
+)
+
+// transaction is a latency sample.
+type transaction struct {
+	mempooltest.Transaction
+	raw         []byte
+	entry       *process
+	submittedAt time.Duration
+	submission  *mempool.Submission
+	// latency is 0 until the entry validator has a receipt.
+	latency time.Duration
+}
+
+type workload struct {
+	nonces map[uint64]uint64
+	// newSenderCount counts the senders above senderCount.
+	newSenderCount uint64
+	// submitted has the accepted transactions of the current window.
+	submitted []*transaction
+}
+
+func (w *workload) allocateSender() uint64 {
+	w.newSenderCount++
+	return senderCount + w.newSenderCount
+}
+
+// computeWork returns the work budget of duration.
+func computeWork(duration time.Duration) protocol.Work {
+	return protocol.Work{Total: protocol.GetCurrentRules().WorkPerMillisecond.Total * duration.Microseconds() / 1000}
+}
+
+// Measurement describes one window. Latency runs from the submit to the entry validator's
+// checkpoint certificate, and covers the transactions that were not refused.
+type Measurement struct {
+	P50, P99, PriorityP99, MaxLatency, MaxBlockGap time.Duration
+	BlockCount, TermChangeCount                    int
+	// ReceiptCount covers only the window's duration. LateCount is the number of transactions broadcast as late.
+	ReceiptCount, RefusedCount, LateCount int
+}
+
+// SetTransactionRate changes Config.TransactionsPerSecond.
+func (s *Simulation) SetTransactionRate(perSecond int) { s.config.TransactionsPerSecond = perSecond }
+
+// MeasureWindow submits transactions at honest running validators for duration, and waits for
+// their receipts. Block gaps include the one that is open at the start.
+func (s *Simulation) MeasureWindow(duration time.Duration) (result Measurement, err error) {
+	entries := s.listHosts(func(h *host) bool { return h.process != nil && h.lie == NoLie && h.poolLiar == nil })
+	s.workload.submitted = nil
+	startHeight, startTerm, startLateCount := len(s.checker.chain), s.GetLeaders().Term, countLateBroadcasts(entries)
+	interval := time.Second / time.Duration(cmp.Or(s.config.TransactionsPerSecond, defaultTransactionsPerSecond))
+	for index := range duration / interval {
+		if err := s.submitTransaction(entries, index%priorityInterval == 0); errors.Is(err, mempool.ErrOverloaded) {
+			result.RefusedCount++
+		} else if err != nil {
+			return result, err
+		}
+		if err := s.RunFor(interval); err != nil {
+			return result, err
+		}
+	}
+	result.BlockCount, result.ReceiptCount = len(s.checker.chain)-startHeight, len(s.workload.submitted)-s.workload.countPending()
+	if err := s.runUntil(livenessTimeout, s.workload.checkDrained); err != nil {
+		return result, err
+	}
+	for index := max(startHeight, 1); index < len(s.checker.chain); index++ {
+		result.MaxBlockGap = max(result.MaxBlockGap, s.checker.chain[index].deliveredAt-s.checker.chain[index-1].deliveredAt)
+	}
+	result.TermChangeCount, result.LateCount = int(s.GetLeaders().Term-startTerm), countLateBroadcasts(entries)-startLateCount
+	result.P50, result.P99, result.MaxLatency = s.workload.computePercentiles(0)
+	_, result.PriorityP99, _ = s.workload.computePercentiles(ordinaryTip + 1)
+	return result, nil
+}
+
+func countLateBroadcasts(hosts []*host) (count int) {
+	for _, h := range hosts {
+		count += int(h.process.pool.CountLateBroadcasts())
+	}
+	return count
+}
+
+// submitTransaction gives each sender one of entries.
+func (s *Simulation) submitTransaction(entries []*host, hasPriority bool) (err error) {
+	w := &s.workload
+	spec := mempooltest.Transaction{
+		Sender: rand.NewZipf(s.random, senderExponent, 1, senderCount).Uint64(), Tip: ordinaryTip, Work: computeWork(time.Second / budgetTransactionsPerSecond),
+	}
+	if hasPriority {
+		spec.Sender, spec.Tip = w.allocateSender(), 2*ordinaryTip
+	}
+	spec.Nonce = w.nonces[spec.Sender]
+	entry := entries[rand.NewPCG(s.config.Seed, spec.Sender).Uint64()%uint64(len(entries))].process
+	next := &transaction{Transaction: spec, raw: s.ledger.NewTransaction(spec), entry: entry, submittedAt: s.now}
+	if next.submission, err = entry.pool.SubmitTracked(next.raw); err == nil {
+		w.nonces[spec.Sender]++
+		w.submitted, entry.pending = append(w.submitted, next), append(entry.pending, next)
+	}
+	return err
+}
+
+func (w *workload) countPending() (count int) {
+	for _, submitted := range w.submitted {
+		if submitted.latency == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *workload) checkDrained() error {
+	if count := w.countPending(); count > 0 {
+		return fmt.Errorf("%d transactions have no receipt", count)
+	}
+	return nil
+}
+
+func (w *workload) computePercentiles(minTip int64) (p50, p99, highest time.Duration) {
+	var latencies []time.Duration
+	for _, submitted := range w.submitted {
+		if submitted.Tip >= minTip {
+			latencies = append(latencies, submitted.latency)
+		}
+	}
+	if len(latencies) == 0 {
+		return 0, 0, 0
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2], latencies[len(latencies)*99/100], latencies[len(latencies)-1]
+}
+
+func (p *process) issueReceipts() {
+	certified := p.certifier.Certified()
+	if certified.Height == p.receiptHeight {
+		return
+	}
+	p.receiptHeight = certified.Height
+	p.pending = slices.DeleteFunc(p.pending, func(pending *transaction) bool {
+		if location, isFound, _ := p.chain.GetTransactionLocation(pending.submission.Hash()); isFound && location.Height <= certified.Height {
+			pending.latency = p.now - pending.submittedAt
+		}
+		return pending.latency > 0
+	})
+}

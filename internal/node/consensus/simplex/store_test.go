@@ -1,0 +1,79 @@
+package simplex
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/testtools/crashtest"
+)
+
+// Step k logs the block of view k with a vote, prunes the log below view k and archives the block.
+func TestStoreDiskFaults(t *testing.T) {
+	const directory = "/data/consensus"
+	h := newHarness(t, 4)
+	var writes []WriteLog
+	var segments []*Segment
+	for index := range 5 {
+		chain := h.buildSegment(index + 1)
+		block := &Block{chain.Headers[index], chain.Payloads[index]}
+		writes = append(writes, WriteLog{[]Record{{Block: block}, {Vote: h.signVote(h.self, chain.Finalization.Ballot)}}, block.Header.View})
+		segments = append(segments, &Segment{Headers: chain.Headers[index:], Finalization: chain.Finalization})
+	}
+	crashtest.Run(t, crashtest.Subject{
+		MaxCaseCount: 40,
+		Write: func(filesystem vfs.FS, confirm func(int)) error {
+			s, err := openStore(filesystem, directory, h.network, discardLogger)
+			if err != nil {
+				return err
+			}
+			for index, write := range writes {
+				if err = errors.Join(s.writeLog(write), s.writeArchive(segments[index])); err != nil {
+					break
+				}
+				confirm(index + 1)
+			}
+			return errors.Join(err, s.db.Close())
+		},
+		Verify: func(t *testing.T, filesystem vfs.FS, confirmedStep int) error {
+			s, err := openStore(filesystem, directory, h.network, discardLogger)
+			if err != nil {
+				return err
+			}
+			defer s.db.Close()
+			records, err := readValues[Record](s, logPrefix)
+			if err != nil || confirmedStep <= 0 {
+				return err
+			}
+			require.NotEmpty(t, records)
+			require.GreaterOrEqual(t, int(records[0].View()), confirmedStep)
+			require.Equal(t, writes[records[0].View()-1].Records, records)
+			for _, segment := range segments[:confirmedStep] {
+				entry, err := s.readArchiveEntry(segment.FirstHeight())
+				if err != nil {
+					return err
+				}
+				require.Equal(t, segment.ListArchiveEntries()[0], entry)
+			}
+			return nil
+		},
+	})
+}
+
+func TestArchiveServesOnlyTheRetainedBlocks(t *testing.T) {
+	const blockCount = 1000
+	chain, cluster := newHarness(t, 4).buildSegment(blockCount), newTestCluster(t, 1)
+	cluster.validators[0].chain.delivered.Store(chain.Payloads)
+	engine := cluster.openEngine(0)
+	defer engine.Close()
+	require.NoError(t, engine.store.writeArchive(chain))
+	require.NoError(t, engine.store.writeArchive(&Segment{Headers: chain.Headers[blockCount-1:], Finalization: chain.Finalization}))
+
+	_, err := engine.getArchive().ReadSegment(&SegmentRequest{FirstHeight: blockCount - testRetainedBlocks - 1, BlockCount: 1})
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
+	_, err = engine.getArchive().ReadSegment(&SegmentRequest{FirstHeight: blockCount - testRetainedBlocks, BlockCount: 1})
+	require.NoError(t, err)
+}

@@ -1,0 +1,117 @@
+package simplex
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// SeedRenewalPosition is the view of a term in which its leader renews the seed. Faulty validators can
+// withhold the finalization of a new seed from some peers, and so split the next term. A split term
+// does not get this far, so they cannot repeat that.
+const SeedRenewalPosition = 2 * pipelineDepth
+
+// successionState holds what the known headers of certified blocks say about the leaders.
+type successionState struct {
+	genesisHash common.Hash
+	// order follows from the seed of the finalized block at finalizedView.
+	order         leadership.Succession
+	finalizedView View
+	// leader proposed a notarized block in leaderTerm.
+	leader     quorum.ValidatorIndex
+	leaderTerm leadership.Term
+
+	reported ReportLeaders
+	// notarizedView is that of the last followSuccession. hasChanged is set by a later change of order or leader.
+	notarizedView View
+	hasChanged    bool
+}
+
+func newSuccessionState(network *protocol.Network) successionState {
+	return successionState{
+		genesisHash: network.GenesisHash, order: leadership.NewSuccession(network.ValidatorSet.Size(), network.GenesisHash, leadership.Seed{}),
+	}
+}
+
+func (v View) renewsSeed() bool { return v == GetFirstView(v.Term())+SeedRenewalPosition }
+
+// getSeed requires the header of ref, unless it is in term 0. There the digest replaces the signature.
+func (m *Machine) getSeed(ref BlockRef) (seed leadership.Seed) {
+	if ref.View.Term() > 0 {
+		return m.findHeader(ref).Seed
+	}
+	copy(seed.Signature[:], ref.Digest[:])
+	return seed
+}
+
+func (m *Machine) selectSeed(view View, parent BlockRef) leadership.Seed {
+	if view.renewsSeed() {
+		return leadership.SignSeed(m.signer, view.Term())
+	}
+	return m.getSeed(parent)
+}
+
+// hasValidLeaderAndSeed requires the parent's header.
+func (m *Machine) hasValidLeaderAndSeed(header Header) bool {
+	switch seed, term := header.Seed, header.View.Term(); {
+	case header.Parent.View.Term() == term && m.findHeader(header.Parent).Leader != header.Leader:
+		return false
+	case header.View.renewsSeed():
+		return seed.Term == term && seed.Leader == header.Leader && seed.Verify(m.set)
+	default:
+		return seed == m.getSeed(header.Parent)
+	}
+}
+
+// observeCertifiedBlock does nothing while the header of ref is missing.
+func (m *Machine) observeCertifiedBlock(ref BlockRef) {
+	s, header, term := &m.succession, m.findHeader(ref), ref.View.Term()
+	if header == nil && term > 0 {
+		return
+	}
+	if term > s.leaderTerm {
+		s.leader, s.leaderTerm, s.hasChanged = header.Leader, term, true
+	}
+	if ref.View > s.finalizedView && ref.View <= m.finalized.View {
+		s.finalizedView, s.hasChanged = ref.View, true
+		if seed := m.getSeed(ref); seed != s.order.Seed {
+			s.order = leadership.NewSuccession(m.set.Size(), s.genesisHash, seed)
+		}
+	}
+}
+
+// findLeader fails while the header that determines the leader of term is missing.
+func (m *Machine) findLeader(term leadership.Term) (leader quorum.ValidatorIndex, isKnown bool) {
+	s := &m.succession
+	if term <= m.notarized.View.Term() {
+		return s.leader, term > 0 && term == s.leaderTerm
+	}
+	return s.order.GetLeader(term), s.finalizedView.Term() == m.finalized.View.Term()
+}
+
+func (m *Machine) isExpectedLeader(header Header) bool {
+	leader, isKnown := m.findLeader(header.View.Term())
+	return isKnown && leader == header.Leader
+}
+
+// followSuccession reports a change of the leaders, and admits the proposals that waited for it.
+func (m *Machine) followSuccession() {
+	m.observeCertifiedBlock(m.finalized.BlockRef)
+	m.observeCertifiedBlock(m.notarized.BlockRef)
+	s, term := &m.succession, m.getTargetTerm()
+	leader, isKnown := m.findLeader(term)
+	if !isKnown || (!s.hasChanged && term == s.reported.Term && s.notarizedView == m.notarized.View) {
+		return
+	}
+	s.hasChanged, s.notarizedView = false, m.notarized.View
+	successors := slices.DeleteFunc(s.order.ListLeaders(term+1), func(successor quorum.ValidatorIndex) bool { return successor == leader })
+	if leaders := slices.Insert(successors, 0, leader); term != s.reported.Term || !slices.Equal(leaders, s.reported.Leaders) {
+		s.reported = ReportLeaders{Term: term, Leaders: leaders, EndCause: m.leaders.endCause}
+		m.emit(s.reported)
+	}
+	m.retryDeferredParts()
+}

@@ -1,0 +1,173 @@
+package simplex
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// maxTermVotes is how many complaints and nullify votes of one validator are kept.
+const maxTermVotes = 32
+
+func appendTermVote(votes []*Vote, vote *Vote) []*Vote {
+	return append(votes[max(0, len(votes)+1-maxTermVotes):], vote)
+}
+
+func (m *Machine) handleUpdate(from quorum.ValidatorIndex, update *Update) {
+	m.syncer.SetPeerHeight(int(from), update.DeliveredHeight)
+	m.receiveCertificates(from, update.Certificates)
+	for _, vote := range update.Votes {
+		if m.isBanned(from) {
+			return
+		}
+		if m.isBallotInWindow(vote.Ballot) {
+			m.addVote(from, vote)
+		}
+	}
+	m.handleResignation(from, update.ResignedTerm)
+	if update.IsWaiting {
+		m.serveNewerCertificates(from, update.Certificates)
+	}
+}
+
+// addVote counts a vote that signer is known to have sent.
+func (m *Machine) addVote(signer quorum.ValidatorIndex, vote *Vote) {
+	m.checkEquivocation(signer, m.peers[signer].lastVotes, vote)
+	m.peers[signer].lastVotes[vote.Kind] = vote
+	if vote.Kind.isForBlock() {
+		earlierVotes := &m.getRound(vote.View).votes[signer]
+		m.checkEquivocation(signer, *earlierVotes, vote)
+		if earlier := earlierVotes[vote.Kind]; earlier != nil && earlier.Ballot != vote.Ballot {
+			return
+		}
+		earlierVotes[vote.Kind] = vote
+	}
+	if m.needsCertificate(vote.Ballot) && (!m.aggregator.IsSuspect(signer) || m.admitSuspectVote(signer, vote.Ballot)) {
+		m.tallyVote(signer, vote)
+	}
+}
+
+// admitSuspectVote reports whether a vote is worth its pairing check: a late certificate may need it,
+// or it is the suspect's first in a second, by which a repaired validator ends its probation.
+func (m *Machine) admitSuspectVote(signer quorum.ValidatorIndex, ballot Ballot) bool {
+	if peer := &m.peers[signer]; m.now >= peer.probationVoteAt {
+		peer.probationVoteAt = m.now + time.Second
+		return true
+	}
+	return m.resend.isWaiting && m.hasSigned(ballot)
+}
+
+// tallyVote accepts a resent vote once the signer's earlier one has proved forged, because the signer may have been repaired.
+func (m *Machine) tallyVote(signer quorum.ValidatorIndex, vote *Vote) {
+	tally := m.tallies[vote.Ballot]
+	if tally == nil {
+		tally = m.aggregator.NewTally(vote.Statement())
+		m.tallies[vote.Ballot] = tally
+	}
+	if tally.HasVote(signer) {
+		return
+	}
+	if !tally.AddVote(signer, vote.Signature) {
+		m.banPeer(signer)
+	} else if votes, isCertified := tally.Certify(m.set.Quorum()); isCertified {
+		m.addCollectedCertificate(&Certificate{vote.Ballot, votes})
+	}
+	if vote.Kind == Notarize && tally.VoteCount() == m.set.WeakQuorum() {
+		m.recovery.supportedView = max(m.recovery.supportedView, vote.View)
+		// One of f+1 signers is honest, and so has seen a second proposal of the leader.
+		if r := m.getRound(vote.View); len(r.candidates) > 0 && r.candidates[0].ref != vote.BlockRef {
+			m.reportInvalidProposal(r.view)
+		}
+	}
+}
+
+func (m *Machine) checkEquivocation(signer quorum.ValidatorIndex, earlierVotes [voteKindCount]*Vote, vote *Vote) {
+	for _, earlier := range earlierVotes {
+		switch {
+		case earlier == nil || !earlier.conflictsWith(vote.Ballot) || m.peers[signer].hasEquivocated:
+		case m.verifyVote(signer, earlier) && m.verifyVote(signer, vote):
+			m.peers[signer].hasEquivocated = true
+			m.emit(ReportEvidence{Evidence{Signer: signer, First: *earlier, Second: *vote}})
+		default:
+			m.banPeer(signer)
+		}
+	}
+}
+
+func (m *Machine) verifyVote(signer quorum.ValidatorIndex, vote *Vote) bool {
+	return m.set.VerifyVote(vote.Statement(), signer, vote.Signature)
+}
+
+func (m *Machine) buildUpdate(certificates []*Certificate, votes []*Vote) *Update {
+	return &Update{DeliveredHeight: m.delivery.deliveredHeight, ResignedTerm: m.leaders.resignedTerm, Certificates: certificates, Votes: votes}
+}
+
+// sendVotes sends durable votes: those for a block to its collectors, and the others to everyone.
+func (m *Machine) sendVotes(votes []*Vote) {
+	var termVotes []*Vote
+	for _, vote := range votes {
+		if vote.Kind.isForBlock() {
+			m.emit(Multicast{m.listCollectors(uint64(vote.View)), m.buildUpdate(nil, []*Vote{vote})})
+		} else {
+			termVotes = append(termVotes, vote)
+		}
+	}
+	for chunk := range slices.Chunk(termVotes, maxMessageVotes) {
+		m.announceCertificates(chunk)
+	}
+}
+
+func (m *Machine) announceCertificates(votes []*Vote) {
+	m.emit(Broadcast{m.buildUpdate(m.listLatestCertificates(), votes)})
+	m.log.isAnnouncementDue = false
+}
+
+type resendState struct {
+	// isWaiting is set while progress is late.
+	isWaiting bool
+	nextAt    time.Duration
+	// durableTermVotes is the part of signedBallots.termVotes that may be sent.
+	durableTermVotes []*Vote
+}
+
+// resendIfWaiting covers lost messages and faulty collectors, from half of the timeout on.
+func (m *Machine) resendIfWaiting() {
+	r := &m.resend
+	wasWaiting := r.isWaiting
+	if r.isWaiting = m.isDue(m.getProgressTime() + m.leaders.monitor.GetStageTimeout()); r.isWaiting && !wasWaiting {
+		r.nextAt, m.leaders.broadcastAt = m.now, m.now
+		m.scheduleRules()
+	}
+	if r.isWaiting && m.isDue(r.nextAt) {
+		update := m.buildResendUpdate()
+		update.IsWaiting = true
+		m.emit(Broadcast{update})
+		r.nextAt = m.now + retryInterval
+		m.wakeAt(r.nextAt)
+	}
+}
+
+// buildResendUpdate returns what a peer that missed earlier messages needs from this validator.
+func (m *Machine) buildResendUpdate() *Update {
+	return m.buildUpdate(m.listLatestCertificates(), m.listRecentVotes(m.self, m.resend.durableTermVotes...))
+}
+
+// listRecentVotes returns those of termVotes that are for a later term, and then the highest votes
+// of signer for blocks that are not finalized, as far as they fit in a message.
+func (m *Machine) listRecentVotes(signer quorum.ValidatorIndex, termVotes ...*Vote) (votes []*Vote) {
+	for _, vote := range termVotes {
+		if vote != nil && vote.View.Term() > m.getTerm() {
+			votes = append(votes, vote)
+		}
+	}
+	for _, view := range slices.Backward(slices.Sorted(maps.Keys(m.rounds))) {
+		for _, vote := range m.rounds[view].votes[signer] {
+			if vote != nil && view > m.finalized.View && len(votes) < maxMessageVotes {
+				votes = append(votes, vote)
+			}
+		}
+	}
+	return votes
+}

@@ -1,0 +1,162 @@
+package dashboard
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/metrics"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// syncingNode is a node that has just started. It serves only pin_getStatus.
+type syncingNode struct{ callCount atomic.Int64 }
+
+func (n *syncingNode) GetStatus() pinapi.NodeStatus {
+	n.callCount.Add(1)
+	return pinapi.NodeStatus{Syncing: true}
+}
+
+func newTestHandler(t *testing.T, node any) http.Handler {
+	network, methods := protocoltest.NewFixture(t, 1).Network, ethrpc.NewServer()
+	require.NoError(t, methods.RegisterName("pin", node))
+	require.NoError(t, methods.RegisterName("eth", node))
+	connection := client.NewClient(ethrpc.DialInProc(methods), client.NewVerifier(network))
+	t.Cleanup(connection.Close)
+	return NewHandler(Config{
+		Network: network, ValidatorNames: []string{"alice"}, LendPath: filepath.Join(t.TempDir(), "lend.json"),
+		Client: connection, Headers: newTestTree(t).Tree, ReadLatencies: metrics.NewRecorder(time.Now).ReadLatencies,
+		FetchPeerTips:      func(context.Context) []*headertree.Node { return make([]*headertree.Node, 1) },
+		ListConnectedPeers: func() []quorum.ValidatorIndex { return nil },
+	})
+}
+
+func getPage(handler http.Handler, path string) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+	return response
+}
+
+func TestNodeIsReadOnlyOnRequestAndOnceForAllViewers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var node syncingNode
+		handler := newTestHandler(t, &node)
+		for expectedCount := range int64(3) {
+			time.Sleep(time.Hour)
+			require.Equal(t, expectedCount, node.callCount.Load())
+			for range 10 {
+				require.Contains(t, getPage(handler, "/api/overview").Body.String(), `"reorgs":[],"throughput":[]`)
+			}
+		}
+	})
+}
+
+// nodeWithoutBlocks is a current follower that does not serve pin_getBlockSummaries.
+type nodeWithoutBlocks struct{}
+
+func (nodeWithoutBlocks) GetStatus() pinapi.NodeStatus           { return pinapi.NodeStatus{ValidatorIndex: -1} }
+func (nodeWithoutBlocks) GetReorgs(_, _ uint64) []pinapi.Reorg   { return []pinapi.Reorg{} }
+func (nodeWithoutBlocks) GetAnchors(_, _ uint64) []pinapi.Anchor { return []pinapi.Anchor{} }
+
+func TestOverviewNeedsNeitherRecentBlocksNorAValidatorIndex(t *testing.T) {
+	response := getPage(newTestHandler(t, nodeWithoutBlocks{}), "/api/overview")
+	require.Regexp(t, `"state":"disconnected".*"throughputError":"[^"]*pin_getBlockSummaries`, response.Body.String())
+}
+
+func TestEveryReplyHasThePolicyAndAnExactContentType(t *testing.T) {
+	handler := newTestHandler(t, &syncingNode{})
+	for path, contentType := range map[string]string{
+		"/": "text/html", "/main.js": "text/javascript", "/api/overview": "application/json", "/api/lookup?query=<b>": "text/plain", "/package.json": "text/plain",
+	} {
+		header := getPage(handler, path).Header()
+		require.Contains(t, header.Get("Content-Type"), contentType, path)
+		require.Equal(t, "nosniff", header.Get("X-Content-Type-Options"), path)
+		require.Contains(t, header.Get("Content-Security-Policy"), "default-src 'none'", path)
+		require.NotContains(t, header.Get("Content-Security-Policy"), "unsafe", path)
+	}
+}
+
+func TestLookupErrorsNameTheCause(t *testing.T) {
+	handler := newTestHandler(t, &syncingNode{})
+	for query, expected := range map[string]string{
+		"0x12":                          "expected a transaction hash of 64 hex digits",
+		strings.Repeat("a", 129):        "the limit is 128",
+		strings.Repeat("a", 64) + ":x":  "invalid",
+		"0xA" + strings.Repeat("a", 39): "EIP-55 checksum",
+		" 0x" + strings.Repeat("a", 40): "lend.json, beside the node's genesis file",
+	} {
+		response := getPage(handler, "/api/lookup?query="+url.QueryEscape(query))
+		require.Contains(t, []int{http.StatusBadRequest, http.StatusNotFound}, response.Code, query)
+		require.Contains(t, response.Body.String(), expected)
+	}
+}
+
+func TestThroughputCoversOnlyCompleteSeconds(t *testing.T) {
+	buildBlocks := func(timestampsMs ...uint64) (blocks []pinapi.BlockSummary) {
+		for _, timestampMs := range timestampsMs {
+			blocks = append(blocks, pinapi.BlockSummary{TimestampMs: timestampMs, TransactionCount: 3, QueryCount: 5})
+		}
+		return blocks
+	}
+	require.Empty(t, sumThroughput(buildBlocks(1000, 1200)))
+	require.Equal(t, []throughputSample{{2, 6, 10}, {}, {1, 3, 5}}, sumThroughput(buildBlocks(900, 1000, 1999, 3500, 4000)))
+	require.Len(t, sumThroughput(buildBlocks(0, 1e12)), maxThroughputSeconds)
+}
+
+// prunedNode knows no local transaction. An external one has as many confirmations as its first byte says.
+type prunedNode struct{}
+
+type prunedError struct{}
+
+func (prunedError) Error() string  { return "ask a node that keeps all history" }
+func (prunedError) ErrorCode() int { return pinapi.CodeHistoryPruned }
+
+func (prunedNode) GetTransactionReceipt(common.Hash) (any, error) { return nil, prunedError{} }
+
+func (prunedNode) GetConfirmations(txids []common.Hash, _ pinapi.BlockID) pinapi.ConfirmationsAtPin {
+	return pinapi.ConfirmationsAtPin{Confirmations: []uint32{uint32(txids[0][0])}}
+}
+
+func TestPrunedNodeGivesAPermanentErrorAndStillFindsExternalTransactions(t *testing.T) {
+	handler := newTestHandler(t, prunedNode{})
+	response := getPage(handler, "/api/lookup?query="+common.Hash{0, 1}.Hex())
+	require.Equal(t, http.StatusGone, response.Code)
+	require.Contains(t, response.Body.String(), prunedError{}.Error())
+	require.Contains(t, getPage(handler, "/api/lookup?query="+common.Hash{7}.Hex()).Body.String(), `["Confirmations","7"]`)
+}
+
+func TestDeepReorgsStayListedBehindAnyNumberOfShallowOnes(t *testing.T) {
+	var records []pinapi.Reorg
+	for index := range uint64(2500) {
+		records = append(records, pinapi.Reorg{Index: index, Deep: index < 10})
+	}
+	var history reorgHistory
+	var readCount uint64
+	readPage := func(_ context.Context, firstIndex, count uint64) ([]pinapi.Reorg, error) {
+		require.LessOrEqual(t, count, uint64(pinapi.MaxPageLength))
+		readCount += count
+		return records[firstIndex:][:count], nil
+	}
+	for _, totalCount := range []uint64{20, 2500} {
+		listed, err := history.listReorgs(t.Context(), readPage, totalCount)
+		require.NoError(t, err)
+		require.Equal(t, records[2:10], listed[:maxListedReorgs])
+		require.Equal(t, records[totalCount-maxListedReorgs:totalCount], listed[maxListedReorgs:])
+		require.Equal(t, totalCount, readCount)
+	}
+}

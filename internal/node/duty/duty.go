@@ -1,0 +1,107 @@
+// Package duty finds the oldest thing that the leader must include and has not: a late transaction,
+// a certified pin or a deep anchor.
+//
+// Tracker is a deterministic state machine with no clock or goroutine. Its invariants:
+//
+//   - A pin or an anchor waits only while this validator holds a proof of it, and from the time at which
+//     it sends that proof to the leader. So input that is hidden from an honest leader causes no complaint.
+//   - A wait runs only up to the arrival of the last proposal whose result this validator knows. So
+//     its own lag in delivery or execution causes no complaint.
+package duty
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// maxProposals exceeds the number of proposals that a current validator has not executed.
+const maxProposals = 16
+
+// Backlog is the best pin or anchor that the block at SettledHeight lacks. The zero value means that there is none.
+type Backlog struct {
+	SettledHeight protocol.Height
+	// ReorgCount is that of the block's pin. A change voids all earlier duties.
+	ReorgCount uint64
+	// IncludedHeight is the pinned or anchored height of the block, and AvailableHeight the one that the leader can reach.
+	IncludedHeight, AvailableHeight uint64
+	// TransferTime extends the deadlines for a large proof.
+	TransferTime time.Duration
+	// IsIncludedIn ignores the transactions and the pin proof of a proposal.
+	IsIncludedIn func(proposal *protocol.Payload) bool
+	// EncodeReport returns a message with which any honest leader reaches AvailableHeight.
+	EncodeReport func() []byte
+}
+
+// Source supplies one kind of duty.
+type Source interface {
+	GetBacklog() Backlog
+	SendReport(leader quorum.ValidatorIndex, report []byte)
+}
+
+// Config holds the dependencies of a Tracker.
+type Config struct {
+	Self               quorum.ValidatorIndex
+	Pins, Anchors      Source
+	GetTransactionWait func() time.Duration
+	NextLeaders        func(count int) []quorum.ValidatorIndex
+}
+
+// Tracker measures the waits of all duties.
+type Tracker struct {
+	config Config
+	timers []*timer
+
+	mutex sync.Mutex
+	// proposals holds the header and the claim of the latest verified payloads, in ascending height.
+	proposals []*protocol.Payload
+}
+
+// NewTracker returns a tracker without duties.
+func NewTracker(config Config) *Tracker {
+	return &Tracker{config: config, timers: []*timer{{cause: consensus.CausePin, source: config.Pins}, {cause: consensus.CauseAnchor, source: config.Anchors}}}
+}
+
+// ObserveProposal takes each payload that this validator builds or verifies. It may overlap with FindOldestDuty.
+func (t *Tracker) ObserveProposal(payload *protocol.Payload) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.proposals = slices.DeleteFunc(t.proposals, func(earlier *protocol.Payload) bool {
+		return earlier.Height >= payload.Height || earlier.Height+maxProposals <= payload.Height
+	})
+	t.proposals = append(t.proposals, &protocol.Payload{PayloadHeader: payload.PayloadHeader, AnchorClaim: payload.AnchorClaim})
+}
+
+// FindOldestDuty sends the reports that are due, and returns the duty with the longest wait. One goroutine calls
+// it periodically, with readings of a monotonic clock.
+func (t *Tracker) FindOldestDuty(now time.Duration) consensus.Duty {
+	t.mutex.Lock()
+	proposals := slices.Clone(t.proposals)
+	t.mutex.Unlock()
+	oldest := consensus.Duty{Cause: consensus.CauseTransaction, Wait: t.config.GetTransactionWait()}
+	leaders := t.config.NextLeaders(1)
+	for _, timer := range t.timers {
+		backlog := timer.source.GetBacklog()
+		wait := timer.measureWait(now, backlog, proposals)
+		// A leader selects from its own backlog.
+		if len(leaders) == 0 || leaders[0] == t.config.Self {
+			continue
+		}
+		if timer.isReportDue(now, backlog.TransferTime) && !slices.ContainsFunc(proposals, backlog.isPendingIn) {
+			timer.source.SendReport(leaders[0], backlog.EncodeReport())
+			timer.reportedAt = now
+		}
+		if wait > oldest.Wait {
+			oldest = consensus.Duty{Cause: timer.cause, Wait: wait}
+		}
+	}
+	return oldest
+}
+
+func (b Backlog) isPendingIn(proposal *protocol.Payload) bool {
+	return proposal.Height > b.SettledHeight && b.IsIncludedIn(proposal)
+}

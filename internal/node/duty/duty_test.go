@@ -1,0 +1,114 @@
+package duty
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const pollInterval = 50 * time.Millisecond
+
+type fakeSource struct {
+	Backlog
+	recipients []quorum.ValidatorIndex
+}
+
+func (s *fakeSource) GetBacklog() Backlog {
+	s.IsIncludedIn = func(proposal *protocol.Payload) bool { return uint64(proposal.Pin.Height) >= s.AvailableHeight }
+	s.EncodeReport = func() []byte { return nil }
+	return s.Backlog
+}
+
+func (s *fakeSource) SendReport(leader quorum.ValidatorIndex, _ []byte) {
+	s.recipients = append(s.recipients, leader)
+}
+
+// harness is validator 0, which receives a proposal before each poll.
+type harness struct {
+	tracker         *Tracker
+	pins, anchors   fakeSource
+	leader          quorum.ValidatorIndex
+	now             time.Duration
+	transactionWait time.Duration
+	proposal        protocol.Payload
+	isStalled       bool
+}
+
+func newHarness() *harness {
+	h := &harness{leader: 1}
+	h.tracker = NewTracker(Config{
+		Pins: &h.pins, Anchors: &h.anchors, GetTransactionWait: func() time.Duration { return h.transactionWait },
+		NextLeaders: func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{h.leader} },
+	})
+	return h
+}
+
+// pollUntil returns the result of the poll at end.
+func (h *harness) pollUntil(end time.Duration) (oldest consensus.Duty) {
+	for ; h.now <= end; h.now += pollInterval {
+		h.proposal.Height++
+		h.tracker.ObserveProposal(&h.proposal)
+		if !h.isStalled {
+			h.pins.SettledHeight, h.anchors.SettledHeight = h.proposal.Height, h.proposal.Height
+		}
+		oldest = h.tracker.FindOldestDuty(h.now)
+	}
+	return oldest
+}
+
+func TestWaitStartsAtTheFirstReportWhichIsRepeatedForANewLeader(t *testing.T) {
+	h := newHarness()
+	h.pins.AvailableHeight = 1
+	h.pollUntil(reportDelay - pollInterval)
+	require.Empty(t, h.pins.recipients)
+	require.Zero(t, h.pollUntil(reportDelay).Wait)
+	h.leader = 2
+	require.Equal(t, consensus.Duty{Cause: consensus.CausePin, Wait: reportDelay}, h.pollUntil(2*reportDelay))
+	require.Equal(t, []quorum.ValidatorIndex{1, 2}, h.pins.recipients)
+
+	h.transactionWait = time.Minute
+	require.Equal(t, consensus.Duty{Cause: consensus.CauseTransaction, Wait: time.Minute}, h.pollUntil(time.Second))
+}
+
+func TestProposedDutyIsNotReported(t *testing.T) {
+	h := newHarness()
+	h.pins.AvailableHeight, h.proposal.Pin.Height, h.isStalled = 5, external.Height(5), true
+	require.Zero(t, h.pollUntil(time.Second).Wait)
+	require.Empty(t, h.pins.recipients)
+}
+
+func TestAdvanceEndsOnlyTheDutiesThatItReaches(t *testing.T) {
+	h := newHarness()
+	h.pins.AvailableHeight = 32
+	h.pollUntil(time.Second - pollInterval)
+	h.pins.IncludedHeight, h.pins.AvailableHeight = 31, 63
+	require.Equal(t, 2*time.Second-reportDelay, h.pollUntil(2*time.Second).Wait)
+	h.pins.IncludedHeight = 32
+	require.Equal(t, 2*time.Second-reportDelay, h.pollUntil(3*time.Second).Wait)
+	h.pins.ReorgCount++
+	require.Zero(t, h.pollUntil(h.now).Wait, "a reorg voids the certificate")
+}
+
+func TestOwnLagDoesNotCount(t *testing.T) {
+	for includedHeight, isOverdue := range map[uint64]bool{0: true, 7: false} {
+		h := newHarness()
+		h.anchors.AvailableHeight, h.isStalled = 7, true
+		require.Zero(t, h.pollUntil(time.Minute).Wait)
+		h.anchors.IncludedHeight, h.isStalled = includedHeight, false
+		oldest := h.pollUntil(h.now)
+		require.Equal(t, isOverdue, oldest.Cause == consensus.CauseAnchor && oldest.Wait > time.Second)
+	}
+}
+
+func TestLargeProofExtendsTheDeadlineAndIsNotRepeatedInTransfer(t *testing.T) {
+	h := newHarness()
+	h.pins.AvailableHeight, h.pins.TransferTime = 1, 3*time.Second
+	require.Zero(t, h.pollUntil(3*time.Second).Wait)
+	require.Len(t, h.pins.recipients, 1)
+}

@@ -1,0 +1,168 @@
+package chainstore
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// Neither constructor fails with these options. Pebble and the cold files have their own checksums.
+var (
+	bodyEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2))
+	bodyDecoder, _ = zstd.NewReader(nil)
+)
+
+// bodyRecord is a block without its header, and without the transactions that its payload holds.
+type bodyRecord struct {
+	// InlineTransactions has the EIP-2718 encodings of the first transactions: usually only that of the system.
+	InlineTransactions [][]byte
+	// SkipCounts has, for each further transaction, the number of payload entries between it and the one before.
+	SkipCounts []uint32
+	// Senders take 10 compressed bytes each, and 69 µs to recover.
+	Senders []common.Address
+	// Receipts is the RLP of a []*types.ReceiptForStorage.
+	Receipts rlp.RawValue
+
+	isVersion1 bool
+}
+
+// newBodyRecord refers to entries for as many of the last transactions of block as it finds there.
+func newBodyRecord(block *Block, entries [][]byte) *bodyRecord {
+	record := &bodyRecord{Senders: block.Senders, Receipts: EncodeReceipts(block.Receipts)}
+	transactions, entryIndexes := block.Transactions(), block.EntryIndexes
+	if entryIndexes == nil || entries == nil {
+		entryIndexes = findEntryIndexes(transactions, entries)
+	}
+	record.InlineTransactions = EncodeTransactions(transactions[:len(transactions)-len(entryIndexes)])
+	nextIndex := 0
+	for _, entryIndex := range entryIndexes {
+		record.SkipCounts, nextIndex = append(record.SkipCounts, uint32(entryIndex-nextIndex)), entryIndex+1
+	}
+	return record
+}
+
+// findEntryIndexes returns the ascending indexes in entries of the last transactions.
+func findEntryIndexes(transactions types.Transactions, entries [][]byte) (entryIndexes []int) {
+	var encoding bytes.Buffer
+	for index := range slices.Backward(transactions) {
+		encoding.Reset()
+		transactions.EncodeIndex(index, &encoding)
+		for len(entries) > 0 && !bytes.Equal(entries[len(entries)-1], encoding.Bytes()) {
+			entries = entries[:len(entries)-1]
+		}
+		if len(entries) == 0 {
+			break
+		}
+		entries = entries[:len(entries)-1]
+		entryIndexes = append(entryIndexes, len(entries))
+	}
+	slices.Reverse(entryIndexes)
+	return entryIndexes
+}
+
+// EncodeTransactions returns the EIP-2718 encoding of each of transactions.
+func EncodeTransactions(transactions types.Transactions) [][]byte {
+	encodings := make([][]byte, len(transactions))
+	for index := range transactions {
+		var encoding bytes.Buffer
+		transactions.EncodeIndex(index, &encoding)
+		encodings[index] = encoding.Bytes()
+	}
+	return encodings
+}
+
+// EncodeReceipts returns the RLP of receipts as a []*types.ReceiptForStorage.
+func EncodeReceipts(receipts types.Receipts) rlp.RawValue {
+	stored := make([]*types.ReceiptForStorage, len(receipts))
+	for index, receipt := range receipts {
+		stored[index] = (*types.ReceiptForStorage)(receipt)
+	}
+	return protocol.MustEncodeRLP(stored)
+}
+
+func (r *bodyRecord) encode() []byte { return bodyEncoder.EncodeAll(protocol.MustEncodeRLP(r), nil) }
+
+func (r *bodyRecord) decode(compressed []byte) error {
+	encoding, err := bodyDecoder.DecodeAll(compressed, nil)
+	if err != nil {
+		return err
+	}
+	if err := rlp.DecodeBytes(encoding, r); err != nil {
+		return err
+	}
+	if len(r.InlineTransactions)+len(r.SkipCounts) != len(r.Senders) {
+		return errors.New("the counts of transactions and senders differ")
+	}
+	return nil
+}
+
+// findBody returns nil if no block is stored at height.
+func (s *Store) findBody(database *pebble.DB, height protocol.Height) (*bodyRecord, error) {
+	record := new(bodyRecord)
+	if found, err := useRecord(database, encodeHeightKey(prefixBody, height), record.decode); found || err != nil {
+		return record, err
+	}
+	if record, err := findVersion1Body(database, height); record != nil || err != nil {
+		return record, err
+	}
+	moved, found, err := s.cold.ReadMovedRecord(height)
+	if !found {
+		return nil, err
+	}
+	if err := record.decode(moved); err != nil {
+		return nil, errkind.Corruptf("decode the cold body of block %d: %w", height, err)
+	}
+	return record, nil
+}
+
+// readBody is findBody for a stored block.
+func (s *Store) readBody(database *pebble.DB, height protocol.Height) (*bodyRecord, error) {
+	record, err := s.findBody(database, height)
+	if record == nil && err == nil {
+		return nil, errkind.Corruptf("block %d has no body", height)
+	}
+	return record, err
+}
+
+// readContent returns the results of readBody and readTransactions.
+func (s *Store) readContent(database *pebble.DB, height protocol.Height) (body *bodyRecord, transactions [][]byte, err error) {
+	if body, err = s.readBody(database, height); err == nil {
+		transactions, err = s.readTransactions(height, body)
+	}
+	return body, transactions, err
+}
+
+// readTransactions returns the EIP-2718 encodings of the transactions of record, which is the body at height.
+func (s *Store) readTransactions(height protocol.Height, record *bodyRecord) ([][]byte, error) {
+	if len(record.SkipCounts) == 0 {
+		return record.InlineTransactions, nil
+	}
+	entries, err := s.readPayloadEntries(height)
+	if err != nil {
+		return nil, err
+	}
+	encodings := append(make([][]byte, 0, len(record.Senders)), record.InlineTransactions...)
+	for _, skipCount := range record.SkipCounts {
+		if int(skipCount) >= len(entries) {
+			return nil, errkind.Corruptf("transaction %d of block %d is not in its payload", len(encodings), height)
+		}
+		encodings, entries = append(encodings, entries[skipCount]), entries[skipCount+1:]
+	}
+	return encodings, nil
+}
+
+func (s *Store) readPayloadEntries(height protocol.Height) ([][]byte, error) {
+	if s.getPayloadEntries == nil {
+		return nil, errkind.Unavailablef("the block store has no payload log")
+	}
+	return s.getPayloadEntries(height)
+}

@@ -1,0 +1,112 @@
+package execution
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/big"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
+	"github.com/pinchain/pinchain/internal/node/execution/precompile"
+	"github.com/pinchain/pinchain/internal/node/execution/state"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// processor implements the state transition function. It is safe for concurrent use.
+type processor struct {
+	network      *protocol.Network
+	chainConfig  *params.ChainConfig
+	transactions *TransactionCache
+	views        Views
+	threadCount  int
+	jumpDests    vm.JumpDestCache
+	traceQuery   func(common.Hash, precompile.Call)
+	// unpaidRunLimiter counts the microseconds of scheduler.chargeUnpaidRuns.
+	unpaidRunLimiter *rate.Limiter
+	// workers counts the goroutines of schedulers, which may outlive their blocks.
+	workers sync.WaitGroup
+}
+
+// newEnvironment returns an environment with the current rules.
+func (p *processor) newEnvironment(header *types.Header, view external.View) environment {
+	return environment{rules: protocol.GetCurrentRules(), chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view}
+}
+
+// newHeader returns the header fields that payload determines by itself.
+func newHeader(network *protocol.Network, payload *protocol.SealedPayload) *types.Header {
+	return &types.Header{
+		Number:           new(big.Int).SetUint64(uint64(payload.Height)),
+		Time:             payload.Timestamp.Seconds(),
+		GasLimit:         network.Limits.Gas,
+		MixDigest:        payload.Hash,
+		ParentBeaconRoot: new(common.Hash(external.ToDisplayOrder(payload.Pin.Hash))),
+		Difficulty:       new(big.Int),
+		BlobGasUsed:      new(uint64),
+		ExcessBlobGas:    new(uint64),
+		RequestsHash:     &types.EmptyRequestsHash,
+	}
+}
+
+// derivedBlock is a block with the state after it.
+type derivedBlock struct {
+	*Block
+	state *state.Snapshot
+
+	encodeOnce sync.Once
+	encoding   chainstore.EncodedBlock
+}
+
+func (b *derivedBlock) getEncoding(store *chainstore.Store, payload *protocol.SealedPayload) chainstore.EncodedBlock {
+	b.encodeOnce.Do(func() { b.encoding = store.EncodeBlock(b.Block, payload) })
+	return b.encoding
+}
+
+// deriveBlock executes payload on parent, and stores nothing. Every error is a local failure or that
+// of ctx: no content of a verified payload causes one.
+func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, payload *protocol.SealedPayload) (*derivedBlock, error) {
+	rules, err := protocol.GetRules(payload.RulesVersion)
+	if err != nil {
+		return nil, err
+	}
+	view, err := p.views.WaitView(ctx, payload.Pin.Hash)
+	if err != nil {
+		return nil, fmt.Errorf("wait for the view at pin %s: %w", payload.Pin.BlockRef, err)
+	}
+
+	header := newHeader(p.network, payload)
+	header.ParentHash, header.BaseFee = parent.Hash(), ComputeNextBaseFee(rules, parent.ExtractHeader())
+	environment, transition := p.newEnvironment(header, view), parent.state.BeginTransition()
+	environment.rules = rules
+	builder := &blockBuilder{
+		environment: environment,
+		processor:   p,
+		transition:  transition,
+		machine:     environment.newMachine(ctx, transition.NewOverlay()),
+		budget:      newBlockBudget(rules, parent.Block, payload.Timestamp),
+		queryDigest: sha256.New(),
+		hasher:      startBodyHasher(header, p.transactions.signer, 1+len(payload.Transactions)),
+		block:       &Block{Payload: payload.PayloadHeader},
+	}
+	defer builder.finishRuns()
+	defer builder.hasher.waitUntilDone()
+	defer builder.machine.releaseResources()
+	if err := builder.applySystemStep(parent.Payload.Pin, payload); err != nil {
+		return nil, err
+	}
+	startTime := time.Now()
+	if err := builder.applyTransactions(ctx, payload.Transactions); err != nil {
+		return nil, err
+	}
+	block := builder.sealBlock()
+	block.ExecutionTime = time.Since(startTime)
+	return block, nil
+}

@@ -1,0 +1,156 @@
+package meter_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/big"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/node/execution/meter"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+func getBalance(t *testing.T, h *executiontest.Harness, address common.Address) *big.Int {
+	balance, err := h.GetHeadState().GetBalance(address)
+	require.NoError(t, err)
+	return balance.ToBig()
+}
+
+// executePaidCall requires that the sender pays, and the coinbase receives, for exactly the gas in the receipt.
+func executePaidCall(t *testing.T, h *executiontest.Harness, recipient *common.Address, gasLimit uint64, input []byte) *types.Receipt {
+	sender := h.Accounts[0]
+	senderBefore, coinbaseBefore := getBalance(t, h, sender.Address), getBalance(t, h, common.Address{})
+	block := h.ExecuteBlock(nil, h.SignTransaction(sender, &types.DynamicFeeTx{
+		Nonce: sender.Nonce, Gas: gasLimit, GasFeeCap: big.NewInt(executiontest.GasFeeCap), GasTipCap: big.NewInt(tip), To: recipient, Data: input, Value: common.Big1,
+	}))
+	sender.Nonce++
+	require.Empty(t, block.Skipped)
+	receipt := block.Receipts[0]
+	require.Equal(t, receipt.GasUsed*(block.BaseFee().Uint64()+tip)+receipt.Status, senderBefore.Sub(senderBefore, getBalance(t, h, sender.Address)).Uint64())
+	require.Equal(t, coinbaseBefore.Uint64()+receipt.GasUsed*tip, getBalance(t, h, common.Address{}).Uint64())
+	return receipt
+}
+
+func TestTransactionPaysForItsWorkAndFailsIfThatExceedsItsGasLimit(t *testing.T) {
+	t.Parallel()
+	const callCount = 8
+	multiplication := newBLSMultiplicationLoop(t).input
+	code := program.New().Sstore(0, 1).Op(vm.PUSH0, vm.PUSH0, vm.LOG0).Mstore(multiplication, 0)
+	for range callCount {
+		code.StaticCall(nil, getPrecompileAddress(t, "BLS12_G1MSM"), 0, len(multiplication), 0, 0)
+	}
+	const ethereumGas = 100_000 + callCount*params.Bls12381G1MulGas // an upper bound
+	for name, isCreation := range map[string]bool{"call": false, "creation": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, workload{code: code.Bytes()}, 1)
+			call, contract := ethereum.CallMsg{From: h.Accounts[0].Address, To: &target, Value: common.Big1}, target
+			if isCreation {
+				call.To, call.Data, contract = nil, code.Bytes(), crypto.CreateAddress(call.From, 0)
+			}
+			estimate, err := h.GetHeadState().EstimateGas(t.Context(), call)
+			require.NoError(t, err)
+			require.Greater(t, estimate, 2*ethereumGas)
+			call.Gas = ethereumGas
+			_, err = h.GetHeadState().Call(t.Context(), call)
+			require.ErrorIs(t, err, meter.ErrOutOfWork)
+
+			// The first limit ends the run, and the second fails it afterwards.
+			for _, gasLimit := range []uint64{ethereumGas, estimate - 1} {
+				receipt := executePaidCall(t, h, call.To, gasLimit, call.Data)
+				require.Equal(t, []any{types.ReceiptStatusFailed, gasLimit, 0}, []any{receipt.Status, receipt.GasUsed, len(receipt.Logs)})
+				stored, err := h.GetHeadState().GetStorage(contract, common.Hash{})
+				require.NoError(t, err)
+				require.Zero(t, stored)
+			}
+			receipt := executePaidCall(t, h, call.To, estimate, call.Data)
+			require.Equal(t, []any{types.ReceiptStatusSuccessful, estimate, 1}, []any{receipt.Status, receipt.GasUsed, len(receipt.Logs)})
+			require.InEpsilon(t, estimate, executePaidCall(t, h, call.To, params.MaxTxGas, call.Data).GasUsed, 0.01)
+		})
+	}
+	t.Run("revert", func(t *testing.T) {
+		h := newHarness(t, workload{code: program.New().Append(code.Bytes()).Op(vm.PUSH0, vm.PUSH0, vm.REVERT).Bytes()}, 1)
+		require.Equal(t, ethereumGas, executePaidCall(t, h, &target, ethereumGas, nil).GasUsed)
+		require.InDelta(t, 3*ethereumGas, executePaidCall(t, h, &target, params.MaxTxGas, nil).GasUsed, float64(ethereumGas))
+	})
+}
+
+func TestTransactionAfterOneThatTheMeterStoppedRunsToItsEnd(t *testing.T) {
+	t.Parallel()
+	w := newBLSMultiplicationLoop(t)
+	w.helperCode = program.New().Push(3).Op(vm.JUMP, vm.JUMPDEST, vm.PUSH0, vm.PUSH0, vm.LOG0).Bytes()
+	h := newHarness(t, w, 1)
+	block := h.ExecuteBlock(nil, signCall(h, 0, target, 600_000, w.input), signCall(h, 1, helper, 30_000, nil))
+	require.Equal(t, types.ReceiptStatusFailed, block.Receipts[0].Status)
+	require.Len(t, block.Receipts[1].Logs, 1)
+}
+
+func TestCodeWithoutJumpsStopsAtTheMaximumSurcharge(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, workload{code: bytes.Repeat(program.New().Push(32768).Op(vm.PUSH0, vm.KECCAK256, vm.POP).Bytes(), 2700)}, 1)
+	block := h.ExecuteBlock(nil, signCall(h, 0, target, params.MaxTxGas, nil))
+	require.Equal(t, types.ReceiptStatusFailed, block.Receipts[0].Status)
+	require.InEpsilon(t, int64(params.MaxTxGas)+protocol.GetCurrentRules().Rates.MaxSurcharge, block.Works[0].Total, 0.001)
+}
+
+func TestFrameThatCannotPayForAColdReadDoesNotLowerTheWork(t *testing.T) {
+	t.Parallel()
+	for _, w := range listOpcodeWorkloads() {
+		if strings.HasSuffix(w.name, "/unpaid") {
+			const gasLimit = 900_000
+			h := newHarness(t, w, 1)
+			block := h.ExecuteBlock(nil, signCall(h, 0, target, gasLimit, w.input))
+			require.Greater(t, block.Works[0].Total, int64(gasLimit-loopReserveGas), w.name)
+		}
+	}
+}
+
+func TestSurveyCoversEveryOpcodeAndPrecompile(t *testing.T) {
+	t.Parallel()
+	var covered []string
+	for _, w := range listAllWorkloads(t) {
+		covered = append(covered, strings.Split(w.name, "/")[0])
+	}
+	for value, operation := range instructionSet {
+		if operation.HasCost() {
+			require.Contains(t, covered, vm.OpCode(value).String())
+		}
+	}
+	for address, contract := range vm.PrecompiledContractsOsaka {
+		require.Contains(t, covered, contract.Name())
+		require.GreaterOrEqual(t, protocol.GetCurrentRules().Rates.PrecompilePercent[address], int64(100), contract.Name())
+	}
+}
+
+// The meter counts the calls that go-ethereum makes. If an upgrade of it, or a change here, alters this digest,
+// stored blocks no longer replay, and the change needs a new rules version.
+func TestWorkOfEveryOperationIsStable(t *testing.T) {
+	t.Parallel()
+	workloads, digest := listAllWorkloads(t), sha256.New()
+	h := executiontest.NewHarness(t, func(genesis *protocol.Genesis) {
+		for index, w := range workloads {
+			ownHelper := common.Address{0xb2, byte(index), byte(index >> 8)}
+			genesis.Accounts = append(genesis.Accounts,
+				protocol.Account{Address: common.Address{0xb1, byte(index), byte(index >> 8)}, Code: bytes.ReplaceAll(w.code, helper[:], ownHelper[:]), Balance: uint256.NewInt(params.Ether)},
+				protocol.Account{Address: ownHelper, Nonce: 1, Code: w.helperCode})
+		}
+	})
+	for index, w := range workloads {
+		gasLimit := loopReserveGas + 40*uint64(len(w.input))
+		block := h.ExecuteBlock(nil, signCall(h, 0, common.Address{0xb1, byte(index), byte(index >> 8)}, gasLimit, w.input))
+		fmt.Fprintln(digest, w.name, block.Works[0], block.Receipts[0].Status)
+	}
+	require.Equal(t, "518b39154dc7c143587dc9ed9fb38b30bdab14e8009069912dca05230f1bb397", common.Bytes2Hex(digest.Sum(nil)))
+}

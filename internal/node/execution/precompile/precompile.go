@@ -1,0 +1,156 @@
+// Package precompile implements contracts/src/IExternalChain.sol at system.Address.
+//
+// An answer depends only on the input, the view and the state, and gas depends only on
+// the input. A view error is never an answer: it cancels the EVM and is reported by Contract.Err,
+// and the caller must then discard everything that the EVM computed.
+package precompile
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/node/external"
+)
+
+// Call is one query with its answer, both in the ABI encoding.
+type Call struct {
+	Input, Output []byte
+	IsReverted    bool
+	// StoredIDs are the output ids that the call read from storage.
+	StoredIDs []common.Hash
+}
+
+// Contract is the precompile of one EVM. It is not safe for concurrent use.
+type Contract struct {
+	// Trace, if set, receives each call that Summary.Digest covers. It must not retain the slices.
+	Trace func(Call)
+	// Precompiles is the map of all precompiles that the EVM uses.
+	Precompiles vm.PrecompiledContracts
+
+	evm     *vm.EVM
+	view    external.View
+	records system.Records
+	slots   slotReader
+
+	digest     hash.Hash
+	hasCalls   bool
+	queryCount uint64
+	failure    error
+
+	// Scratch buffers, reused between calls.
+	digestPrefix [9]byte
+	storedIDs    []common.Hash
+	ids          []external.OutputID
+	outpoints    []wire.OutPoint
+	outputs      []external.Output
+}
+
+// Install adds the precompile to evm, and makes its address warm in every transaction. The
+// caller keeps ownership of view.
+func Install(evm *vm.EVM, view external.View, records system.Records) *Contract {
+	contract := &Contract{evm: evm, view: view, records: records, slots: newSlotReader(evm.StateDB), digest: sha256.New()}
+	contract.Precompiles = vm.ActivePrecompiledContracts(evm.GetRules())
+	contract.Precompiles[system.Address] = contract
+	contract.Precompiles[pointEvaluationAddress] = pointEvaluation{contract.Precompiles[pointEvaluationAddress]}
+	evm.SetPrecompiles(contract.Precompiles)
+	evm.StateDB = warmingStateDB{evm.StateDB}
+	return contract
+}
+
+// warmingStateDB extends EIP-2929 to the precompile: core.ApplyMessage warms only the standard ones.
+type warmingStateDB struct{ vm.StateDB }
+
+func (s warmingStateDB) Prepare(rules params.Rules, sender, coinbase common.Address, destination *common.Address, precompiles []common.Address, accesses types.AccessList) {
+	s.StateDB.Prepare(rules, sender, coinbase, destination, precompiles, accesses)
+	s.AddAddressToAccessList(system.Address)
+}
+
+// Name implements vm.PrecompiledContract.
+func (*Contract) Name() string { return "EXTERNAL_CHAIN" }
+
+// RequiredGas implements vm.PrecompiledContract.
+func (*Contract) RequiredGas(input []byte) uint64 {
+	query, isValid := parseQuery(input)
+	if !isValid {
+		return baseGas
+	}
+	return baseGas + query.method.itemGas*uint64(query.itemCount)
+}
+
+// CountItems returns the number of lookups that input asks for, or 0 if it is malformed.
+func CountItems(input []byte) int {
+	if query, isValid := parseQuery(input); isValid {
+		return query.itemCount
+	}
+	return 0
+}
+
+// Run implements vm.PrecompiledContract.
+func (c *Contract) Run(input []byte) ([]byte, error) {
+	query, isValid := parseQuery(input)
+	if !isValid {
+		// This is not a query: the result is the same in every view, and the gas does not pay for hashing the input.
+		return errMalformedInput.encodeABI(), vm.ErrExecutionReverted
+	}
+	c.storedIDs = c.storedIDs[:0]
+	output, err := query.method.answer(c, query.items)
+	if reason, isRevert := errors.AsType[revertReason](err); isRevert {
+		output, err = reason.encodeABI(), vm.ErrExecutionReverted
+	} else if err != nil {
+		c.failure = fmt.Errorf("answer %s at pin %s: %w", query.method.signature, c.view.Pin(), err)
+		c.evm.Cancel()
+		return nil, c.failure
+	}
+	c.updateDigest(input, output, err != nil)
+	if c.Trace != nil {
+		c.Trace(Call{Input: input, Output: output, IsReverted: err != nil, StoredIDs: c.storedIDs})
+	}
+	return output, err
+}
+
+// updateDigest appends one query to the digest. Lengths are 4 bytes big-endian:
+//
+//	| input length | output length | reverted, 1 | input | output |
+func (c *Contract) updateDigest(input, output []byte, isReverted bool) {
+	c.hasCalls, c.digestPrefix = true, [9]byte{}
+	binary.BigEndian.PutUint32(c.digestPrefix[0:], uint32(len(input)))
+	binary.BigEndian.PutUint32(c.digestPrefix[4:], uint32(len(output)))
+	if isReverted {
+		c.digestPrefix[8] = 1
+	}
+	c.digest.Write(c.digestPrefix[:])
+	c.digest.Write(input)
+	c.digest.Write(output)
+}
+
+// Summary describes the calls of one transaction, whether or not the calling frames reverted.
+type Summary struct {
+	// Digest is the SHA-256 of every query and answer in call order, or nil if there was none.
+	Digest []byte
+	// LookupCount is the number of output and confirmation lookups.
+	LookupCount uint64
+}
+
+// TakeSummary returns the summary of the calls since the previous TakeSummary.
+func (c *Contract) TakeSummary() Summary {
+	summary := Summary{LookupCount: c.queryCount}
+	if c.hasCalls {
+		summary.Digest = c.digest.Sum(nil)
+		c.digest.Reset()
+	}
+	c.hasCalls, c.queryCount = false, 0
+	return summary
+}
+
+// Err returns a non-nil error if the view has failed.
+func (c *Contract) Err() error { return c.failure }

@@ -1,0 +1,186 @@
+package precompile_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/big"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/node/external"
+)
+
+const pinMovedAt = 1_700_000_123
+
+// reference answers one call with go-ethereum's reflective codec and the compiled ABI.
+type reference struct {
+	t     require.TestingT
+	view  external.View
+	state fixtureState
+
+	output       []byte
+	revertReason string
+	lookupCount  uint64
+}
+
+func (f *fixture) computeReference(t require.TestingT, input []byte) *reference {
+	malformed := &reference{revertReason: "malformed input"}
+	compiled := binding.GetABI()
+	method, err := compiled.MethodById(input)
+	if err != nil {
+		return malformed
+	}
+	arguments, err := method.Inputs.Unpack(input[4:])
+	if err != nil {
+		return malformed
+	}
+	if canonical, err := method.Inputs.Pack(arguments...); err != nil || !bytes.Equal(canonical, input[4:]) {
+		return malformed
+	}
+	r := &reference{t: t, view: f.view, state: fixtureState{storage: f.storedIDs}}
+	if results := r.computeResults(method.Name, arguments); r.revertReason == "" {
+		r.output, err = method.Outputs.Pack(results...)
+		require.NoError(t, err)
+	}
+	return r
+}
+
+func (r *reference) computeResults(method string, arguments []any) []any {
+	switch method {
+	case "getOutput":
+		return []any{convertOutput(r.lookUpOutpoint(arguments[0].([32]byte), arguments[1].(uint32)))}
+	case "getOutputById":
+		return []any{convertOutput(r.lookUpID(arguments[0].([32]byte)))}
+	case "isUnspent":
+		return []any{r.lookUpID(arguments[0].([32]byte)).Status == external.StatusUnspent}
+	case "getConfirmations":
+		confirmations := r.lookUpConfirmations(arguments[0].([32]byte))
+		return []any{confirmations, confirmations != 0}
+	case "getOutputBatch":
+		return []any{r.computeOutpointBatch(arguments[0].([]byte))}
+	case "sumStoredSpendable":
+		return r.computeStoredSum(arguments[0].(common.Address), arguments[1].([32]byte), arguments[2].(uint8), arguments[3].(*big.Int))
+	case "getPin":
+		pin := r.view.Pin()
+		return []any{contracts.IExternalChainPin{
+			Height: uint32(pin.Height), BlockHash: common.HexToHash(pin.Hash.String()), Work: pin.Work, MovedAt: pinMovedAt, ReorgCount: 1,
+		}}
+	case "getHeader":
+		header, found := r.view.GetHeader(external.Height(arguments[0].(uint32)))
+		if !found {
+			r.revertReason = "height is above the pin"
+		}
+		var encoding bytes.Buffer
+		require.NoError(r.t, header.Serialize(&encoding))
+		return []any{common.HexToHash(header.BlockHash().String()), encoding.Bytes()}
+	case "isOnPinnedChain":
+		return []any{r.view.ContainsBlock(external.FromDisplayOrder(arguments[0].([32]byte)))}
+	case "getReorg":
+		if arguments[0].(uint64) != 0 {
+			r.revertReason = "reorg index is out of range"
+		}
+		return []any{contracts.IExternalChainReorg{
+			LocalHeight: 9, OldPinHash: [32]byte{31: 1}, OldPinHeight: 20, NewPinHash: [32]byte{31: 2}, NewPinHeight: 21,
+			ForkHash: [32]byte{31: 3}, ForkHeight: 13, Depth: 7, Deep: true,
+		}}
+	case "getSuperfinalHeight":
+		return []any{uint64(0)}
+	}
+	return []any{r.computeWordBatch(method, arguments[0].([][32]byte))}
+}
+
+func (r *reference) computeOutpointBatch(outpoints []byte) (packed [][32]byte) {
+	if len(outpoints)%36 != 0 {
+		r.revertReason = "malformed input"
+		return nil
+	}
+	for outpoint := range slices.Chunk(outpoints, 36) {
+		packed = append(packed, packOutput(r.lookUpOutpoint([32]byte(outpoint), binary.BigEndian.Uint32(outpoint[32:])))...)
+	}
+	return packed
+}
+
+func (r *reference) computeStoredSum(account common.Address, firstSlot common.Hash, count uint8, minConfirmations *big.Int) []any {
+	value, excludedMask := new(big.Int), new(big.Int)
+	for index := range int(count) {
+		slot := common.BigToHash(new(big.Int).Add(firstSlot.Big(), big.NewInt(int64(index))))
+		output := r.lookUpID(external.OutputID(r.state.GetState(account, slot)))
+		isImmature := output.Coinbase && output.Confirmations < 100
+		if output.Status != external.StatusUnspent || isImmature || big.NewInt(int64(output.Confirmations)).Cmp(minConfirmations) < 0 {
+			excludedMask.SetBit(excludedMask, index, 1)
+		} else {
+			value.Add(value, new(big.Int).SetUint64(output.Value))
+		}
+	}
+	return []any{value, excludedMask}
+}
+
+func (r *reference) computeWordBatch(method string, keys [][32]byte) any {
+	var (
+		packed   [][32]byte
+		integers []*big.Int
+	)
+	for index, key := range keys {
+		switch method {
+		case "getOutputByIdBatch":
+			packed = append(packed, packOutput(r.lookUpID(key))...)
+		case "getConfirmationsBatch":
+			integers = append(integers, big.NewInt(int64(r.lookUpConfirmations(key))))
+		case "isUnspentBatch":
+			if index%256 == 0 {
+				integers = append(integers, new(big.Int))
+			}
+			if word := integers[index/256]; r.lookUpID(key).Status == external.StatusUnspent {
+				word.SetBit(word, index%256, 1)
+			}
+		}
+	}
+	if method == "getOutputByIdBatch" {
+		return packed
+	}
+	return integers
+}
+
+func (r *reference) lookUpOutpoint(txid [32]byte, vout uint32) external.Output {
+	r.lookupCount++
+	output, err := r.view.GetOutput(wire.OutPoint{Hash: external.FromDisplayOrder(txid), Index: vout})
+	require.NoError(r.t, err)
+	return output
+}
+
+func (r *reference) lookUpID(id external.OutputID) external.Output {
+	r.lookupCount++
+	outputs := make([]external.Output, 1)
+	require.NoError(r.t, r.view.GetOutputsByID([]external.OutputID{id}, outputs))
+	return outputs[0]
+}
+
+func (r *reference) lookUpConfirmations(txid [32]byte) uint32 {
+	r.lookupCount++
+	confirmations, err := r.view.GetConfirmations(external.FromDisplayOrder(txid))
+	require.NoError(r.t, err)
+	return confirmations
+}
+
+func convertOutput(output external.Output) contracts.IExternalChainOutput {
+	return contracts.IExternalChainOutput{
+		OutputId: output.ID, Status: uint8(output.Status), Value: output.Value, ScriptHash: output.ScriptHash,
+		Height: uint32(output.Height), Confirmations: output.Confirmations, Coinbase: output.Coinbase, SpentHeight: uint32(output.SpentHeight),
+	}
+}
+
+// packOutput follows the bit positions that IExternalChain.sol documents.
+func packOutput(output external.Output) [][32]byte {
+	summary := new(big.Int).SetUint64(output.Value)
+	for firstBit, field := range map[uint]uint32{64: uint32(output.Height), 96: output.Confirmations, 128: uint32(output.SpentHeight), 160: uint32(output.Status)} {
+		summary.Or(summary, new(big.Int).Lsh(big.NewInt(int64(field)), firstBit))
+	}
+	if output.Coinbase {
+		summary.SetBit(summary, 168, 1)
+	}
+	return [][32]byte{common.BigToHash(summary), output.ScriptHash}
+}

@@ -1,0 +1,203 @@
+package execution
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/execution/state"
+)
+
+const (
+	// Nobody pays for an optimistic run whose entry is cut or skipped, or whose outcome is discarded. Such runs may last as long
+	// as the paid runs of their block. Beyond a further quarter of a core, and a burst, no optimistic run starts.
+	unpaidMicrosecondsPerSecond = 250_000
+	unpaidBurstMicroseconds     = 250_000
+	// maxUnpaidMicroseconds bounds the charge for one block, and so the time without optimistic runs.
+	maxUnpaidMicroseconds = 1_000_000
+)
+
+func newUnpaidRunLimiter() *rate.Limiter {
+	return rate.NewLimiter(unpaidMicrosecondsPerSecond, unpaidBurstMicroseconds)
+}
+
+// task is one decoded entry of a payload.
+type task struct {
+	// transaction and message are set unless rejection is.
+	transaction *Transaction
+	message     *core.Message
+	rejection   error
+	callClass   uint32
+	// optimistic is set if the transaction may run ahead of its turn.
+	optimistic *optimisticRun
+}
+
+// optimisticRun is a run on the state before the block's first transaction.
+type optimisticRun struct {
+	// isClaimed is set by the worker that starts the run, or by the applying goroutine if it comes first.
+	isClaimed atomic.Bool
+	ctx       context.Context
+	cancel    context.CancelFunc
+	reads     state.ReadMonitor
+	// done is closed once a worker has set result and duration.
+	done     chan struct{}
+	result   outcome
+	duration time.Duration
+}
+
+// scheduler works ahead of the single goroutine that applies the tasks of one block. Its workers
+// decode the entries in order, and run each long transaction, and each of a parallel call class, optimistically, so that
+// the applying goroutine rarely has to. The schedule only decides
+// which tasks have an optimistic outcome, and that is used only if running the task in its turn would
+// give the same.
+type scheduler struct {
+	environment
+	transactions     *TransactionCache
+	unpaidRunLimiter *rate.Limiter
+	// parallelClasses is that of the parent block's work report.
+	parallelClasses uint32
+	taskCount       int
+	// batches[i] returns decodeBatchLength tasks, which its first caller decodes.
+	batches []func() []task
+	// optimisticTasks has the decoded tasks with an optimistic run that no worker has taken. It is never full.
+	optimisticTasks chan *task
+
+	claimedBatchCount, claimedTaskCount atomic.Int64
+	// unpaidNanoseconds is the duration of the optimistic runs whose outcomes have not been accepted.
+	unpaidNanoseconds atomic.Int64
+	// paidDuration is that of the runs, in any goroutine, that decided a task with an optimistic run. The applying goroutine writes it.
+	paidDuration time.Duration
+	// running is held shared during each optimistic run, and exclusively from the end of the block.
+	running sync.RWMutex
+	cancel  context.CancelFunc
+}
+
+// worker is the state of one goroutine of a scheduler.
+type worker struct {
+	overlay *state.Overlay
+	// machine is nil until a run needs it.
+	machine *machine
+}
+
+func (w *worker) releaseMachine() {
+	if w.machine != nil {
+		w.machine.releaseResources()
+		w.machine = nil
+	}
+}
+
+// decodeBatchLength is the number of payload entries that a worker claims at once for decoding.
+const decodeBatchLength = 8
+
+// startScheduler starts a worker for each overlay. The caller must call cancel, and lock running before it releases the view.
+func (e environment) startScheduler(ctx context.Context, processor *processor, parallelClasses uint32, encodings [][]byte, overlays []*state.Overlay) *scheduler {
+	s := &scheduler{
+		environment: e, transactions: processor.transactions, unpaidRunLimiter: processor.unpaidRunLimiter, parallelClasses: parallelClasses,
+		taskCount: len(encodings), optimisticTasks: make(chan *task, len(encodings)),
+	}
+	ctx, s.cancel = context.WithCancel(ctx)
+	for batch := range slices.Chunk(encodings, decodeBatchLength) {
+		s.batches = append(s.batches, sync.OnceValue(func() []task { return s.decodeTasks(ctx, batch) }))
+	}
+	for _, overlay := range overlays {
+		processor.workers.Go(func() {
+			w := &worker{overlay: overlay}
+			defer w.releaseMachine()
+			claimIndexes(ctx, &s.claimedBatchCount, len(s.batches), func(index int) {
+				s.batches[index]()
+				s.runDecodedTasks(ctx, w)
+			})
+			// Other goroutines may still be decoding.
+			claimIndexes(ctx, &s.claimedTaskCount, s.taskCount, func(index int) { s.runOptimistically(s.getTask(index), w) })
+		})
+	}
+	return s
+}
+
+// chargeUnpaidRuns is called once, with running held exclusively.
+func (s *scheduler) chargeUnpaidRuns() {
+	excess := time.Duration(s.unpaidNanoseconds.Load()) - s.paidDuration
+	// The limiter ignores a reservation above its burst.
+	for charge := min(excess.Microseconds(), maxUnpaidMicroseconds); charge > 0; charge -= unpaidBurstMicroseconds {
+		s.unpaidRunLimiter.ReserveN(time.Now(), int(min(charge, unpaidBurstMicroseconds)))
+	}
+}
+
+// claimIndexes calls process for each index below count that no other worker has claimed, until ctx ends.
+func claimIndexes(ctx context.Context, claimedCount *atomic.Int64, count int, process func(index int)) {
+	for ctx.Err() == nil {
+		index := int(claimedCount.Add(1)) - 1
+		if index >= count {
+			return
+		}
+		process(index)
+	}
+}
+
+func (s *scheduler) getTask(index int) *task {
+	return &s.batches[index/decodeBatchLength]()[index%decodeBatchLength]
+}
+
+func (s *scheduler) decodeTasks(ctx context.Context, encodings [][]byte) []task {
+	tasks := make([]task, len(encodings))
+	for index := range tasks {
+		t := &tasks[index]
+		if t.transaction, t.rejection = s.transactions.decodeOrdered(encodings[index]); t.rejection != nil {
+			continue
+		}
+		t.message, t.rejection = core.TransactionToMessage(t.transaction.Transaction, s.transactions.signer, s.header.BaseFee)
+		if t.rejection != nil {
+			continue
+		}
+		if t.callClass = computeCallClass(t.message); t.message.GasLimit >= s.rules.MinParallelGas || s.parallelClasses>>t.callClass&1 != 0 {
+			t.optimistic = &optimisticRun{done: make(chan struct{})}
+			t.optimistic.ctx, t.optimistic.cancel = context.WithCancel(ctx)
+			s.optimisticTasks <- t
+		}
+	}
+	return tasks
+}
+
+func (s *scheduler) runDecodedTasks(ctx context.Context, w *worker) {
+	for ctx.Err() == nil {
+		select {
+		case t := <-s.optimisticTasks:
+			s.runOptimistically(t, w)
+		default:
+			return
+		}
+	}
+}
+
+func (s *scheduler) runOptimistically(t *task, w *worker) {
+	run := t.optimistic
+	if run == nil || s.unpaidRunLimiter.Tokens() <= 0 || !s.running.TryRLock() {
+		return
+	}
+	if run.isClaimed.Swap(true) {
+		s.running.RUnlock()
+		return
+	}
+	startTime := time.Now()
+	if w.machine == nil {
+		w.machine = s.newMachine(run.ctx, w.overlay)
+	} else {
+		w.machine.watchContext(run.ctx)
+	}
+	w.overlay.AssumeSender(t.message.From, t.message.Nonce, t.transaction.Cost(), &run.reads)
+	w.machine.runTransaction(t.message, t.message.GasLimit, &run.result)
+	if !w.machine.stopWatcher() || w.machine.Cancelled() {
+		w.releaseMachine() // A canceled machine cannot run again.
+	}
+	run.duration = time.Since(startTime)
+	s.unpaidNanoseconds.Add(int64(run.duration))
+	s.running.RUnlock()
+	close(run.done)
+	runtime.Gosched() // The applying goroutine may have been waiting, and is the critical path.
+}

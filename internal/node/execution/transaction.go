@@ -1,0 +1,160 @@
+package execution
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	// transactionCacheBytes holds about 50,000 transactions of 200 bytes: 15 s at 3,000 tx/s.
+	transactionCacheBytes = 64 << 20
+	// transactionOverheadBytes estimates the memory of a decoded transaction apart from its data.
+	transactionOverheadBytes = 900
+	// preloadWorkerCount goroutines recover the senders of a block faster than one applies its transactions.
+	preloadWorkerCount = 2
+)
+
+// Transaction is a decoded transaction with a valid signature. It is shared and never mutated.
+type Transaction struct {
+	*types.Transaction
+	// Raw is the EIP-2718 encoding.
+	Raw    []byte
+	Sender common.Address
+}
+
+// TransactionCache decodes transactions and keeps the recent results, so that the mempool and
+// execution recover a sender once between them. It is safe for concurrent use.
+type TransactionCache struct {
+	signer  types.Signer
+	decoded *sizedCache[common.Hash, *Transaction]
+	senders retainedSenders
+}
+
+// NewTransactionCache returns an empty cache for the transactions of network.
+func NewTransactionCache(network *protocol.Network) *TransactionCache {
+	return &TransactionCache{
+		signer: types.LatestSigner(NewChainConfig(network)),
+		decoded: newSizedCache[common.Hash](transactionCacheBytes, func(transaction *Transaction) int {
+			return 2*len(transaction.Raw) + transactionOverheadBytes
+		}),
+	}
+}
+
+// Decode parses raw, which it does not retain, and recovers the sender. It refuses blob
+// transactions and those of the system sender. Every error wraps errkind.ErrInvalid.
+func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
+	key := sha256.Sum256(raw) // several times faster than the transaction hash
+	transaction, err := c.decodeWithKey(key, raw)
+	if err == nil {
+		c.senders.addSender(key, transaction.Sender)
+	}
+	return transaction, err
+}
+
+// decodeOrdered is Decode for an entry of a payload, whose sender need not be retained.
+func (c *TransactionCache) decodeOrdered(raw []byte) (*Transaction, error) {
+	return c.decodeWithKey(sha256.Sum256(raw), raw)
+}
+
+func (c *TransactionCache) decodeWithKey(key [sha256.Size]byte, raw []byte) (*Transaction, error) {
+	if transaction, found := c.decoded.getValue(key); found {
+		return transaction, nil
+	}
+	decoded := new(types.Transaction)
+	if err := decoded.UnmarshalBinary(raw); err != nil {
+		return nil, errkind.Invalidf("decode transaction: %w", err)
+	}
+	if decoded.Type() == types.BlobTxType {
+		return nil, errkind.Invalidf("%w: blob transaction", types.ErrTxTypeNotSupported)
+	}
+	sender, err := types.Sender(c.senders.takeSigner(key, c.signer), decoded)
+	if err != nil {
+		return nil, errkind.Invalidf("%w: %w", txpool.ErrInvalidSender, err)
+	}
+	if sender == system.Sender {
+		return nil, errkind.Invalidf("%w: %s is reserved for system transactions", txpool.ErrInvalidSender, sender)
+	}
+	transaction := &Transaction{Transaction: decoded, Raw: bytes.Clone(raw), Sender: sender}
+	decoded.Hash() // caches the hash here, off the serial part of execution
+	c.decoded.addValue(key, transaction)
+	return transaction, nil
+}
+
+// preloadEntries decodes encodings into the cache until ctx ends. It starts with the last ones, so that it
+// repeats little of the work of an execution that has started with the first.
+func (c *TransactionCache) preloadEntries(ctx context.Context, encodings [][]byte) {
+	var claimedCount atomic.Int64
+	var workers sync.WaitGroup
+	for range preloadWorkerCount {
+		workers.Go(func() {
+			claimIndexes(ctx, &claimedCount, len(encodings), func(index int) {
+				_, _ = c.decodeOrdered(encodings[len(encodings)-1-index]) // Execution skips an invalid entry.
+			})
+		})
+	}
+	workers.Wait()
+}
+
+// ReadGasLimit returns the gas limit of an encoded transaction without allocating. It succeeds,
+// with the same value, for every encoding that Decode accepts. Every error wraps errkind.ErrInvalid.
+func ReadGasLimit(raw []byte) (uint64, error) { return readField(raw, gasLimitField) }
+
+// ReadNonce is like ReadGasLimit, for the nonce.
+func ReadNonce(raw []byte) (uint64, error) { return readField(raw, nonceField) }
+
+// transactionField has the index of one field in the RLP list of each type of transaction.
+type transactionField struct {
+	name                                          string
+	legacyIndex, accessListIndex, dynamicFeeIndex int
+}
+
+// A typed transaction starts with the chain id. The gas price, or the tip cap and the fee cap, follow the nonce.
+var (
+	nonceField    = transactionField{"nonce", 0, 1, 1}
+	gasLimitField = transactionField{"gas limit", 2, 3, 4}
+)
+
+func readField(raw []byte, field transactionField) (uint64, error) {
+	const firstLegacyByte = 0x80 // EIP-2718 types are below it
+	var fieldIndex int
+	switch {
+	case len(raw) == 0 || raw[0] >= firstLegacyByte:
+		fieldIndex = field.legacyIndex
+	case raw[0] == types.AccessListTxType:
+		raw, fieldIndex = raw[1:], field.accessListIndex
+	case raw[0] == types.DynamicFeeTxType || raw[0] == types.SetCodeTxType:
+		raw, fieldIndex = raw[1:], field.dynamicFeeIndex
+	default:
+		return 0, errkind.Invalidf("%w: type %d", types.ErrTxTypeNotSupported, raw[0])
+	}
+	value, err := readUint64Field(raw, fieldIndex)
+	if err != nil {
+		return 0, errkind.Invalidf("read %s of transaction: %w", field.name, err)
+	}
+	return value, nil
+}
+
+// readUint64Field returns the integer at fieldIndex of an RLP list.
+func readUint64Field(list []byte, fieldIndex int) (uint64, error) {
+	fields, _, err := rlp.SplitList(list)
+	for ; err == nil && fieldIndex > 0; fieldIndex-- {
+		_, fields, err = rlp.SplitString(fields)
+	}
+	if err != nil {
+		return 0, err
+	}
+	value, _, err := rlp.SplitUint64(fields)
+	return value, err
+}

@@ -1,0 +1,90 @@
+package execution
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+)
+
+func FuzzDecodeAgreesWithFieldReaders(f *testing.F) {
+	cache := NewTransactionCache(protocoltest.NewFixture(f, 1).Network)
+	key := crypto.ToECDSAUnsafe(crypto.Keccak256(nil))
+	for _, data := range []types.TxData{
+		&types.LegacyTx{Nonce: 1, Gas: 2}, &types.AccessListTx{Nonce: 3, Gas: 400}, &types.DynamicFeeTx{Gas: 1<<64 - 1}, &types.SetCodeTx{Gas: 21_000},
+	} {
+		raw, err := types.MustSignNewTx(key, cache.signer, data).MarshalBinary()
+		require.NoError(f, err)
+		transaction, err := cache.Decode(raw)
+		require.NoError(f, err)
+		require.Equal(f, crypto.PubkeyToAddress(key.PublicKey), transaction.Sender)
+		f.Add(raw)
+		f.Add(raw[:len(raw)/2])
+	}
+	f.Add([]byte{})
+	f.Add([]byte{types.BlobTxType})
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		gasLimit, readErr := ReadGasLimit(raw)
+		nonce, nonceErr := ReadNonce(raw)
+		buffer := bytes.Clone(raw)
+		transaction, err := cache.Decode(buffer)
+		if err != nil {
+			require.ErrorIs(t, err, errkind.ErrInvalid)
+			return
+		}
+		clear(buffer)
+		require.NoError(t, readErr)
+		require.Equal(t, transaction.Gas(), gasLimit)
+		require.NoError(t, nonceErr)
+		require.Equal(t, transaction.Nonce(), nonce)
+		require.Equal(t, crypto.Keccak256Hash(transaction.Raw), transaction.Hash())
+		cached, err := cache.Decode(raw)
+		require.NoError(t, err)
+		require.Same(t, transaction, cached)
+	})
+}
+
+func TestRetainedSenderOutlivesTheDecodedTransaction(t *testing.T) {
+	cache := NewTransactionCache(protocoltest.NewFixture(t, 1).Network)
+	cache.decoded.maxBytes = 0 // It holds one transaction.
+	var encodings [][]byte
+	var senders []common.Address
+	cache.SetRetainingSenders(true)
+	for index := range byte(3) {
+		key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{index}))
+		raw, err := types.MustSignNewTx(key, cache.signer, &types.DynamicFeeTx{}).MarshalBinary()
+		require.NoError(t, err)
+		_, err = cache.Decode(raw)
+		require.NoError(t, err)
+		encodings, senders = append(encodings, raw), append(senders, crypto.PubkeyToAddress(key.PublicKey))
+	}
+	for index, raw := range encodings {
+		require.Len(t, cache.senders.byKey, len(encodings)-index)
+		transaction, err := cache.decodeOrdered(raw)
+		require.NoError(t, err)
+		require.Equal(t, senders[index], transaction.Sender)
+		require.Zero(t, testing.AllocsPerRun(1, func() { _, _ = types.Sender(cache.signer, transaction.Transaction) }), "the sender was recovered")
+	}
+	cache.SetRetainingSenders(false)
+	_, err := cache.Decode(encodings[0])
+	require.NoError(t, err)
+	require.Empty(t, cache.senders.byKey)
+}
+
+func TestSizedCacheEvictsLeastRecentlyUsedValues(t *testing.T) {
+	cache := newSizedCache[string](10, func(size int) int { return size })
+	cache.addValue("a", 4)
+	cache.addValue("b", 4)
+	cache.addValue("b", 4)
+	cache.getValue("a")
+	cache.addValue("c", 4)
+	require.Equal(t, []string{"a", "c"}, cache.entries.Keys())
+	cache.addValue("oversized", 11)
+	require.Equal(t, []string{"oversized"}, cache.entries.Keys())
+}

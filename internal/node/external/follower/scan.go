@@ -1,0 +1,116 @@
+package follower
+
+import (
+	"context"
+	"sync"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/peers"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+// scanBatchBlocks is the number of bodies that a scan downloads at once.
+const scanBatchBlocks = 16
+
+// Scanner derives state from one chain of external blocks.
+type Scanner interface {
+	// ConnectBlock adds the child of the last block.
+	ConnectBlock(height external.Height, block *btcutil.Block)
+	// DisconnectBlocks removes the effects of all blocks above forkHeight.
+	DisconnectBlocks(forkHeight external.Height)
+}
+
+// Cursor is the position of a Scanner. Stored with the scanner's state, it resumes the scan in
+// another process, even if its block has since been orphaned.
+type Cursor struct {
+	// Height is that of the last connected block. Lowering it repeats the blocks above.
+	Height external.Height
+	// Locator lists the last connected block and some of its ancestors, highest first.
+	Locator []*chainhash.Hash
+}
+
+// NewCursor returns a Cursor after block. If block is unknown to the peers, the scan starts at the
+// external genesis block.
+func NewCursor(block external.BlockRef) Cursor {
+	return Cursor{Height: block.Height, Locator: []*chainhash.Hash{&block.Hash}}
+}
+
+// Scan moves scanner and cursor to the most-work chain whose bodies the peers deliver, and returns
+// its tip. If a chain with more work lacks a body, it returns that tip together with
+// errkind.ErrUnavailable. The tip is nil if the scan could not start.
+func (f *Follower) Scan(ctx context.Context, cursor *Cursor, scanner Scanner) (tip *headertree.Node, err error) {
+	candidates, err := f.listSyncedTips()
+	if err != nil {
+		return nil, err
+	}
+	if tip, err = f.resolveCursor(*cursor, selectMostWork(candidates)); err != nil {
+		return nil, err
+	}
+	if best := selectMostWork(candidates); tip.HasMoreWork(best) {
+		return nil, errkind.Unavailablef("the external peers are at block %s: they lag behind block %s, or have invalidated it", best.Ref(), tip.Ref())
+	}
+	if tip.Hash() != *cursor.Locator[0] {
+		scanner.DisconnectBlocks(tip.Height())
+	}
+	candidates = append(candidates, tip)
+	for target := selectMostWork(candidates); target.HasMoreWork(tip); target = selectMostWork(candidates) {
+		fork := headertree.FindFork(tip, target)
+		nodes := headertree.ListPath(fork, target.Ancestor(min(target.Height(), fork.Height()+scanBatchBlocks)))
+		blocks, fetchErr := f.fetchBlocks(ctx, nodes)
+		if len(blocks) > 0 && fork != tip {
+			scanner.DisconnectBlocks(fork.Height())
+		}
+		for index, block := range blocks {
+			tip = nodes[index]
+			scanner.ConnectBlock(tip.Height(), block)
+		}
+		if fetchErr != nil {
+			err = fetchErr
+			truncateCandidates(candidates, nodes[len(blocks)])
+		}
+	}
+	*cursor = Cursor{Height: tip.Height(), Locator: peers.BuildLocator(tip)}
+	return tip, err
+}
+
+// resolveCursor returns the highest known header on the chain of cursor.
+func (f *Follower) resolveCursor(cursor Cursor, best *headertree.Node) (*headertree.Node, error) {
+	for _, hash := range cursor.Locator {
+		if node := f.headers.Get(*hash); node != nil {
+			return node.Ancestor(min(node.Height(), cursor.Height)), nil
+		}
+		if best.Height() < cursor.Height {
+			return nil, errkind.Unavailablef("the external peers are at height %d, expected at least %d", best.Height(), cursor.Height)
+		}
+	}
+	return f.headers.Genesis(), nil
+}
+
+// fetchBlocks returns the blocks of nodes up to the first failure, and that failure.
+func (f *Follower) fetchBlocks(ctx context.Context, nodes []*headertree.Node) ([]*btcutil.Block, error) {
+	blocks, errs := make([]*btcutil.Block, len(nodes)), make([]error, len(nodes))
+	var fetches sync.WaitGroup
+	for index, node := range nodes {
+		fetches.Go(func() { blocks[index], errs[index] = f.FetchBlock(ctx, node) })
+	}
+	fetches.Wait()
+	for index, err := range errs {
+		if err != nil {
+			return blocks[:index], err
+		}
+	}
+	return blocks, nil
+}
+
+// truncateCandidates replaces each tip that descends from missing with the parent of missing.
+func truncateCandidates(tips []*headertree.Node, missing *headertree.Node) {
+	for index, tip := range tips {
+		if tip.Contains(missing) {
+			tips[index] = missing.Parent()
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package observer
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+)
+
+// History is an Observer for the reads of old local blocks.
+type History struct{ *Observer }
+
+// GetView also serves an orphaned pin that has left the index, from the bodies that PruneForkBodies keeps.
+func (h History) GetView(pinHash chainhash.Hash) (external.View, error) {
+	node, err := h.getPinHeader(pinHash)
+	if err != nil {
+		return nil, err
+	}
+	return h.index.GetHistoricalView(node, h.loadBlock)
+}
+
+// RetainViews is outputindex.Index.RetainViews. The first call must precede Run.
+func (h History) RetainViews(pinHeight external.Height) { h.index.RetainViews(pinHeight) }

@@ -1,0 +1,103 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+// AddCertifiedHeaders durably adds the headers of a pin proof. They do not enter the fork choice.
+// It refuses headers as headertree.Tree.AddHeaders does.
+func (o *Observer) AddCertifiedHeaders(headers []wire.BlockHeader) error {
+	if err := o.headers.addHeaders(headers); err != nil {
+		return err
+	}
+	o.signalEvent()
+	return o.store.Sync()
+}
+
+// Prefetch starts to fetch and index the chain that ends at hash, which f+1 validators attested.
+// It does not block. The request expires after prefetchLifetime.
+func (o *Observer) Prefetch(hash chainhash.Hash) {
+	o.updateScheduler(func(s *scheduler) { s.addExpiringBranch(attested, hash, time.Now()) })
+}
+
+// WaitHeader returns the header of hash once it is known.
+func (o *Observer) WaitHeader(ctx context.Context, hash chainhash.Hash) (*headertree.Node, error) {
+	_, err := o.events.WaitUntil(ctx, func(struct{}) bool { return o.Headers().Get(hash) != nil })
+	return o.Headers().Get(hash), err
+}
+
+// WaitView returns the view at a certified pin, after fetching and indexing its chain if needed.
+// It returns errkind.ErrUnavailable only for a pin below the executed pin.
+func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {
+	o.updateScheduler(func(s *scheduler) { s.requestedPinHash = pinHash })
+	if view, err := o.getExecutionView(pinHash); !errors.Is(err, errkind.ErrUnavailable) {
+		return view, err
+	}
+	var target *branch
+	o.updateScheduler(func(s *scheduler) { target = s.addCertifiedBranch(pinHash) })
+	defer o.updateScheduler(func(s *scheduler) { s.removeBranch(target) })
+	for {
+		_, changed := o.events.Watch()
+		view, err := o.getExecutionView(pinHash)
+		if !errors.Is(err, errkind.ErrUnavailable) || o.isBelowExecutedPin(pinHash) {
+			return view, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (o *Observer) isBelowExecutedPin(hash chainhash.Hash) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.scheduler.isBelowExecutedPin(hash)
+}
+
+// GetView returns the view at pinHash, or errkind.ErrUnavailable if that block is not indexed or
+// too old. It does not block.
+func (o *Observer) GetView(pinHash chainhash.Hash) (external.View, error) {
+	node, err := o.getPinHeader(pinHash)
+	if err != nil {
+		return nil, err
+	}
+	return o.index.GetView(node)
+}
+
+func (o *Observer) getExecutionView(pinHash chainhash.Hash) (external.View, error) {
+	node, err := o.getPinHeader(pinHash)
+	if err != nil {
+		return nil, err
+	}
+	return o.index.GetExecutionView(node)
+}
+
+func (o *Observer) getPinHeader(pinHash chainhash.Hash) (*headertree.Node, error) {
+	if node := o.Headers().Get(pinHash); node != nil {
+		return node, nil
+	}
+	return nil, errkind.Unavailablef("header of pin %s is unknown", pinHash)
+}
+
+// FindIndexedAncestor returns the block after which indexing the chain of node continues, or node
+// itself if it is indexed.
+func (o *Observer) FindIndexedAncestor(node *headertree.Node) *headertree.Node {
+	return o.index.FindConnectedAncestor(node)
+}
+
+// SetExecutedPin names the oldest pin that execution may need after a restart. All pruning counts
+// from it. It does not block: the indexer saves and applies the pin once its header is known.
+func (o *Observer) SetExecutedPin(pinHash chainhash.Hash) {
+	o.updateScheduler(func(s *scheduler) { s.setExecutedPin(pinHash) })
+}

@@ -1,0 +1,106 @@
+package observer
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+func TestPrefetchIndexesUnknownBranchWithoutMovingTip(t *testing.T) {
+	h := newHarness(t, 1)
+	h.enableValidatorSource()
+	h.startObserver()
+	own, other := h.minePaymentBlocks(h.base, 3), h.minePaymentBlocks(h.base, 12)
+	h.advanceTip(own)
+
+	h.Prefetch(other.Ref.Hash)
+	h.waitUntil("the attested block is indexed", func() bool {
+		view, err := h.GetView(other.Ref.Hash)
+		if err == nil {
+			view.Release()
+		}
+		return err == nil
+	})
+	h.advanceTip(h.minePaymentBlocks(own, 1))
+	h.advanceTip(other)
+}
+
+func TestCertifiedInvalidBlockIsApplied(t *testing.T) {
+	h := newHarness(t, 1)
+	unfunded := externaltest.NewTransaction([]wire.OutPoint{{Hash: chainhash.Hash{1}}}, externaltest.NewOutput(5))
+	pin := h.chain.MineBlock(h.base, unfunded)
+	h.fakePeers[0].SetTip(pin)
+	h.startObserver()
+	h.waitForTip(h.base)
+	h.requireView(pin)
+	h.advanceTip(h.chain.MineBlock(pin))
+}
+
+func TestFalseRepliesFromValidatorsAreRetried(t *testing.T) {
+	h := newHarness(t, 1)
+	pin, mutated := mineMutableBlock(h.chain, h.base)
+	replies := [][]byte{{1, 2, 3}, externaltest.EncodeBlock(h.base.MsgBlock), externaltest.EncodeBlock(mutated), externaltest.EncodeBlock(pin.MsgBlock)}
+	var replyCount atomic.Int64
+	h.nextConfig.FetchFromValidators = func(context.Context, chainhash.Hash) ([]byte, error) {
+		return replies[min(int(replyCount.Add(1)), len(replies))-1], nil
+	}
+	h.startObserver()
+	h.waitForTip(h.base)
+	h.requireView(pin)
+}
+
+func TestOldAndOrphanedPinsAreServedWhileTipIsFarAhead(t *testing.T) {
+	h := newHarness(t, 2)
+	h.enableValidatorSource()
+	h.startObserver()
+	tip := h.minePaymentBlocks(h.base, 700)
+	h.advanceTip(tip)
+
+	for height := h.base.Ref.Height; height < tip.Ref.Height; height += 70 {
+		forkPoint := tip.Ancestor(height)
+		orphaned := h.minePaymentBlocks(forkPoint, 5)
+		require.NoError(t, h.AddCertifiedHeaders(orphaned.ListHeadersAbove(height)))
+		for _, pin := range []*externaltest.Block{forkPoint, orphaned} {
+			h.requireView(pin)
+			h.SetExecutedPin(pin.Ref.Hash)
+		}
+	}
+	require.Equal(t, tip.Ref.Hash, h.Tip().Load().Hash())
+}
+
+func TestWaitViewEndsWithContext(t *testing.T) {
+	h := newHarness(t, 0)
+	h.startObserver()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := h.WaitView(ctx, h.base.Ref.Hash)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestWaitViewRefusesUnindexedPinBelowExecutedPin(t *testing.T) {
+	h := newHarness(t, 1)
+	h.startObserver()
+	h.waitForTip(h.base)
+	stale := h.chain.MineBlock(h.base.Ancestor(100))
+	require.NoError(t, h.AddCertifiedHeaders([]wire.BlockHeader{stale.Header}))
+	_, err := h.WaitView(t.Context(), stale.Ref.Hash)
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
+}
+
+func TestWaitHeaderReturnsWhileIndexingIsSuspended(t *testing.T) {
+	h := newHarness(t, 1)
+	h.startObserver()
+	h.SetSuspended(true)
+	tip := h.minePaymentBlocks(h.base, 1)
+	h.fakePeers[0].SetTip(tip)
+	header, err := h.WaitHeader(t.Context(), tip.Ref.Hash)
+	require.NoError(t, err)
+	require.Equal(t, tip.Ref.Height, header.Height())
+}

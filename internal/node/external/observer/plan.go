@@ -1,0 +1,180 @@
+package observer
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+)
+
+const (
+	// downloadWindow is the number of blocks by which downloads run ahead of the index.
+	downloadWindow = 256
+	// maxLookaheadBlocks is the number of blocks by which the index runs ahead of execution. Nothing above
+	// the executed pin is pruned, so this bounds the disk use of a catch-up or a stall: 1.5 GB of full blocks.
+	maxLookaheadBlocks = 1024
+	// maxIndexBatch bounds the blocks that the indexer connects before it reconsiders priorities.
+	maxIndexBatch = 16
+	// maxDetachedHeaders bounds the backward walk from an attested hash. For a deeper fork the
+	// pin proof brings the headers.
+	maxDetachedHeaders = 1024
+)
+
+// effects is the output of one scheduler step.
+type effects struct {
+	tip      *headertree.Node
+	requests []request
+	// headerChains link to the header tree, and are to be added to it.
+	headerChains [][]wire.BlockHeader
+}
+
+// indexTask is a block to connect. Its body is stored.
+type indexTask struct {
+	node *headertree.Node
+	mode outputindex.Mode
+}
+
+// planStep applies timeouts and the fork choice, and assigns missing bodies to sources.
+func (s *scheduler) planStep(now time.Time) effects {
+	s.updateTip()
+	s.removeFinishedBranches(now)
+	s.mergeAttestedBranches()
+	s.expireRequests(now)
+	result := effects{tip: s.tip}
+	round := s.newRequestRound(now)
+	allHeadersKnown := true
+	for _, b := range s.branches {
+		if tip := s.headers.Get(b.tipHash); tip != nil {
+			round.assignBodies(b, s.listMissingBodies(b, tip))
+			continue
+		}
+		allHeadersKnown = false
+		headers, parentHash := s.walkDetachedHeaders(b.tipHash)
+		if s.headers.Get(parentHash) != nil {
+			result.headerChains = append(result.headerChains, headers)
+		} else if len(s.detachedHeaders) < maxDetachedHeaders {
+			round.assignBodies(b, []chainhash.Hash{parentHash})
+		}
+	}
+	if allHeadersKnown {
+		clear(s.detachedHeaders)
+	}
+	result.requests, s.unservedBlock = round.requests, round.unservedBlock
+	return result
+}
+
+// walkDetachedHeaders returns the detached chain that ends at hash, and the hash that precedes it.
+func (s *scheduler) walkDetachedHeaders(hash chainhash.Hash) ([]wire.BlockHeader, chainhash.Hash) {
+	var headers []wire.BlockHeader
+	for {
+		header, found := s.detachedHeaders[hash]
+		if !found {
+			slices.Reverse(headers)
+			return headers, hash
+		}
+		headers, hash = append(headers, header), header.PrevBlock
+	}
+}
+
+// listMissingBodies returns the bodies to download for b, lowest first.
+func (s *scheduler) listMissingBodies(b *branch, tip *headertree.Node) []chainhash.Hash {
+	var missing []chainhash.Hash
+	nodes, _ := s.listNextBlocks(b, tip)
+	for _, node := range nodes {
+		if len(missing) < downloadWindow && s.lacksBody(node) {
+			missing = append(missing, node.Hash())
+		}
+	}
+	return missing
+}
+
+func (s *scheduler) lacksBody(node *headertree.Node) bool { return !s.bodies.HasBody(node.Hash()) }
+
+// listNextBlocks returns the blocks whose bodies b needs next, lowest first, and whether the index
+// should connect them.
+//
+// Connecting from below the index's undo data starts a rebuild. A branch must not cause one unless
+// it can still be pinned and its bodies exist.
+func (s *scheduler) listNextBlocks(b *branch, tip *headertree.Node) (nodes []*headertree.Node, connectable bool) {
+	if b.kind == damaged {
+		return []*headertree.Node{tip}, false
+	}
+	if s.isSuspended || (b.kind != announced && s.isBelowExecutedPin(b.tipHash)) {
+		return nil, false
+	}
+	base := s.index.FindConnectedAncestor(tip)
+	if b.kind == announced && base.Height() == 0 {
+		if tip.Ref().Work.Cmp(s.getExecutedPin().Work) < 0 {
+			return nil, false
+		}
+		if replacement := s.listReplacementBlocks(tip); slices.ContainsFunc(replacement, s.lacksBody) {
+			return replacement, false
+		}
+	}
+	nodes = headertree.ListPath(base, tip.Ancestor(min(tip.Height(), base.Height()+downloadWindow)))
+	if b.kind == certified || (b.kind == announced && s.outweighsTipChain(tip)) {
+		return nodes, true
+	}
+	return s.limitLookahead(nodes), true
+}
+
+// limitLookahead returns the nodes of path up to maxLookaheadBlocks above the first successor of the
+// pin of execution. So the blocks that a current validator has to attest are never left out.
+func (s *scheduler) limitLookahead(path []*headertree.Node) []*headertree.Node {
+	pin := s.getExecutedPin()
+	if requested := s.headers.Get(s.requestedPinHash); requested != nil && requested.Ref().IsSuccessorOf(pin) {
+		pin = requested.Ref()
+	}
+	return path[:sort.Search(len(path), func(index int) bool {
+		height := path[index].Height()
+		return height > maxLookaheadBlocks && path[index].Ancestor(height-maxLookaheadBlocks).Ref().IsSuccessorOf(pin)
+	})]
+}
+
+// outweighsTipChain reports whether target has more work than every announced branch through the tip.
+// Its branch may then exceed the lookahead until it has replaced the tip, which may be at that limit.
+func (s *scheduler) outweighsTipChain(target *headertree.Node) bool {
+	return !slices.ContainsFunc(s.branches, func(b *branch) bool {
+		competitor := s.headers.Get(b.tipHash)
+		return b.kind == announced && competitor.Contains(s.tip) && !target.HasMoreWork(competitor)
+	})
+}
+
+// listReplacementBlocks returns the blocks toward target from its fork with the tip, up to the
+// first with more work than the tip.
+func (s *scheduler) listReplacementBlocks(target *headertree.Node) []*headertree.Node {
+	path := headertree.ListPath(headertree.FindFork(s.tip, target), target)
+	return path[:1+slices.IndexFunc(path, func(node *headertree.Node) bool { return node.HasMoreWork(s.tip) })]
+}
+
+// planIndexBatch returns consecutive blocks to connect, from the first branch that has any.
+func (s *scheduler) planIndexBatch() []indexTask {
+	executedPin := s.headers.Get(s.executedPinHash)
+	for _, b := range s.branches {
+		tip := s.headers.Get(b.tipHash)
+		if tip == nil {
+			continue
+		}
+		nodes, connectable := s.listNextBlocks(b, tip)
+		var batch []indexTask
+		for _, node := range nodes {
+			if !connectable || len(batch) == maxIndexBatch || s.lacksBody(node) {
+				break
+			}
+			mode := outputindex.Validate
+			if b.kind == certified || (executedPin != nil && executedPin.Contains(node)) {
+				mode = outputindex.Certified
+			}
+			batch = append(batch, indexTask{node, mode})
+		}
+		if len(batch) > 0 {
+			return batch
+		}
+	}
+	return nil
+}

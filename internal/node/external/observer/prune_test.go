@@ -1,0 +1,57 @@
+package observer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+)
+
+// storeFork mines count blocks on parent, and stores their bodies and the first headerCount headers.
+func (h *harness) storeFork(parent *externaltest.Block, count, headerCount int) []*externaltest.Block {
+	tip := h.chain.MineEmptyBlocks(parent, count)
+	require.NoError(h.t, h.AddCertifiedHeaders(tip.ListHeadersAbove(parent.Ref.Height)[:headerCount]))
+	blocks := tip.ListBlocksAbove(parent.Ref.Height)
+	for _, block := range blocks {
+		require.NoError(h.t, h.store.PutBody(block.Ref.Hash, externaltest.EncodeBlock(block.MsgBlock)))
+	}
+	return blocks
+}
+
+func TestPruneForkBodiesDeletesOnlyOldForksThatWereNeverPinned(t *testing.T) {
+	for name, archive := range map[string]bool{"pruned": false, "archive": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1)
+			h.nextConfig.Archive = archive
+			h.startObserver()
+			pin := h.minePaymentBlocks(h.base, testSpentWindow+30)
+			h.advanceTip(pin)
+			horizon := pin.Ancestor(pin.Ref.Height - testSpentWindow)
+			neverPinned := append(h.storeFork(h.base, 2, 2), h.storeFork(horizon.Parent, 1, 1)...)
+			retained := map[string][]*externaltest.Block{
+				"orphaned":         h.storeFork(pin.Ancestor(h.base.Ref.Height+5), 3, 3),
+				"backfilled":       h.storeFork(pin.Ancestor(h.base.Ref.Height+10), 3, 1),
+				"unknown header":   h.storeFork(pin.Ancestor(h.base.Ref.Height+15), 1, 0),
+				"tip over horizon": h.storeFork(pin.Ancestor(horizon.Ref.Height-5), 6, 6),
+			}
+			orphanedHeights := make(map[external.Height]bool)
+			for _, block := range append(retained["orphaned"], retained["backfilled"]...) {
+				orphanedHeights[block.Ref.Height] = true
+			}
+			h.SetExecutedPin(pin.Ref.Hash)
+
+			require.NoError(t, h.PruneForkBodies(h.base.Ref.Height, nil), "the reorgs up to an older pin are incomplete")
+			require.NoError(t, h.PruneForkBodies(pin.Ref.Height, orphanedHeights))
+			for _, block := range neverPinned {
+				require.Equal(t, archive, h.holdsBody(block), block.Ref)
+			}
+			for reason, blocks := range retained {
+				for _, block := range blocks {
+					require.True(t, h.holdsBody(block), "%s: %s", reason, block.Ref)
+				}
+			}
+		})
+	}
+}

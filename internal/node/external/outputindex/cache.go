@@ -1,0 +1,194 @@
+package outputindex
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/platform/prefetch"
+)
+
+const (
+	// cacheChunkCount is the number of units in which an unspentCache allocates and evicts its records.
+	cacheChunkCount = 1024
+	// A bucket is one cache line. At half its capacity on average, under 1% of the records lose their slot.
+	slotsPerBucket   = 8
+	recordsPerBucket = slotsPerBucket / 2
+	tagBits          = 16
+)
+
+// unspentCache holds the records of recently queried outputs. It is safe for concurrent use, and a lookup takes no lock.
+//
+// Invariant: each record that a slot leads to is unspent at the tip. So it is also the record at each ancestor of the
+// tip from its own height on. The records form a FIFO log, in which those of one query are adjacent.
+type unspentCache struct {
+	seed      maphash.Seed
+	chunkBits int
+	tip       atomic.Pointer[cacheTip]
+	buckets   []cacheBucket
+	chunks    [cacheChunkCount]atomic.Pointer[cacheChunk]
+
+	// mutex serializes the writers.
+	mutex        sync.Mutex
+	nextSequence uint64
+}
+
+type cacheTip struct {
+	node *headertree.Node
+	// firstSequence is that of the first valid record. It is positive, so a zero slot is invalid.
+	firstSequence uint64
+}
+
+// cacheBucket has slots of the form | sequence number of a record, 48 bits | low 16 bits of its id's hash |.
+type cacheBucket [slotsPerBucket]atomic.Uint64
+
+// cacheChunk has the records whose sequence number shifted by chunkBits is number. Each is written once, before its slot.
+type cacheChunk struct {
+	number  uint64
+	records []recordstore.Record
+}
+
+// cacheProbe is the position of one id in an unspentCache, and its record if there is one.
+type cacheProbe struct {
+	bucketIndex uint32
+	tag         uint16
+	record      *recordstore.Record
+}
+
+func newUnspentCache(chunkBits int, genesis *headertree.Node) *unspentCache {
+	cache := &unspentCache{
+		seed: maphash.MakeSeed(), chunkBits: chunkBits, nextSequence: 1,
+		buckets: make([]cacheBucket, cacheChunkCount<<chunkBits/recordsPerBucket),
+	}
+	cache.tip.Store(&cacheTip{node: genesis, firstSequence: cache.nextSequence})
+	return cache
+}
+
+func (c *unspentCache) newProbe(id *external.OutputID) cacheProbe {
+	hash := maphash.Bytes(c.seed, id[:])
+	bucketIndex, _ := bits.Mul64(hash, uint64(len(c.buckets)))
+	return cacheProbe{bucketIndex: uint32(bucketIndex), tag: uint16(hash)}
+}
+
+// moveTip makes pin the tip unless it is an ancestor of it, and removes the outputs of the blocks between the two.
+// It ignores a pin without a delta: during a replay each pin would empty the cache.
+func (c *unspentCache) moveTip(current *state, pin *headertree.Node) {
+	if c.tip.Load().node.Contains(pin) || !current.hasDelta(pin) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := c.tip.Load()
+	next, fork := &cacheTip{node: pin, firstSequence: previous.firstSequence}, headertree.FindFork(previous.node, pin)
+	for _, branchTip := range []*headertree.Node{previous.node, pin} {
+		deltas, blockCount := current.listDeltas(branchTip), int(branchTip.Height()-fork.Height())
+		if len(deltas) < blockCount {
+			next.firstSequence = c.nextSequence
+		} else if next.firstSequence < c.nextSequence {
+			for _, changes := range deltas[:blockCount] {
+				c.removeOutputs(changes.records)
+			}
+		}
+	}
+	c.tip.Store(next)
+}
+
+func (c *unspentCache) removeOutputs(records []recordstore.Record) {
+	for index := range records {
+		probe := c.newProbe(&records[index].ID)
+		bucket := &c.buckets[probe.bucketIndex]
+		for slotIndex := range bucket {
+			if slot := &bucket[slotIndex]; uint16(slot.Load()) == probe.tag {
+				slot.Store(0)
+			}
+		}
+	}
+}
+
+// findRecords sets probes[i] for ids[i] at pin. The records are immutable.
+func (c *unspentCache) findRecords(pin *headertree.Node, ids []external.OutputID, probes []cacheProbe, prefetches *prefetch.Queue) {
+	tip := c.tip.Load()
+	if tip.node != pin && !tip.node.Contains(pin) {
+		clear(probes)
+		return
+	}
+	for index := range ids {
+		probes[index] = c.newProbe(&ids[index])
+		prefetch.AddRange(prefetches, c.buckets[probes[index].bucketIndex:][:1])
+	}
+	prefetches.IssuePrefetches()
+	for index := range probes {
+		if candidate := c.findCandidate(&probes[index], tip.firstSequence); candidate != nil {
+			probes[index].record = &candidate[0]
+			prefetch.AddRange(prefetches, candidate)
+		}
+	}
+	prefetches.IssuePrefetches()
+	for index := range probes {
+		if record := probes[index].record; record != nil && (record.ID != ids[index] || record.Height > pin.Height()) {
+			probes[index].record = nil
+		}
+	}
+	if c.tip.Load() != tip { // A record may be from another branch.
+		clear(probes)
+	}
+}
+
+// findCandidate returns the one record of the first valid slot with the tag of probe, or nil.
+func (c *unspentCache) findCandidate(probe *cacheProbe, firstSequence uint64) []recordstore.Record {
+	bucket := &c.buckets[probe.bucketIndex]
+	for slotIndex := range bucket {
+		slot := bucket[slotIndex].Load()
+		if sequence := slot >> tagBits; uint16(slot) == probe.tag && sequence >= firstSequence {
+			number, offset := c.splitSequence(sequence)
+			if chunk := c.chunks[number%cacheChunkCount].Load(); chunk.number == number {
+				return chunk.records[offset : offset+1]
+			}
+		}
+	}
+	return nil
+}
+
+func (c *unspentCache) splitSequence(sequence uint64) (chunkNumber, offset uint64) {
+	return sequence >> c.chunkBits, sequence & (1<<c.chunkBits - 1)
+}
+
+// addRecords adds those of records that are unspent, if they were read at the tip. It does not wait for another writer.
+func (c *unspentCache) addRecords(pin *headertree.Node, records []recordstore.Record) {
+	if !c.mutex.TryLock() {
+		return
+	}
+	defer c.mutex.Unlock()
+	if c.tip.Load().node.Hash() != pin.Hash() {
+		return
+	}
+	for index := range records {
+		if record := &records[index]; isSpendable(record) && !isSummary(record) {
+			c.appendRecord(record)
+		}
+	}
+}
+
+func (c *unspentCache) appendRecord(record *recordstore.Record) {
+	number, offset := c.splitSequence(c.nextSequence)
+	chunk := c.chunks[number%cacheChunkCount].Load()
+	if chunk == nil || chunk.number != number {
+		chunk = &cacheChunk{number: number, records: make([]recordstore.Record, 1<<c.chunkBits)}
+		c.chunks[number%cacheChunkCount].Store(chunk)
+	}
+	chunk.records[offset] = *record
+	probe := c.newProbe(&record.ID)
+	bucket := &c.buckets[probe.bucketIndex]
+	oldest := &bucket[0]
+	for slotIndex := range bucket {
+		if slot := &bucket[slotIndex]; slot.Load() < oldest.Load() {
+			oldest = slot
+		}
+	}
+	oldest.Store(c.nextSequence<<tagBits | uint64(probe.tag))
+	c.nextSequence++
+}

@@ -1,0 +1,87 @@
+package outputindex
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/platform/prefetch"
+)
+
+func (h *harness) countCachedOutputs(pin *externaltest.Block, outpoints ...wire.OutPoint) int {
+	probes := make([]cacheProbe, len(outpoints))
+	h.index.cache.findRecords(h.getNode(pin), listIDs(outpoints), probes, new(prefetch.Queue))
+	return len(slices.DeleteFunc(probes, func(probe cacheProbe) bool { return probe.record == nil }))
+}
+
+// newFundedHarness returns a harness that flushes no block, and a block with a transaction of outputCount outputs.
+func newFundedHarness(t *testing.T, outputCount int) (*harness, *externaltest.Block, []wire.OutPoint) {
+	h := newHarness(t)
+	h.limits.retainedBlocks, h.limits.maxUnflushedBlocks = 8, 16
+	h.openIndex(h.fileSystem)
+	outputs, outpoints := make([]*wire.TxOut, outputCount), make([]wire.OutPoint, outputCount)
+	for vout := range outputs {
+		outputs[vout] = externaltest.NewOutput(int64(vout))
+	}
+	funding := externaltest.NewTransaction(nil, outputs...)
+	txid := funding.TxHash()
+	for vout := range outpoints {
+		outpoints[vout] = wire.OutPoint{Hash: txid, Index: uint32(vout)}
+	}
+	block := h.chain.MineBlock(h.chain.Genesis, funding)
+	h.connectChain(block, Certified)
+	return h, block, outpoints
+}
+
+// connectSpend connects a child of parent that spends outpoint.
+func (h *harness) connectSpend(parent *externaltest.Block, outpoint wire.OutPoint) *externaltest.Block {
+	block := h.chain.MineBlock(parent, externaltest.NewTransaction([]wire.OutPoint{outpoint}, externaltest.NewOutput(0)))
+	h.connectChain(block, Certified)
+	return block
+}
+
+func TestCacheKeepsOnlyUnchangedOutputs(t *testing.T) {
+	h, fork, outpoints := newFundedHarness(t, 3)
+	left, right := h.connectSpend(fork, outpoints[0]), h.connectSpend(fork, outpoints[1])
+	h.requireAnswers(fork)
+	for _, pin := range []*externaltest.Block{left, fork, right, left} {
+		h.getView(pin)
+		require.Equal(t, 1, h.countCachedOutputs(pin, outpoints[2]))
+		h.requireAnswers(pin, left, right)
+	}
+
+	// The spend reaches the base before execution reaches its block.
+	tip := h.connectSpend(left, outpoints[2])
+	for range h.limits.maxUnflushedBlocks {
+		tip = h.chain.MineBlock(tip)
+	}
+	h.connectChain(tip, Certified)
+	h.requireAnswers(tip)
+}
+
+// TestCacheUnderConcurrentReorgs queries more outputs than the cache holds.
+func TestCacheUnderConcurrentReorgs(t *testing.T) {
+	h, fork, outpoints := newFundedHarness(t, 2*cacheChunkCount)
+	var workers errgroup.Group
+	for _, pin := range []*externaltest.Block{fork, h.connectSpend(fork, outpoints[0]), h.connectSpend(fork, outpoints[1])} {
+		node, expected := h.getNode(pin), h.chain.NewView(pin)
+		workers.Go(func() error {
+			for others := range slices.Chunk(slices.Repeat(outpoints, 2), 16) {
+				view, err := h.index.GetExecutionView(node)
+				if err != nil {
+					return err
+				}
+				err = compareViews(expected, view, slices.Concat(outpoints[:2], others))
+				if view.Release(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, workers.Wait())
+}

@@ -1,0 +1,175 @@
+package outputindex
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/platform/prefetch"
+)
+
+// lookup reads from a reader in one goroutine. It is pooled with its buffers and callbacks, so that
+// a query does not allocate. Its results are valid until the next call.
+type lookup struct {
+	reader  *reader
+	records []recordstore.Record
+	probes  []filterProbe
+	// outpointIDs is the buffer of view.GetOutputs.
+	outpointIDs []external.OutputID
+	// The buffers of readThroughCache.
+	cacheProbes []cacheProbe
+	uncachedIDs []external.OutputID
+	prefetches  prefetch.Queue
+	// baseIDs are the ids that no delta holds, and baseIndexes their indexes in records.
+	baseIDs     []external.OutputID
+	baseIndexes []int
+
+	// The state of findTransaction. shadowedVouts has a bit for each output that a newer record decided.
+	window        *spentWindow
+	shadowedVouts uint64
+	found         recordstore.Record
+
+	visitOutput      func(int, []recordstore.Version)
+	visitTransaction func([]recordstore.Version) bool
+}
+
+var lookupPool = sync.Pool{New: func() any {
+	created := new(lookup)
+	created.visitOutput, created.visitTransaction = created.storeBaseRecord, created.inspectBaseOutput
+	return created
+}}
+
+func (r *reader) acquireLookup() *lookup {
+	acquired := lookupPool.Get().(*lookup)
+	acquired.reader = r
+	return acquired
+}
+
+func (l *lookup) release() {
+	l.reader = nil
+	lookupPool.Put(l)
+}
+
+// readRecords returns the record of each of ids.
+func (l *lookup) readRecords(ids []external.OutputID) ([]recordstore.Record, error) {
+	l.records = slices.Grow(l.records[:0], len(ids))[:len(ids)]
+	clear(l.records)
+	l.baseIDs, l.baseIndexes = l.baseIDs[:0], l.baseIndexes[:0]
+	l.probeGroupFilters(ids)
+	for index := range ids {
+		if l.probes[index].mayBeInDeltas {
+			if record := l.reader.findInDeltas(&ids[index]); record != nil {
+				l.records[index] = *record
+				continue
+			}
+		}
+		l.baseIDs, l.baseIndexes = append(l.baseIDs, ids[index]), append(l.baseIndexes, index)
+	}
+	return l.records, l.reader.base.ReadOutputs(l.baseIDs, l.visitOutput)
+}
+
+// readThroughCache returns a probe with the record of each of ids. pin is the block of l.reader.
+func (l *lookup) readThroughCache(cache *unspentCache, pin *headertree.Node, ids []external.OutputID) ([]cacheProbe, error) {
+	probes := slices.Grow(l.cacheProbes[:0], len(ids))[:len(ids)]
+	l.cacheProbes, l.uncachedIDs = probes, l.uncachedIDs[:0]
+	cache.findRecords(pin, ids, probes, &l.prefetches)
+	for index := range probes {
+		if probes[index].record == nil {
+			l.uncachedIDs = append(l.uncachedIDs, ids[index])
+		}
+	}
+	if len(l.uncachedIDs) == 0 {
+		return probes, nil
+	}
+	records, err := l.readRecords(l.uncachedIDs)
+	if err != nil {
+		return nil, err
+	}
+	cache.addRecords(pin, records)
+	for index := range probes {
+		if probes[index].record == nil {
+			probes[index].record, records = &records[0], records[1:]
+		}
+	}
+	return probes, nil
+}
+
+type filterProbe struct {
+	key           filterKey
+	mayBeInDeltas bool
+}
+
+// probeGroupFilters sets l.probes[i] for ids[i]. The inner loop is so short that its cache misses overlap.
+func (l *lookup) probeGroupFilters(ids []external.OutputID) {
+	probes := l.probes[:0]
+	for index := range ids {
+		probes = append(probes, filterProbe{key: newFilterKey(&ids[index])})
+	}
+	for _, group := range l.reader.groups {
+		for index := range probes {
+			if group.filter.mayContainKey(probes[index].key) {
+				probes[index].mayBeInDeltas = true
+			}
+		}
+	}
+	l.probes = probes
+}
+
+func (l *lookup) storeBaseRecord(index int, versions []recordstore.Version) {
+	l.reader.lineage.resolveVersions(versions, &l.records[l.baseIndexes[index]])
+}
+
+// findTransaction returns a record of a transaction that is visible in window if any output is.
+// It reads at most maxScannedOutputs outputs.
+func (l *lookup) findTransaction(prefix recordstore.TxidPrefix, window *spentWindow) (*recordstore.Record, error) {
+	l.window, l.shadowedVouts, l.found = window, 0, recordstore.Record{}
+	ids := recordstore.NewPrefixRange(prefix[:])
+	// The summary comes first, because the outputs of a large transaction can be in every run.
+	records, err := l.readRecords([]external.OutputID{replaceVout(ids.First, summaryVout)})
+	if err != nil || records[0].HasSummary {
+		return &records[0], err
+	}
+	if l.inspectDeltas(&ids) {
+		if err := l.reader.base.ScanRange(ids, l.visitTransaction); err != nil {
+			return nil, err
+		}
+	}
+	if l.found.HasSummary {
+		return &records[0], nil
+	}
+	return &l.found, nil
+}
+
+// inspectDeltas, inspectBaseOutput and inspectRecord report whether findTransaction must continue.
+func (l *lookup) inspectDeltas(ids *recordstore.IDRange) bool {
+	for candidate := range l.reader.filterDeltas(&ids.First) {
+		records := candidate.findRange(ids)
+		for index := range slices.Backward(records) {
+			if !l.inspectRecord(&records[index]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (l *lookup) inspectBaseOutput(versions []recordstore.Version) bool {
+	// The txid determines HasSummary, so a version from another chain shows it too.
+	if versions[0].HasSummary {
+		return l.inspectRecord(&versions[0].Record)
+	}
+	var record recordstore.Record
+	return !l.reader.lineage.resolveVersions(versions, &record) || l.inspectRecord(&record)
+}
+
+func (l *lookup) inspectRecord(record *recordstore.Record) bool {
+	voutBit := uint64(1) << record.ID[len(record.ID)-1]
+	if record.HasSummary || (l.shadowedVouts&voutBit == 0 && l.window.getStatus(record) != external.StatusAbsent) {
+		l.found = *record
+		return false
+	}
+	l.shadowedVouts |= voutBit
+	return true
+}

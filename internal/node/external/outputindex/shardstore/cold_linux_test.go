@@ -1,0 +1,144 @@
+package shardstore
+
+import (
+	"encoding/binary"
+	"flag"
+	"math"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+)
+
+var (
+	coldDirectory   = flag.String("cold.directory", "", "directory that keeps the store of BenchmarkCold between runs")
+	coldBaseRecords = flag.Int("cold.base", 16_000_000, "records in the bases of BenchmarkCold")
+	coldRunCount    = flag.Int("cold.runs", 64, "runs of BenchmarkCold")
+)
+
+const (
+	// coldRunRecords is a flush of 32 full blocks.
+	coldRunRecords = 512_000
+	coldShardCount = 256
+)
+
+// deriveColdID returns ascending ids for the indexes below count, two for each txid.
+func deriveColdID(index, count int, seed uint64) (id external.OutputID) {
+	stride := math.MaxUint64 / uint64(count/2)
+	binary.BigEndian.PutUint64(id[:], uint64(index/2)*stride+rand.NewPCG(seed, uint64(index/2)).Uint64()%stride)
+	id[len(id)-1] = byte(index % 2)
+	return id
+}
+
+func fillColdStore(b *testing.B, store *Store) {
+	loader, index := store.NewLoader(coldShardCount), 0
+	defer loader.Release()
+	for shardIndex := range coldShardCount {
+		var records []recordstore.Record
+		for ; index < *coldBaseRecords; index++ {
+			record := recordstore.Record{ID: deriveColdID(index, *coldBaseRecords, 0)}
+			if actual, _ := locateID(&record.ID, coldShardCount); actual != shardIndex {
+				break
+			}
+			records = append(records, record)
+		}
+		require.NoError(b, loader.WriteShard(shardIndex, 0, records))
+	}
+	require.NoError(b, loader.Commit([]byte("metadata")))
+	for run := range uint64(*coldRunCount) {
+		records := make([]*recordstore.Record, coldRunRecords)
+		for index := range records {
+			records[index] = &recordstore.Record{ID: deriveColdID(index, coldRunRecords, run+1)}
+		}
+		require.NoError(b, store.Commit(0, records, []byte("metadata")))
+	}
+}
+
+// evictTable removes evicted from the page cache.
+func evictTable(b *testing.B, store *Store, evicted *table) {
+	file, err := os.Open(store.directory.getPath(evicted.description.Number.getFileName()))
+	require.NoError(b, err)
+	defer file.Close()
+	require.NoError(b, unix.Madvise(evicted.data, unix.MADV_DONTNEED))
+	require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
+func countDiskReadBytes(b *testing.B) float64 {
+	var usage unix.Rusage
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return float64(usage.Inblock) * 512
+}
+
+// BenchmarkCold measures a store whose files are not in the page cache. Run it with -benchtime 1x.
+func BenchmarkCold(b *testing.B) {
+	config := newConfig()
+	config.FileSystem, config.Directory, config.ShardCount = vfs.Default, *coldDirectory, coldShardCount
+	if config.Directory == "" {
+		config.Directory = b.TempDir()
+	}
+	store := openStore(b, config)
+	defer func() { require.NoError(b, store.Close()) }()
+	if store.metadata == nil {
+		fillColdStore(b, store)
+	}
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			for _, member := range store.current.listTables() {
+				evictTable(b, store, member)
+			}
+			require.NoError(b, store.Close())
+			startBytes := countDiskReadBytes(b)
+			b.StartTimer()
+			store = openStore(b, config)
+			b.ReportMetric((countDiskReadBytes(b)-startBytes)/1e6, "MB-read")
+		}
+	})
+	for _, test := range []struct {
+		name                   string
+		workerCount, batchSize int
+	}{{"workers=1/batch=100", 1, 100}, {"workers=4/batch=100", 4, 100}, {"workers=1/batch=1", 1, 1}} {
+		b.Run(test.name, func(b *testing.B) { measureHalfCachedLookups(b, store, test.workerCount, test.batchSize) })
+	}
+}
+
+// measureHalfCachedLookups imitates a store of twice the memory: every second base is cached, and the
+// lookups are too few to cache much of the others.
+func measureHalfCachedLookups(b *testing.B, store *Store, workerCount, batchSize int) {
+	const lookupCount = 40_000
+	for b.Loop() {
+		b.StopTimer()
+		store.directory.adviseReadahead(store.current.listTables(), math.MaxUint64)
+		for index, member := range store.current.shards {
+			if index%2 == 0 {
+				evictTable(b, store, member.base)
+			} else {
+				require.NoError(b, store.directory.prefaultTable(member.base))
+			}
+		}
+		store.directory.adviseReadahead(store.current.listTables(), 0)
+		b.StartTimer()
+		var workers errgroup.Group
+		for range workerCount {
+			workers.Go(func() (err error) {
+				ids := make([]external.OutputID, batchSize)
+				for foundCount := 0; foundCount < lookupCount/workerCount && err == nil; {
+					for index := range ids {
+						ids[index] = deriveColdID(rand.IntN(*coldBaseRecords), *coldBaseRecords, 0)
+					}
+					err = store.current.ReadOutputs(ids, func(int, []recordstore.Version) { foundCount++ })
+				}
+				return err
+			})
+		}
+		require.NoError(b, workers.Wait())
+	}
+	b.ReportMetric(lookupCount*float64(b.N)/b.Elapsed().Seconds(), "queries/s")
+}

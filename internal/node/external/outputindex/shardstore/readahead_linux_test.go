@@ -1,0 +1,62 @@
+package shardstore
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+)
+
+// hasReadahead reports the kernel's flags of the mapping of mapped.
+func hasReadahead(t *testing.T, mapped *table) bool {
+	mappings, err := os.ReadFile("/proc/self/smaps")
+	require.NoError(t, err)
+	flags := regexp.MustCompile(fmt.Sprintf(`(?ms)^%x-.*?^VmFlags:(.*?)$`, &mapped.data[0])).FindSubmatch(mappings)
+	require.NotNil(t, flags)
+	return !slices.Contains(strings.Fields(string(flags[1])), "rr")
+}
+
+func TestTablesThatExceedMemoryHaveReadaheadOnlyDuringAScan(t *testing.T) {
+	config := newConfig()
+	config.FileSystem, config.Directory = vfs.Default, t.TempDir()
+	store := openStore(t, config)
+	defer store.Close()
+	model{}.commitRecords(t, store, 0, []*recordstore.Record{{Height: 1}})
+	require.NoError(t, store.Compact(config.ShardCount, isNeverObsolete))
+	base := store.current.shards[0].base
+	require.True(t, hasReadahead(t, base))
+	require.Less(t, readAvailableMemory(), uint64(math.MaxUint64))
+
+	store.directory.adviseReadahead(store.current.listTables(), uint64(len(base.data))-1)
+	require.False(t, hasReadahead(t, base))
+	var flagsDuringScan []bool
+	require.NoError(t, store.current.ScanRange(recordstore.NewPrefixRange(nil), func([]recordstore.Version) bool {
+		flagsDuringScan = append(flagsDuringScan, hasReadahead(t, base))
+		return true
+	}))
+	require.Equal(t, []bool{true}, flagsDuringScan)
+	require.False(t, hasReadahead(t, base))
+
+	store.directory.adviseReadahead(store.current.listTables(), uint64(len(base.data)))
+	require.True(t, hasReadahead(t, base))
+}
+
+func TestOverlappedReadsReturnTheSameVersions(t *testing.T) {
+	config := newConfig()
+	config.FileSystem, config.Directory = vfs.Default, t.TempDir()
+	store, expected := newFilledStore(t, config, 3*diskLookupsPerBatch)
+	defer store.Close()
+	store.directory.adviseReadahead(store.current.listTables(), 0)
+	actual, err := readOutputs(store.current, slices.Collect(maps.Keys(expected))...)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

@@ -1,0 +1,162 @@
+package shardstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/prefetch"
+)
+
+const tableSuffix = ".table"
+
+// tableNumber names a table file. 0 is the empty table, which has no file.
+type tableNumber uint64
+
+func (n tableNumber) getFileName() string { return fmt.Sprintf("%09d%s", n, tableSuffix) }
+
+// table is an immutable, memory-mapped file of records in key order. A directory follows the records:
+// a bucketDirectory in the base table of a shard, and a runDirectory in a run.
+//
+// A reader first uses a record and then calls verifyRecord, all under directory.recoverFault.
+type table struct {
+	data        []byte
+	description tableDescription
+	recordCount int
+	isMapped    bool
+	// lacksReadahead is the last advice for the mapping.
+	lacksReadahead atomic.Bool
+	// referenceCount counts the snapshots that contain the table, and the write that created it.
+	referenceCount atomic.Int64
+}
+
+// openTable returns the table that description names, with one reference.
+func (d *directory) openTable(description tableDescription) (*table, error) {
+	result := &table{description: description, recordCount: int(description.RecordCount)}
+	result.referenceCount.Store(1)
+	if description == (tableDescription{}) {
+		return result, nil
+	}
+	path := d.getPath(description.Number.getFileName())
+	file, err := d.FileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errkind.Corruptf("table %s is missing", path)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := result.recordCount*recordBytes + 4*int(description.DirectoryLength)
+	if info.Size() != int64(size) {
+		return nil, errkind.Corruptf("table %s has %d bytes, expected %d", path, info.Size(), size)
+	}
+	// The files of an in-memory file system have no descriptor.
+	if result.isMapped = file.Fd() != vfs.InvalidFd; result.isMapped {
+		result.data, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	} else {
+		result.data = make([]byte, size)
+		_, err = io.ReadFull(file, result.data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("map table %s: %w", path, err)
+	}
+	return result, nil
+}
+
+// openTables opens existing tables, and reserves their numbers.
+func (d *directory) openTables(descriptions []tableDescription) ([]*table, error) {
+	var tables []*table
+	for _, description := range descriptions {
+		opened, err := d.openTable(description)
+		if err != nil {
+			releaseTables(tables...)
+			return nil, err
+		}
+		tables = append(tables, opened)
+		opened.startRead(opened.recordCount*recordBytes, len(opened.data))
+		d.lastTableNumber.Store(max(d.lastTableNumber.Load(), uint64(description.Number)))
+	}
+	return tables, nil
+}
+
+// releaseTables removes a reference from each table that is not nil.
+func releaseTables(tables ...*table) {
+	for _, released := range tables {
+		if released != nil && released.referenceCount.Add(-1) == 0 && released.isMapped {
+			// Unmapping a deleted file frees its pages and extents, for which a reader must not wait.
+			go released.unmapFile()
+		}
+	}
+}
+
+func (t *table) unmapFile() {
+	if err := unix.Munmap(t.data); err != nil {
+		panic(fmt.Sprintf("unmap table %d: %v", t.description.Number, err))
+	}
+}
+
+// readDirectory copies the table's directory to the heap, where one verification is enough.
+func (t *table) readDirectory() ([]uint32, error) {
+	encoded := slices.Clone(t.data[t.recordCount*recordBytes:])
+	if crc32.Checksum(encoded, castagnoliTable) != t.description.DirectoryChecksum {
+		return nil, errkind.Corruptf("the directory of table %s fails its checksum", t.description.Number.getFileName())
+	}
+	words := make([]uint32, t.description.DirectoryLength)
+	_, err := binary.Decode(encoded, binary.LittleEndian, words)
+	return words, err
+}
+
+func (t *table) getRecord(index int) *encodedRecord {
+	return (*encodedRecord)(t.data[index*recordBytes:])
+}
+
+// prefetchRecords moves records toward the CPU cache: from memory, or from disk if the tables exceed memory.
+func (t *table) prefetchRecords(queue *prefetch.Queue, start, end int) {
+	startOffset, endOffset := start*recordBytes, min(end, t.recordCount)*recordBytes
+	if t.lacksReadahead.Load() {
+		t.startRead(startOffset, endOffset)
+	}
+	prefetch.AddRange(queue, t.data[startOffset:endOffset])
+}
+
+func (t *table) verifyRecord(index int) error {
+	record := t.getRecord(index)
+	if binary.LittleEndian.Uint32(record[checksumOffset:]) != record.computeChecksum(t.description.Number, index) {
+		return errkind.Corruptf("record %d of table %s fails its checksum", index, t.description.Number.getFileName())
+	}
+	return nil
+}
+
+// seekID returns the first index from start to end whose id is at least id, or end. The exponential
+// search takes logarithmic time in a bucket that ground txids or one large transaction have filled.
+//
+// The table was sorted when it was written, so the records on both sides of the result prove it,
+// whatever else the search read. seekID verifies the lower one, and the caller the upper one.
+func (t *table) seekID(id *external.OutputID, start, end int) (int, error) {
+	low, high := start, end
+	for low < high {
+		probe := low + min(low-start, high-low)/2
+		if isLess(t.getRecord(probe).getID(), id) {
+			low = probe + 1
+		} else {
+			high = probe
+		}
+	}
+	if low == start {
+		return low, nil
+	}
+	return low, t.verifyRecord(low - 1)
+}

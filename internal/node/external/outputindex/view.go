@@ -1,0 +1,132 @@
+package outputindex
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+)
+
+// maxIDsPerRead keeps the buffers of a large batch in the L2 cache.
+const maxIDsPerRead = 512
+
+// view implements external.View. It applies the spent window to the records of reader.
+type view struct {
+	reader  *reader
+	cache   *unspentCache
+	pin     *headertree.Node
+	window  spentWindow
+	headers *headertree.Tree
+}
+
+func (v *view) Pin() external.BlockRef { return v.window.pin }
+
+func (v *view) GetOutput(outpoint wire.OutPoint) (external.Output, error) {
+	var outputs [1]external.Output
+	err := v.GetOutputs([]wire.OutPoint{outpoint}, outputs[:])
+	return outputs[0], err
+}
+
+func (v *view) GetOutputs(outpoints []wire.OutPoint, outputs []external.Output) error {
+	query := v.reader.acquireLookup()
+	defer query.release()
+	for start := 0; start < len(outpoints); start += maxIDsPerRead {
+		chunk := outpoints[start:min(start+maxIDsPerRead, len(outpoints))]
+		query.outpointIDs = query.outpointIDs[:0]
+		for _, outpoint := range chunk {
+			query.outpointIDs = append(query.outpointIDs, external.NewOutputID(outpoint))
+		}
+		probes, err := query.readThroughCache(v.cache, v.pin, query.outpointIDs)
+		if err != nil {
+			return err
+		}
+		for index := range probes {
+			// An id omits the last bytes of the txid.
+			if record := probes[index].record; record.TxidSuffix == getTxidSuffix(&chunk[index].Hash) {
+				v.convertRecord(record, &outputs[start+index])
+			} else {
+				outputs[start+index] = external.Output{}
+			}
+		}
+	}
+	return nil
+}
+
+func (v *view) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
+	query := v.reader.acquireLookup()
+	defer query.release()
+	for start := 0; start < len(ids); start += maxIDsPerRead {
+		probes, err := query.readThroughCache(v.cache, v.pin, ids[start:min(start+maxIDsPerRead, len(ids))])
+		if err != nil {
+			return err
+		}
+		for index := range probes {
+			v.convertRecord(probes[index].record, &outputs[start+index])
+		}
+	}
+	return nil
+}
+
+func (v *view) GetConfirmations(txid chainhash.Hash) (uint32, error) {
+	query := v.reader.acquireLookup()
+	defer query.release()
+	word := external.ToDisplayOrder(txid)
+	record, err := query.findTransaction(recordstore.TxidPrefix(word[:]), &v.window)
+	if err != nil || record.TxidSuffix != getTxidSuffix(&txid) || v.window.getStatus(record) == external.StatusAbsent {
+		return 0, err
+	}
+	return v.window.pin.CountConfirmations(record.Height), nil
+}
+
+func (v *view) GetHeader(height external.Height) (wire.BlockHeader, bool) {
+	node := v.pin.Ancestor(height)
+	if node == nil {
+		return wire.BlockHeader{}, false
+	}
+	return node.Header(), true
+}
+
+func (v *view) ContainsBlock(blockHash chainhash.Hash) bool {
+	node := v.headers.Get(blockHash)
+	return node != nil && v.pin.Contains(node)
+}
+
+func (v *view) Release() { v.reader.release() }
+
+// spentWindow is the blockCount blocks up to pin.
+type spentWindow struct {
+	pin        external.BlockRef
+	blockCount uint32
+}
+
+func (w *spentWindow) getStatus(record *recordstore.Record) external.Status {
+	switch {
+	case isSpendable(record):
+		return external.StatusUnspent
+	case record.Unspendable && w.containsHeight(record.Height):
+		return external.StatusUnspendable
+	case record.SpentHeight > 0 && w.containsHeight(record.SpentHeight):
+		return external.StatusRecentlySpent
+	default:
+		return external.StatusAbsent
+	}
+}
+
+func (w *spentWindow) containsHeight(height external.Height) bool {
+	return uint32(w.pin.Height-height) < w.blockCount
+}
+
+// convertRecord stores the answer for record in output.
+func (v *view) convertRecord(record *recordstore.Record, output *external.Output) {
+	if output.Status = v.window.getStatus(record); output.Status == external.StatusAbsent || isSummary(record) {
+		*output = external.Output{}
+		return
+	}
+	output.ID = record.ID
+	output.ScriptHash = record.ScriptHash
+	output.Value, output.Coinbase = record.Value, record.Coinbase
+	output.Height, output.SpentHeight = record.Height, record.SpentHeight
+	output.Confirmations = v.window.pin.CountConfirmations(record.Height)
+}

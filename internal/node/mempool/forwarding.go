@@ -1,0 +1,168 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// leaderFanout covers the leader and its successor.
+	leaderFanout = 2
+	// A leader gets at most maxLeaderMessageRate batches a second from all entry nodes, and one in
+	// minBatchInterval from each. A submission that follows a longer pause leaves at once.
+	maxLeaderMessageRate = 6000
+	minBatchInterval     = 5 * time.Millisecond
+	// backlogMessageRate applies when a delay of the batch matters less than the CPU time of the leader.
+	backlogMessageRate = maxLeaderMessageRate / 6
+	// retryInterval separates the retries of a submission that no payload holds, and its late batches.
+	retryInterval = time.Second
+	// handoverTime is how long a new leader needs until its first full block is executed, which excuses its backlog.
+	handoverTime = 500 * time.Millisecond
+	// gapTimeout ends the retries of blocked entries after their sender's last progress. Until then, other
+	// entry nodes may hold the missing nonces.
+	gapTimeout = 10 * time.Second
+)
+
+// recipient is the leader or one of its successors.
+type recipient struct {
+	index  quorum.ValidatorIndex
+	queue  []*entry
+	sentAt time.Time
+}
+
+type forwarder struct {
+	// recipients starts with the leader.
+	recipients                 []*recipient
+	retriedAt, leaderChangedAt time.Time
+	// isBacklogged is set while a submission has waited for congestionWait.
+	isBacklogged bool
+	// While isWindowFull, a new submission waits for the next sweep to rank it.
+	isWindowFull bool
+}
+
+// updateWindow limits what a backlogged node forwards to twice maxQueueDelay of its share of the blocks. The leader is
+// the busiest machine, and its cost of a proposal grows with its pool, so the rest of a backlog stays at the entry nodes.
+// A smaller window would let a leader that delays within the inclusion deadline lower the throughput.
+func (m *Machine) updateWindow(now time.Time) {
+	f := &m.forwarder
+	f.isBacklogged = slices.ContainsFunc(m.backlog.swept, func(queued rankedEntry) bool {
+		return m.computeQueueTime(now, queued.entry) >= congestionWait
+	})
+	equalShare := maxQueueDelay / time.Duration(m.config.Network.ValidatorSet.Size())
+	window := 2 * max(m.capacity.computeLocalThroughput(maxQueueDelay), equalShare)
+	f.isWindowFull = f.isBacklogged && m.backlog.total.all > window
+	for index, queued := range m.backlog.swept {
+		queued.entry.submission.isHeldBack = f.isWindowFull && m.backlog.sums[index].all > window
+	}
+	if f.isWindowFull {
+		for _, queued := range listOldest(m.backlog.swept, window) {
+			queued.entry.submission.isHeldBack = false
+		}
+	}
+}
+
+func (f *forwarder) isLeader(index quorum.ValidatorIndex) bool {
+	return len(f.recipients) > 0 && f.recipients[0].index == index
+}
+
+// queueEntry reports whether a queue was empty, so that no tick is scheduled for it.
+func (f *forwarder) queueEntry(e *entry) (needsTick bool) {
+	for _, r := range f.recipients {
+		needsTick, r.queue = needsTick || len(r.queue) == 0, append(r.queue, e)
+	}
+	return needsTick
+}
+
+// updateLeaders queues the whole backlog for a new recipient. A new leader may discard the unfinalized proposals.
+func (m *Machine) updateLeaders(now time.Time, leaders []quorum.ValidatorIndex) {
+	f := &m.forwarder
+	if slices.EqualFunc(f.recipients, leaders, func(r *recipient, leader quorum.ValidatorIndex) bool { return r.index == leader }) {
+		return
+	}
+	isNewLeader := len(leaders) > 0 && !f.isLeader(leaders[0])
+	if isNewLeader {
+		f.leaderChangedAt = now
+		m.resetWaits()
+		for e := range m.table.iterateEntries() {
+			if e.wasDeferred = false; e.orderedHeight > m.payloads.finalizedHeight {
+				e.orderedHeight = 0
+			}
+		}
+	}
+	previous, unordered := f.recipients, m.listUnordered(now, 0)
+	f.recipients = nil
+	for _, leader := range leaders {
+		next := &recipient{index: leader, queue: slices.Clip(unordered)}
+		if index := slices.IndexFunc(previous, func(r *recipient) bool { return r.index == leader }); index >= 0 && !isNewLeader {
+			next = previous[index]
+		}
+		f.recipients = append(f.recipients, next)
+	}
+}
+
+// listUnordered returns the submissions of at least minAge that no payload holds, as far as a leader has room for them.
+func (m *Machine) listUnordered(now time.Time, minAge time.Duration) (unordered []*entry) {
+	for e := range m.table.iterateEntries() {
+		if e.submission != nil && !m.isOrdered(e) && now.Sub(e.submission.admittedAt) >= minAge &&
+			(e.rank.tip != blockedTip || now.Sub(e.account.advancedAt) < gapTimeout) {
+			unordered = append(unordered, e)
+		}
+	}
+	sortByRank(unordered)
+	remainingWeight := computeForwardedLimit(m.config.Network.ValidatorSet.Size())
+	for index, e := range unordered {
+		if remainingWeight -= computeWeight(e.Raw); remainingWeight < 0 {
+			return unordered[:index]
+		}
+	}
+	return unordered
+}
+
+// retrySubmissions repairs lost batches and evictions, and renews the lifetime of the recipients' copies.
+func (m *Machine) retrySubmissions(now time.Time) {
+	m.forwarder.retriedAt = now
+	for _, e := range m.listUnordered(now, retryInterval/2) {
+		if !e.submission.isHeldBack {
+			m.forwarder.queueEntry(e)
+		}
+	}
+}
+
+// sendQueued returns the earlier of deadline and the time at which the next batch is due.
+func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
+	messageRate := time.Duration(maxLeaderMessageRate)
+	if m.forwarder.isBacklogged {
+		messageRate = backlogMessageRate
+	}
+	interval := max(time.Duration(m.config.Network.ValidatorSet.Size())*time.Second/messageRate, minBatchInterval)
+	for index, r := range m.forwarder.recipients {
+		if index > 0 {
+			interval = max(interval, m.config.BlockInterval) // The successor cannot propose any sooner.
+		}
+		if dueAt := r.sentAt.Add(interval); now.Before(dueAt) {
+			if len(r.queue) > 0 && dueAt.Before(deadline) {
+				deadline = dueAt
+			}
+			continue
+		}
+		var items [][]byte
+		var held []*entry
+		for _, e := range r.queue {
+			if e.account == nil || m.isOrdered(e) {
+				continue
+			}
+			if e.submission.isHeldBack {
+				held, r.sentAt = append(held, e), now
+				continue
+			}
+			if items, r.sentAt = append(items, e.Raw), now; e.submission.forwardedAt.IsZero() {
+				e.submission.forwardedAt = now
+			}
+		}
+		r.queue = held
+		m.sendItems(r.index, KindForwarded, items)
+	}
+	return deadline
+}

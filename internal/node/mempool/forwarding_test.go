@@ -1,0 +1,103 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const testTimeout = time.Minute
+
+// startPools runs one connected pool for each validator. They share the chain of node.
+func startPools(t *testing.T, node *testNode, leaders *watch.Value[[]quorum.ValidatorIndex]) (pools []*Pool) {
+	var group errgroup.Group
+	for index, mesh := range node.cluster.Meshes {
+		pool := node.newPool(index, mesh, func(int) []quorum.ValidatorIndex { return leaders.Load() })
+		group.Go(func() error { return pool.Run(t.Context()) })
+		pools = append(pools, pool)
+	}
+	t.Cleanup(func() { require.NoError(t, group.Wait()) })
+	node.cluster.Start()
+	return pools
+}
+
+func TestHotKeyEnteringAtAllValidatorsIsExecutedInOrder(t *testing.T) {
+	const transactionCount = 400
+	node := newTestNode(t)
+	var leaders watch.Value[[]quorum.ValidatorIndex]
+	leaders.Store([]quorum.ValidatorIndex{0, 1, 2, 3})
+	pools := startPools(t, node, &leaders)
+	var clients errgroup.Group
+	submissions := make([]*Submission, transactionCount)
+	for nonce := range slices.Backward(submissions) {
+		raw := node.signTransfer(0, uint64(nonce))
+		clients.Go(func() (err error) {
+			submissions[nonce], err = pools[nonce%len(pools)].SubmitTracked(raw)
+			return err
+		})
+	}
+	require.NoError(t, clients.Wait())
+
+	deadline := time.Now().Add(testTimeout)
+	for slices.ContainsFunc(submissions, func(submission *Submission) bool { return !isDone(submission) }) {
+		require.True(t, time.Now().Before(deadline), "submissions are still open")
+		order, parent := leaders.Load(), node.GetHeadPayload()
+		payload := node.NewPayload(parent, nil, pools[order[0]].SelectTransactions(parent, parent.Timestamp+executiontest.BlockInterval)...).Seal()
+		leaders.Store(slices.Concat(order[1:], order[:1]))
+		for _, pool := range pools {
+			pool.FinalizePayload(payload)
+		}
+		require.Empty(t, node.ExecutePayload(payload).Skipped)
+	}
+	for _, submission := range submissions {
+		requireOutcome(t, submission, nil)
+	}
+}
+
+func TestSubmissionReachesOnlyTheLeaderAndItsSuccessors(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	n.isStalled = true
+	raw := n.submitTransaction(6, mempooltest.Transaction{})
+	n.runFor(proposalTimeout)
+	require.Equal(t, slices.Concat(n.leaders[:leaderFanout], []quorum.ValidatorIndex{6}), n.listHolders(raw))
+}
+
+func TestRetryRepairsALostBatch(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.isDropped = func(testMessage) bool { return true }
+	raw := n.submitTransaction(3, mempooltest.Transaction{})
+	n.runFor(2 * blockInterval)
+	n.isDropped = func(message testMessage) bool { return message.getKind() != KindForwarded }
+	n.runFor(2 * retryInterval)
+	require.True(t, n.isExecuted(raw))
+}
+
+func TestLeaderChangeForwardsTheTransactionsOfDiscardedProposals(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	raw := n.submitTransaction(6, mempooltest.Transaction{})
+	n.runFor(blockInterval + linkDelay)
+	require.Equal(t, [][]byte{raw}, n.tip.Transactions)
+	n.changeLeader(4)
+	n.runFor(blockInterval + linkDelay + finalizationDelay)
+	require.True(t, n.isExecuted(raw))
+}
+
+func TestRetriesBehindAGapStopUntilTheSenderAdvances(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	gapped := n.submitTransaction(3, mempooltest.Transaction{Nonce: 2})
+	n.runFor(gapTimeout)
+	require.Contains(t, n.listHolders(gapped), n.leaders[0])
+	n.runFor(peerLifetime + retryInterval)
+	require.NotContains(t, n.listHolders(gapped), n.leaders[0])
+	n.submitTransaction(2, mempooltest.Transaction{Nonce: 0})
+	n.runFor(2 * retryInterval)
+	require.Contains(t, n.listHolders(gapped), n.leaders[0])
+}

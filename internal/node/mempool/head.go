@@ -1,0 +1,208 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+// maxStateReadAttempts bounds the reads of one sender. Only catch-up moves the head this often.
+const maxStateReadAttempts = 8
+
+var errCatchingUp = errkind.Unavailablef("this node is catching up: its head changed during %d reads of an account", maxStateReadAttempts)
+
+// chainHead is an immutable view of one executed block.
+type chainHead struct {
+	*execution.Block
+	header      *types.Header
+	nextBaseFee int64
+	state       State
+}
+
+// syncHead applies the newly executed blocks to the pool. Every operation starts with it, so a
+// client that has seen a block never gets an answer from older state.
+func (m *Machine) syncHead() (*chainHead, error) {
+	chainHead := m.environment.Chain.Head()
+	if head := m.head.Load(); head != nil && head.Height() == chainHead.Load().Height() {
+		return head, nil
+	}
+	m.headMutex.Lock()
+	defer m.headMutex.Unlock()
+	for {
+		// During catch-up, execution can prune a state before this goroutine opens it.
+		latest := chainHead.Load()
+		if head, err := m.advanceHead(latest); !errors.Is(err, execution.ErrStatePruned) || latest == chainHead.Load() {
+			return head, err
+		}
+	}
+}
+
+func (m *Machine) advanceHead(latest *execution.Block) (*chainHead, error) {
+	previous := m.head.Load()
+	if previous != nil && previous.Height() == latest.Height() {
+		return previous, nil
+	}
+	state, err := m.environment.GetState(latest.Height())
+	if err != nil {
+		return nil, fmt.Errorf("open the state of block %d: %w", latest.Height(), err)
+	}
+	blocks, err := m.listBlocks(previous, latest)
+	hasSkippedBlocks := errors.Is(err, gaps.ErrMissing)
+	if err != nil && !hasSkippedBlocks {
+		return nil, err
+	}
+	nextBaseFee := execution.ComputeNextBaseFee(m.capacity.rules, latest.ExtractHeader())
+	head := &chainHead{Block: latest, header: latest.Header(), nextBaseFee: clampFee(nextBaseFee), state: state}
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for hasSkippedBlocks && len(m.table.accounts) > 0 {
+		m.table.removeEntry(m.table.accounts[0].entries[0], fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired))
+	}
+	for index := 1; index < len(blocks); index++ {
+		m.recordUsage(blocks[index-1], blocks[index])
+		m.applyBlock(blocks[index])
+	}
+	m.head.Store(head)
+	m.payloads.setExecutedHeight(head.Height())
+	return head, nil
+}
+
+// listBlocks returns the blocks from previous to latest, both included.
+func (m *Machine) listBlocks(previous *chainHead, latest *execution.Block) ([]*execution.Block, error) {
+	if previous == nil {
+		return nil, nil
+	}
+	blocks := []*execution.Block{previous.Block}
+	for height := previous.Height() + 1; height < latest.Height(); height++ {
+		block, err := m.environment.Chain.GetBlock(height)
+		if err != nil {
+			return nil, fmt.Errorf("read block %d: %w", height, err)
+		}
+		blocks = append(blocks, block)
+	}
+	return append(blocks, latest), nil
+}
+
+// recordUsage updates the estimates and the capacity model. It must precede applyBlock.
+func (m *Machine) recordUsage(parent, block *execution.Block) {
+	report, baseFee := block.GetWorkReport(), clampFee(block.BaseFee())
+	budget := m.capacity.rules.AccrueBudget(parent.GetWorkReport().Remaining, report.ElapsedMilliseconds)
+	usage := blockUsage{executedAt: m.config.Now(), measuredTime: block.ExecutionTime, accrualTime: m.capacity.computeAccrualTime(budget.Subtract(report.Remaining))}
+	var paid []*paidWork
+	for index, work := range block.Works {
+		if block.Senders[index] == system.Sender {
+			continue
+		}
+		transaction := block.Transactions()[index]
+		executed := &paidWork{offer: newOffer(transaction), work: work}
+		executed.tip, paid = executed.offer.getTip(baseFee), append(paid, executed)
+		m.estimator.addSample(&executed.offer, work)
+		if e := m.table.entryByHash[transaction.Hash()]; e != nil && e.submission != nil {
+			usage.localDuration += m.capacity.computeDuration(work.Work, 1, e.byteCount) * 100 / time.Duration(m.capacity.slowdownPercent)
+		}
+	}
+	if len(paid) > 0 {
+		m.capacity.addBlock(usage, paid)
+	}
+}
+
+// applyBlock removes the entries that block executed or ruled out. It reads no state.
+func (m *Machine) applyBlock(block *execution.Block) {
+	t, now := m.table, m.config.Now()
+	for index, transaction := range block.Transactions() {
+		a := t.accountByAddress[block.Senders[index]]
+		if a == nil {
+			continue
+		}
+		if executed := t.entryByHash[transaction.Hash()]; executed != nil {
+			if executed.submission != nil {
+				executed.submission.location = &execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
+			}
+			t.removeEntry(executed, nil)
+		}
+		t.advanceNonce(a, transaction.Nonce()+1)
+		a.advancedAt = now
+	}
+	for _, skipped := range block.Skipped {
+		if e := t.entryByHash[skipped.Hash]; e != nil && skipped.IsDeferred {
+			e.wasDeferred = true
+		} else if e != nil {
+			if e.late != nil {
+				m.late.invalidateBatches()
+			}
+			e.account.isStale = true
+			t.removeEntry(e, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
+		}
+	}
+}
+
+// senderState is a sender's account in executed state.
+type senderState struct {
+	nonce   uint64
+	balance uint256.Int
+}
+
+// accessSenders reads the state of addresses without the mutex. It then updates their accounts and
+// calls access under the mutex, while that state is still the head's.
+func (m *Machine) accessSenders(addresses []common.Address, access func(map[common.Address]senderState) error) error {
+	for range maxStateReadAttempts {
+		head, err := m.syncHead()
+		if err != nil {
+			return err
+		}
+		senders, err := head.readSenders(addresses)
+		if errors.Is(err, execution.ErrStatePruned) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if isCurrent, err := m.runAtHead(head, func() error {
+			for _, address := range addresses {
+				if a := m.table.accountByAddress[address]; a != nil {
+					a.balance, a.readHeight, a.isStale = senders[address].balance, head.Height(), false
+					m.table.advanceNonce(a, senders[address].nonce)
+				}
+			}
+			return access(senders)
+		}); isCurrent {
+			return err
+		}
+	}
+	return errCatchingUp
+}
+
+func (h *chainHead) readSenders(addresses []common.Address) (map[common.Address]senderState, error) {
+	senders := make(map[common.Address]senderState)
+	for _, address := range addresses {
+		if _, isRead := senders[address]; isRead {
+			continue
+		}
+		nonce, nonceErr := h.state.GetNonce(address)
+		balance, balanceErr := h.state.GetBalance(address)
+		if err := errors.Join(nonceErr, balanceErr); err != nil {
+			return nil, fmt.Errorf("read account %s: %w", address, err)
+		}
+		senders[address] = senderState{nonce: nonce, balance: *balance}
+	}
+	return senders, nil
+}
+
+// runAtHead runs call under the mutex, unless head has been superseded.
+func (m *Machine) runAtHead(head *chainHead, call func() error) (isCurrent bool, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.head.Load() != head {
+		return false, nil
+	}
+	return true, call()
+}

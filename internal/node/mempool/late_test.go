@@ -1,0 +1,224 @@
+package mempool
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// censorTransaction makes the leader replace censored by the results of buildFiller.
+func (n *testNetwork) censorTransaction(censored []byte, buildFiller func() [][]byte) {
+	n.editProposal = func(selected [][]byte) [][]byte {
+		return append(slices.DeleteFunc(selected, func(raw []byte) bool { return bytes.Equal(raw, censored) }), buildFiller()...)
+	}
+}
+
+func (n *testNetwork) buildFullBlock(tip int64) [][]byte {
+	return [][]byte{n.ledger.NewTransaction(mempooltest.Transaction{Sender: n.allocateSender(), Callee: 1, Tip: tip, Work: computeWork(blockInterval)})}
+}
+
+func TestOnlyPaidWorkThatIsNotOutbidExcusesALeader(t *testing.T) {
+	const tip = 5
+	for name, lie := range map[string]struct {
+		buildFiller func(n *testNetwork, censored []byte) [][]byte
+		isExcused   bool
+	}{
+		"empty blocks": {func(*testNetwork, []byte) [][]byte { return nil }, false},
+		"behind junk":  {func(_ *testNetwork, censored []byte) [][]byte { return append(make([][]byte, 16_000), censored) }, false},
+		"lower tips":   {func(n *testNetwork, _ []byte) [][]byte { return n.buildFullBlock(tip - 1) }, false},
+		"equal tips":   {func(n *testNetwork, _ []byte) [][]byte { return n.buildFullBlock(tip) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, 7)
+			censored := n.submitTransaction(6, mempooltest.Transaction{Tip: tip})
+			n.censorTransaction(censored, func() [][]byte { return lie.buildFiller(n, censored) })
+			if lie.isExcused {
+				n.runFor(2 * peerLifetime)
+				require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+				return
+			}
+			n.runFor(1400 * time.Millisecond)
+			require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
+
+			n.editProposal = nil
+			n.changeLeader(4)
+			clear(n.maxWaits)
+			n.runFor(5 * blockInterval)
+			require.True(t, n.isExecuted(censored))
+			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline/2)
+		})
+	}
+}
+
+func TestLeaderThatRequestsEveryBatchCannotCensor(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	n.isDropped = func(message testMessage) bool { return message.to == 0 && message.getKind() != KindReport }
+	n.submitTransaction(6, mempooltest.Transaction{})
+	n.runFor(1400 * time.Millisecond)
+	require.Greater(t, slices.Min(n.maxWaits[1:]), inclusionDeadline)
+	n.runFor(10 * time.Second)
+	require.Greater(t, slices.Min(n.maxWaits[1:]), 10*time.Second, "a doubled deadline expires too")
+}
+
+func TestBackloggedNodeForwardsAWindowAndDeclaresItLate(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	var transactions [][]byte
+	for nonce := range uint64(60) {
+		if nonce <= 2 { // Nonce 0 is executed, which gives the estimate, and nonce 1 starts the backlog.
+			n.runFor(congestionWait + sweepInterval)
+		}
+		if nonce == 1 {
+			n.editProposal = func([][]byte) [][]byte { return nil }
+		}
+		transactions = append(transactions, n.submitTransaction(6, mempooltest.Transaction{Nonce: nonce, GasLimit: 2_000_000, Work: computeWork(10 * time.Millisecond)}))
+		n.runFor(stepDuration)
+	}
+	last := transactions[len(transactions)-1]
+	n.changeLeader(3)
+	clear(n.maxWaits)
+	n.runFor(2 * time.Second)
+	require.Equal(t, []quorum.ValidatorIndex{6}, n.listHolders(last))
+	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
+
+	n.editProposal = nil
+	n.runFor(3 * time.Second)
+	require.True(t, n.isExecuted(last))
+}
+
+func TestExecutionLagOfAVoterIsNoWait(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.nodes[2].busyUntil = n.now.Add(1500 * time.Millisecond)
+	n.declareLate(listValidators(0, 3), mempooltest.Transaction{})
+	n.runFor(3 * time.Second)
+	require.LessOrEqual(t, n.maxWaits[2], n.maxWaits[1]+sweepInterval)
+}
+
+func listValidators(first, end quorum.ValidatorIndex) (validators []quorum.ValidatorIndex) {
+	for index := first; index < end; index++ {
+		validators = append(validators, index)
+	}
+	return validators
+}
+
+// declareLate sends one batch from the last validator.
+func (n *testNetwork) declareLate(recipients []quorum.ValidatorIndex, specs ...mempooltest.Transaction) (transactions [][]byte) {
+	for _, spec := range specs {
+		transactions = append(transactions, n.ledger.NewTransaction(spec))
+	}
+	n.sendLateBatch(len(n.nodes)-1, recipients, transactions)
+	return transactions
+}
+
+func (n *testNetwork) sendLateBatch(from int, recipients []quorum.ValidatorIndex, transactions [][]byte) {
+	for _, to := range recipients {
+		n.nodes[from].sendItems(to, KindLate, transactions)
+	}
+}
+
+// repeatWithNewSenders returns count copies of spec.
+func (n *testNetwork) repeatWithNewSenders(spec mempooltest.Transaction, count int) (specs []mempooltest.Transaction) {
+	for range count {
+		spec.Sender = n.allocateSender()
+		specs = append(specs, spec)
+	}
+	return specs
+}
+
+func TestByzantineEntryNodeCannotFrameAnHonestLeader(t *testing.T) {
+	type transaction = mempooltest.Transaction
+	leader, voters, all := listValidators(0, 1), listValidators(1, 6), listValidators(0, 6)
+	for name, attack := range map[string]func(n *testNetwork){
+		"batch withheld from the leader": func(n *testNetwork) { n.declareLate(voters, transaction{}) },
+		"different batch for each voter": func(n *testNetwork) {
+			for index := range voters {
+				n.declareLate(voters[index:index+1], n.repeatWithNewSenders(transaction{Work: computeWork(time.Millisecond)}, 600)...)
+			}
+		},
+		"underpriced variant at the leader": func(n *testNetwork) {
+			n.declareLate(leader, transaction{Tip: 100, FeeCap: 100})
+			n.declareLate(all, transaction{})
+		},
+		"predecessor withheld from the leader": func(n *testNetwork) {
+			n.declareLate(all, transaction{Nonce: 1})
+			for _, voter := range voters {
+				n.nodes[6].sendItems(voter, KindForwarded, [][]byte{n.ledger.NewTransaction(transaction{})})
+				n.nodes[6].sendItems(voter, KindRelayed, [][]byte{n.ledger.NewTransaction(transaction{})})
+			}
+		},
+		"gapped and underpriced": func(n *testNetwork) { n.declareLate(all, transaction{Nonce: 1}, transaction{Sender: 1, FeeCap: 1}) },
+		"quota at the leader is full": func(n *testNetwork) {
+			n.nodes[0].quotas.peers[6].late.limit = 10
+			n.declareLate(leader, n.repeatWithNewSenders(transaction{Nonce: 1}, 10)...)
+			n.declareLate(all, transaction{})
+		},
+		"funded after the leader refused it": func(n *testNetwork) {
+			n.ledger.IsUnfunded[mempooltest.GetAddress(0)] = true
+			batch := n.declareLate(leader, transaction{})
+			n.runFor(2 * linkDelay)
+			clear(n.ledger.IsUnfunded)
+			n.sendLateBatch(6, voters, batch)
+		},
+		"funded after execution rejected it": func(n *testNetwork) {
+			batch := n.declareLate(leader, transaction{})
+			n.runFor(linkDelay)
+			n.ledger.IsUnfunded[mempooltest.GetAddress(0)] = true
+			n.runFor(5 * blockInterval)
+			clear(n.ledger.IsUnfunded)
+			n.sendLateBatch(6, voters, batch)
+		},
+		"more work than fits": func(n *testNetwork) {
+			n.declareLate(all, n.repeatWithNewSenders(transaction{Work: computeWork(20 * time.Millisecond)}, 250)...)
+		},
+		"estimate trained too high": func(n *testNetwork) {
+			n.submitTransaction(6, transaction{Work: protocol.GetCurrentRules().MaxBudget})
+			n.runFor(2 * usageWindow)
+			n.declareLate(all, n.repeatWithNewSenders(transaction{}, 250)...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, 7)
+			attack(n)
+			n.runFor(2 * peerLifetime)
+			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+			for _, node := range n.nodes {
+				require.Empty(t, node.table.accounts)
+				require.Empty(t, node.late.batches)
+			}
+		})
+	}
+}
+
+func TestLateBatchesOfOnePeerHaveARate(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	message := EncodeMessages(KindLate, [][]byte{n.ledger.NewTransaction(mempooltest.Transaction{})})[0]
+	for range maxLateMessageRate {
+		_ = n.nodes[0].ReceiveMessage(1, message)
+	}
+	require.ErrorIs(t, n.nodes[0].ReceiveMessage(1, message), errLateRateExceeded)
+	require.NoError(t, n.nodes[0].ReceiveMessage(2, message))
+}
+
+func TestLeaderThatOutrunsExecutionIsLate(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	for _, node := range n.nodes {
+		node.slowdown = 7
+	}
+	n.editProposal = func([][]byte) [][]byte { return n.buildFullBlock(0) }
+	n.runFor(3 * time.Second)
+	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
+
+	n.editProposal = nil
+	n.changeLeader(1)
+	clear(n.maxWaits)
+	raw := n.submitTransaction(2, mempooltest.Transaction{Tip: 1})
+	n.runFor(25 * time.Second)
+	require.True(t, n.isExecuted(raw))
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}

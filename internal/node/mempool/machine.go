@@ -1,0 +1,220 @@
+// Package mempool carries transactions from the validator that accepts them, the entry node, to the
+// leader, and measures how long the leader lets them wait. Only late transactions reach every validator.
+//
+// Machine has all the logic, and is deterministic if one goroutine drives it. Pool connects it to a node.
+//
+// Invariants:
+//   - No entry has a nonce below its sender's nonce at the pool's head.
+//   - A proposal continues each sender's nonces without a gap, counting its unexecuted ancestors.
+//   - Every Submission completes once, with nil only if it was executed.
+//   - No state read or sender recovery happens under the mutex.
+package mempool
+
+import (
+	"errors"
+	"log/slog"
+	"math/big"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// The reasons for refusing or dropping a transaction, besides go-ethereum's error values. A leader
+// may still hold a copy of a dropped transaction, so only core.ErrNonceTooLow rules out its execution.
+var (
+	// ErrOverloaded means that the same transaction may be submitted again later.
+	ErrOverloaded = errors.New("transaction pool is overloaded")
+	// ErrReplaced means that a transaction with the same sender and nonce offered higher fees.
+	ErrReplaced = errors.New("transaction was replaced")
+	// ErrExpired means that the transaction was not ordered within its lifetime.
+	ErrExpired = errors.New("transaction expired")
+	// ErrSkipped means that execution left the transaction out of a block. It is joined with the reason.
+	ErrSkipped = errors.New("transaction was skipped by execution")
+)
+
+// Chain is the part of execution.Chain that a Machine reads.
+type Chain interface {
+	Head() *watch.Value[*execution.Block]
+	GetBlock(protocol.Height) (*execution.Block, error)
+	FindSpeculatedBlock(payloadHash common.Hash) *execution.Block
+	GetTransactionLocation(common.Hash) (execution.TransactionLocation, bool, error)
+}
+
+// State is the part of execution.State that a Machine reads.
+type State interface {
+	GetNonce(common.Address) (uint64, error)
+	GetBalance(common.Address) (*uint256.Int, error)
+}
+
+// Config describes a node to its pool. No function may block.
+type Config struct {
+	Network       *protocol.Network
+	Self          quorum.ValidatorIndex
+	BlockInterval time.Duration
+	// NextLeaders returns the leader and then its successors, or the validators of a follower.
+	NextLeaders func(count int) []quorum.ValidatorIndex
+	// IsLagging reports whether this node executes blocks after most validators. It then refuses new submissions.
+	IsLagging func() bool
+	// GetNetworkHeight returns the height that f+1 validators have executed.
+	GetNetworkHeight func() protocol.Height
+	// Now is a monotonic clock.
+	Now    func() time.Time
+	Logger *slog.Logger
+}
+
+// Environment has the input and output of a Machine.
+type Environment struct {
+	Chain    Chain
+	GetState func(protocol.Height) (State, error)
+	// DecodeSubmitted and DecodeReceived recover the sender of a client's and of a peer's transaction.
+	DecodeSubmitted func(raw []byte, tip int64) (*execution.Transaction, error)
+	DecodeReceived  func(raw []byte) (*execution.Transaction, error)
+	// Send must not block. The peer passes message to Machine.ReceiveMessage.
+	Send func(channel p2p.ChannelID, to quorum.ValidatorIndex, message []byte)
+	// RequestTick asks for a call of Machine.Tick. It must not block.
+	RequestTick func()
+}
+
+// Machine is one node's transaction pool. It starts no goroutine, and is safe for concurrent use.
+type Machine struct {
+	config      Config
+	environment Environment
+	chainConfig *params.ChainConfig
+	signer      types.Signer
+
+	hasLeaderChanged atomic.Bool
+	lateCount        atomic.Uint64
+	// inclusionWait and competingTip are results of the last sweep.
+	inclusionWait atomic.Int64
+	competingTip  atomic.Pointer[big.Int]
+
+	// headMutex serializes updates of head. It is taken before mutex.
+	headMutex sync.Mutex
+	// head is the last block applied to table. It is stored only under mutex.
+	head atomic.Pointer[chainHead]
+
+	mutex                        sync.Mutex
+	table                        *table
+	quotas                       *quotas
+	payloads                     payloadTracker
+	estimator                    *estimator
+	capacity                     *capacityModel
+	backlog                      backlog
+	lastRefusal                  refusal
+	congestedAt, catchingUpUntil time.Time
+	forwarder                    forwarder
+	late                         *lateTracker
+	sweptAt                      time.Time
+	// overrunCount counts the leader's proposals beyond toleratedProposalLead. Each adds a block interval to the
+	// inclusion wait, because the execution lag that they cause stops all other waits.
+	overrunCount int
+	// judgedUntil is the time up to which the waits of entries are counted.
+	judgedUntil time.Time
+}
+
+// NewMachine returns an empty pool.
+func NewMachine(config Config, environment Environment) *Machine {
+	chainConfig, validatorCount := execution.NewChainConfig(config.Network), config.Network.ValidatorSet.Size()
+	return &Machine{
+		config:      config,
+		environment: environment,
+		chainConfig: chainConfig,
+		signer:      types.LatestSigner(chainConfig),
+		table:       newTable(),
+		quotas:      newQuotas(validatorCount),
+		estimator:   newEstimator(),
+		capacity:    newCapacityModel(config),
+		late:        newLateTracker(validatorCount, config.Self),
+	}
+}
+
+// Tick follows the chain and sends what is due. It returns the latest time for its next call. Call it
+// also when the chain's head changes, and never concurrently. An error is a failure to read the chain.
+func (m *Machine) Tick() (deadline time.Time, err error) {
+	if _, err := m.syncHead(); err != nil {
+		return deadline, err
+	}
+	m.hasLeaderChanged.Store(false)
+	leaders := m.config.NextLeaders(leaderFanout)
+
+	var staleSenders []common.Address
+	var lateBatches [][]byte
+	m.mutex.Lock()
+	now := m.config.Now()
+	m.updateLeaders(now, leaders)
+	if !now.Before(m.getSweepTime()) {
+		staleSenders, lateBatches = m.sweepEntries(now)
+	}
+	deadline = m.sendQueued(now, m.getSweepTime())
+	m.mutex.Unlock()
+
+	for _, message := range lateBatches {
+		m.broadcastLateBatch(message)
+	}
+	if len(staleSenders) == 0 {
+		return deadline, nil
+	}
+	if err := m.accessSenders(staleSenders, func(map[common.Address]senderState) error { return nil }); !errors.Is(err, errCatchingUp) {
+		return deadline, err
+	}
+	return deadline, nil
+}
+
+// ObserveLeaderChange records that the result of Config.NextLeaders has changed. It does not block.
+func (m *Machine) ObserveLeaderChange() {
+	m.hasLeaderChanged.Store(true)
+	m.environment.RequestTick()
+}
+
+// GetInclusionWait returns the longest time that the current leader has left a late transaction
+// unexecuted without an excuse, or 0. It does not block.
+func (m *Machine) GetInclusionWait() time.Duration {
+	if m.hasLeaderChanged.Load() {
+		return 0
+	}
+	return time.Duration(m.inclusionWait.Load())
+}
+
+// CountLateBroadcasts returns how often this node has sent a transaction to all validators as late.
+func (m *Machine) CountLateBroadcasts() uint64 { return m.lateCount.Load() }
+
+// GetCompetingTip returns the highest effective tip of a submission that waits because
+// blocks are full, or nil. The caller must not modify it.
+func (m *Machine) GetCompetingTip() *big.Int { return m.competingTip.Load() }
+
+// GetPendingNonce returns the nonce that follows the executed transactions of address and those
+// in this pool that continue them without a gap.
+func (m *Machine) GetPendingNonce(address common.Address) (nonce uint64, err error) {
+	err = m.accessSenders([]common.Address{address}, func(senders map[common.Address]senderState) error {
+		for nonce = senders[address].nonce; len(m.table.listVariants(address, nonce)) > 0; {
+			nonce++
+		}
+		return nil
+	})
+	return nonce, err
+}
+
+// GetPendingTransaction returns the unexecuted transaction with hash, or nil if the pool lacks it.
+func (m *Machine) GetPendingTransaction(hash common.Hash) *execution.Transaction {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if entry := m.table.entryByHash[hash]; entry != nil {
+		return entry.Transaction
+	}
+	return nil
+}
+
+func (m *Machine) isValidator(index quorum.ValidatorIndex) bool {
+	return int(index) < m.config.Network.ValidatorSet.Size()
+}

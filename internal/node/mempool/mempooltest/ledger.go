@@ -1,0 +1,209 @@
+// Package mempooltest models execution for tests of many pools in one goroutine. A transaction has no
+// signature and runs no code: it uses a nonce and a given amount of work, under the real budget rule.
+package mempooltest
+
+import (
+	"cmp"
+	"math/big"
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// BaseFee is that of every block, in wei.
+const BaseFee = params.GWei
+
+// skippedWork is the work of an entry that is examined and not executed.
+var skippedWork = protocol.Work{Total: 8000, Serial: 500}
+
+// Transaction describes a transaction. FeeCap and GasLimit have sufficient defaults.
+type Transaction struct {
+	Sender, Callee, Nonce uint64
+	Tip, FeeCap           int64
+	GasLimit              uint64
+	DataBytes             int
+	Work                  protocol.Work
+}
+
+// GetAddress returns the address of Transaction.Sender or Transaction.Callee.
+func GetAddress(index uint64) common.Address {
+	return common.BigToAddress(new(big.Int).SetUint64(index + 1<<32))
+}
+
+type nonceUpdate struct {
+	height protocol.Height
+	nonce  uint64
+}
+
+type derivedBlock struct {
+	*execution.Block
+	parent *derivedBlock
+	nonces map[common.Address]uint64
+}
+
+// Ledger derives each block once for all nodes.
+type Ledger struct {
+	// IsUnfunded marks the senders whose balance is zero. All others can afford anything.
+	IsUnfunded map[common.Address]bool
+
+	network      *protocol.Network
+	rules        *protocol.Rules
+	signer       types.Signer
+	transactions map[string]*execution.Transaction
+	works        map[*execution.Transaction]protocol.Work
+	// blocks is keyed by payload hash.
+	blocks map[common.Hash]*derivedBlock
+	// finalized is indexed by height, and nonceUpdates covers its blocks.
+	finalized    []*derivedBlock
+	nonceUpdates map[common.Address][]nonceUpdate
+	locations    map[common.Hash]execution.TransactionLocation
+}
+
+// NewLedger returns a ledger at the genesis of network.
+func NewLedger(network *protocol.Network) *Ledger {
+	l := &Ledger{
+		IsUnfunded: make(map[common.Address]bool), network: network, rules: protocol.GetCurrentRules(), signer: types.LatestSigner(execution.NewChainConfig(network)),
+		transactions: make(map[string]*execution.Transaction), works: make(map[*execution.Transaction]protocol.Work),
+		nonceUpdates: make(map[common.Address][]nonceUpdate), locations: make(map[common.Hash]execution.TransactionLocation),
+	}
+	payload := network.GenesisPayload()
+	genesis := &derivedBlock{Block: &execution.Block{Payload: payload.PayloadHeader, Block: l.sealBlock(payload, protocol.WorkReport{}, nil)}}
+	l.blocks, l.finalized = map[common.Hash]*derivedBlock{payload.Hash: genesis}, []*derivedBlock{genesis}
+	return l
+}
+
+// fixedSenderSigner fills the sender cache of a transaction.
+type fixedSenderSigner struct {
+	types.Signer
+	sender common.Address
+}
+
+func (s fixedSenderSigner) Sender(*types.Transaction) (common.Address, error) { return s.sender, nil }
+
+// NewTransaction returns the encoding of a transaction that differs from all earlier ones.
+func (l *Ledger) NewTransaction(spec Transaction) []byte {
+	transaction := &execution.Transaction{Sender: GetAddress(spec.Sender), Transaction: types.NewTx(&types.DynamicFeeTx{
+		ChainID: l.signer.ChainID(), Nonce: spec.Nonce, To: new(GetAddress(spec.Callee)), Gas: cmp.Or(spec.GasLimit, 500_000), Data: make([]byte, spec.DataBytes),
+		GasTipCap: big.NewInt(spec.Tip), GasFeeCap: big.NewInt(cmp.Or(spec.FeeCap, params.Ether)), R: big.NewInt(int64(len(l.transactions))),
+	})}
+	// Neither call fails for a transaction of this type.
+	_, _ = types.Sender(fixedSenderSigner{l.signer, transaction.Sender}, transaction.Transaction)
+	transaction.Raw, _ = transaction.MarshalBinary()
+	l.transactions[string(transaction.Raw)], l.works[transaction] = transaction, spec.Work
+	return transaction.Raw
+}
+
+// Decode accepts only the results of NewTransaction.
+func (l *Ledger) Decode(raw []byte) (*execution.Transaction, error) {
+	if transaction := l.transactions[string(raw)]; transaction != nil {
+		return transaction, nil
+	}
+	return nil, errkind.ErrInvalid
+}
+
+// DecodeSubmitted is Decode for mempool.Environment.
+func (l *Ledger) DecodeSubmitted(raw []byte, _ int64) (*execution.Transaction, error) {
+	return l.Decode(raw)
+}
+
+// DeriveBlock returns the block of payload, or nil if that of its parent has not been derived.
+func (l *Ledger) DeriveBlock(payload *protocol.SealedPayload) *execution.Block {
+	if l.blocks[payload.Hash] == nil {
+		parent := l.blocks[payload.ParentHash]
+		if parent == nil {
+			return nil
+		}
+		l.blocks[payload.Hash] = l.applyPayload(parent, payload)
+	}
+	return l.blocks[payload.Hash].Block
+}
+
+func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayload) *derivedBlock {
+	block := &derivedBlock{Block: &execution.Block{Payload: payload.PayloadHeader}, parent: parent, nonces: make(map[common.Address]uint64)}
+	block.Payload.RulesVersion = l.rules.Version
+	report := protocol.WorkReport{ElapsedMilliseconds: payload.Timestamp.CountMillisecondsSince(parent.Payload.Timestamp)}
+	report.Remaining = l.rules.AccrueBudget(parent.GetWorkReport().Remaining, report.ElapsedMilliseconds)
+	var included []*types.Transaction
+	for _, raw := range payload.Transactions {
+		skipped := execution.SkippedTransaction{Reason: execution.ErrBudgetExhausted, IsDeferred: true}
+		transaction := l.transactions[string(raw)]
+		if report.Remaining.IsPositive() {
+			if skipped.IsDeferred, skipped.Reason = l.checkTransaction(block, transaction); skipped.Reason != nil {
+				report.Remaining = report.Remaining.Subtract(skippedWork)
+			}
+		}
+		if skipped.Reason != nil {
+			skipped.Hash = crypto.Keccak256Hash(raw)
+			block.Skipped = append(block.Skipped, skipped)
+			continue
+		}
+		work := l.works[transaction]
+		report.Paid, report.Remaining = report.Paid.Add(work), report.Remaining.Subtract(work)
+		included, block.nonces[transaction.Sender] = append(included, transaction.Transaction), transaction.Nonce()+1
+		block.Senders, block.Works = append(block.Senders, transaction.Sender), append(block.Works, protocol.TransactionWork{Work: work})
+	}
+	block.Block.Block = l.sealBlock(payload, report, included)
+	return block
+}
+
+func (l *Ledger) checkTransaction(block *derivedBlock, transaction *execution.Transaction) (isDeferred bool, err error) {
+	if transaction == nil {
+		return false, errkind.ErrInvalid
+	}
+	switch nonce := l.getNonce(block, transaction.Sender); {
+	case transaction.Nonce() < nonce:
+		return false, core.ErrNonceTooLow
+	case transaction.Nonce() > nonce:
+		return true, core.ErrNonceTooHigh
+	case transaction.GasFeeCap().Int64() < BaseFee:
+		return true, core.ErrFeeCapTooLow
+	case l.IsUnfunded[transaction.Sender]:
+		return false, core.ErrInsufficientFunds
+	}
+	return false, nil
+}
+
+func (l *Ledger) sealBlock(payload *protocol.SealedPayload, report protocol.WorkReport, included []*types.Transaction) *types.Block {
+	return types.NewBlockWithHeader(&types.Header{
+		Number: new(big.Int).SetUint64(uint64(payload.Height)), Time: payload.Timestamp.Seconds(), MixDigest: payload.Hash, Difficulty: new(big.Int),
+		GasLimit: l.network.Limits.Gas, BaseFee: big.NewInt(BaseFee), RequestsHash: new(report.Encode()),
+	}).WithBody(types.Body{Transactions: included})
+}
+
+func (l *Ledger) isFinalized(block *derivedBlock) bool {
+	return int(block.Height()) < len(l.finalized) && l.finalized[block.Height()] == block
+}
+
+func (l *Ledger) getNonce(block *derivedBlock, address common.Address) uint64 {
+	for ; !l.isFinalized(block); block = block.parent {
+		if nonce, isUpdated := block.nonces[address]; isUpdated {
+			return nonce
+		}
+	}
+	updates := l.nonceUpdates[address]
+	if count := sort.Search(len(updates), func(index int) bool { return updates[index].height > block.Height() }); count > 0 {
+		return updates[count-1].nonce
+	}
+	return 0
+}
+
+func (l *Ledger) finalizeBlock(block *derivedBlock) {
+	if int(block.Height()) != len(l.finalized) {
+		return
+	}
+	l.finalized = append(l.finalized, block)
+	for address, nonce := range block.nonces {
+		l.nonceUpdates[address] = append(l.nonceUpdates[address], nonceUpdate{block.Height(), nonce})
+	}
+	for index, transaction := range block.Transactions() {
+		l.locations[transaction.Hash()] = execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
+	}
+}

@@ -1,0 +1,195 @@
+package mempool
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// newClient returns a client that offers percent, a multiple of 10, of a capacity of one transaction in duration.
+func newClient(percent int, tip int64, duration time.Duration) *testClient {
+	return &testClient{countPerStep: percent / 10, spec: mempooltest.Transaction{Tip: tip, Work: computeWork(duration)}}
+}
+
+func TestOverloadIsRefusedAtPeakThroughputWithoutComplaints(t *testing.T) {
+	for _, slowdown := range []time.Duration{0, 1, 8} {
+		t.Run(fmt.Sprintf("slowdown %d", slowdown), func(t *testing.T) {
+			n := newTestNetwork(t, 7)
+			for _, node := range n.nodes {
+				node.slowdown = slowdown
+			}
+			duration := time.Millisecond / max(slowdown, 1) // The capacity is 1,000 transactions a second.
+			ordinary, urgent := newClient(190, 1, duration), newClient(10, 2, duration)
+			n.runClients(4*time.Second, ordinary, urgent)
+			require.Positive(t, ordinary.refusedCount)
+			require.Zero(t, urgent.refusedCount)
+			require.Less(t, n.skippedCount, 1000, "only the proposals before the first estimate exceed the budget")
+			n.skippedCount = 0
+
+			n.runClients(5*time.Second, ordinary, urgent)
+			require.GreaterOrEqual(t, ordinary.executedCount+urgent.executedCount, 4800)
+			require.Less(t, ordinary.maxLatency, 3*time.Second)
+			require.Less(t, urgent.maxLatency, 600*time.Millisecond)
+			require.Zero(t, urgent.refusedCount+n.skippedCount)
+			require.EqualValues(t, 1, n.nodes[5].GetCompetingTip().Int64())
+
+			ordinary.countPerStep = 2
+			n.runClients(2*time.Second, ordinary)
+			n.runClients(time.Second, ordinary)
+			require.Zero(t, ordinary.refusedCount)
+			require.Less(t, ordinary.maxLatency, 400*time.Millisecond)
+			require.Nil(t, n.nodes[5].GetCompetingTip())
+			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+		})
+	}
+}
+
+func TestOverloadIsRefusedBeforeSenderRecovery(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	client := newClient(400, 1, time.Millisecond)
+	n.runClients(2*time.Second, client)
+	n.nodes[1].environment.DecodeSubmitted = nil
+	_, err := n.nodes[1].Submit(n.ledger.NewTransaction(client.spec))
+	require.ErrorIs(t, err, ErrOverloaded)
+}
+
+func TestNeitherHighLoadNorAStallNorBlockedTransactionsCauseRefusals(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	client := newClient(90, 1, time.Millisecond)
+	n.runClients(3*time.Second, client)
+	require.Zero(t, client.refusedCount)
+	for _, node := range n.nodes {
+		require.Zero(t, node.CountLateBroadcasts())
+	}
+
+	client.countPerStep = 3
+	for nonce := range uint64(2000) {
+		n.submitTransaction(1, mempooltest.Transaction{Nonce: nonce + 1, Tip: 2})
+	}
+	for _, n.isStalled = range []bool{true, false} {
+		n.runClients(2*time.Second, client)
+		require.Zero(t, client.refusedCount)
+	}
+}
+
+func TestHostileTransactionsHardlyDelayOtherUsers(t *testing.T) {
+	heavy, cheap := protocol.Work{Total: int64(params.MaxTxGas), Serial: int64(params.MaxTxGas)}, computeWork(20*time.Microsecond)
+	for name, attack := range map[string]struct {
+		count, senderCount, calleeCount uint64
+		tip                             int64
+		work                            protocol.Work
+	}{
+		"one wallet computes":              {284, 1, 1, 1, heavy},
+		"many wallets and callees compute": {284, 284, 284, 1, heavy},
+		"logs":                             {400, 1, 1, 1, protocol.Work{Total: 4 << 20, Serial: 2 << 20, Bytes: 2 << 20}},
+		"unused gas with a higher tip":     {8000, 8000, 8000, 2, cheap},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, 4)
+			users := newClient(30, 1, time.Millisecond)
+			n.runClients(time.Second, users)
+			for index := range attack.count {
+				n.submitTransaction(int(index%attack.senderCount%4), mempooltest.Transaction{
+					Sender: 1<<20 + index%attack.senderCount, Nonce: index / attack.senderCount, Callee: 1 + index%attack.calleeCount,
+					Tip: attack.tip, GasLimit: params.MaxTxGas, Work: attack.work,
+				})
+			}
+			n.runClients(2*time.Second, users)
+			require.Less(t, users.maxLatency, time.Second)
+			require.Zero(t, users.refusedCount)
+
+			n.skippedCount = 0
+			n.runClients(3*time.Second, users)
+			require.Less(t, users.maxLatency, 500*time.Millisecond)
+			require.Zero(t, users.refusedCount+n.skippedCount)
+			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+		})
+	}
+}
+
+func TestHigherTipsLeaveAShareForTheOldestTransactions(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	users := newClient(10, 1, time.Millisecond)
+	for nonce := range uint64(284) {
+		n.submitTransaction(1, mempooltest.Transaction{Nonce: nonce, Callee: 1, Tip: 10, GasLimit: params.MaxTxGas, Work: computeWork(175 * time.Millisecond)})
+	}
+	n.runClients(10*time.Second, users)
+	require.Less(t, users.maxLatency, time.Second)
+	require.Zero(t, users.refusedCount)
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
+func TestGappedTransactionIsRefusedWhileItsTipIs(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.runClients(5*time.Second, newClient(200, 1, time.Millisecond))
+	n.runFor(maxQueueDelay / 2)
+	n.submitTransaction(1, mempooltest.Transaction{Sender: n.allocateSender(), Tip: 1})
+	_, err := n.nodes[1].Submit(n.ledger.NewTransaction(mempooltest.Transaction{Nonce: 1, Tip: 1}))
+	require.ErrorIs(t, err, errCongested)
+	n.submitTransaction(1, mempooltest.Transaction{Nonce: 1, Tip: 2})
+}
+
+func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	client := newClient(200, 100, time.Millisecond)
+	for ; client.spec.Tip < 140; client.spec.Tip++ {
+		n.runClients(2*blockInterval, client)
+	}
+	require.Less(t, len(client.open), 2500)
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
+func TestCongestionRefusesAHotSenderButNoOther(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	cold, hot := newClient(10, 1, time.Millisecond), mempooltest.Transaction{Tip: 1, Work: computeWork(time.Millisecond)}
+	refusedCount := 0
+	for range 400 {
+		for range 20 {
+			if _, err := n.nodes[1].Submit(n.ledger.NewTransaction(hot)); err == nil {
+				hot.Nonce++
+			} else {
+				refusedCount++
+			}
+		}
+		n.runClients(stepDuration, cold)
+		require.Zero(t, cold.refusedCount)
+	}
+	require.Positive(t, refusedCount)
+}
+
+func TestLeaderThatIsSlowerThanTheNetworkKeepsItsBlocksLarge(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	leader := n.nodes[0]
+	for range 1000 {
+		n.submitTransaction(0, mempooltest.Transaction{Sender: n.allocateSender()})
+	}
+	leader.capacity.slowdownPercent = 1000
+	require.Less(t, len(leader.SelectTransactions(n.tip, n.getTimestamp()+100)), 500)
+	leader.config.GetNetworkHeight = func() protocol.Height { return n.tip.Height }
+	require.Len(t, leader.SelectTransactions(n.tip, n.getTimestamp()+100), 1000)
+}
+
+func TestCutTailIsProposedAgainInTheNextBlock(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.submitTransaction(0, mempooltest.Transaction{Callee: 1, Work: protocol.GetCurrentRules().MaxBudget})
+	cut := n.submitTransaction(0, mempooltest.Transaction{Nonce: 1})
+	n.runFor(2 * blockInterval)
+	require.Equal(t, 1, n.skippedCount)
+	require.Equal(t, [][]byte{cut}, n.tip.Transactions)
+}
+
+func TestUserWhoJustOutbidsABurstIsAdmitted(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.runClients(time.Second, newClient(10, 10, time.Millisecond))
+	n.runClients(time.Second, newClient(1000, 10, time.Millisecond))
+	users := newClient(30, 11, time.Millisecond)
+	n.runClients(2*time.Second, users, newClient(300, 10, time.Millisecond))
+	require.Zero(t, users.refusedCount)
+}

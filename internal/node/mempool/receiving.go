@@ -1,0 +1,137 @@
+package mempool
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// chunkSize transactions take a few milliseconds to validate, and enter the pool together.
+	chunkSize = 32
+	// peerLifetime is that of a peer's transaction. Each batch that repeats the transaction renews it.
+	peerLifetime = 5 * time.Second
+)
+
+// ReceiveMessage handles a message of another node's Machine. It blocks for sender recovery and state reads.
+// A refusal gets no reply: the entry node retries. An error wraps errkind.ErrInvalid only if no honest node sends message.
+func (m *Machine) ReceiveMessage(from quorum.ValidatorIndex, message []byte) error {
+	kind, items, err := DecodeMessage(message)
+	switch {
+	case err != nil:
+		return err
+	case !m.isValidator(from) && kind == KindForwarded:
+		return m.submitBatch(items)
+	case !m.isValidator(from):
+		return errkind.Invalidf("a follower sent a message of kind %d", kind)
+	}
+	switch quotas := &m.quotas.peers[from]; kind {
+	case KindForwarded:
+		return m.admitBatch(items, &quotas.forwarded, nil)
+	case KindLate:
+		return m.receiveLateBatch(from, message, items)
+	case KindRelayed:
+		return m.admitBatch(items, &quotas.relayed, func(e *entry) { m.markRelayed(e, from) })
+	case KindReport:
+		m.answerReport(from, items)
+	case KindRequest:
+		m.suspendBatches(from, items)
+	}
+	return nil
+}
+
+// submitBatch makes this validator the entry node of a follower's transactions, under the rules for clients.
+func (m *Machine) submitBatch(items [][]byte) (firstErr error) {
+	for _, raw := range items {
+		_, err := m.Submit(raw)
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// admitBatch charges items to charged, and returns the first refusal other than a used nonce. It stops at an invalid
+// transaction, which no honest peer sends. If markLate is not nil, it gets each pooled entry under the mutex.
+func (m *Machine) admitBatch(items [][]byte, charged *quota, markLate func(*entry)) (firstErr error) {
+	for chunk := range slices.Chunk(items, chunkSize) {
+		candidates, addresses, err := m.decodeChunk(chunk)
+		if err != nil {
+			return err
+		}
+		if err := m.accessSenders(addresses, func(senders map[common.Address]senderState) error {
+			for _, candidate := range candidates {
+				if err := m.admitReceived(candidate, senders[candidate.Sender], charged, markLate); !errors.Is(err, core.ErrNonceTooLow) {
+					firstErr = cmp.Or(firstErr, err)
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return firstErr
+}
+
+// decodeChunk recovers only the senders of transactions that the pool lacks.
+func (m *Machine) decodeChunk(chunk [][]byte) (candidates []*entry, addresses []common.Address, err error) {
+	if _, err := m.syncHead(); err != nil {
+		return nil, nil, err
+	}
+	var transactions [chunkSize]*execution.Transaction
+	m.mutex.Lock()
+	for index, raw := range chunk {
+		if known := m.table.findEncoding(raw); known != nil {
+			transactions[index] = known.Transaction
+		}
+	}
+	m.mutex.Unlock()
+	for index, transaction := range transactions[:len(chunk)] {
+		if transaction == nil {
+			if transaction, err = m.environment.DecodeReceived(chunk[index]); err != nil {
+				return nil, nil, err
+			}
+		}
+		candidate, err := m.newCandidate(transaction)
+		if err != nil {
+			return nil, nil, err
+		}
+		candidates, addresses = append(candidates, candidate), append(addresses, candidate.Sender)
+	}
+	return candidates, addresses, nil
+}
+
+// admitReceived adds candidate, or renews the entry that equals it. An entry that becomes late cannot be
+// evicted, so it moves to the quota of the peer that says so.
+func (m *Machine) admitReceived(candidate *entry, sender senderState, charged *quota, markLate func(*entry)) error {
+	if err := checkSender(candidate, sender); err != nil {
+		return err
+	}
+	e, now := m.table.entryByHash[candidate.Hash()], m.config.Now()
+	switch {
+	case e == nil:
+		e, candidate.rank = candidate, m.rankCandidate(candidate, sender)
+		if err := m.reserveCapacity(charged, e); err != nil {
+			return err
+		}
+		m.table.addEntry(e, sender, charged, now)
+	case markLate != nil && e.late == nil && e.submission == nil:
+		if !charged.hasCapacity(e) {
+			return errPoolFull
+		}
+		e.setQuota(charged)
+	}
+	if expiresAt := now.Add(peerLifetime); (e.quota == charged || markLate != nil) && expiresAt.After(e.expiresAt) {
+		e.expiresAt = expiresAt
+	}
+	if markLate != nil {
+		markLate(e)
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package metrics
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+type fakeNode struct {
+	status         pinapi.NodeStatus
+	statusError    error
+	reorgs         []pinapi.Reorg
+	readReorgCount int
+}
+
+func (n *fakeNode) GetStatus(context.Context) (pinapi.NodeStatus, error) {
+	n.status.Pin.ReorgCount = uint64(len(n.reorgs))
+	return n.status, n.statusError
+}
+
+func (n *fakeNode) GetReorgs(_ context.Context, firstIndex, count uint64) ([]pinapi.Reorg, error) {
+	page := n.reorgs[firstIndex:min(int(firstIndex+count), len(n.reorgs))]
+	n.readReorgCount += len(page)
+	return page, nil
+}
+
+func (*fakeNode) GetEquivocations(context.Context) ([]pinapi.Equivocation, error) {
+	return make([]pinapi.Equivocation, 2), nil
+}
+
+func (*fakeNode) GetExternalHealth(context.Context) (pinapi.ExternalHealth, error) {
+	return pinapi.ExternalHealth{BlockIntervalMs: 600_000, TipAgeMs: 7000, PeerProblems: []pinapi.PeerProblem{{Kind: pinapi.PeerPruned}}}, nil
+}
+
+func scrapeMetrics(t *testing.T, handler http.Handler) string {
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	require.Equal(t, http.StatusOK, response.Code, response.Body.String())
+	return response.Body.String()
+}
+
+func requireSamples(t *testing.T, handler http.Handler, samples ...string) {
+	t.Helper()
+	text := scrapeMetrics(t, handler)
+	for _, sample := range samples {
+		require.Contains(t, text, "\npinchain_"+sample+"\n")
+	}
+}
+
+func TestReorgRecordsAreReadOnce(t *testing.T) {
+	node := &fakeNode{reorgs: append(make([]pinapi.Reorg, pinapi.MaxPageLength), pinapi.Reorg{Depth: 9, Deep: true})}
+	handler := NewHandler(NewRecorder(time.Now), node, 3, "test")
+	requireSamples(t, handler, "reorgs_total 1001", "deep_reorgs_total 1", "last_reorg_depth 9")
+	node.reorgs = append(node.reorgs, pinapi.Reorg{Depth: 2})
+	requireSamples(t, handler, "reorgs_total 1002", "deep_reorgs_total 1", "last_reorg_depth 2")
+	require.Equal(t, len(node.reorgs), node.readReorgCount)
+}
+
+func TestSyncingNodeExportsNoOldChainValues(t *testing.T) {
+	node := &fakeNode{status: pinapi.NodeStatus{OrderedHeight: 9, SuperfinalHeight: 4}}
+	handler := NewHandler(NewRecorder(time.Now), node, 3, "test")
+	requireSamples(t, handler, "ready 1", "superfinal_height 4")
+	node.status.Syncing = true
+	requireSamples(t, handler, "ready 0", "finalized_height 9", "equivocating_validators 2")
+	requireSamples(t, handler, "external_block_interval_seconds 600", "external_tip_age_seconds 7",
+		`external_peer_problems{kind="pruned"} 1`, `external_peer_problems{kind="syncing"} 0`)
+	require.NotRegexp(t, "superfinal_height|reorgs_total", scrapeMetrics(t, handler))
+	node.status.Syncing, node.statusError = false, errors.New("node is stopping")
+	requireSamples(t, handler, "ready 0")
+}
+
+func TestStagesAreTimedFromTheLastProposalOfAHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := NewRecorder(time.Now)
+		var finalized watch.Value[*protocol.SealedPayload]
+		var certified watch.Value[protocol.CertifiedCheckpoint]
+		finalized.Store(&protocol.SealedPayload{})
+		go recorder.FollowBlocks(t.Context(), &finalized, &certified)
+
+		header := protocol.PayloadHeader{Height: 1, Timestamp: protocol.Timestamp(time.Now().Add(time.Second).UnixMilli())}
+		recorder.ObserveVerified(header) // The timestamp is ahead of the clock.
+		time.Sleep(2 * time.Second)
+		recorder.ObserveVerified(header)
+		time.Sleep(2 * time.Second)
+		finalized.Store(&protocol.SealedPayload{Payload: protocol.Payload{PayloadHeader: header}})
+		time.Sleep(3 * time.Second)
+		recorder.ObserveVerified(header) // The height is already finalized.
+		block := types.NewBlockWithHeader(&types.Header{GasUsed: 7})
+		recorder.ObserveExecuted(&execution.Block{Block: block, Payload: header, Receipts: make(types.Receipts, 2), Skipped: make([]execution.SkippedTransaction, 3), QueryCount: 5})
+		time.Sleep(4 * time.Second)
+		certified.Store(protocol.CertifiedCheckpoint{Checkpoint: protocol.Checkpoint{Height: 3}})
+		synctest.Wait()
+
+		requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"),
+			`block_stage_seconds_sum{stage="verified"} 1`, `block_stage_seconds_sum{stage="finalized"} 2`,
+			`block_stage_seconds_sum{stage="executed"} 3`, `block_stage_seconds_sum{stage="certified"} 4`,
+			`block_stage_seconds_count{stage="certified"} 1`, "executed_transactions_total 2", "skipped_transactions_total 3",
+			"executed_queries_total 5", "executed_gas_total 7")
+	})
+}
+
+func TestOnlyReceiptsEnterTheLatencyHistogram(t *testing.T) {
+	recorder := NewRecorder(time.Now)
+	recorder.ObserveReceipt(Receipt{Latency: 450 * time.Millisecond})
+	recorder.ObserveFailedSubmission()
+	requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"),
+		`receipt_latency_seconds_bucket{le="0.4"} 0`, `receipt_latency_seconds_bucket{le="0.5"} 1`, "failed_submissions_total 1")
+	latencies := recorder.ReadLatencies()
+	require.Len(t, latencies.Receipt.CumulativeCounts, len(latencies.BucketSeconds))
+	require.EqualValues(t, 1, latencies.Receipt.Count)
+}
+
+func TestEachTermEndIsCountedOnce(t *testing.T) {
+	recorder, node := NewRecorder(time.Now), &fakeNode{}
+	handler := NewHandler(recorder, node, 3, "test")
+	require.NotContains(t, scrapeMetrics(t, handler), "leader_index")
+	node.status = pinapi.NodeStatus{Term: 9, Leader: new(0), NextLeader: new(2)}
+	for _, leadership := range []consensus.Leadership{
+		{Term: 4}, {Term: 5, EndCause: consensus.CausePin}, {Term: 5, Successor: 1, EndCause: consensus.CausePin}, {Term: 9, EndCause: consensus.CausePin},
+	} {
+		recorder.ObserveLeadership(leadership)
+	}
+	requireSamples(t, handler, "term 9", "leader_index 0", "next_leader_index 2", `term_ends_total{cause="pin"} 2`, `term_ends_total{cause="planned"} 0`)
+	require.NotContains(t, scrapeMetrics(t, handler), `cause=""`)
+}
+
+func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
+	recorder := NewRecorder(time.Now)
+	recorder.NewResourceMonitor(newTestResources(slog.Default()))
+	text := scrapeMetrics(t, NewHandler(recorder, &fakeNode{status: pinapi.NodeStatus{Leader: new(0), NextLeader: new(1)}}, 3, "test"))
+	problems, err := promlint.New(strings.NewReader(text)).Lint()
+	require.NoError(t, err)
+	require.Empty(t, problems)
+	namePattern := regexp.MustCompile(`\bpinchain_\w+`)
+	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/operations.md"} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Subset(t, namePattern.FindAllString(text, -1), namePattern.FindAllString(string(content), -1), path)
+	}
+}
+
+func TestReceiptStagesAddUpToTheLatency(t *testing.T) {
+	now := time.UnixMilli(1_000_000)
+	recorder := NewRecorder(func() time.Time { return now })
+	proposal := protocol.PayloadHeader{Height: 5, Timestamp: 1_000_000}
+	now = now.Add(4 * time.Second)
+	recorder.ObserveVerified(proposal)
+	for reached := stageFinalized; reached < stageCount; reached++ {
+		now = now.Add(time.Duration(4+reached) * time.Second)
+		recorder.advanceBlocks(5, reached)
+	}
+	now = now.Add(8 * time.Second)
+	recorder.ObserveReceipt(Receipt{Height: 5, Latency: 36 * time.Second, SinceAdmission: 35 * time.Second, SinceForwarding: 33 * time.Second})
+	// A second request for the same transaction arrives 2 s before the checkpoint certificate.
+	recorder.ObserveReceipt(Receipt{Height: 5, Latency: 10 * time.Second, SinceAdmission: 35 * time.Second, SinceForwarding: 33 * time.Second})
+	recorder.ObserveReceipt(Receipt{Height: 5 + maxTimedBlocks, Latency: 10 * time.Second})
+
+	var expected []string
+	for index, name := range []string{"entry", "forwarding", "waiting", "dispersal", "votes", "execution", "checkpoint", "reply"} {
+		expected = append(expected, fmt.Sprintf(`receipt_stage_seconds_total{bucket="+Inf",stage=%q} %d`, name, index+1),
+			fmt.Sprintf(`receipt_stage_seconds_total{bucket="10",stage=%q} %d`, name, map[string]int{"checkpoint": 2, "reply": 8}[name]))
+	}
+	requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"), expected...)
+}

@@ -1,0 +1,101 @@
+package networktime
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	sampleInterval = 3 * time.Second
+	// messageBytes is the size of a message on p2p.ChannelClock:
+	//
+	//	| uncorrected clock in nanoseconds since the Unix epoch, 8 big-endian |
+	messageBytes = 8
+	// minLoggedCorrection keeps the delay of a slow link out of the log.
+	minLoggedCorrection = 500 * time.Millisecond
+)
+
+// Config holds the dependencies of a Clock.
+type Config struct {
+	ValidatorSet   *quorum.Set
+	Mesh           *p2p.Mesh
+	ReadLocalClock func() time.Time
+	Logger         *slog.Logger
+}
+
+// Clock connects an Estimator to the other validators. A follower gets no samples, and so no correction.
+// It is safe for concurrent use.
+type Clock struct {
+	config    Config
+	channel   *p2p.Channel
+	startTime time.Time
+
+	mutex     sync.Mutex
+	estimator *Estimator
+}
+
+// New registers with config.Mesh, which must not run yet.
+func New(config Config) *Clock {
+	c := &Clock{config: config, startTime: time.Now(), estimator: NewEstimator(config.ValidatorSet)}
+	c.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{ID: p2p.ChannelClock, MaxMessageBytes: messageBytes, Handle: c.receiveSample})
+	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) { c.channel.Send(peer, c.encodeSample()) })
+	config.Mesh.OnDisconnect(c.discardSamples)
+	return c
+}
+
+// Now returns the corrected time. It can step in either direction.
+func (c *Clock) Now() time.Time {
+	localTime := c.config.ReadLocalClock()
+	return localTime.Add(c.getCorrection(localTime))
+}
+
+// Run sends this validator's clock to the others until ctx ends.
+func (c *Clock) Run(ctx context.Context) error {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for concurrency.Sleep(ctx, sampleInterval) {
+		c.channel.Broadcast(c.encodeSample())
+		if correction := c.getCorrection(c.config.ReadLocalClock()); correction.Abs() >= minLoggedCorrection {
+			warning.Do(func() {
+				c.config.Logger.Warn("the system clock differs from the median of the validators; check its synchronization", "correction", correction)
+			})
+		}
+	}
+	return nil
+}
+
+func (c *Clock) getCorrection(localTime time.Time) time.Duration {
+	elapsed, peers := time.Since(c.startTime), c.config.Mesh.ListConnectedPeers()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.estimator.GetCorrection(peers, localTime, elapsed)
+}
+
+func (c *Clock) encodeSample() []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(c.config.ReadLocalClock().UnixNano()))
+}
+
+func (c *Clock) receiveSample(peer quorum.ValidatorIndex, message []byte) {
+	if len(message) != messageBytes {
+		c.channel.ReportInvalid(peer, errkind.Invalidf("clock sample has %d bytes, expected %d", len(message), messageBytes))
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.estimator.AddSample(peer, time.Unix(0, int64(binary.BigEndian.Uint64(message))), time.Since(c.startTime))
+}
+
+func (c *Clock) discardSamples(peer quorum.ValidatorIndex) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.estimator.DiscardSamples(peer)
+}

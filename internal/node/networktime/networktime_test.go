@@ -1,0 +1,125 @@
+package networktime
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/costtest"
+	"github.com/pinchain/pinchain/internal/testtools/propertytest"
+)
+
+var trueTime = time.Unix(1_800_000_000, 0)
+
+func newEstimator(validatorCount int) *Estimator {
+	set, _ := quorum.NewSetWithScheme(validatorCount, nil, nil)
+	return NewEstimator(set)
+}
+
+// getCorrectedOffset returns the error of the corrected clock of self. offsets has the connected validators.
+func getCorrectedOffset(validatorCount int, offsets []time.Duration, self int) time.Duration {
+	estimator := newEstimator(validatorCount)
+	var peers []quorum.ValidatorIndex
+	for index, offset := range offsets {
+		if index != self {
+			peers = append(peers, quorum.ValidatorIndex(index))
+			estimator.AddSample(quorum.ValidatorIndex(index), trueTime.Add(offset), 0)
+		}
+	}
+	return offsets[self] + estimator.GetCorrection(peers, trueTime.Add(time.Minute+offsets[self]), time.Minute)
+}
+
+func drawOffsets(t *rapid.T, count int, maxOffset time.Duration) []time.Duration {
+	offset := rapid.Map(rapid.Int64Range(-int64(maxOffset), int64(maxOffset)), func(value int64) time.Duration { return time.Duration(value) })
+	return rapid.SliceOfN(rapid.OneOf(offset, rapid.Just(maxOffset), rapid.Just(-maxOffset)), count, count).Draw(t, "offsets")
+}
+
+func TestByzantineClocksCannotMoveTheTimeBeyondTheHonestOnes(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		validatorCount := rapid.IntRange(1, 150).Draw(t, "validatorCount")
+		faultyCount := (validatorCount - 1) / 3
+		honest := drawOffsets(t, rapid.IntRange(1, validatorCount-faultyCount).Draw(t, "honestCount"), time.Minute)
+		offsets := slices.Concat(honest, slices.Repeat(drawOffsets(t, 1, 24*time.Hour), faultyCount))
+		corrected := getCorrectedOffset(validatorCount, offsets, 0)
+		require.GreaterOrEqual(t, corrected, slices.Min(honest))
+		require.LessOrEqual(t, corrected, slices.Max(honest))
+	})
+}
+
+func TestAccurateMajorityCorrectsAnySkew(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		validatorCount := rapid.IntRange(3, 150).Draw(t, "validatorCount")
+		connectedCount := rapid.IntRange(validatorCount-(validatorCount-1)/3, validatorCount).Draw(t, "connectedCount")
+		offsets := make([]time.Duration, connectedCount)
+		copy(offsets, drawOffsets(t, (connectedCount-1)/2, 365*24*time.Hour))
+		for _, self := range []int{0, connectedCount - 1} {
+			require.LessOrEqual(t, getCorrectedOffset(validatorCount, offsets, self).Abs(), maxUncorrectedOffset)
+		}
+	})
+}
+
+func TestTwoHalvesAgreeOnTheEarlierClock(t *testing.T) {
+	for self := range 4 {
+		require.Zero(t, getCorrectedOffset(4, []time.Duration{0, 0, time.Hour, time.Hour}, self))
+	}
+}
+
+func TestDelayedSamplesAreIgnoredAndALocalStepIsCorrected(t *testing.T) {
+	const pause = 25 * time.Second
+	estimator, peers := newEstimator(4), []quorum.ValidatorIndex{1, 2, 3}
+	for _, peer := range peers {
+		estimator.AddSample(peer, trueTime, 0)
+		for index := range time.Duration(4) {
+			estimator.AddSample(peer, trueTime.Add((index+1)*sampleInterval), pause)
+		}
+	}
+	require.Zero(t, estimator.GetCorrection(peers, trueTime.Add(pause), pause))
+	require.Equal(t, -time.Hour, estimator.GetCorrection(peers, trueTime.Add(pause+time.Hour), pause))
+}
+
+func newClock(fixture *protocoltest.Fixture, mesh *p2p.Mesh, offset time.Duration) *Clock {
+	return New(Config{
+		ValidatorSet: fixture.Network.ValidatorSet, Mesh: mesh, Logger: slog.New(slog.DiscardHandler),
+		ReadLocalClock: func() time.Time { return time.Now().Add(offset) },
+	})
+}
+
+func TestClockFollowsItsPeersAcrossTheirRestarts(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 4)
+	cluster := p2ptest.NewCluster(t, fixture)
+	skewed := newClock(fixture, cluster.Meshes[0], 24*time.Hour)
+	for _, peerOffset := range []time.Duration{0, -24 * time.Hour} {
+		for _, mesh := range cluster.Meshes[1:] {
+			newClock(fixture, mesh, peerOffset)
+		}
+		cluster.Start()
+		require.Eventually(t, func() bool { return (time.Until(skewed.Now()) - peerOffset).Abs() < time.Hour }, time.Minute, time.Millisecond)
+		for index := 1; index < len(cluster.Meshes); index++ {
+			cluster.StopMesh(index)
+		}
+	}
+}
+
+func FuzzReceiveSample(f *testing.F) {
+	fixture := protocoltest.NewFixture(f, 4)
+	clock := newClock(fixture, p2ptest.NewCluster(f, fixture).Meshes[0], 0)
+	clock.estimator.AddSample(1, trueTime, 0)
+	f.Add(clock.encodeSample())
+	f.Add([]byte{0x80, 0, 0, 0, 0, 0, 0, 0})
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, message []byte) {
+		_ = costtest.Check(t, len(message), func() error {
+			clock.receiveSample(2, message)
+			return nil
+		})
+		require.Zero(t, clock.estimator.GetCorrection([]quorum.ValidatorIndex{1, 2}, trueTime, 0))
+	})
+}

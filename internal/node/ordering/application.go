@@ -1,0 +1,176 @@
+// Package ordering gives consensus payloads their meaning: it builds them, decides their validity
+// and stores the finalized ones.
+//
+// Validity needs no EVM state and no output index, so execution, reorgs and catch-up stay off the
+// voting path.
+package ordering
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// Log stores the finalized payloads.
+type Log interface {
+	Last() *watch.Value[*protocol.SealedPayload]
+	Append(payload *protocol.SealedPayload) error
+	GetPayload(height protocol.Height) (*protocol.SealedPayload, error)
+}
+
+// Pins selects, verifies and stores pins.
+type Pins interface {
+	SelectPin(parent protocol.PayloadHeader) (protocol.Pin, *protocol.PinProof)
+	VerifyPin(parent protocol.PayloadHeader, payload *protocol.Payload) error
+	StorePin(payload *protocol.Payload) error
+}
+
+// Anchors selects the anchor that a proposal claims.
+type Anchors interface {
+	SelectClaim(parent *protocol.SealedPayload, pin external.BlockRef) *protocol.AnchorClaim
+}
+
+// Mempool selects the transactions of a proposal, and learns which ones are already ordered.
+type Mempool interface {
+	SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp) [][]byte
+	ObservePayload(payload *protocol.SealedPayload)
+	FinalizePayload(payload *protocol.SealedPayload)
+}
+
+// Executor starts executing a payload before it is finalized.
+type Executor interface {
+	Speculate(payload *protocol.SealedPayload)
+}
+
+// Application implements consensus.Application. All exported fields are required.
+type Application struct {
+	Network  *protocol.Network
+	Log      Log
+	Pins     Pins
+	Anchors  Anchors
+	Mempool  Mempool
+	Executor Executor
+	Now      func() time.Time
+	// ObserveProposal receives each payload that this node builds or verifies.
+	ObserveProposal func(*protocol.Payload)
+
+	// verifiedHashes holds recent payloads that this node built or verified, by height modulo its length.
+	verifiedHashes [16]atomic.Pointer[common.Hash]
+}
+
+// BuildPayload implements consensus.Application.
+func (a *Application) BuildPayload(_ context.Context, parentEncoding []byte) ([]byte, error) {
+	parent, err := a.decodeParent(parentEncoding)
+	if err != nil {
+		return nil, err
+	}
+	payload := parent.NewChild(max(a.getTimestamp(), parent.Timestamp+1))
+	payload.Pin, payload.PinProof = a.Pins.SelectPin(parent.PayloadHeader)
+	payload.AnchorClaim = a.Anchors.SelectClaim(parent, payload.Pin.BlockRef)
+	payload.Transactions = a.Mempool.SelectTransactions(parent, payload.Timestamp)
+	sealed := payload.Seal()
+	a.announceProposal(sealed)
+	return sealed.Encoding, nil
+}
+
+// VerifyPayload implements consensus.Application.
+func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding []byte) error {
+	parent, err := a.decodeParent(parentEncoding)
+	if err != nil {
+		return err
+	}
+	sealed, err := a.Network.DecodePayload(encoding)
+	if err != nil {
+		return err
+	}
+	if err := CheckHeader(parent, sealed.PayloadHeader); err != nil {
+		return err
+	}
+	if err := checkLimits(a.Network.Limits, &sealed.Payload); err != nil {
+		return err
+	}
+	if err := a.Pins.VerifyPin(parent.PayloadHeader, &sealed.Payload); err != nil {
+		return err
+	}
+	// The clock comes last, because a *consensus.ClockError implies that the payload is valid.
+	if err := CheckClock(parent.Timestamp, &sealed.Payload, a.getTimestamp()); err != nil {
+		return err
+	}
+	a.announceProposal(sealed)
+	return nil
+}
+
+// DeliverPayload implements consensus.Application.
+func (a *Application) DeliverPayload(_ context.Context, encoding []byte) error {
+	sealed, err := protocol.DecodePayload(encoding)
+	if err != nil {
+		return err
+	}
+	if err := a.verifyFinalizedPin(sealed); err != nil {
+		return fmt.Errorf("verify the pin of payload %d: %w", sealed.Height, err)
+	}
+	// The pin's headers must be durable before the payload that needs them.
+	if err := a.Pins.StorePin(&sealed.Payload); err != nil {
+		return fmt.Errorf("store the pin of payload %d: %w", sealed.Height, err)
+	}
+	// Appending starts execution, which the mempool expects only for a payload that it knows.
+	a.Mempool.FinalizePayload(sealed)
+	return a.Log.Append(sealed)
+}
+
+// verifyFinalizedPin covers a payload on which this node did not vote, so that it executes no unverified pin.
+func (a *Application) verifyFinalizedPin(payload *protocol.SealedPayload) error {
+	parent, verifiedHash := a.Log.Last().Load(), a.getVerifiedHash(payload.Height).Load()
+	if parent.Hash != payload.ParentHash || (verifiedHash != nil && *verifiedHash == payload.Hash) {
+		return nil // The log appends only a child of its last payload.
+	}
+	return a.Pins.VerifyPin(parent.PayloadHeader, &payload.Payload)
+}
+
+func (a *Application) getVerifiedHash(height protocol.Height) *atomic.Pointer[common.Hash] {
+	return &a.verifiedHashes[height%protocol.Height(len(a.verifiedHashes))]
+}
+
+// LastDelivered implements consensus.Application.
+func (a *Application) LastDelivered() (protocol.Height, []byte) {
+	last := a.Log.Last().Load()
+	return last.Height, last.Encoding
+}
+
+// ReadPayload implements consensus.Application.
+func (a *Application) ReadPayload(height protocol.Height) ([]byte, error) {
+	payload, err := a.Log.GetPayload(height)
+	if err != nil {
+		return nil, err
+	}
+	return payload.Encoding, nil
+}
+
+func (a *Application) announceProposal(payload *protocol.SealedPayload) {
+	a.getVerifiedHash(payload.Height).Store(new(payload.Hash))
+	a.Executor.Speculate(payload)
+	a.Mempool.ObservePayload(payload)
+	a.ObserveProposal(&payload.Payload)
+}
+
+func (a *Application) decodeParent(encoding []byte) (*protocol.SealedPayload, error) {
+	if len(encoding) == 0 {
+		return a.Network.GenesisPayload(), nil
+	}
+	if last := a.Log.Last().Load(); bytes.Equal(encoding, last.Encoding) {
+		return last, nil
+	}
+	return protocol.DecodePayload(encoding)
+}
+
+func (a *Application) getTimestamp() protocol.Timestamp {
+	return protocol.Timestamp(a.Now().UnixMilli())
+}

@@ -1,0 +1,83 @@
+package p2p
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// wireVersion names the formats of frames and messages.
+const wireVersion = 2
+
+// authenticator maps TLS sessions to validators. A certificate is only a container for an identity
+// key, whose possession the handshake proves. The ALPN protocol name carries the wire version, the
+// genesis hash and the lane, so both sides' handshake signatures cover them.
+type authenticator struct {
+	certificate   tls.Certificate
+	indexByKey    map[string]quorum.ValidatorIndex
+	protocolNames [laneCount]string
+}
+
+func newAuthenticator(config Config) (*authenticator, error) {
+	template := &x509.Certificate{}
+	encoding, err := x509.CreateCertificate(rand.Reader, template, template, config.Identity.Public(), config.Identity)
+	if err != nil {
+		return nil, fmt.Errorf("create TLS certificate: %w", err)
+	}
+	a := &authenticator{
+		certificate: tls.Certificate{Certificate: [][]byte{encoding}, PrivateKey: config.Identity},
+		indexByKey:  make(map[string]quorum.ValidatorIndex),
+	}
+	for position, key := range config.FollowerKeys {
+		a.indexByKey[string(key)] = GetFollowerSelf(config.Network) + quorum.ValidatorIndex(position)
+	}
+	for index, validator := range config.Network.Validators {
+		a.indexByKey[string(validator.IdentityKey)] = quorum.ValidatorIndex(index)
+	}
+	for lane := range laneCount {
+		a.protocolNames[lane] = fmt.Sprintf("pinchain/%d/%x/%s", wireVersion, config.Network.GenesisHash, lane)
+	}
+	return a, nil
+}
+
+// newTLSConfig returns a client or server configuration that offers protocolNames and completes
+// the handshake only with a validator that satisfies isExpected.
+func (a *authenticator) newTLSConfig(protocolNames []string, isExpected func(quorum.ValidatorIndex) bool) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{a.certificate},
+		NextProtos:                  protocolNames,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // VerifyConnection pins the key; there is no certificate authority.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		// Links carry only public data, so a post-quantum key exchange would add cost and protect nothing.
+		CurvePreferences: []tls.CurveID{tls.X25519},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			index, _, err := a.identifyPeer(state)
+			if err == nil && !isExpected(index) {
+				return fmt.Errorf("unexpected identity key of validator %d", index)
+			}
+			return err
+		},
+	}
+}
+
+func (a *authenticator) identifyPeer(state tls.ConnectionState) (quorum.ValidatorIndex, lane, error) {
+	laneIndex := slices.Index(a.protocolNames[:], state.NegotiatedProtocol)
+	if laneIndex < 0 {
+		return 0, 0, errors.New("the peer has another genesis hash or wire version")
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	index, isKnown := a.indexByKey[string(key)]
+	if !isKnown {
+		return 0, 0, errors.New("the peer's key is not a genesis identity_key, nor that of a configured follower")
+	}
+	return index, lane(laneIndex), nil
+}

@@ -1,0 +1,162 @@
+package p2p
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// dialTimeout is short, so that TCP's own backoff does not outlast a partition.
+	dialTimeout = 3 * time.Second
+	// maxInboundHandshakes bounds unauthenticated connections. It lets 150 validators dial both
+	// lanes at once.
+	maxInboundHandshakes = 512
+
+	minRetryDelay = 20 * time.Millisecond
+	// maxRetryDelay bounds the time for which a restarted validator waits to be dialed.
+	maxRetryDelay = time.Second
+)
+
+var errHandshake = errors.New("handshake failed")
+
+// acceptLinks serves inbound connections until listener is closed. A new connection cancels the
+// oldest handshake instead of waiting for it, so idle connections cannot lock validators out.
+func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
+	tlsConfig := m.authenticator.newTLSConfig(m.authenticator.protocolNames[:],
+		func(index quorum.ValidatorIndex) bool { return m.config.isDialer(index, m.config.Self) })
+	recentHandshakes := make(chan context.CancelFunc, maxInboundHandshakes)
+	limiter := newHandshakeLimiter(m.config)
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			m.config.Logger.Warn("cannot accept a validator connection", "error", err)
+			waitWithJitter(ctx, maxRetryDelay)
+			continue
+		}
+		host := parseHost(socket.RemoteAddr().String())
+		if !limiter.admitHandshake(host) {
+			_ = socket.Close()
+			continue
+		}
+		if len(recentHandshakes) == maxInboundHandshakes {
+			cancelOldest := <-recentHandshakes
+			cancelOldest()
+		}
+		handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		recentHandshakes <- cancel
+		m.goroutines.Go(func() {
+			defer socket.Close()
+			inbound := newInboundConn(socket)
+			connection := tls.Server(timeoutConn{inbound, m.linkTimeout}, tlsConfig)
+			index, lane, err := m.authenticateInbound(handshakeCtx, connection)
+			cancel()
+			if err != nil {
+				m.config.Logger.Debug("refused a connection", "address", socket.RemoteAddr(), "error", truncateError(err))
+				return
+			}
+			inbound.reader = socket
+			limiter.moveReservation(index, host)
+			m.runLink(ctx, m.peers[index], lane, connection)
+		})
+	}
+}
+
+func (m *Mesh) authenticateInbound(ctx context.Context, connection *tls.Conn) (quorum.ValidatorIndex, lane, error) {
+	if err := connection.HandshakeContext(ctx); err != nil {
+		return 0, 0, err
+	}
+	index, lane, err := m.authenticator.identifyPeer(connection.ConnectionState())
+	if err == nil && !m.peers[index].limits.inboundLinks.Allow() {
+		err = fmt.Errorf("peer %d opens more than %d links a second", index, inboundLinksPerSecond)
+	}
+	return index, lane, err
+}
+
+// maintainLink dials peer whenever lane has no link, with exponential backoff.
+func (m *Mesh) maintainLink(ctx context.Context, peer *peer, lane lane) {
+	retryDelay := minRetryDelay
+	hasWarned := false
+	for ctx.Err() == nil {
+		connection, err := m.dialPeer(ctx, peer.index, lane)
+		if err == nil {
+			connectedAt := time.Now()
+			m.runLink(ctx, peer, lane, connection)
+			if time.Since(connectedAt) > maxRetryDelay {
+				retryDelay, hasWarned = minRetryDelay, false
+			}
+		} else if ctx.Err() == nil {
+			// A peer that is down is normal. A failed handshake suggests a wrong configuration.
+			level := slog.LevelDebug
+			if errors.Is(err, errHandshake) && !hasWarned {
+				level, hasWarned = slog.LevelWarn, true
+			}
+			m.config.Logger.Log(ctx, level, "cannot connect to a validator", "peer", peer.index, "lane", lane, "error", truncateError(err))
+		}
+		waitWithJitter(ctx, retryDelay)
+		retryDelay = min(2*retryDelay, maxRetryDelay)
+	}
+}
+
+func (m *Mesh) dialPeer(ctx context.Context, index quorum.ValidatorIndex, lane lane) (*tls.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	socket, err := dialer.DialContext(ctx, "tcp", m.config.PeerAddresses[index])
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	keepSocket := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	connection := tls.Client(timeoutConn{socket, m.linkTimeout}, m.authenticator.newTLSConfig(
+		[]string{m.authenticator.protocolNames[lane]}, func(actual quorum.ValidatorIndex) bool { return actual == index }))
+	// A TLS 1.3 client finishes before the server has checked it; the first keepalive confirms that.
+	header, err := readFrameHeader(connection)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errHandshake, err)
+	}
+	if header != (frameHeader{kind: frameKeepalive}) {
+		return nil, fmt.Errorf("%w: the first frame is not a keepalive", errHandshake)
+	}
+	if !keepSocket() {
+		return nil, ctx.Err()
+	}
+	return connection, nil
+}
+
+// waitWithJitter waits for between half of delay and delay, or until ctx ends.
+func waitWithJitter(ctx context.Context, delay time.Duration) {
+	concurrency.Sleep(ctx, delay/2+rand.N(delay/2))
+}
+
+// timeoutConn fails any single read or write that takes longer than timeout. TLS writes one
+// record at a time, so a large message needs only steady progress.
+type timeoutConn struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (c timeoutConn) Read(buffer []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(buffer)
+}
+
+func (c timeoutConn) Write(buffer []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(buffer)
+}

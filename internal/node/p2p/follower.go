@@ -1,0 +1,77 @@
+package p2p
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// A follower dials the validators that list its identity key. Each numbers its followers from the size
+// of the validator set on, and offers them only the channels and services with IsOpenToFollowers. They are
+// not in Broadcast, OnConnect or ListConnectedPeers. A follower handles no message and serves no request.
+const (
+	// MaxFollowers bounds the followers of one validator.
+	MaxFollowers = 16
+
+	// The traffic of a validator with all its followers. The upload is a tenth of 1 Gbit/s.
+	followerUploadBytesPerSecond   = 12 << 20
+	followerDownloadBytesPerSecond = 2 << 20
+	// minFollowerFrameBytes is charged for each frame from a follower, so at most 1,024 arrive in a second.
+	minFollowerFrameBytes = 2 << 10
+	followerBurstBytes    = 1 << 20
+)
+
+// GetFollowerSelf returns the Config.Self of a follower.
+func GetFollowerSelf(network *protocol.Network) quorum.ValidatorIndex {
+	return quorum.ValidatorIndex(len(network.Validators))
+}
+
+func (c Config) isFollower(index quorum.ValidatorIndex) bool {
+	return index >= GetFollowerSelf(c.Network)
+}
+
+func (c Config) validateFollowers() error {
+	if c.isFollower(c.Self) && (len(c.FollowerKeys) > 0 || !slices.ContainsFunc(c.PeerAddresses, func(address string) bool { return address != "" })) {
+		return errors.New("a follower needs the address of a validator, and cannot have followers")
+	}
+	hasOwnKey := func(validator protocol.Validator) bool {
+		return ed25519.PublicKey(validator.IdentityKey).Equal(c.Identity.Public())
+	}
+	if c.isFollower(c.Self) && slices.ContainsFunc(c.Network.Validators, hasOwnKey) {
+		return fmt.Errorf("validator index %d is outside the set, but the identity key is that of a validator", c.Self)
+	}
+	if len(c.FollowerKeys) > MaxFollowers {
+		return fmt.Errorf("got %d follower keys, expected at most %d", len(c.FollowerKeys), MaxFollowers)
+	}
+	for index, key := range c.FollowerKeys {
+		if len(key) != ed25519.PublicKeySize {
+			return fmt.Errorf("follower key %d has %d bytes, expected %d", index, len(key), ed25519.PublicKeySize)
+		}
+	}
+	return nil
+}
+
+// permitsPeer reports whether the peer of l may use a channel or service.
+func (l *link) permitsPeer(isOpenToFollowers bool) bool {
+	config := &l.mesh.config
+	return !config.isFollower(config.Self) && (isOpenToFollowers || !config.isFollower(l.peer.index))
+}
+
+// limitReceivedFrame delays a follower's frame, and with it the rest of its link.
+func (l *link) limitReceivedFrame(header frameHeader) {
+	l.limitFollower(l.mesh.followerDownload, max(int(header.bodyBytes), minFollowerFrameBytes))
+}
+
+// limitFollower waits for byteCount tokens if the peer is a follower. It takes them in small parts, so
+// that followers alternate, and returns early if the link ends.
+func (l *link) limitFollower(limiter *rate.Limiter, byteCount int) {
+	if l.mesh.config.isFollower(l.peer.index) {
+		l.waitForTokens(limiter, byteCount, writeBufferBytes)
+	}
+}

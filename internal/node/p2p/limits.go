@@ -1,0 +1,80 @@
+package p2p
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// An honest peer sends no invalid message. At this rate, 49 peers whose messages each fail a pairing check
+	// use less than a third of a core.
+	invalidMessagesPerSecond = 4
+	invalidMessageBurst      = 16
+	// An honest peer dials each lane about once a second at most, after a few faster attempts. Each link runs the
+	// OnConnect handlers.
+	inboundLinksPerSecond = 4
+	inboundLinkBurst      = 32
+	// peerWarningInterval is the least time between two warnings about one peer.
+	peerWarningInterval = time.Minute
+)
+
+// receiveLimits bounds the traffic from one validator in each lane, with a burst of one second. Reading pauses
+// beyond it, so nothing is lost. A frame counts as at least minFrameBytes.
+var receiveLimits = [laneCount]struct{ bytesPerSecond, minFrameBytes int }{
+	lanePriority: {8 << 20, 2 << 10},    // 4,096 frames a second; a block needs fewer than 10
+	laneBulk:     {256 << 20, 16 << 10}, // 16,384 frames a second, and twice 1 Gbit/s
+}
+
+// peerLimits outlives a peer's links, so that a reconnect resets nothing.
+type peerLimits struct {
+	receivedBytes                 [laneCount]*rate.Limiter
+	invalidMessages, inboundLinks *rate.Limiter
+	warnings                      rate.Sometimes
+}
+
+func newPeerLimits() *peerLimits {
+	limits := &peerLimits{
+		invalidMessages: rate.NewLimiter(invalidMessagesPerSecond, invalidMessageBurst),
+		inboundLinks:    rate.NewLimiter(inboundLinksPerSecond, inboundLinkBurst),
+		warnings:        rate.Sometimes{Interval: peerWarningInterval},
+	}
+	for lane, limit := range receiveLimits {
+		limits.receivedBytes[lane] = rate.NewLimiter(rate.Limit(limit.bytesPerSecond), limit.bytesPerSecond)
+	}
+	return limits
+}
+
+// chargeFrame delays the frame that follows header until the peer is within receiveLimits, or the link ends.
+func (l *link) chargeFrame(header frameHeader) {
+	limiter := l.peer.limits.receivedBytes[l.lane]
+	l.waitForTokens(limiter, max(int(header.bodyBytes), receiveLimits[l.lane].minFrameBytes), limiter.Burst())
+}
+
+// waitForTokens takes tokenCount tokens in parts of at most partSize. It returns early if the link ends.
+func (l *link) waitForTokens(limiter *rate.Limiter, tokenCount, partSize int) {
+	for tokenCount > 0 && limiter.WaitN(l.ctx, min(tokenCount, partSize)) == nil {
+		tokenCount -= partSize
+	}
+}
+
+// ReportInvalid is called by ChannelConfig.Handle, with no lock held, for a message that no honest node sends.
+// It logs cause at a bounded rate and length, and blocks while from exceeds invalidMessagesPerSecond. So a peer
+// cannot keep a costly check busy, and delays only its own messages.
+func (c *Channel) ReportInvalid(from quorum.ValidatorIndex, cause error) {
+	peer, ctx := c.mesh.getPeer(from), c.mesh.runContext.Load()
+	if peer == nil || ctx == nil {
+		return
+	}
+	peer.limits.warnings.Do(func() {
+		c.mesh.config.Logger.Warn("dropped an invalid message", "peer", from, "channel", c.config.ID, "error", truncateError(cause))
+	})
+	concurrency.Sleep(*ctx, peer.limits.invalidMessages.Reserve().Delay())
+}
+
+// truncateError bounds the text of an error that may quote a peer's input.
+func truncateError(err error) string { return fmt.Sprintf("%.*v", maxFailureBytes, err) }

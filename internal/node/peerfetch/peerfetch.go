@@ -1,0 +1,155 @@
+// Package peerfetch requests self-verifying data from whichever validator delivers it, so that
+// slow, lying and uninformed validators delay a fetch by little, and only once.
+package peerfetch
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// minHedgeDelay is the least time without a reply after which one more validator is asked. It
+	// exceeds a round trip between regions.
+	minHedgeDelay = 300 * time.Millisecond
+	// The delay is hedgeLatencyFactor times the median of the last latencySampleCount valid replies,
+	// so that duplicate requests do not congest a slow link. The median over all connected validators
+	// caps that latency, so that a slow minority cannot raise the delay.
+	hedgeLatencyFactor = 3
+	latencySampleCount = 9
+	// maxAttempts bounds the validators that one fetch asks. The next fetch starts with others.
+	maxAttempts = 8
+	// maxFailureLength bounds the quoted text of a failure, which may depend on a reply.
+	maxFailureLength = 512
+
+	// MaxPollWait is the longest time for which a service holds a follower's request until its data exists.
+	MaxPollWait = time.Second
+)
+
+// Mesh is the part of p2p.Mesh that a Fetcher needs.
+type Mesh interface {
+	ListConnectedPeers() []quorum.ValidatorIndex
+}
+
+// Service is the part of p2p.Service that a Fetcher needs.
+type Service interface {
+	Request(ctx context.Context, to quorum.ValidatorIndex, request []byte) ([]byte, error)
+}
+
+// Fetcher sends the requests of one service. It is safe for concurrent use.
+type Fetcher struct {
+	mesh    Mesh
+	service Service
+
+	mutex sync.Mutex
+	// unansweredCounts holds, for each validator, its open requests and those that failed since its
+	// last valid reply. So a slow validator delays only its share of concurrent fetches.
+	unansweredCounts, openCounts map[quorum.ValidatorIndex]int
+	// latencies is oldest first.
+	latencies [latencySampleCount]time.Duration
+	// peerLatencies holds the latency of each validator's last valid reply, or the longest time for
+	// which a later request was open when it was canceled.
+	peerLatencies map[quorum.ValidatorIndex]time.Duration
+}
+
+type response struct {
+	peer    quorum.ValidatorIndex
+	reply   []byte
+	err     error
+	latency time.Duration
+}
+
+// New returns a fetcher that prefers no validator.
+func New(mesh Mesh, service Service) *Fetcher {
+	return &Fetcher{
+		mesh: mesh, service: service, unansweredCounts: make(map[quorum.ValidatorIndex]int), openCounts: make(map[quorum.ValidatorIndex]int),
+		peerLatencies: make(map[quorum.ValidatorIndex]time.Duration),
+	}
+}
+
+// FetchReply returns the first reply that verify accepts. The calling goroutine runs verify.
+// Every error wraps only errkind.ErrUnavailable.
+func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(reply []byte) error) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	peers, responses, lastFailure := f.rankPeers(), make(chan response, maxAttempts), "none is connected"
+	for openCount := 0; openCount > 0 || (len(peers) > 0 && ctx.Err() == nil); {
+		if len(peers) > 0 && ctx.Err() == nil {
+			f.startRequest(ctx, peers[0], request, responses)
+			peers, openCount = peers[1:], openCount+1
+		}
+		select {
+		case <-time.After(f.getHedgeDelay()):
+		case received := <-responses:
+			if received.err == nil {
+				received.err = verify(received.reply)
+			}
+			if received.err == nil {
+				f.recordValidReply(received)
+				return received.reply, nil
+			}
+			openCount, lastFailure = openCount-1, received.err.Error()
+		}
+	}
+	return nil, errkind.Unavailablef("no validator sent a valid reply: %.*s", maxFailureLength, lastFailure)
+}
+
+// rankPeers returns the validators to ask, fewest unanswered requests first, in random order among equals.
+func (f *Fetcher) rankPeers() []quorum.ValidatorIndex {
+	peers := f.mesh.ListConnectedPeers()
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	slices.SortStableFunc(peers, func(a, b quorum.ValidatorIndex) int { return cmp.Compare(f.unansweredCounts[a], f.unansweredCounts[b]) })
+	return peers[:min(len(peers), maxAttempts)]
+}
+
+func (f *Fetcher) startRequest(ctx context.Context, peer quorum.ValidatorIndex, request []byte, responses chan<- response) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.unansweredCounts[peer]++
+	f.openCounts[peer]++
+	go func() {
+		startTime := time.Now()
+		reply, err := f.service.Request(ctx, peer, request)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.openCounts[peer]--
+		if ctx.Err() != nil {
+			f.peerLatencies[peer] = max(f.peerLatencies[peer], time.Since(startTime))
+		}
+		responses <- response{peer, reply, err, time.Since(startTime)}
+	}()
+}
+
+func (f *Fetcher) recordValidReply(received response) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.unansweredCounts[received.peer] = f.openCounts[received.peer]
+	f.peerLatencies[received.peer] = received.latency
+	f.latencies = [latencySampleCount]time.Duration(append(f.latencies[1:], received.latency))
+}
+
+func (f *Fetcher) getHedgeDelay() time.Duration {
+	peers := f.mesh.ListConnectedPeers()
+	peerLatencies := make([]time.Duration, max(len(peers), 1))
+	f.mutex.Lock()
+	latencies := f.latencies
+	for index, peer := range peers {
+		peerLatencies[index] = f.peerLatencies[peer]
+	}
+	f.mutex.Unlock()
+	return max(minHedgeDelay, hedgeLatencyFactor*min(findMedian(latencies[:]), findMedian(peerLatencies)))
+}
+
+// findMedian sorts durations. Of two middle values it returns the lower.
+func findMedian(durations []time.Duration) time.Duration {
+	slices.Sort(durations)
+	return durations[(len(durations)-1)/2]
+}

@@ -1,0 +1,121 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+)
+
+// serveBlock replies with the result of format for a block, or with null if it is unknown.
+func (s *Server) serveBlock(ctx context.Context, id pinapi.BlockID, format func(context.Context, *execution.Block) (any, error)) (json.RawMessage, error) {
+	return s.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+		block, err := chain.getBlock(id)
+		if err != nil {
+			return nil, err
+		}
+		return format(ctx, block)
+	})
+}
+
+// BlockNumber implements eth_blockNumber.
+func (api ethAPI) BlockNumber(ctx context.Context) (json.RawMessage, error) {
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) { return hexutil.Uint64(chain.latest), nil })
+}
+
+// GetBlockByNumber implements eth_getBlockByNumber.
+func (api ethAPI) GetBlockByNumber(ctx context.Context, id pinapi.BlockID, hasFullTransactions bool) (json.RawMessage, error) {
+	return api.server.serveBlock(ctx, id, func(ctx context.Context, block *execution.Block) (any, error) {
+		if hasFullTransactions {
+			if err := reserveResult(ctx, 2*int(block.Size())+transactionJSONBytes*len(block.Receipts)); err != nil {
+				return nil, err
+			}
+		}
+		return newBlockJSON(block, hasFullTransactions)
+	})
+}
+
+// GetBlockByHash implements eth_getBlockByHash.
+func (api ethAPI) GetBlockByHash(ctx context.Context, hash common.Hash, hasFullTransactions bool) (json.RawMessage, error) {
+	return api.GetBlockByNumber(ctx, pinapi.AtHash(hash), hasFullTransactions)
+}
+
+// GetBlockTransactionCountByNumber implements eth_getBlockTransactionCountByNumber.
+func (api ethAPI) GetBlockTransactionCountByNumber(ctx context.Context, id pinapi.BlockID) (json.RawMessage, error) {
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+		header, err := chain.getHeader(id)
+		if err != nil {
+			return nil, err
+		}
+		return hexutil.Uint(header.TransactionCount), nil
+	})
+}
+
+// GetBlockTransactionCountByHash implements eth_getBlockTransactionCountByHash.
+func (api ethAPI) GetBlockTransactionCountByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	return api.GetBlockTransactionCountByNumber(ctx, pinapi.AtHash(hash))
+}
+
+// GetBlockReceipts implements eth_getBlockReceipts.
+func (api ethAPI) GetBlockReceipts(ctx context.Context, id pinapi.BlockID) (json.RawMessage, error) {
+	return api.server.serveBlock(ctx, id, func(_ context.Context, block *execution.Block) (any, error) {
+		receipts := make([]*receiptJSON, len(block.Receipts))
+		for index := range receipts {
+			receipts[index] = newReceiptJSON(block.ExtractTransaction(uint(index)))
+		}
+		return receipts, nil
+	})
+}
+
+// GetTransactionByBlockNumberAndIndex implements eth_getTransactionByBlockNumberAndIndex.
+func (api ethAPI) GetTransactionByBlockNumberAndIndex(ctx context.Context, id pinapi.BlockID, index hexutil.Uint) (json.RawMessage, error) {
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+		header, err := chain.getHeader(id)
+		if err != nil || uint64(index) >= header.TransactionCount {
+			return nil, cmp.Or(err, errNullResult)
+		}
+		included, err := chain.executed.GetTransaction(execution.TransactionLocation{Height: header.Payload.Height, Index: uint(index)})
+		if err != nil {
+			return nil, err
+		}
+		return newTransactionJSON(included)
+	})
+}
+
+// GetTransactionByBlockHashAndIndex implements eth_getTransactionByBlockHashAndIndex.
+func (api ethAPI) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.Hash, index hexutil.Uint) (json.RawMessage, error) {
+	return api.GetTransactionByBlockNumberAndIndex(ctx, pinapi.AtHash(hash), index)
+}
+
+// GetTransactionByHash implements eth_getTransactionByHash. A transaction is pending from its
+// submission to this node until its block is certified.
+func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+		// A transaction moves from the mempool to the chain, so this order of reads cannot miss it.
+		pooled := api.server.config.Pool.GetPendingTransaction(hash)
+		location, isExecuted, err := chain.executed.GetTransactionLocation(hash)
+		switch {
+		case err != nil && (pooled == nil || !errors.Is(err, gaps.ErrMissing)):
+			return nil, err
+		case !isExecuted && pooled == nil:
+			return nil, errNullResult
+		case !isExecuted:
+			return newPendingTransactionJSON(pooled.Transaction, pooled.Sender)
+		}
+		included, err := chain.executed.GetTransaction(location)
+		if err != nil {
+			return nil, err
+		}
+		if location.Height > chain.latest {
+			return newPendingTransactionJSON(included.Transaction, included.Sender)
+		}
+		return newTransactionJSON(included)
+	})
+}

@@ -1,0 +1,141 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+)
+
+// budgetListener closes the connections that get no lease.
+type budgetListener struct {
+	*net.TCPListener
+	server *Server
+}
+
+func (l budgetListener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		address, _ := socket.RemoteAddr().(*net.TCPAddr)
+		accepted := &connection{Conn: socket, client: l.server.clients.NewClient(address.AddrPort().Addr()), throttle: l.server.throttle}
+		accepted.ctx, accepted.cancel = context.WithCancel(context.Background())
+		accepted.lease = l.server.connectionMemory.NewLease(accepted.client, accepted.abortTransfers)
+		if accepted.addRequestBytes(0) {
+			accepted.lease.SetIdle(true)
+			limitUnsentBytes(socket)
+			return accepted, nil
+		}
+		accepted.abortTransfers()
+	}
+}
+
+// limitUnsentBytes keeps an unread reply in the budget. By default the kernel takes megabytes of it, from
+// the TCP memory that the links between validators need too. A kernel without the option keeps its default.
+func limitUnsentBytes(socket *net.TCPConn) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, writeChunkBytes)
+		})
+	}
+}
+
+// connection is a TCP connection with a lease, whose idle time restarts at each write.
+type connection struct {
+	net.Conn
+	client   *fairshare.Client
+	lease    *fairshare.Lease
+	throttle *fairshare.Throttle
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isHeaderRead and requestBytes describe the current HTTP request. requestBytes excludes its body.
+	isHeaderRead atomic.Bool
+	requestBytes atomic.Int64
+}
+
+type connectionKey struct{}
+
+func getConnection(request *http.Request) *connection {
+	return request.Context().Value(connectionKey{}).(*connection)
+}
+
+func (c *connection) addRequestBytes(byteCount int) bool {
+	return c.lease.Resize(connectionOverheadBytes + c.requestBytes.Add(int64(byteCount)))
+}
+
+func (c *connection) observeState(state http.ConnState) {
+	c.isHeaderRead.Store(state != http.StateNew && state != http.StateIdle)
+	if state == http.StateIdle {
+		c.requestBytes.Store(0)
+		c.addRequestBytes(0)
+	}
+}
+
+// chargeTransfer waits for the client's share of the CPU time. After a failure c is closed.
+func (c *connection) chargeTransfer(byteCount int, byteCost time.Duration) bool {
+	err := c.throttle.ChargeTime(c.ctx, c.client, transferCost+time.Duration(byteCount)*byteCost)
+	if err != nil {
+		c.abortTransfers()
+	}
+	return err == nil
+}
+
+// Read accounts for the header lines, which net/http stores before it calls a handler.
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer[:min(len(buffer), readChunkBytes)])
+	if count > 0 && !c.chargeTransfer(count, receivedByteCost) {
+		return 0, net.ErrClosed
+	}
+	if !c.isHeaderRead.Load() && !c.addRequestBytes(count+valueOverheadBytes*bytes.Count(buffer[:count], []byte("\n"))) {
+		c.abortTransfers()
+		return 0, net.ErrClosed
+	}
+	return count, err
+}
+
+// Write fails if the client stops reading, however large data is.
+func (c *connection) Write(data []byte) (writtenBytes int, err error) {
+	c.lease.SetIdle(true)
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		if !c.chargeTransfer(len(chunk), sentByteCost) {
+			return writtenBytes, net.ErrClosed
+		}
+		if err := c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return writtenBytes, err
+		}
+		count, err := c.Conn.Write(chunk)
+		if writtenBytes += count; err != nil {
+			c.abortTransfers()
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+// SetWriteDeadline does nothing: writeTimeout bounds every write.
+func (c *connection) SetWriteDeadline(time.Time) error { return nil }
+
+// CloseWrite lets net/http deliver a refusal to a client that is still sending.
+func (c *connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+func (c *connection) Close() error {
+	c.cancel()
+	c.lease.Release()
+	return c.Conn.Close()
+}
+
+// abortTransfers closes c, and makes the kernel discard its unsent bytes. An error means that c was closed.
+func (c *connection) abortTransfers() {
+	_ = c.Conn.(*net.TCPConn).SetLinger(0)
+	_ = c.Close()
+}

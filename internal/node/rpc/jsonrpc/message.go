@@ -1,0 +1,164 @@
+package jsonrpc
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+)
+
+// message accounts for the memory of one request and its reply, or of one group of notifications. One
+// goroutine uses it at a time; only revokeMemory is concurrent.
+type message struct {
+	server *Server
+	client *fairshare.Client
+	// socket is nil unless the transport is a WebSocket.
+	socket *webSocket
+	// ctx is the context of the methods. It has the message as a value.
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+	abortTransfers func()
+	isTransferring atomic.Bool
+	startTime      time.Time
+
+	// waitingLease is nil before BeginWait, and then takes the first maxWaitingBytes from lease.
+	lease, waitingLease *fairshare.Lease
+	// heldBytes is the size of both leases without messageOverheadBytes. committedBytes is the part that
+	// the request and the finished calls need.
+	heldBytes, committedBytes int
+	// isInWindow is set while the message counts toward maxWebSocketRequests.
+	isInWindow bool
+	// subscriptions start once the reply that has their ids is queued.
+	subscriptions []func()
+}
+
+type messageKey struct{}
+
+func (s *Server) newMessage(ctx context.Context, client *fairshare.Client, abortTransfers func()) *message {
+	m := &message{server: s, client: client, abortTransfers: abortTransfers, startTime: time.Now()}
+	m.ctx, m.cancel = context.WithCancelCause(context.WithValue(ctx, messageKey{}, m))
+	m.lease = s.messageMemory.NewLease(client, m.revokeMemory)
+	return m
+}
+
+func getMessage(ctx context.Context) *message { return ctx.Value(messageKey{}).(*message) }
+
+// GetClient returns the caller of the method whose context is ctx.
+func GetClient(ctx context.Context) *fairshare.Client { return getMessage(ctx).client }
+
+// GetArrivalTime returns the time at which the request or batch of ctx began to arrive.
+func GetArrivalTime(ctx context.Context) time.Time { return getMessage(ctx).startTime }
+
+// ReserveResult sets the memory of the result of the method whose context is ctx, or returns ErrOutOfMemory.
+// A result within its reservation is either sent, or the connection is closed.
+func ReserveResult(ctx context.Context, byteCount int) error {
+	if m := getMessage(ctx); !m.holdBytes(m.committedBytes + byteCount) {
+		return ErrOutOfMemory
+	}
+	return nil
+}
+
+// BeginWait declares that the method whose context is ctx waits for the chain. Its message moves to the part of the
+// budget that reads cannot exhaust, and no longer delays the later messages of its WebSocket. The error is ErrOutOfMemory.
+func BeginWait(ctx context.Context) error {
+	m := getMessage(ctx)
+	if m.waitingLease != nil {
+		return nil
+	}
+	totalBytes := int64(messageOverheadBytes + m.heldBytes)
+	lease := m.server.waitingMemory.NewLease(m.client, m.revokeMemory)
+	if !lease.Resize(min(totalBytes, maxWaitingBytes)) {
+		return ErrOutOfMemory
+	}
+	lease.SetIdle(true)
+	m.waitingLease = lease
+	m.lease.Resize(max(0, totalBytes-maxWaitingBytes))
+	m.leaveWindow()
+	return nil
+}
+
+// resizeLeases returns false if the memory is not available, or if a lease was revoked.
+func (m *message) resizeLeases(byteCount int) bool {
+	remainingBytes := int64(messageOverheadBytes + byteCount)
+	if m.waitingLease != nil {
+		if !m.waitingLease.Resize(min(remainingBytes, maxWaitingBytes)) {
+			return false
+		}
+		remainingBytes = max(0, remainingBytes-maxWaitingBytes)
+	}
+	return m.lease.Resize(remainingBytes)
+}
+
+// holdBytes fails only for an increase.
+func (m *message) holdBytes(byteCount int) bool {
+	if !m.resizeLeases(byteCount) && byteCount > m.heldBytes {
+		return false
+	}
+	m.heldBytes = byteCount
+	return true
+}
+
+// holdOrCancel sets committedBytes. After a failure, every further call is refused.
+func (m *message) holdOrCancel(byteCount int) bool {
+	m.committedBytes = byteCount
+	isHeld := m.holdBytes(byteCount)
+	if !isHeld {
+		m.cancel(ErrOutOfMemory)
+	}
+	return isHeld
+}
+
+// beginReply sets the leases to a reply of byteCount, or closes the connection. A small reply needs no
+// lease unless BeginWait was called, because a connection has only a few of those.
+func (m *message) beginReply(byteCount int) {
+	m.setTransferring(true)
+	if m.resizeLeases(byteCount) || m.waitingLease == nil && byteCount <= smallMessageBytes {
+		return
+	}
+	m.releaseLeases()
+	m.lease, m.waitingLease = m.server.messageMemory.NewLease(m.client, m.revokeMemory), nil
+	if !m.resizeLeases(byteCount) {
+		m.abortTransfers()
+	}
+	m.lease.SetIdle(true)
+}
+
+func (m *message) setTransferring(isTransferring bool) {
+	if m.isTransferring.Swap(isTransferring) != isTransferring {
+		m.lease.SetIdle(isTransferring)
+		if m.waitingLease != nil {
+			m.waitingLease.SetIdle(isTransferring)
+		}
+	}
+}
+
+func (m *message) revokeMemory() {
+	if m.isTransferring.Load() {
+		m.abortTransfers()
+	}
+	m.cancel(ErrOutOfMemory)
+}
+
+func (m *message) leaveWindow() {
+	if m.isInWindow {
+		m.isInWindow = false
+		<-m.socket.window
+	}
+}
+
+func (m *message) releaseLeases() {
+	m.lease.Release()
+	if m.waitingLease != nil {
+		m.waitingLease.Release()
+	}
+}
+
+func (m *message) releaseResources() {
+	m.cancel(nil)
+	m.releaseLeases()
+	m.leaveWindow()
+	if m.socket != nil {
+		m.socket.messageCount.Add(-1)
+	}
+}

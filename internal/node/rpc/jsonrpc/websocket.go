@@ -1,0 +1,210 @@
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+)
+
+const (
+	frameBufferBytes  = 32 << 10
+	drainPollInterval = 5 * time.Millisecond
+)
+
+var upgrader = websocket.Upgrader{
+	WriteBufferSize: frameBufferBytes,
+	WriteBufferPool: new(sync.Pool),
+	CheckOrigin:     func(*http.Request) bool { return true },
+}
+
+// webSocket has one reader, a goroutine for each message in progress, and one writer while it has queued replies.
+type webSocket struct {
+	server *Server
+	peer   *coalescingConn
+	frames *websocket.Conn
+	// ctx ends when the connection is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// window has one element for each message whose isInWindow is set.
+	window       chan struct{}
+	messageCount atomic.Int64
+	// subscriptions maps each id to its context.CancelFunc.
+	subscriptions sync.Map
+
+	mutex     sync.Mutex
+	queue     []queuedReply
+	isWriting bool
+}
+
+// queuedReply is a list of WebSocket messages. The writer releases owner, and then closes written if it is not nil.
+type queuedReply struct {
+	owner   *message
+	texts   []net.Buffers
+	written chan struct{}
+}
+
+// ServeWebSocket upgrades a request from Serve, and answers its messages. The caller must check the origin.
+func (s *Server) ServeWebSocket(writer http.ResponseWriter, request *http.Request) {
+	peer := &coalescingConn{connection: getConnection(request)}
+	frames, err := upgrader.Upgrade(coalescingHijacker{writer, peer}, request, nil)
+	if err != nil {
+		return // Upgrade has replied.
+	}
+	socket := &webSocket{server: s, peer: peer, frames: frames, window: make(chan struct{}, maxWebSocketRequests)}
+	socket.ctx, socket.cancel = context.WithCancel(request.Context())
+	defer socket.cancel()
+	context.AfterFunc(socket.ctx, func() { _ = peer.Close() })
+	s.webSockets.Store(socket, nil)
+	defer s.webSockets.Delete(socket)
+	go socket.sendPings()
+	for socket.receiveMessage() {
+	}
+}
+
+func (w *webSocket) sendPings() {
+	for {
+		select {
+		case <-time.After(pingInterval):
+			_ = w.frames.WriteControl(websocket.PingMessage, nil, time.Time{}) // A failed write has closed the connection.
+		case <-w.ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *webSocket) newMessage(ctx context.Context) *message {
+	m := w.server.newMessage(ctx, w.peer.client, w.abortTransfers)
+	m.socket = w
+	w.messageCount.Add(1)
+	return m
+}
+
+func (w *webSocket) abortTransfers() {
+	w.peer.abortTransfers()
+	w.cancel()
+}
+
+// receiveMessage reports whether the connection is still open.
+func (w *webSocket) receiveMessage() bool {
+	_, reader, err := w.frames.NextReader()
+	if err != nil {
+		return false
+	}
+	select {
+	case w.window <- struct{}{}:
+	case <-w.ctx.Done():
+		return false
+	}
+	m := w.newMessage(w.ctx)
+	m.isInWindow = true
+	text, err := m.receiveText(reader)
+	if err != nil {
+		w.refuseMessage(m, err)
+		return false
+	}
+	go w.answerMessage(m, &text)
+	return true
+}
+
+// answerMessage clears text once it is decoded, because the go statement keeps its arguments reachable.
+func (w *webSocket) answerMessage(m *message, text *[]byte) {
+	decoded, err := m.decodeText(*text)
+	if *text = nil; err != nil {
+		w.refuseMessage(m, err)
+		return
+	}
+	queued := queuedReply{owner: m}
+	if reply := m.runCalls(decoded); reply != nil {
+		queued.texts = []net.Buffers{reply}
+	}
+	subscriptions := m.subscriptions
+	w.queueReply(queued)
+	for _, runSubscription := range subscriptions {
+		go runSubscription()
+	}
+}
+
+// refuseMessage closes the connection, because a client cannot match an error without an id to its request.
+func (w *webSocket) refuseMessage(m *message, err error) {
+	m.releaseResources()
+	if errors.Is(err, errRequestTooLarge) {
+		w.sendClose(websocket.CloseMessageTooBig, err.Error())
+	} else {
+		w.sendClose(websocket.CloseTryAgainLater, err.Error())
+	}
+}
+
+func (w *webSocket) sendClose(code int, reason string) {
+	defer w.cancel()
+	defer time.AfterFunc(shutdownTimeout, w.abortTransfers).Stop()
+	_ = w.frames.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(code, reason), time.Time{}) // The connection is closed in any case.
+}
+
+// drainReplies closes the connection once it has no message in progress, or when ctx ends.
+func (w *webSocket) drainReplies(ctx context.Context) {
+	concurrency.PollUntil(ctx, drainPollInterval, func() bool { return w.messageCount.Load() == 0 })
+	w.sendClose(websocket.CloseNormalClosure, "")
+}
+
+func (w *webSocket) queueReply(reply queuedReply) {
+	byteCount := 0
+	for _, text := range reply.texts {
+		byteCount += countBytes(text)
+	}
+	reply.owner.beginReply(byteCount)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.queue = append(w.queue, reply)
+	if !w.isWriting {
+		w.isWriting = true
+		go w.writeReplies()
+	}
+}
+
+// takeReplies empties the queue. An empty result ends the writer.
+func (w *webSocket) takeReplies() (replies []queuedReply) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	replies, w.queue, w.isWriting = w.queue, nil, len(w.queue) > 0
+	return replies
+}
+
+// writeReplies sends the replies that arrive during one system call with the next one, and adds no delay.
+// A certificate releases all of a block's replies at once.
+func (w *webSocket) writeReplies() {
+	for replies := w.takeReplies(); len(replies) > 0; replies = w.takeReplies() {
+		w.peer.bufferWrites()
+		for index, reply := range replies {
+			for _, text := range reply.texts {
+				if w.ctx.Err() == nil && w.writeText(text) != nil {
+					w.cancel()
+				}
+			}
+			replies[index] = queuedReply{}
+			reply.owner.releaseResources()
+			if reply.written != nil {
+				close(reply.written)
+			}
+		}
+		if w.peer.flushWrites() != nil {
+			w.cancel()
+		}
+	}
+}
+
+func (w *webSocket) writeText(text net.Buffers) error {
+	writer, err := w.frames.NextWriter(websocket.TextMessage)
+	if err != nil {
+		return err
+	}
+	_, err = text.WriteTo(writer)
+	return errors.Join(err, writer.Close())
+}

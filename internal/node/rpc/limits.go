@@ -1,0 +1,59 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/pinchain/pinchain/internal/testtools/process"
+)
+
+// Limits that clients share by the rule of fairshare.Quota. Package jsonrpc has those of memory and transports.
+const (
+	// A subscription or polling filter counts once more for each filterValuesPerWeight addresses and topics.
+	maxSubscriptions      = 4096
+	maxFilters            = 4096
+	filterValuesPerWeight = 100
+	// A full table first removes the filters that have not been polled for filterTimeout.
+	filterTimeout = time.Minute
+)
+
+// Limits of one request.
+const (
+	// readTimeout bounds the running time of a read. execution.MaxCallGas bounds a call's gas.
+	readTimeout = 5 * time.Second
+	// defaultReceiptTimeout and maxReceiptTimeout bound the wait of a synchronous send.
+	defaultReceiptTimeout = 20 * time.Second
+	maxReceiptTimeout     = time.Minute
+
+	// maxResultBytes covers the largest result of eth_getLogs.
+	maxResultBytes = 100 << 20
+	// A result of up to smallResultBytes is encoded before its memory is reserved.
+	smallResultBytes = 16 << 10
+	// Encoding longResultBytes takes about fairshare.TimeSlice.
+	longResultBytes = 2 << 20
+	// maxInlineLogBytes bounds the JSON of the logs that a synchronous send encodes without a worker.
+	maxInlineLogBytes = 64 << 10
+
+	// maxLogRangeBlocks is 55 hours at 10 blocks a second.
+	maxLogRangeBlocks = 2_000_000
+	maxLogResults     = 50_000
+	// maxFilterValues bounds the addresses of a log filter, and its alternatives for one topic.
+	maxFilterValues = 1000
+	// maxFilterTopics is the number of topics of LOG4.
+	maxFilterTopics = 4
+	// A read of a cursor ends with the block that reaches one of these. The next read continues.
+	maxNotificationBytes  = 256 << 10
+	maxFilterChangesBytes = 16 << 20
+	maxCursorReadTime     = readTimeout / 2
+
+	maxFeeHistoryBlocks      = 1024
+	maxFeeHistoryPercentiles = 100
+)
+
+// backlogWindow is the time for which reads yield after execution has had a backlog. It spans the gaps between costly blocks.
+const backlogWindow = time.Second
+
+// countTransportCores returns the CPU time, in cores, for transferring, decoding and dispatching messages.
+func countTransportCores() int { return max(1, process.CountCores()/4) }
+
+// countReadWorkers returns the number of reads that run at once.
+func countReadWorkers() int { return max(2, process.CountCores()/2) }

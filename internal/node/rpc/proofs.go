@@ -1,0 +1,110 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// proofCacheBlocks bounds the blocks whose tries stay in memory. The tries of a block are about as
+// large as its transactions and receipts.
+const proofCacheBlocks = 64
+
+// GetReceiptProof implements pin_getReceiptProof.
+func (api pinAPI) GetReceiptProof(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	return api.server.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+		location, err := chain.locateTransaction(hash)
+		if err != nil {
+			return nil, err
+		}
+		return api.server.waitForProof(ctx, location)
+	})
+}
+
+// waitForProof returns the proof of an executed transaction, once its block is certified.
+func (s *Server) waitForProof(ctx context.Context, location execution.TransactionLocation) (any, error) {
+	// Tries that execution did not keep are hashed first, while the checkpoint votes are in flight.
+	prover, err := s.provers.getValue(location.Height)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.certifiedWaiters.waitForHeight(ctx, location.Height); err != nil {
+		return nil, err
+	}
+	blockProof, err := s.blockProofs.getValue(location.Height)
+	if err != nil {
+		return nil, err
+	}
+	return prover.ProveReceipt(blockProof, uint32(location.Index)), nil
+}
+
+func (s *Server) buildProver(height protocol.Height) (*receiptproof.Prover, error) {
+	block, err := s.config.Chain.GetBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	if block.ReceiptTrie != nil {
+		return &receiptproof.Prover{Transactions: block.TransactionTrie, Receipts: block.ReceiptTrie}, nil
+	}
+	return receiptproof.NewProver(block.Header(), block.Transactions(), block.Receipts)
+}
+
+func (s *Server) buildBlockProof(height protocol.Height) (proof receiptproof.BlockProof, err error) {
+	certified, err := s.config.Checkpoints.FindCertificate(height)
+	if err != nil {
+		return proof, err
+	}
+	if certified.Height-height >= receiptproof.MaxHeaders {
+		return proof, errkind.Unavailablef("the nearest certificate for block %d is at height %d", height, certified.Height)
+	}
+	proof.Certificate = certified.Certificate
+	for ; height <= certified.Height; height++ {
+		header, err := s.config.Chain.GetHeader(height)
+		if err != nil {
+			return proof, err
+		}
+		proof.Headers = append(proof.Headers, protocol.MustEncodeRLP(header.Header))
+	}
+	return proof, nil
+}
+
+// heightCache builds the value for a height once, however many requests need it at the same time.
+// It does not keep errors.
+type heightCache[Value any] struct {
+	build   func(protocol.Height) (Value, error)
+	mutex   sync.Mutex
+	entries lru.BasicLRU[protocol.Height, func() (Value, error)]
+}
+
+func newHeightCache[Value any](build func(protocol.Height) (Value, error)) *heightCache[Value] {
+	return &heightCache[Value]{build: build, entries: lru.NewBasicLRU[protocol.Height, func() (Value, error)](proofCacheBlocks)}
+}
+
+func (c *heightCache[Value]) getValue(height protocol.Height) (Value, error) {
+	c.mutex.Lock()
+	buildOnce, exists := c.entries.Get(height)
+	if !exists {
+		buildOnce = sync.OnceValues(func() (Value, error) { return c.buildOrEvict(height) })
+		c.entries.Add(height, buildOnce)
+	}
+	c.mutex.Unlock()
+	return buildOnce()
+}
+
+func (c *heightCache[Value]) buildOrEvict(height protocol.Height) (Value, error) {
+	value, err := c.build(height)
+	if err != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.entries.Remove(height)
+	}
+	return value, err
+}

@@ -1,0 +1,153 @@
+package receiptproof
+
+import (
+	"hash/maphash"
+	"math/big"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// checkpointCacheLength bounds the checkpoints that a Verifier remembers: minutes of blocks.
+const checkpointCacheLength = 4096
+
+// ValidatorSet is the part of quorum.Set that a Verifier needs.
+type ValidatorSet interface {
+	WeakQuorum() int
+	VerifyCertificate(statement quorum.Statement, certificate quorum.Certificate, threshold int) error
+}
+
+// Verifier checks proofs, with one pairing check for each certified block. It is safe for
+// concurrent use.
+type Verifier struct {
+	validators ValidatorSet
+	signer     types.Signer
+	hashes     hashCache
+
+	mutex       sync.Mutex
+	checkpoints lru.BasicLRU[protocol.Checkpoint, *checkpointState]
+}
+
+// checkpointState serializes the pairing checks for one checkpoint. Only success is shared between
+// callers: one server's bad certificate must not fail another server's proof.
+type checkpointState struct {
+	// verifySlot has a capacity of 1. Unlike a mutex, certified releases all waiting receipts at once.
+	verifySlot, certified chan struct{}
+}
+
+// NewVerifier returns a verifier that trusts f+1 members of validators.
+func NewVerifier(validators ValidatorSet, chainID uint64) *Verifier {
+	return &Verifier{
+		validators:  validators,
+		signer:      types.LatestSignerForChainID(new(big.Int).SetUint64(chainID)),
+		hashes:      hashCache{seed: maphash.MakeSeed()},
+		checkpoints: lru.NewBasicLRU[protocol.Checkpoint, *checkpointState](checkpointCacheLength),
+	}
+}
+
+// VerifyReceipt returns the receipt that encoding proves for transactionHash. Every field is proven
+// or derived from proven data, except Log.Index, which is zero. Every error wraps errkind.ErrInvalid.
+func (v *Verifier) VerifyReceipt(transactionHash common.Hash, encoding []byte) (*types.Receipt, error) {
+	proof, err := Decode(encoding)
+	if err != nil {
+		return nil, err
+	}
+	// The header comes first, so that only authentic trie nodes are ever parsed.
+	header, blockHash, err := v.verifyHeaders(proof)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make(nodeSet, len(proof.Nodes))
+	for position, node := range proof.Nodes {
+		nodes[position] = hashedNode{v.hashes.computeHash(node), node}
+	}
+	transaction := new(types.Transaction)
+	if err := nodes.decodeLeaf(header.TxHash, proof.Index, transaction.UnmarshalBinary); err != nil {
+		return nil, errkind.Invalidf("transaction %d: %w", proof.Index, err)
+	}
+	if transaction.Hash() != transactionHash {
+		return nil, errkind.Invalidf("proof is for transaction %s, expected %s", transaction.Hash(), transactionHash)
+	}
+	var receipt, preceding types.Receipt
+	if err := nodes.decodeLeaf(header.ReceiptHash, proof.Index, receipt.UnmarshalBinary); err != nil {
+		return nil, errkind.Invalidf("receipt %d: %w", proof.Index, err)
+	}
+	if proof.Index > 0 {
+		if err := nodes.decodeLeaf(header.ReceiptHash, proof.Index-1, preceding.UnmarshalBinary); err != nil {
+			return nil, errkind.Invalidf("preceding receipt %d: %w", proof.Index-1, err)
+		}
+	}
+	receipt.DeriveFields(v.signer, types.DeriveReceiptContext{
+		BlockHash:   blockHash,
+		BlockNumber: header.Number.Uint64(),
+		BlockTime:   header.Time,
+		BaseFee:     header.BaseFee,
+		GasUsed:     receipt.CumulativeGasUsed - preceding.CumulativeGasUsed,
+		Tx:          transaction,
+		TxIndex:     uint(proof.Index),
+	})
+	// A log's index in the block depends on every earlier receipt, which the proof omits.
+	for _, log := range receipt.Logs {
+		log.Index = 0
+	}
+	return &receipt, nil
+}
+
+// verifyHeaders returns the first header of proof and its hash, if the certificate covers it.
+func (v *Verifier) verifyHeaders(proof *Proof) (first *types.Header, firstHash common.Hash, err error) {
+	var last protocol.Checkpoint
+	for position, encoding := range proof.Headers {
+		header := new(types.Header)
+		if err := rlp.DecodeBytes(encoding, header); err != nil {
+			return nil, firstHash, errkind.Invalidf("decode header %d: %w", position, err)
+		}
+		hash := v.hashes.computeHash(encoding)
+		if position == 0 {
+			first, firstHash = header, hash
+		} else if header.ParentHash != last.BlockHash {
+			return nil, firstHash, errkind.Invalidf("header %d has parent hash %s, expected %s", position, header.ParentHash, last.BlockHash)
+		}
+		last = protocol.Checkpoint{Height: protocol.Height(header.Number.Uint64()), BlockHash: hash}
+	}
+	return first, firstHash, v.verifyCheckpoint(last, proof.Certificate)
+}
+
+// verifyCheckpoint ignores certificate if an earlier one has proven checkpoint.
+func (v *Verifier) verifyCheckpoint(checkpoint protocol.Checkpoint, certificate quorum.Certificate) error {
+	v.mutex.Lock()
+	state, exists := v.checkpoints.Get(checkpoint)
+	if !exists {
+		state = &checkpointState{verifySlot: make(chan struct{}, 1), certified: make(chan struct{})}
+		v.checkpoints.Add(checkpoint, state)
+	}
+	v.mutex.Unlock()
+
+	select {
+	case <-state.certified:
+		return nil
+	case state.verifySlot <- struct{}{}:
+	}
+	err := v.validators.VerifyCertificate(checkpoint.Statement(), certificate, v.validators.WeakQuorum())
+	if err == nil {
+		close(state.certified) // The slot stays taken, so nothing closes it again.
+	} else {
+		<-state.verifySlot
+	}
+	return err
+}
+
+// decodeLeaf calls decode with the value at index of the list whose trie has root.
+func (s nodeSet) decodeLeaf(root common.Hash, index uint32, decode func([]byte) error) error {
+	value, err := s.findValue(root, index)
+	if err != nil {
+		return err
+	}
+	return decode(value)
+}

@@ -1,0 +1,89 @@
+package rpc
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
+)
+
+// Upper estimates of the JSON of a value, without its variable-length parts.
+const (
+	logJSONBytes         = 380
+	topicJSONBytes       = 69
+	receiptJSONBytes     = 1100
+	transactionJSONBytes = 800
+)
+
+// encodeResult returns the JSON of the result of handle. It reserves the memory of a large one first.
+func encodeResult(ctx context.Context, handle handler) (json.RawMessage, error) {
+	result, err := handle(ctx)
+	if encoding, isEncoded := result.(json.RawMessage); isEncoded || err != nil {
+		return encoding, err
+	}
+	if err := reserveResult(ctx, estimateResultBytes(result)); err != nil {
+		return nil, err
+	}
+	return encodeValue(result)
+}
+
+// encodeValue is json.Marshal, which would scan an encoded value again, and copy a hex string three times.
+func encodeValue(value any) (json.RawMessage, error) {
+	switch value := value.(type) {
+	case json.RawMessage:
+		return value, nil
+	case hexutil.Bytes:
+		encoding := append(make([]byte, 0, len(`"0x"`)+hex.EncodedLen(len(value))), `"0x`...)
+		return append(hex.AppendEncode(encoding, value), '"'), nil
+	default:
+		return json.Marshal(value)
+	}
+}
+
+// reserveResult must precede the encoding of a result of byteCount.
+func reserveResult(ctx context.Context, byteCount int) error {
+	if byteCount <= smallResultBytes {
+		return nil
+	}
+	if err := checkLimit("the estimated size of the result in bytes", byteCount, maxResultBytes); err != nil {
+		return err
+	}
+	if byteCount > longResultBytes {
+		if err := fairshare.DeclareLong(ctx); err != nil {
+			return err
+		}
+	}
+	return jsonrpc.ReserveResult(ctx, 2*byteCount) // json.Marshal returns a copy of its buffer.
+}
+
+// estimateResultBytes returns zero for the types whose size no transaction controls.
+func estimateResultBytes(result any) (byteCount int) {
+	switch result := result.(type) {
+	case []byte:
+		return 4 * len(result) / 3
+	case hexutil.Bytes:
+		return 2 * len(result)
+	case *types.Log:
+		return logJSONBytes + topicJSONBytes*len(result.Topics) + 2*len(result.Data)
+	case *receiptJSON:
+		return receiptJSONBytes + estimateListBytes(result.Logs)
+	case []*types.Log:
+		return estimateListBytes(result)
+	case []*receiptJSON:
+		return estimateListBytes(result)
+	default:
+		return 0
+	}
+}
+
+func estimateListBytes[Element any](list []Element) (byteCount int) {
+	for _, element := range list {
+		byteCount += estimateResultBytes(element)
+	}
+	return byteCount
+}

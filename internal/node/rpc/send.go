@@ -1,0 +1,154 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
+)
+
+// SendRawTransaction implements eth_sendRawTransaction. The returned hash promises nothing.
+func (api ethAPI) SendRawTransaction(ctx context.Context, raw hexutil.Bytes) (json.RawMessage, error) {
+	return api.server.serveSend(ctx, raw, func(_ context.Context, submission *mempool.Submission) (any, error) {
+		api.server.sendTimes.Add(submission.Hash(), time.Now())
+		return submission.Hash(), nil
+	})
+}
+
+// SendRawTransactionSync implements eth_sendRawTransactionSync (EIP-7966).
+func (api ethAPI) SendRawTransactionSync(ctx context.Context, raw hexutil.Bytes, timeoutMs *json.RawMessage) (json.RawMessage, error) {
+	receipt, err := api.server.serveSynchronousSend(ctx, raw, parseReceiptTimeout(timeoutMs), api.server.waitForReceipt)
+	if reply, failed := errors.AsType[*rpcError](err); failed && reply.code == pinapi.CodeSyncing {
+		return nil, &rpcError{code: pinapi.CodeNotReady, message: reply.message, data: reply.data}
+	}
+	return receipt, err
+}
+
+// SendRawTransactionWithProof implements pin_sendRawTransactionWithProof. The proof holds the receipt.
+func (api pinAPI) SendRawTransactionWithProof(ctx context.Context, raw hexutil.Bytes, timeoutMs *json.RawMessage) (json.RawMessage, error) {
+	return api.server.serveSynchronousSend(ctx, raw, parseReceiptTimeout(timeoutMs), api.server.waitForProof)
+}
+
+// parseReceiptTimeout accepts milliseconds as a JSON number or a quantity, since EIP-7966 uses
+// both. As it requires, an invalid value selects the default.
+func parseReceiptTimeout(parameter *json.RawMessage) time.Duration {
+	var milliseconds math.HexOrDecimal64
+	if parameter == nil || milliseconds.UnmarshalJSON(*parameter) != nil ||
+		milliseconds == 0 || uint64(milliseconds) > uint64(maxReceiptTimeout.Milliseconds()) {
+		return defaultReceiptTimeout
+	}
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// serveSend submits raw to the mempool and replies with the result of getResult. CodeSyncing and
+// CodeOverloaded carry the transaction's hash once the mempool has accepted it, because it may then execute.
+func (s *Server) serveSend(ctx context.Context, raw []byte, getResult func(context.Context, *mempool.Submission) (any, error)) (json.RawMessage, error) {
+	var accepted *mempool.Submission
+	result, err := s.admitRequest(ctx, func(ctx context.Context) (any, error) {
+		if err := cmp.Or(s.config.Checkpoints.CheckCurrent(), jsonrpc.BeginWait(ctx)); err != nil {
+			return nil, err
+		}
+		submission, err := s.config.Pool.SubmitTracked(raw)
+		if err != nil {
+			return nil, refusal{err}
+		}
+		accepted = submission
+		return getResult(ctx, submission)
+	})
+	if reply, failed := errors.AsType[*rpcError](err); failed && accepted != nil && (reply.code == pinapi.CodeSyncing || reply.code == pinapi.CodeOverloaded) {
+		return nil, &rpcError{code: reply.code, message: reply.message, data: accepted.Hash()}
+	}
+	return result, err
+}
+
+// resultWaiter returns the reply for an executed transaction, once its block is certified.
+type resultWaiter func(context.Context, execution.TransactionLocation) (any, error)
+
+func (s *Server) serveSynchronousSend(ctx context.Context, raw []byte, timeout time.Duration, waitForResult resultWaiter) (_ json.RawMessage, err error) {
+	startTime := time.Now()
+	var accepted *mempool.Submission
+	defer func() { s.config.ObserveSubmission(startTime, accepted, err) }()
+	return s.serveSend(ctx, raw, func(ctx context.Context, submission *mempool.Submission) (any, error) {
+		accepted = submission
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		result, err := s.followSubmission(ctx, submission, waitForResult)
+		switch {
+		case errors.Is(err, context.DeadlineExceeded):
+			err = fmt.Errorf("the transaction was added to the mempool but was not processed in %v", timeout)
+		case errors.Is(err, context.Canceled) && s.lifetime.Err() != nil:
+			// CodeSyncing would claim that the transaction was refused, but a leader may hold it.
+			err = errors.New("the transaction was added to the mempool, but the node is stopping")
+		case !errors.Is(err, mempool.ErrExpired):
+			return result, err
+		}
+		return nil, &rpcError{code: pinapi.CodeReceiptTimeout, message: err.Error(), data: submission.Hash()}
+	})
+}
+
+func (s *Server) followSubmission(ctx context.Context, submission *mempool.Submission, waitForResult resultWaiter) (any, error) {
+	location, err := s.waitForExecution(ctx, submission)
+	if err != nil {
+		return nil, err
+	}
+	if s.isReplyCheap(location) {
+		return waitForResult(ctx, location)
+	}
+	if err := s.certifiedWaiters.waitForHeight(ctx, location.Height); err != nil {
+		return nil, err
+	}
+	return s.runOnWorker(ctx, func(ctx context.Context) (any, error) { return waitForResult(ctx, location) })
+}
+
+// isReplyCheap reports whether the receipt or proof at location is small and its block is in memory. Any
+// other reply needs a worker, because a client can resubmit a transaction any number of times.
+func (s *Server) isReplyCheap(location execution.TransactionLocation) bool {
+	block, isCached := s.config.Chain.GetCachedBlock(location.Height)
+	if !isCached || location.Height+proofCacheBlocks <= s.config.Checkpoints.Certified().Load().Height {
+		return false
+	}
+	// A proof has the preceding receipt too.
+	return !slices.ContainsFunc(block.Receipts[max(location.Index, 1)-1:location.Index+1], func(receipt *types.Receipt) bool {
+		return estimateListBytes(receipt.Logs) > maxInlineLogBytes
+	})
+}
+
+// waitForExecution returns the location of a submitted transaction, which may not be certified yet.
+func (s *Server) waitForExecution(ctx context.Context, submission *mempool.Submission) (execution.TransactionLocation, error) {
+	select {
+	case <-submission.Done():
+	case <-ctx.Done():
+		return execution.TransactionLocation{}, ctx.Err()
+	}
+	if location := submission.Location(); location != nil {
+		return *location, nil
+	}
+	// The chain decides: a transaction that the mempool dropped may have executed from a leader's copy.
+	location, found, err := s.config.Chain.GetTransactionLocation(submission.Hash())
+	if err != nil || found {
+		return location, err
+	}
+	if err := submission.Err(); err != nil {
+		return location, refusal{err}
+	}
+	return location, fmt.Errorf("executed transaction %s is not in the transaction index", submission.Hash())
+}
+
+func (s *Server) waitForReceipt(ctx context.Context, location execution.TransactionLocation) (any, error) {
+	if err := s.certifiedWaiters.waitForHeight(ctx, location.Height); err != nil {
+		return nil, err
+	}
+	return s.readReceipt(location)
+}

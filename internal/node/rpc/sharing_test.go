@@ -1,0 +1,117 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/testtools/costtest"
+)
+
+// scanAPI serves its function as test_scan.
+type scanAPI func(context.Context) (json.RawMessage, error)
+
+func (scan scanAPI) Scan(ctx context.Context) (json.RawMessage, error) { return scan(ctx) }
+
+func (n *testNode) registerScan(read func(context.Context, snapshot) (any, error)) {
+	require.NoError(n.t, n.server.RegisterAPI("test", scanAPI(func(ctx context.Context) (json.RawMessage, error) { return n.server.serveScan(ctx, read) })))
+}
+
+// occupyLongWorkers blocks every worker that a long read may use, until the test ends.
+func (n *testNode) occupyLongWorkers() {
+	var started sync.WaitGroup
+	for range countReadWorkers() / 2 {
+		started.Add(1)
+		go func() {
+			_ = n.server.workers.RunLongTask(n.t.Context(), newTestClient(), func(ctx context.Context) error {
+				started.Done()
+				<-ctx.Done()
+				return nil
+			})
+		}()
+	}
+	started.Wait()
+}
+
+func waitForCancellation(ctx context.Context, _ snapshot) (any, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func newTestClient() *fairshare.Client { return fairshare.NewRegistry().NewClient(netip.Addr{}) }
+
+func TestLongReadsAreRefusedRetryablyAndBlockNoShortOne(t *testing.T) {
+	t.Parallel()
+	node, ctx := startNode(t), t.Context()
+	node.occupyLongWorkers()
+	node.registerScan(waitForCancellation)
+	results := make(chan error, 2*countReadWorkers())
+	for range cap(results) {
+		go func() { results <- getError(node.callMethod("test_scan")) }()
+	}
+	mustSucceed(node.client.BlockNumber(ctx))(t)
+	require.NoError(t, node.client.SendTransaction(ctx, node.signTransfer(0)))
+	for range cap(results) {
+		err := receiveValue(t, results)
+		require.True(t, client.IsOverloaded(err) && client.IsRetryable(err), "%v", err)
+	}
+}
+
+func TestScanEndsAtTheReadTimeout(t *testing.T) {
+	t.Parallel()
+	node := startNode(t)
+	node.registerScan(waitForCancellation)
+	requireCode(t, codeRefused, "timeout = 5s", getError(node.callMethod("test_scan")))
+}
+
+func TestOversizedResultIsRefusedBeforeItIsEncoded(t *testing.T) {
+	receipts := slices.Repeat([]*receiptJSON{{Logs: []*types.Log{{Data: make([]byte, 2<<20)}}}}, 280)
+	requireCode(t, pinapi.CodeInvalidParams, "size of the result", costtest.Check(t, 0, func() error {
+		return getError(encodeResult(t.Context(), func(context.Context) (any, error) { return receipts, nil }))
+	}))
+}
+
+func TestLargeLogsAreServedWithinTheirEstimate(t *testing.T) {
+	node, ctx := startNode(t), t.Context()
+	c, logs := node.dial("ws"), make(chan types.Log)
+	mustSucceed(c.SubscribeFilterLogs(ctx, ethereum.FilterQuery{}, logs))(t)
+	transaction := node.signCall(0, nil, program.New().Push(1).Push(maxInlineLogBytes/2).Push(0).Op(vm.LOG1).Bytes())
+	waitForReceipt := node.startSend(c, transaction)
+	node.waitUntilPooled(transaction)
+	block := node.commitBlock()
+	expected := block.Receipts[0].Logs[0]
+	require.False(t, node.server.isReplyCheap(execution.TransactionLocation{Height: block.Height()}))
+	require.Equal(t, expected.Data, mustSucceed(waitForReceipt())(t).Logs[0].Data)
+	requireEqualJSON(t, expected, receiveValue(t, logs))
+	receipt := newReceiptJSON(block.ExtractTransaction(0))
+	require.GreaterOrEqual(t, estimateResultBytes(receipt), len(mustSucceed(json.Marshal(receipt))(t)))
+}
+
+func TestOneClientCannotKeepAllSubscriptionsOrFilters(t *testing.T) {
+	node := startNode(t)
+	heavyFilter := jsonObject{"address": make([]common.Address, 7*filterValuesPerWeight)}
+	for method, parameters := range map[string][]any{"eth_subscribe": {"logs", heavyFilter}, "eth_newFilter": {heavyFilter}} {
+		greedy, other := node.dial("ws").Client.Client(), node.dial("ws").Client.Client()
+		for range maxSubscriptions / 8 {
+			require.NoError(t, greedy.Call(nil, method, parameters...))
+		}
+		requireCode(t, pinapi.CodeOverloaded, "overloaded", greedy.Call(nil, method, parameters...))
+		for range 10 {
+			require.NoError(t, other.Call(nil, method, parameters...))
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/anchor"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// snapshot is the chain up to the height that was certified when a request began. Its methods
+// return errNullResult for a block or transaction above that height, as for an unknown one.
+type snapshot struct {
+	executed *execution.Chain
+	latest   protocol.Height
+}
+
+// takeSnapshot must follow Checkpoints.CheckCurrent: in the other order, a height from before the
+// node became current could pass as the latest.
+func (s *Server) takeSnapshot() snapshot {
+	return snapshot{executed: s.config.Chain, latest: s.config.Checkpoints.Certified().Load().Height}
+}
+
+func (s snapshot) resolveHeight(id pinapi.BlockID) (protocol.Height, error) {
+	if height, isHeight := id.Height(); isHeight {
+		return protocol.Height(height), s.checkVisible(protocol.Height(height), true, nil)
+	}
+	if hash, isHash := id.Hash(); isHash {
+		height, found, err := s.executed.GetHeightByHash(hash)
+		return height, s.checkVisible(height, found, err)
+	}
+	if id.IsSuperfinal() {
+		superfinal, _, err := s.getAnchorHeights()
+		return superfinal, err
+	}
+	return s.latest, nil
+}
+
+// checkVisible turns the results of a lookup in the executed chain into one error.
+func (s snapshot) checkVisible(height protocol.Height, found bool, err error) error {
+	if err == nil && (!found || height > s.latest) {
+		return errNullResult
+	}
+	return err
+}
+
+func (s snapshot) getHeader(id pinapi.BlockID) (*execution.Header, error) {
+	height, err := s.resolveHeight(id)
+	if err != nil {
+		return nil, err
+	}
+	return s.executed.GetHeader(height)
+}
+
+func (s snapshot) getBlock(id pinapi.BlockID) (*execution.Block, error) {
+	height, err := s.resolveHeight(id)
+	if err != nil {
+		return nil, err
+	}
+	return s.executed.GetBlock(height)
+}
+
+func (s snapshot) locateTransaction(hash common.Hash) (execution.TransactionLocation, error) {
+	location, found, err := s.executed.GetTransactionLocation(hash)
+	return location, s.checkVisible(location.Height, found, err)
+}
+
+// readRecords runs read on the reorg and anchor records of the latest block.
+func (s snapshot) readRecords(read func(system.Records)) error {
+	state, err := s.executed.GetState(s.latest)
+	if err == nil {
+		err = state.ReadRecords(read)
+	}
+	return s.classifyMissingData(s.latest, err)
+}
+
+func (s snapshot) getAnchorHeights() (superfinal, anchored protocol.Height, err error) {
+	err = s.readRecords(func(records system.Records) {
+		superfinal, anchored = anchor.GetSuperfinalHeight(records), anchor.GetAnchoredHeight(records)
+	})
+	if err != nil {
+		return 0, 0, err
+	}
+	return superfinal, anchored, nil
+}
+
+// classifyMissingData decides whether a read at height that lacks its state or external view is
+// retryable. An earlier block has lost them permanently. The latest block lacks them only while
+// execution is far ahead of the certificates.
+func (s snapshot) classifyMissingData(height protocol.Height, err error) error {
+	switch {
+	case height < s.latest && errors.Is(err, errkind.ErrUnavailable):
+		return newError(codeRefused, "this node no longer holds the external view at the pin of block %d", height)
+	case height == s.latest && errors.Is(err, execution.ErrStatePruned):
+		return errkind.Unavailablef("latest block %d: %w", height, err)
+	case errors.Is(err, execution.ErrStatePruned):
+		return fmt.Errorf("%w; see state.history in the node's configuration", err)
+	default:
+		return err
+	}
+}

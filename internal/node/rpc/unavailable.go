@@ -1,0 +1,21 @@
+package rpc
+
+import (
+	"errors"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+)
+
+// convertUnavailable returns a permanent error if err needs a block that the node will not backfill,
+// and otherwise a retryable one.
+func convertUnavailable(err error, status pinapi.SyncStatus) *rpcError {
+	if missing, isMissing := errors.AsType[*gaps.MissingError](err); !isMissing || uint64(missing.NeededHeight) >= status.FirstRetainedHeight {
+		return newError(pinapi.CodeSyncing, "node is syncing: %v (stage: %s)", err, status)
+	}
+	pruned := newError(pinapi.CodeHistoryPruned,
+		"pruned history unavailable: the answer is not in the blocks that this node retains, which start at height %d; ask a node with sync.retained_blocks = 0",
+		status.FirstRetainedHeight)
+	pruned.data = pinapi.PrunedHistory{FirstRetainedHeight: status.FirstRetainedHeight}
+	return pruned
+}

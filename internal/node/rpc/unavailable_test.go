@@ -1,0 +1,34 @@
+package rpc
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+func TestMissingBlocksAreRetryableOnlyIfBackfillCanAnswer(t *testing.T) {
+	pruned, backfilling := gaps.Set{{First: 1, Last: 99}}, gaps.Set{{First: 1, Last: 150}}
+	for name, test := range map[string]struct {
+		err                 error
+		firstRetainedHeight uint64
+		isPermanent         bool
+	}{
+		"pruned block":                   {pruned.CheckStored(99, 99), 100, true},
+		"unknown hash":                   {pruned.CheckEmpty(), 100, true},
+		"pruned block during backfill":   {backfilling.CheckStored(99, 99), 100, true},
+		"partly pruned range":            {backfilling.CheckStored(99, 200), 100, true},
+		"retained block during backfill": {backfilling.CheckStored(100, 100), 100, false},
+		"unknown hash during backfill":   {backfilling.CheckEmpty(), 100, false},
+		"node that keeps all history":    {pruned.CheckStored(1, 1), 0, false},
+		"another cause":                  {errkind.ErrUnavailable, 100, false},
+	} {
+		err := convertUnavailable(test.err, pinapi.SyncStatus{FirstRetainedHeight: test.firstRetainedHeight})
+		require.Equal(t, test.isPermanent, client.IsPruned(err), name)
+		require.Equal(t, !test.isPermanent, client.IsRetryable(err), name)
+	}
+}

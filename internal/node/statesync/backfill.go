@@ -1,0 +1,143 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// maxRetryInterval bounds the doubling pause after a request for history that no validator answered.
+const maxRetryInterval = 5 * time.Minute
+
+// backoff schedules the retries of a fetch. Its zero value is due.
+type backoff struct {
+	interval  time.Duration
+	retryTime time.Time
+}
+
+func (b *backoff) isDue() bool { return !time.Now().Before(b.retryTime) }
+
+func (b *backoff) recordFailure() {
+	b.interval = min(max(2*b.interval, pollInterval), maxRetryInterval)
+	b.retryTime = time.Now().Add(b.interval)
+}
+
+// maintainHistory prunes the payloads and blocks that are not retained, and backfills the others.
+// It has one request open at a time, and so takes at most one core from execution.
+func (s *Syncer) maintainHistory(ctx context.Context) error {
+	var retry backoff
+	for concurrency.Sleep(ctx, pollInterval) {
+		if s.config.Readiness.CheckCurrent() == nil {
+			if err := s.pruneHistory(); err != nil {
+				return err
+			}
+		}
+		if !retry.isDue() {
+			continue
+		}
+		switch err := s.backfillGaps(ctx); {
+		case err == nil || ctx.Err() != nil:
+			retry = backoff{}
+		case errors.Is(err, errkind.ErrUnavailable):
+			retry.recordFailure()
+			s.config.Logger.Warn("no validator served the missing history", "pruned_by_all_up_to", s.pollPeerPruneLimit(ctx), "retry_in", retry.interval, "error", err)
+		default:
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// pruneHistory deletes a block before its payload, from which it finds the block's index entries.
+func (s *Syncer) pruneHistory() error {
+	limit := s.getPruneLimit()
+	if err := s.config.Chain.PruneBlocks(limit); err != nil {
+		return err
+	}
+	lowestNeeded := min(s.config.Chain.ListGaps().FindLowestStored(limit).First, max(s.config.Payloads.Last().Load().Height, 1))
+	return s.config.Payloads.PrunePayloads(min(limit, lowestNeeded-1))
+}
+
+// getPruneLimit returns the highest height that is not retained, or 0.
+func (s *Syncer) getPruneLimit() protocol.Height {
+	executedHeight, retainedCount := s.getExecutedHeight(), protocol.Height(s.config.RetainedBlocks)
+	if retainedCount == 0 {
+		return 0
+	}
+	return executedHeight - min(executedHeight, retainedCount)
+}
+
+// getUnretainedHeight is getPruneLimit, or the highest missing height that every peer has pruned.
+func (s *Syncer) getUnretainedHeight() protocol.Height {
+	obtainable := gaps.Range{First: protocol.Height(s.peerPruneLimit.Load()) + 1, Last: math.MaxUint64}
+	return max(s.getPruneLimit(), s.config.Chain.ListGaps().RemoveRange(obtainable).GetHighest().Last)
+}
+
+// listNeededGaps returns what to backfill. Until the node is current, that is only what execution needs.
+func (s *Syncer) listNeededGaps() (payloads, blocks gaps.Set) {
+	unneeded := gaps.Range{First: 1, Last: s.getPruneLimit()}
+	if s.config.Readiness.CheckCurrent() != nil {
+		unneeded.Last = s.getExecutedHeight()
+	}
+	return s.config.Payloads.ListGaps().RemoveRange(unneeded), s.config.Chain.ListGaps().RemoveRange(unneeded)
+}
+
+// backfillGaps fills the needed gaps from the highest height, each payload before its block.
+func (s *Syncer) backfillGaps(ctx context.Context) error {
+	var (
+		heights progress
+		meter   rateMeter
+	)
+	for {
+		payloads, blocks := s.listNeededGaps()
+		remaining := max(payloads.CountHeights(), blocks.CountHeights())
+		heights.total = max(heights.total, remaining)
+		heights.done = heights.total - remaining
+		s.reporter.reportStatus(heights.buildStatus(pinapi.StageBackfilling), meter.estimateDuration(time.Now(), heights), heights.done > 0)
+
+		var err error
+		switch payloadGap, blockGap := payloads.GetHighest(), blocks.GetHighest(); {
+		case remaining == 0:
+			return nil
+		case payloadGap.Last >= blockGap.Last:
+			err = s.backfillPayloads(ctx, payloadGap)
+		default:
+			err = s.backfillBlocks(ctx, gaps.Range{First: max(blockGap.First, payloadGap.Last+1), Last: blockGap.Last})
+		}
+		if err != nil {
+			return err
+		}
+		s.peerPruneLimit.Store(0)
+	}
+}
+
+func (s *Syncer) backfillPayloads(ctx context.Context, heights gaps.Range) error {
+	child, err := s.config.Payloads.GetPayload(heights.Last + 1)
+	if err != nil {
+		return err
+	}
+	payloads, err := s.fetchPayloads(ctx, heights, child.ParentHash)
+	if err != nil {
+		return err
+	}
+	return s.config.Payloads.BackfillPayloads(payloads)
+}
+
+func (s *Syncer) backfillBlocks(ctx context.Context, heights gaps.Range) error {
+	child, err := s.config.Chain.GetHeader(heights.Last + 1)
+	if err != nil {
+		return err
+	}
+	blocks, err := s.fetchBlocks(ctx, heights, child.ParentHash, s.config.Payloads.GetPayload)
+	if err != nil {
+		return err
+	}
+	return s.config.Chain.BackfillBlocks(blocks)
+}

@@ -1,0 +1,205 @@
+package statesync
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// A reply ends with the item that reaches targetChunkBytes or maxHistoryItems.
+	maxHistoryItems = 256
+	// maxHistoryDelay bounds the wait for the upload limits. It is below the timeout of a request.
+	maxHistoryDelay = 20 * time.Second
+)
+
+// getMaxHistoryReplyBytes fits a reply whose last item is a block that spends all its gas on log data.
+func getMaxHistoryReplyBytes(network *protocol.Network) int {
+	return min(targetChunkBytes+network.MaxPayloadBytes()+int(network.Limits.Gas/params.LogDataGas), p2p.MaxFrameBytes)
+}
+
+// itemKind selects what a historyRequest asks for.
+type itemKind uint8
+
+const (
+	kindPayload itemKind = iota
+	kindBlock
+	kindHeader
+)
+
+// historyRequest is a request on p2p.ChannelHistory. The reply is the RLP list of the encodings of
+// at least one item, from Heights.Last downward.
+type historyRequest struct {
+	Kind    itemKind
+	Heights gaps.Range
+}
+
+// serveHistory charges a reply to the later requests, so that no item is too large for the request's timeout.
+func (s *server) serveHistory(from quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
+	request, err := decodeMessage[historyRequest](encoding)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxHistoryDelay)
+	defer cancel()
+	if s.peerHistoryLimiters[from].Wait(ctx) != nil {
+		return nil, errkind.Unavailablef("peer %d has used its upload limit for history", from)
+	}
+	s.historyMutex.Lock()
+	defer s.historyMutex.Unlock()
+	if s.historyLimiter.Wait(ctx) != nil || s.uploadLimiter.Wait(ctx) != nil {
+		return nil, errkind.Unavailablef("the upload limit for history is used")
+	}
+	items, err := s.readHistoryItems(request)
+	if err != nil {
+		return nil, err
+	}
+	reply := protocol.MustEncodeRLP(items)
+	// Small items cost more to read than their size suggests.
+	cost := max(len(reply), len(items)*(targetChunkBytes/maxHistoryItems))
+	chargeBytes(s.peerHistoryLimiters[from], cost)
+	chargeBytes(s.historyLimiter, cost)
+	chargeBytes(s.uploadLimiter, len(reply))
+	return reply, nil
+}
+
+// chargeBytes takes byteCount tokens without waiting, which may leave limiter in debt.
+func chargeBytes(limiter *rate.Limiter, byteCount int) {
+	for ; byteCount > 0; byteCount -= limiter.Burst() {
+		limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst()))
+	}
+}
+
+func (s *server) readHistoryItems(request historyRequest) (items [][]byte, err error) {
+	for height, byteCount := request.Heights.Last, 0; height >= max(request.Heights.First, 1); height-- {
+		item, err := s.readHistoryItem(request.Kind, height)
+		if err != nil && len(items) == 0 {
+			return nil, err
+		}
+		if err != nil {
+			break // the next request reports it
+		}
+		items, byteCount = append(items, item), byteCount+len(item)
+		if byteCount >= targetChunkBytes || len(items) == maxHistoryItems {
+			break
+		}
+	}
+	return items, nil
+}
+
+func (s *server) readHistoryItem(kind itemKind, height protocol.Height) ([]byte, error) {
+	switch kind {
+	case kindPayload:
+		payload, err := s.config.Payloads.GetPayload(height)
+		if err != nil {
+			return nil, err
+		}
+		return payload.Encoding, nil
+	case kindBlock:
+		block, err := s.config.Chain.GetBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		return execution.EncodeBlock(block), nil
+	case kindHeader:
+		header, err := s.config.Chain.GetHeader(height)
+		if err != nil {
+			return nil, err
+		}
+		return protocol.MustEncodeRLP(header.Header), nil
+	default:
+		return nil, errkind.Invalidf("history item kind is %d, expected at most %d", kind, kindHeader)
+	}
+}
+
+// fetchHeader returns the header of block.
+func (s *Syncer) fetchHeader(ctx context.Context, block protocol.Checkpoint) (*types.Header, error) {
+	decodeHeader := func(encoding []byte, _ protocol.Height, hash common.Hash) (*types.Header, common.Hash, error) {
+		header, err := execution.DecodeHeader(encoding, hash)
+		if err != nil {
+			return nil, hash, err
+		}
+		return header, header.ParentHash, nil
+	}
+	headers, err := fetchAncestors(ctx, s, historyRequest{kindHeader, gaps.Range{First: block.Height, Last: block.Height}}, block.BlockHash, decodeHeader)
+	if err != nil {
+		return nil, err
+	}
+	return headers[0], nil
+}
+
+// fetchPayloads returns the highest payloads of heights in descending order. The first has lastHash.
+func (s *Syncer) fetchPayloads(ctx context.Context, heights gaps.Range, lastHash common.Hash) ([]*protocol.SealedPayload, error) {
+	decodePayload := func(encoding []byte, height protocol.Height, hash common.Hash) (*protocol.SealedPayload, common.Hash, error) {
+		if hashChunk(encoding) != hash {
+			return nil, hash, errkind.Invalidf("payload %d does not match hash %s", height, hash)
+		}
+		payload, err := s.config.Network.DecodePayload(encoding)
+		if err != nil {
+			return nil, hash, err
+		}
+		return payload, payload.ParentHash, nil
+	}
+	return fetchAncestors(ctx, s, historyRequest{kindPayload, heights}, lastHash, decodePayload)
+}
+
+// fetchBlocks is fetchPayloads for blocks, whose payloads getPayload supplies.
+func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash common.Hash,
+	getPayload func(protocol.Height) (*protocol.SealedPayload, error),
+) ([]*execution.Block, error) {
+	var localErr error
+	decodeBlock := func(encoding []byte, height protocol.Height, hash common.Hash) (*execution.Block, common.Hash, error) {
+		payload, err := getPayload(height)
+		if err != nil {
+			localErr = err
+			return nil, hash, err
+		}
+		block, err := s.config.Chain.DecodeBlock(encoding, hash, payload)
+		if err != nil {
+			return nil, hash, err
+		}
+		return block, block.ParentHash(), nil
+	}
+	blocks, err := fetchAncestors(ctx, s, historyRequest{kindBlock, heights}, lastHash, decodeBlock)
+	if localErr != nil {
+		return nil, localErr
+	}
+	return blocks, err
+}
+
+// fetchAncestors follows a hash chain downward. decodeItem verifies an item against its hash, and
+// returns that of its parent.
+func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyRequest, lastHash common.Hash,
+	decodeItem func(encoding []byte, height protocol.Height, hash common.Hash) (Item, common.Hash, error),
+) (items []Item, err error) {
+	_, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), func(reply []byte) error {
+		items = nil
+		remainder, _, err := rlp.SplitList(reply)
+		for height, hash := request.Heights.Last, lastHash; err == nil; height-- {
+			var (
+				encoding []byte
+				item     Item
+			)
+			if encoding, remainder, err = rlp.SplitString(remainder); err == nil {
+				item, hash, err = decodeItem(encoding, height, hash)
+			}
+			if items = append(items, item); len(remainder) == 0 || height == request.Heights.First || len(items) == maxHistoryItems {
+				break
+			}
+		}
+		return err
+	})
+	return items, err
+}

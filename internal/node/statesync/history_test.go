@@ -1,0 +1,74 @@
+package statesync
+
+import (
+	"flag"
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+)
+
+var loggingTransactionCount = flag.Uint64("history.transactions", 4, "transactions of 2 MB of logs in one block; the default gas limit fits 71")
+
+func TestBlockThatSpendsAllGasOnLogsIsServedWithinTheLimits(t *testing.T) {
+	t.Parallel()
+	const logBytes = 100_000
+	logger, code := common.Address{0xaa}, program.New()
+	for range params.MaxTxGas / params.LogDataGas / logBytes {
+		code.Push(logBytes).Push(0).Op(vm.LOG0)
+	}
+	h := newHarness(t, 1, func(genesis *protocol.Genesis) {
+		genesis.Limits = protocol.BlockLimits{Gas: *loggingTransactionCount * params.MaxTxGas, TransactionCount: 128, TransactionBytes: 128 << 10}
+		genesis.Accounts = append(genesis.Accounts, protocol.Account{Address: logger, Code: code.Bytes()})
+	})
+	var transactions [][]byte
+	for nonce := range *loggingTransactionCount {
+		transactions = append(transactions, h.source.SignTransaction(h.source.Accounts[0], &types.DynamicFeeTx{
+			Nonce: nonce, Gas: params.MaxTxGas, GasFeeCap: big.NewInt(executiontest.GasFeeCap), To: &logger,
+		}))
+	}
+	unmetered := h.source.NewPayload(h.source.GetHeadPayload(), nil, transactions...)
+	unmetered.RulesVersion = 1
+	payload := unmetered.Seal()
+	expected := h.source.ExecutePayload(payload)
+	require.Greater(t, uint64(len(execution.EncodeBlock(expected))), h.source.Network.Limits.Gas/params.LogDataGas*9/10)
+
+	// At this rate the block takes far longer than a request's timeout.
+	for _, syncer := range h.servers {
+		syncer.server.peerHistoryLimiters[len(h.servers)].SetLimit(rate.Limit(1 << 10))
+	}
+	h.cluster.Start()
+	heights := gaps.Range{First: 1, Last: 1}
+	require.Eventually(t, func() bool { return len(h.joiner.config.Mesh.ListConnectedPeers()) > 0 }, waitTimeout, 10*time.Millisecond)
+	blocks, err := h.joiner.fetchBlocks(t.Context(), heights, expected.Hash(), func(protocol.Height) (*protocol.SealedPayload, error) { return payload, nil })
+	require.NoError(t, err)
+	require.Equal(t, expected.Hash(), blocks[0].Hash())
+
+	s, request := h.servers[0].server, protocol.MustEncodeRLP(historyRequest{Kind: kindBlock, Heights: heights})
+	s.peerHistoryLimiters[1].SetLimit(rate.Limit(1 << 10))
+	s.historyLimiter.SetLimit(rate.Inf)
+	_, err = s.serveHistory(1, request)
+	require.NoError(t, err)
+	_, err = s.serveHistory(1, request)
+	require.ErrorIs(t, err, errkind.ErrUnavailable, "the first reply is charged to the peer")
+}
+
+func TestFrameFitsTheLargestBlockOfTheDefaultGenesis(t *testing.T) {
+	network := protocoltest.NewFixture(t, executiontest.ValidatorCount).Network
+	require.Less(t, getMaxHistoryReplyBytes(network), p2p.MaxFrameBytes)
+}

@@ -1,0 +1,48 @@
+package statesync
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// pollTimeout bounds one poll of the validators.
+const pollTimeout = 2 * time.Second
+
+// pollPeers sends the RLP of request to every connected validator, and yields their replies as they
+// arrive. It yields the zero Reply for a validator that fails.
+func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, request any) iter.Seq2[quorum.ValidatorIndex, Reply] {
+	type response struct {
+		peer  quorum.ValidatorIndex
+		reply Reply
+	}
+	return func(yield func(quorum.ValidatorIndex, Reply) bool) {
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		peers := s.config.Mesh.ListConnectedPeers()
+		responses := make(chan response, len(peers))
+		for _, peer := range peers {
+			go func() {
+				received := response{peer: peer}
+				encoding, err := service.Request(ctx, peer, protocol.MustEncodeRLP(request))
+				if err == nil {
+					received.reply, err = decodeMessage[Reply](encoding)
+				}
+				if err != nil {
+					s.config.Logger.Debug("poll of a validator failed", "peer", peer, "error", err)
+					received = response{peer: peer}
+				}
+				responses <- received
+			}()
+		}
+		for range peers {
+			if received := <-responses; !yield(received.peer, received.reply) {
+				return
+			}
+		}
+	}
+}

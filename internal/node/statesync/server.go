@@ -1,0 +1,301 @@
+package statesync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// A validator can cause buildBurst manifests at once, and then one for each buildInterval.
+	buildBurst    = 2
+	buildInterval = 10 * time.Minute
+	// downloadQuota is how many times a validator can download one snapshot.
+	downloadQuota = 2
+
+	// A snapshot keeps replaced data on disk and in memory. It is dropped after snapshotIdleTimeout
+	// without a download, and in any case after maxSnapshotLifetime.
+	snapshotIdleTimeout = 5 * time.Minute
+	maxSnapshotLifetime = 15 * time.Minute
+	// maxHeldSnapshots exceeds the snapshot heights in one lifetime at a block interval of 100 ms.
+	maxHeldSnapshots = 96
+	// No snapshot is held while the disk has less than minFreeBytes. That exceeds what a disk of 2 GB/s
+	// takes in one expiryInterval, plus the index merges in progress.
+	minFreeBytes   = 1 << 30
+	expiryInterval = 250 * time.Millisecond
+
+	// historyRateDivisor gives the part of the upload limit that backfill can take, and the part of that for one validator.
+	historyRateDivisor = 4
+)
+
+// heldSnapshot is a reference to the node's own data, and no copy of it.
+type heldSnapshot struct {
+	// sourceMutex guards source, which is nil once the snapshot is dropped. server.mutex guards the rest.
+	sourceMutex sync.RWMutex
+	source      *chunkSource
+
+	manifest              manifest
+	offer                 offer
+	openTime, lastUseTime time.Time
+	// encodedManifest and positions are nil until the manifest is built.
+	encodedManifest []byte
+	positions       map[common.Hash]chunkPosition
+	servedCounts    map[quorum.ValidatorIndex]int
+}
+
+// server answers the requests of validators that catch up. It builds one manifest at a time, on one core.
+type server struct {
+	config                        Config
+	uploadLimiter, historyLimiter *rate.Limiter
+	// These two are indexed by peer.
+	buildLimiters, peerHistoryLimiters []*rate.Limiter
+	buildQueue                         chan *heldSnapshot
+	getDiskUsage                       func(directory string) (vfs.DiskUsage, error)
+	// historyMutex makes one reply of history at a time wait for the shared limiters, and be read.
+	historyMutex sync.Mutex
+
+	mutex     sync.Mutex
+	snapshots []*heldSnapshot
+	isStopped bool
+}
+
+func newServer(config Config) *server {
+	bytesPerSecond := rate.Limit(config.ServeMiBPerSecond) * (1 << 20)
+	s := &server{
+		config:         config,
+		uploadLimiter:  rate.NewLimiter(bytesPerSecond, targetChunkBytes),
+		historyLimiter: rate.NewLimiter(bytesPerSecond/historyRateDivisor, targetChunkBytes),
+		buildQueue:     make(chan *heldSnapshot, maxHeldSnapshots),
+		getDiskUsage:   vfs.Default.GetDiskUsage,
+	}
+	for range config.Network.ValidatorSet.Size() + p2p.MaxFollowers {
+		s.buildLimiters = append(s.buildLimiters, rate.NewLimiter(rate.Every(buildInterval), buildBurst))
+		s.peerHistoryLimiters = append(s.peerHistoryLimiters, rate.NewLimiter(s.historyLimiter.Limit()/historyRateDivisor, 2*targetChunkBytes))
+	}
+	return s
+}
+
+func (s *server) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return concurrency.ConsumeQueue(ctx, s.buildQueue, s.buildManifest) })
+	group.Go(func() (err error) {
+		for err == nil && concurrency.Sleep(ctx, expiryInterval) {
+			err = s.expireSnapshots()
+		}
+		s.mutex.Lock()
+		s.isStopped = true
+		s.mutex.Unlock()
+		return cmp.Or(errors.Join(err, s.dropSnapshots(matchAnySnapshot)), ctx.Err())
+	})
+	return group.Wait()
+}
+
+func matchAnySnapshot(*heldSnapshot) bool { return true }
+
+// expireSnapshots drops the snapshots that have timed out, or all if the disk is almost full.
+func (s *server) expireSnapshots() error {
+	s.mutex.Lock()
+	heldCount := len(s.snapshots)
+	s.mutex.Unlock()
+	if heldCount == 0 {
+		return nil
+	}
+	if err := s.checkFreeSpace(); err != nil {
+		s.config.Logger.Warn("dropping all snapshots", "count", heldCount, "reason", err)
+		return s.dropSnapshots(matchAnySnapshot)
+	}
+	return s.dropSnapshots((*heldSnapshot).isExpired)
+}
+
+func (s *server) checkFreeSpace() error {
+	directory := filepath.Dir(s.config.Directory)
+	usage, err := s.getDiskUsage(directory)
+	if err == nil && usage.AvailBytes < minFreeBytes {
+		return errkind.Unavailablef("the disk of %s has %d free bytes, expected at least %d", directory, usage.AvailBytes, minFreeBytes)
+	}
+	return err
+}
+
+// readChunk is chunkSource.readChunk, or errkind.ErrUnavailable after releaseSource.
+func (h *heldSnapshot) readChunk(position chunkPosition, buffer []byte) (chunk, nextKey []byte, err error) {
+	h.sourceMutex.RLock()
+	defer h.sourceMutex.RUnlock()
+	if h.source == nil {
+		return nil, nil, errkind.Unavailablef("the snapshot was dropped")
+	}
+	return h.source.readChunk(position, buffer)
+}
+
+func (h *heldSnapshot) releaseSource() error {
+	h.sourceMutex.Lock()
+	defer h.sourceMutex.Unlock()
+	source := h.source
+	h.source = nil
+	return source.releaseExports()
+}
+
+func (h *heldSnapshot) hasQuota(peer quorum.ValidatorIndex) bool {
+	return h.servedCounts[peer] < downloadQuota*(len(h.positions)+1)
+}
+
+func (h *heldSnapshot) isExpired() bool {
+	return h.positions != nil && (time.Since(h.lastUseTime) > snapshotIdleTimeout || time.Since(h.openTime) > maxSnapshotLifetime)
+}
+
+func (s *server) dropSnapshots(shouldDrop func(*heldSnapshot) bool) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.snapshots = slices.DeleteFunc(s.snapshots, func(held *heldSnapshot) bool {
+		if !shouldDrop(held) {
+			return false
+		}
+		err = errors.Join(err, held.releaseSource())
+		return true
+	})
+	return err
+}
+
+func (s *server) serveOffers(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
+	height, err := decodeMessage[protocol.Height](request)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if height > 0 && !slices.ContainsFunc(s.snapshots, func(held *heldSnapshot) bool { return held.offer.ID.Height == height }) {
+		if err := s.openSnapshot(from, height); err != nil {
+			s.config.Logger.Debug("refused to build a snapshot", "peer", from, "height", height, "error", err)
+		}
+	}
+	var offers []offer
+	for _, held := range s.snapshots {
+		if held.hasQuota(from) {
+			offers = append(offers, held.offer)
+		}
+	}
+	return protocol.MustEncodeRLP(offers), nil
+}
+
+// openSnapshot retains the data at height, and queues the build of its manifest. The caller holds the mutex.
+func (s *server) openSnapshot(from quorum.ValidatorIndex, height protocol.Height) error {
+	if height%snapshotInterval != 0 {
+		return errkind.Invalidf("height %d is not a multiple of %d", height, snapshotInterval)
+	}
+	if s.isStopped || max(len(s.snapshots), len(s.buildQueue)) == maxHeldSnapshots || s.buildLimiters[from].Tokens() < 1 {
+		return errkind.Unavailablef("the limit on snapshots is reached")
+	}
+	if err := s.checkFreeSpace(); err != nil {
+		return err
+	}
+	header, err := s.config.Chain.GetHeader(height)
+	if err != nil {
+		return err
+	}
+	var source chunkSource
+	if source.index, err = s.config.Observer.ExportIndex(header.Payload.Pin.Hash); err != nil {
+		return err
+	}
+	if source.state, err = s.config.Chain.ExportState(context.Background(), height); err != nil {
+		source.index.Release()
+		return err
+	}
+	s.buildLimiters[from].Allow()
+	held := &heldSnapshot{
+		source: &source, manifest: manifest{Height: height, BlockHash: header.Hash(), PayloadHash: header.MixDigest},
+		offer: offer{ID: snapshotID{Height: height}}, openTime: time.Now(), servedCounts: make(map[quorum.ValidatorIndex]int),
+	}
+	s.snapshots = append(s.snapshots, held)
+	s.buildQueue <- held
+	s.config.Logger.Info("building a snapshot manifest", "height", height, "requested_by", from)
+	return nil
+}
+
+func (s *server) buildManifest(ctx context.Context, held *heldSnapshot) error {
+	built, positions, startTime := held.manifest, make(map[common.Hash]chunkPosition), time.Now()
+	buffer := make([]byte, 0, 2*targetChunkBytes)
+	for position := (chunkPosition{}); position.section < len(built.Sections); {
+		chunk, nextKey, err := held.readChunk(position, buffer)
+		// The installation of a snapshot on this node closes the exported state.
+		if errors.Is(err, errkind.ErrUnavailable) || errors.Is(err, execution.ErrStatePruned) {
+			return s.dropSnapshots(func(other *heldSnapshot) bool { return other == held })
+		}
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return fmt.Errorf("build the manifest of block %d: %w", built.Height, err)
+		}
+		if len(chunk) > 0 {
+			hash := hashChunk(chunk)
+			positions[hash] = position
+			built.Sections[position.section] = append(built.Sections[position.section], chunkRef{hash, uint64(len(chunk))})
+		}
+		if position.startKey = nextKey; nextKey == nil {
+			position.section++
+		}
+	}
+	encoding := protocol.MustEncodeRLP(&built)
+	id := snapshotID{built.Height, hashChunk(encoding)}
+	s.config.Logger.Info("built a snapshot manifest", "height", id.Height, "hash", id.ManifestHash,
+		"bytes", countBytes(built.Sections[:]), "duration", time.Since(startTime).Round(time.Millisecond))
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	held.manifest, held.encodedManifest, held.positions, held.lastUseTime = built, encoding, positions, time.Now()
+	held.offer = offer{id, s.config.Signer.Sign(id.Statement())}
+	return nil
+}
+
+func (s *server) serveChunk(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
+	readChunk, err := s.reserveChunk(from, common.BytesToHash(request))
+	if err != nil {
+		return nil, err
+	}
+	chunk, err := readChunk()
+	waitForBytes(s.uploadLimiter, len(chunk))
+	return chunk, err
+}
+
+// reserveChunk charges the chunk or manifest with hash to the quota of validator from.
+func (s *server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (readChunk func() ([]byte, error), err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, held := range slices.Backward(s.snapshots) {
+		position, isChunk := held.positions[hash]
+		isManifest := held.positions != nil && hash == held.offer.ID.ManifestHash
+		if !isChunk && !isManifest || !held.hasQuota(from) {
+			continue
+		}
+		held.servedCounts[from]++
+		held.lastUseTime = time.Now()
+		if isManifest {
+			return func() ([]byte, error) { return held.encodedManifest, nil }, nil
+		}
+		return func() ([]byte, error) {
+			chunk, _, err := held.readChunk(position, make([]byte, 0, targetChunkBytes+outputRecordBytes))
+			return chunk, err
+		}, nil
+	}
+	return nil, errkind.Unavailablef("chunk %s is not held, or the download quota of its snapshot is used", hash)
+}
+
+// waitForBytes takes byteCount tokens, a burst at a time, so that concurrent callers alternate.
+func waitForBytes(limiter *rate.Limiter, byteCount int) {
+	for ; byteCount > 0; byteCount -= limiter.Burst() {
+		time.Sleep(limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst())).Delay())
+	}
+}

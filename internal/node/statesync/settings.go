@@ -1,0 +1,55 @@
+package statesync
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+)
+
+// Route is a way to catch up.
+type Route string
+
+// The values of Settings.Route.
+const (
+	RouteAuto     Route = "auto"
+	RouteReplay   Route = "replay"
+	RouteSnapshot Route = "snapshot"
+)
+
+// minRetainedBlocks keeps every block that a crash makes the node execute again.
+const minRetainedBlocks = max(512, execution.MaxRewindBlocks)
+
+// Settings is the [sync] table of a node's configuration.
+type Settings struct {
+	Route             Route  `toml:"route"                comment:"auto selects the faster way to catch up. replay or snapshot selects that one."`
+	ServeMiBPerSecond uint16 `toml:"serve_mib_per_second" comment:"Upload limit for snapshots, to all peers together. Backfill gets a quarter of it."`
+	RetainedBlocks    uint64 `toml:"retained_blocks"      comment:"Delete older local blocks, receipts and payloads. 0 keeps all, which pinchain replay needs."`
+	// ColdDirectory takes nine tenths of the history off the fast disk. It is off by default because it
+	// needs a second disk; set it on a node that keeps all history. See journal/history-storage.md.
+	ColdDirectory string              `toml:"cold_directory" comment:"Move old payloads and receipts to files in this existing directory. Empty moves none."`
+	ColdAfter     configfile.Duration `toml:"cold_after"     comment:"The age at which they move."`
+}
+
+// DefaultSettings lets two validators fill a link of 1 Gbit/s.
+func DefaultSettings() Settings {
+	return Settings{Route: RouteAuto, ServeMiBPerSecond: 56, ColdAfter: configfile.Duration{Duration: 24 * time.Hour}}
+}
+
+// Validate names the first invalid value.
+func (s Settings) Validate() error {
+	switch routes := []Route{RouteAuto, RouteReplay, RouteSnapshot}; {
+	case !slices.Contains(routes, s.Route):
+		return fmt.Errorf("sync.route is %q, expected one of %q", s.Route, routes)
+	case s.ServeMiBPerSecond == 0:
+		return errors.New("sync.serve_mib_per_second is 0, expected at least 1")
+	case s.RetainedBlocks > 0 && s.RetainedBlocks < minRetainedBlocks:
+		return fmt.Errorf("sync.retained_blocks is %d, expected 0 or at least %d", s.RetainedBlocks, minRetainedBlocks)
+	case s.ColdAfter.Duration < 0:
+		return fmt.Errorf("sync.cold_after is %s, expected a duration that is not negative", s.ColdAfter)
+	}
+	return nil
+}

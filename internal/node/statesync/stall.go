@@ -1,0 +1,127 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// deliveryTimeout is the time for which consensus may deliver no payload while the network is ahead.
+	deliveryTimeout = 8 * time.Second
+	// A skip covers from maxSkippedBlocks/2 to maxSkippedBlocks, so that execution waits for few
+	// payloads, and consensus resumes soon after the heights that it cannot fetch.
+	maxSkippedBlocks = 2048
+	// prunedLogInterval is the period of the message about pruned peers.
+	prunedLogInterval = time.Minute
+)
+
+// resolveStalls continues a replay that consensus cannot feed, or reports that nothing can.
+//
+// Consensus fetches a payload with its header and finalization, which a validator lacks for the
+// blocks that it backfilled. A checkpoint certificate proves the same, and can be made again.
+func (s *Syncer) resolveStalls(ctx context.Context) error {
+	var (
+		lastHeight protocol.Height
+		deadline   = time.Now().Add(deliveryTimeout)
+		prunedLog  = rate.Sometimes{Interval: prunedLogInterval}
+	)
+	for concurrency.Sleep(ctx, pollInterval) {
+		heights := s.config.Readiness.GetHeights()
+		if heights.Finalized != lastHeight || heights.Finalized >= heights.Network {
+			lastHeight, deadline = heights.Finalized, time.Now().Add(deliveryTimeout)
+		}
+		if s.isNextPayloadPruned() {
+			prunedLog.Do(func() { s.config.Logger.Error("this node cannot catch up", "stage", s.GetStatus().String()) })
+		}
+		if time.Now().Before(deadline) || s.needsSkippedPayload() {
+			continue
+		}
+		if s.pollPeerPruneLimit(ctx) > heights.Finalized {
+			continue
+		}
+		skippedHeight, err := s.skipToCertifiedPayload(ctx, heights.Finalized, heights.Network)
+		switch {
+		case errors.Is(err, errkind.ErrUnavailable):
+			s.config.Logger.Debug("no certified payload to skip to", "error", err)
+		case err != nil:
+			return err
+		default:
+			lastHeight = skippedHeight // The next skip needs no new timeout, unless consensus resumes.
+		}
+	}
+	return ctx.Err()
+}
+
+// skipToCertifiedPayload leaves a gap in the payload log, which backfill fills along the hash chain.
+func (s *Syncer) skipToCertifiedPayload(ctx context.Context, finalizedHeight, networkHeight protocol.Height) (protocol.Height, error) {
+	distance := min(networkHeight-finalizedHeight, maxSkippedBlocks)
+	certified, err := s.config.Checkpoints.ObtainCertificate(ctx, gaps.Range{First: finalizedHeight + (distance+1)/2, Last: finalizedHeight + distance})
+	if err != nil {
+		return 0, err
+	}
+	header, err := s.fetchHeader(ctx, certified.Checkpoint)
+	if err != nil {
+		return 0, err
+	}
+	payload, err := s.fetchSkipTarget(ctx, certified.Height, header.MixDigest)
+	if err != nil {
+		return 0, err
+	}
+	s.config.Logger.Info("no validator served the next finalization; fetching payloads from a checkpoint certificate",
+		"finalized_height", finalizedHeight, "certified_height", payload.Height)
+	return payload.Height, s.config.Payloads.SkipTo(payload)
+}
+
+// fetchSkipTarget returns the payload with hash, if consensus could verify its child.
+func (s *Syncer) fetchSkipTarget(ctx context.Context, height protocol.Height, hash common.Hash) (*protocol.SealedPayload, error) {
+	payloads, err := s.fetchPayloads(ctx, gaps.Range{First: height, Last: height}, hash)
+	if err != nil {
+		return nil, err
+	}
+	if pin := payloads[0].Pin; s.config.Observer.Headers().Get(pin.Hash) == nil {
+		s.config.Observer.Prefetch(pin.Hash) // the external peers do not announce an orphaned pin
+		return nil, errkind.Unavailablef("the header of pin %s is unknown", pin.BlockRef)
+	}
+	return payloads[0], nil
+}
+
+// needsSkippedPayload reports whether the payload log has a gap above the executed height.
+func (s *Syncer) needsSkippedPayload() bool {
+	return s.config.Payloads.ListGaps().GetHighest().Last > s.getExecutedHeight()
+}
+
+// isNextPayloadPruned reports whether replay, as the only route, needs a payload that no peer holds.
+func (s *Syncer) isNextPayloadPruned() bool {
+	next := s.getExecutedHeight() + 1
+	isStored := next <= s.config.Payloads.Last().Load().Height && s.config.Payloads.ListGaps().CheckStored(next, next) == nil
+	return s.config.Route == RouteReplay && !isStored && next <= protocol.Height(s.peerPruneLimit.Load())
+}
+
+// pollPeerPruneLimit updates and returns the height up to which every connected validator claims to
+// have pruned. One that does not reply counts as keeping all.
+func (s *Syncer) pollPeerPruneLimit(ctx context.Context) (lowest protocol.Height) {
+	isFirst := true
+	for _, limit := range pollPeers[protocol.Height](ctx, s, s.pruneLimitService, struct{}{}) {
+		if isFirst || limit < lowest {
+			lowest, isFirst = limit, false
+		}
+	}
+	lowest = min(lowest, s.config.Readiness.GetHeights().Network)
+	s.peerPruneLimit.Store(uint64(lowest))
+	return lowest
+}
+
+// servePruneLimit replies with the RLP of the highest height that this node does not retain.
+func (s *Syncer) servePruneLimit(quorum.ValidatorIndex, []byte) ([]byte, error) {
+	return protocol.MustEncodeRLP(s.getUnretainedHeight()), nil
+}

@@ -1,0 +1,190 @@
+// Package statesync brings a node's output index and state up to date, by replay or from a snapshot,
+// and maintains its local history. It also serves snapshots and history to other validators.
+//
+// Replay runs by default, and its speed is measured. When a snapshot would be faster, replay stops,
+// the payload log skips to the snapshot's height, and index and state are replaced in place. The
+// skipped payloads and blocks are then backfilled downward along their hash chains.
+//
+// Invariants:
+//   - Nothing from a peer is used unless it matches a hash that f+1 validators signed, or that a
+//     stored descendant holds.
+//   - Consensus never waits for this package.
+//   - The payload log, the index and the chain each commit atomically, in that order. After a crash
+//     between them, either route continues.
+//   - No snapshot is built unless a validator asks for one.
+package statesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/observer"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/payloadlog"
+	"github.com/pinchain/pinchain/internal/node/peerfetch"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// pollInterval is the period of the route decision, and of the search for history to backfill or prune.
+const pollInterval = time.Second
+
+// Checkpoints is the part of checkpoint.Tracker that a Syncer needs.
+type Checkpoints interface {
+	ObtainCertificate(context.Context, gaps.Range) (protocol.CertifiedCheckpoint, error)
+	ListUnprovableBlocks() gaps.Set
+}
+
+// Readiness is the part of readiness.Monitor that a Syncer needs.
+type Readiness interface {
+	GetHeights() readiness.Heights
+	GetState() pinapi.NodeState
+	CheckCurrent() error
+	CountBlocks(time.Duration) protocol.Height
+}
+
+// Config holds the dependencies of a Syncer.
+type Config struct {
+	Settings
+	Network *protocol.Network
+	Signer  *quorum.Signer
+	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.
+	Directory string
+
+	Mesh        *p2p.Mesh
+	Payloads    *payloadlog.Log
+	Observer    *observer.Observer
+	Chain       *execution.Chain
+	Readiness   Readiness
+	Checkpoints Checkpoints
+	// ExecutePayloads feeds Payloads to Chain until ctx ends. It is called again after each snapshot.
+	ExecutePayloads func(ctx context.Context) error
+	// ObserveOutputs receives the records of an imported index, concurrently. It must not retain them.
+	ObserveOutputs func([]recordstore.Record)
+	Logger         *slog.Logger
+}
+
+// Syncer runs execution, and replaces it by a snapshot when that is faster.
+type Syncer struct {
+	config          Config
+	server          *server
+	reporter        reporter
+	installedHeight atomic.Uint64
+	// peerPruneLimit is the last result of pollPeerPruneLimit.
+	peerPruneLimit atomic.Uint64
+	// hasInstalledChunks is set from an installation until config.Directory is deleted.
+	hasInstalledChunks bool
+
+	offerService, chunkService, pruneLimitService *p2p.Service
+	historyFetcher                                *peerfetch.Fetcher
+	selector                                      routeSelector
+	orphans                                       orphanBackfill
+}
+
+// New registers with config.Mesh, which must not run yet.
+func New(config Config) *Syncer {
+	s := &Syncer{config: config, server: newServer(config), selector: routeSelector{route: config.Route}}
+	s.reporter.logger, s.orphans.config = config.Logger, config
+	s.orphans.orphanedHeights = make(map[external.Height]bool)
+	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
+		return config.Mesh.OpenService(p2p.ServiceConfig{
+			ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve,
+			IsOpenToFollowers: id == p2p.ChannelHistory || id == p2p.ChannelPruneLimit,
+		})
+	}
+	s.offerService = openService(p2p.ChannelSnapshotOffer, maxOffersBytes, s.server.serveOffers)
+	s.chunkService = openService(p2p.ChannelSnapshotChunk, maxChunkBytes, s.server.serveChunk)
+	s.pruneLimitService = openService(p2p.ChannelPruneLimit, maxRequestBytes, s.servePruneLimit)
+	s.historyFetcher = peerfetch.New(config.Mesh, openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory))
+	return s
+}
+
+// Run executes, catches up and serves until ctx ends or a local failure occurs.
+func (s *Syncer) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.server.run(ctx) })
+	group.Go(func() error { return s.moveOldHistory(ctx) })
+	group.Go(func() error { return s.alternateRoutes(ctx) })
+	return group.Wait()
+}
+
+func (s *Syncer) alternateRoutes(ctx context.Context) error {
+	for {
+		selected, err := s.replayUntilSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		switch err := s.installSnapshot(ctx, selected); {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, errkind.ErrUnavailable):
+			s.config.Logger.Warn("snapshot download failed; selecting a route again", "height", selected.Height, "error", err)
+		case err != nil:
+			return fmt.Errorf("install the snapshot of block %d: %w", selected.Height, err)
+		}
+	}
+}
+
+// replayUntilSnapshot runs every writer of the chain, and returns with all of them stopped. On a
+// node that keeps up it returns only when ctx ends.
+func (s *Syncer) replayUntilSnapshot(ctx context.Context) (*selectedSnapshot, error) {
+	phaseCtx, endPhase := context.WithCancel(ctx)
+	defer endPhase()
+	var (
+		selected *selectedSnapshot
+		group    errgroup.Group
+	)
+	selectSnapshot := func(ctx context.Context) (err error) {
+		selected, err = s.selectSnapshot(ctx)
+		return err
+	}
+	for _, run := range []func(context.Context) error{s.executePayloads, s.maintainHistory, s.resolveStalls, s.orphans.run, selectSnapshot} {
+		group.Go(func() error {
+			defer endPhase()
+			if err := run(phaseCtx); !errors.Is(err, context.Canceled) {
+				return err
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return selected, ctx.Err()
+}
+
+func (s *Syncer) executePayloads(ctx context.Context) error {
+	if s.config.Route == RouteSnapshot && s.installedHeight.Load() == 0 {
+		if err := s.suspendReplayWhileBehind(ctx); err != nil {
+			return err
+		}
+	}
+	return s.config.ExecutePayloads(ctx)
+}
+
+// suspendReplayWhileBehind first waits minRateWindow for the votes that show the network's height.
+// The first f+1 votes can understate it, because they may include those of returning validators.
+func (s *Syncer) suspendReplayWhileBehind(ctx context.Context) error {
+	s.config.Observer.SetSuspended(true)
+	defer s.config.Observer.SetSuspended(false)
+	for startTime := time.Now(); concurrency.Sleep(ctx, pollInterval/10); {
+		if time.Since(startTime) > minRateWindow && s.config.Readiness.GetHeights().Network < s.getExecutedHeight()+snapshotInterval {
+			break
+		}
+	}
+	return ctx.Err()
+}

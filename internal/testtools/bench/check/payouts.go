@@ -1,0 +1,180 @@
+package check
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check/chainmodel"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
+	"github.com/pinchain/pinchain/internal/testtools/bench/record"
+)
+
+// The custodian's default limits, in satoshis. A share below dustValue goes to the fee.
+const (
+	maxPayoutFee = 50_000
+	dustValue    = 546
+)
+
+// payout is a payment that the local block at height ordered.
+type payout struct {
+	loanmodel.Payout
+	height uint64
+}
+
+// externalBranch is the state of the payments at one external block.
+type externalBranch struct {
+	// anchoredHeight is the highest local block that the external block or an ancestor anchors.
+	anchoredHeight uint64
+	// created has the IDs of the block's outputs that get a payout, and spent those of the deposits that it spends.
+	created, spent []common.Hash
+}
+
+// payoutChecker follows the external blocks of the run, on all branches, in the order in which they were mined.
+type payoutChecker struct {
+	*timeline
+	payoutsByID map[common.Hash]*payout
+	isInjected  map[common.Hash]bool
+	branches    map[*chainmodel.Block]externalBranch
+	// superfinalHeight is the highest local block whose anchor has had the confirmation depth on any branch.
+	superfinalHeight uint64
+}
+
+func (c *checker) addPayouts(transaction *userTransaction) {
+	for _, log := range transaction.Logs {
+		if created, isPayout := loanmodel.ParsePayout(log); isPayout && log.Address == c.book.Lend {
+			c.payouts = append(c.payouts, &payout{created, transaction.height})
+		}
+	}
+}
+
+// checkPayouts requires that the custodian spends a deposit only for its superfinal payout, and has paid
+// each payout on the last best chain. An output is spent once on a chain, so a second payment would
+// need the deposit of another payee.
+func (t *timeline) checkPayouts(ctx context.Context) error {
+	if !t.network.HasCustodian {
+		return nil
+	}
+	c := &payoutChecker{
+		timeline: t, payoutsByID: make(map[common.Hash]*payout), isInjected: make(map[common.Hash]bool),
+		branches: make(map[*chainmodel.Block]externalBranch),
+	}
+	for _, created := range t.payouts {
+		if earlier := c.payoutsByID[created.OutputID]; earlier != nil {
+			c.addViolation(PayoutOnce, "blocks %d and %d both order a payout of output %s", earlier.height, created.height, created.OutputID)
+		}
+		c.payoutsByID[created.OutputID] = created
+	}
+	if err := record.Scan(t.paths, record.Visit(func(spend *record.InjectedSpend) error {
+		c.isInjected[spend.Txid] = true
+		return nil
+	})); err != nil {
+		return err
+	}
+	for _, state := range t.states {
+		for _, tip := range state.Tips {
+			if err := c.followBranch(ctx, t.tree.GetBlock(tip)); err != nil {
+				return err
+			}
+		}
+	}
+	c.checkAllPaid(t.states[len(t.states)-1].tip)
+	return nil
+}
+
+// followBranch checks the blocks up to tip that are new, parents first.
+func (c *payoutChecker) followBranch(ctx context.Context, tip *chainmodel.Block) error {
+	if _, isKnown := c.branches[tip]; isKnown || tip.Parent == nil {
+		return nil
+	}
+	if err := c.followBranch(ctx, tip.Parent); err != nil {
+		return err
+	}
+	body, err := c.source.GetBlock(ctx, external.FromDisplayOrder(tip.Hash))
+	if err != nil {
+		return err
+	}
+	branch := externalBranch{anchoredHeight: c.branches[tip.Parent].anchoredHeight}
+	for _, transaction := range body.Transactions {
+		c.applyTransaction(transaction, &branch)
+	}
+	c.branches[tip] = branch
+	deep := tip.GetAncestor(tip.Height - min(tip.Height, c.network.ConfirmationDepth-1))
+	c.superfinalHeight = max(c.superfinalHeight, c.branches[deep].anchoredHeight)
+	return nil
+}
+
+func (c *payoutChecker) applyTransaction(transaction *wire.MsgTx, branch *externalBranch) {
+	txid := common.Hash(external.ToDisplayOrder(transaction.TxHash()))
+	for _, input := range transaction.TxIn {
+		id := chainmodel.ComputeOutputID(pinapi.Outpoint{Txid: external.ToDisplayOrder(input.PreviousOutPoint.Hash), Vout: input.PreviousOutPoint.Index})
+		if owner, isCredited := c.model.GetOwner(id); isCredited {
+			if branch.spent = append(branch.spent, id); !c.isInjected[txid] {
+				c.checkPayment(transaction, id, owner)
+			}
+		}
+	}
+	for vout, output := range transaction.TxOut {
+		if id := chainmodel.ComputeOutputID(pinapi.Outpoint{Txid: txid, Vout: uint32(vout)}); c.payoutsByID[id] != nil {
+			branch.created = append(branch.created, id)
+		}
+		if len(output.PkScript) < anchorBitmapOffset {
+			continue
+		}
+		anchored := c.getBlock(binary.BigEndian.Uint64(output.PkScript[anchorHeightOffset:]))
+		if anchored != nil && c.isAnchorScript(output.PkScript, anchorEvent{localHeight: anchored.Height, blockHash: anchored.hash}) {
+			branch.anchoredHeight = max(branch.anchoredHeight, anchored.Height)
+		}
+	}
+}
+
+// checkPayment judges a transaction that spends the deposit of owner with id.
+func (c *payoutChecker) checkPayment(transaction *wire.MsgTx, id common.Hash, owner common.Address) {
+	ordered := c.payoutsByID[id]
+	if ordered == nil {
+		c.addViolation(PayoutOnce, "external transaction %s spends deposit %s, which has no payout", transaction.TxHash(), id)
+		return
+	}
+	if ordered.height > c.superfinalHeight {
+		c.addViolation(PayoutOnce, "the payout of output %s in block %d was paid while only block %d was superfinal", id, ordered.height, c.superfinalHeight)
+	}
+	var payeeValue, surplusValue, otherValue uint64
+	for _, output := range transaction.TxOut {
+		switch {
+		case bytes.Equal(output.PkScript, ordered.PayeeScript):
+			payeeValue += uint64(output.Value)
+		case bytes.Equal(output.PkScript, loanmodel.BuildDepositScript(c.book, c.network.ChainID, owner)):
+			surplusValue += uint64(output.Value)
+		default:
+			otherValue += uint64(output.Value)
+		}
+	}
+	// The payee's share pays the fee. The surplus pays the rest only if nothing remains of that share.
+	isPayeeRight := payeeValue <= ordered.PayeeValue && ordered.PayeeValue < payeeValue+maxPayoutFee+dustValue
+	isSurplusRight := surplusValue == ordered.SurplusValue || surplusValue == 0 && ordered.SurplusValue < dustValue ||
+		payeeValue == 0 && surplusValue < ordered.SurplusValue && ordered.SurplusValue < surplusValue+maxPayoutFee+dustValue
+	if !isPayeeRight || !isSurplusRight || otherValue > 0 {
+		c.addViolation(PayoutOnce, "the payment of output %s gives %d satoshis to the payee, %d to the borrower and %d to others, expected %d less the fee, %d and 0",
+			id, payeeValue, surplusValue, otherValue, ordered.PayeeValue, ordered.SurplusValue)
+	}
+}
+
+// checkAllPaid skips the payouts whose output is not on the chain of tip, because a reorg removed it.
+func (c *payoutChecker) checkAllPaid(tip *chainmodel.Block) {
+	isSpent := make(map[common.Hash]bool)
+	for block := tip; block != nil; block = block.Parent {
+		for _, id := range c.branches[block].spent {
+			isSpent[id] = true
+		}
+		for _, id := range c.branches[block].created {
+			if c.addChecked(PayoutOnce, 1); !isSpent[id] {
+				c.addViolation(PayoutOnce, "the payout of output %s in block %d was never paid", id, c.payoutsByID[id].height)
+			}
+		}
+	}
+}

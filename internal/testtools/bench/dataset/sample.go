@@ -1,0 +1,124 @@
+package dataset
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+
+	"github.com/btcsuite/btcd/blockchain"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/rawblock"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/testtools/powsim"
+	"github.com/pinchain/pinchain/internal/testtools/powsim/mining"
+)
+
+const (
+	// maxSampleCount is the approximate limit of Dataset.UnspentSample. Its records lie on nearly every
+	// 4 KiB page of an index of 40 million outputs.
+	maxSampleCount = 4_000_000
+	outpointBytes  = chainhash.HashSize + 4
+)
+
+// OutpointList is a sequence of outpoints, each a txid and a big-endian index. Gob decodes it at
+// the speed of a copy, unlike a []wire.OutPoint.
+type OutpointList []byte
+
+// Len returns the number of outpoints.
+func (l OutpointList) Len() int { return len(l) / outpointBytes }
+
+// Get returns the outpoint at index.
+func (l OutpointList) Get(index int) wire.OutPoint {
+	entry := l[index*outpointBytes:]
+	return wire.OutPoint{Hash: chainhash.Hash(entry), Index: binary.BigEndian.Uint32(entry[chainhash.HashSize:])}
+}
+
+func (l *OutpointList) addOutpoint(outpoint wire.OutPoint) {
+	*l = binary.BigEndian.AppendUint32(append(*l, outpoint.Hash[:]...), outpoint.Index)
+}
+
+// sampleOutputs sets UnspentSample and SpentSample, in random order. Whether an outpoint is sampled
+// depends on its bytes alone, so the blocks that create and spend it agree.
+func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) error {
+	blocks, err := powsim.OpenHistoryBlocks(d.directory.HistoryDirectory())
+	if err != nil {
+		return err
+	}
+	defer blocks.Close()
+	stride := uint64(history.UnspentOutputCount/maxSampleCount + 1)
+	blockCount := int(history.Tip().Height)
+	createdByBlock, spentByBlock := make([][]wire.OutPoint, blockCount), make([][]wire.OutPoint, blockCount)
+	if err := concurrency.RunParallel(ctx, blockCount, runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
+		stored, err := blocks.ReadBlock(history.BlockAt(external.Height(index + 1)).Hash)
+		if err != nil {
+			return err
+		}
+		raw, err := mining.RemoveWitnesses(stored.Raw)
+		if err != nil {
+			return err
+		}
+		block, err := rawblock.Parse(raw)
+		if err != nil {
+			return err
+		}
+		createdByBlock[index], spentByBlock[index] = sampleBlock(block, stride)
+		return nil
+	}); err != nil {
+		return err
+	}
+	isSpent := make(map[wire.OutPoint]bool)
+	for _, outpoint := range slices.Concat(spentByBlock...) {
+		isSpent[outpoint] = true
+	}
+	created := slices.Concat(createdByBlock...)
+	for _, index := range rand.New(rand.NewPCG(d.Config.Seed, 1)).Perm(len(created)) {
+		if outpoint := created[index]; isSpent[outpoint] {
+			d.SpentSample.addOutpoint(outpoint)
+		} else {
+			d.UnspentSample.addOutpoint(outpoint)
+		}
+	}
+	return nil
+}
+
+// sampleBlock returns about one in stride of the outputs that block creates, and of those that it spends.
+func sampleBlock(block *rawblock.Block, stride uint64) (created, spent []wire.OutPoint) {
+	appendIfSampled := func(sample []wire.OutPoint, outpoint wire.OutPoint) []wire.OutPoint {
+		if (binary.LittleEndian.Uint64(outpoint.Hash[8:])+uint64(outpoint.Index))%stride != 0 {
+			return sample
+		}
+		return append(sample, outpoint)
+	}
+	for position := range block.Transactions {
+		transaction := &block.Transactions[position]
+		for vout := range block.GetOutputs(transaction) {
+			created = appendIfSampled(created, wire.OutPoint{Hash: transaction.Txid, Index: uint32(vout)})
+		}
+	}
+	for _, input := range block.Inputs[1:] { // The first is the coinbase's.
+		spent = appendIfSampled(spent, input.Outpoint)
+	}
+	return created, spent
+}
+
+// ListOutpoints returns the outputs that block creates, and those that it spends.
+func ListOutpoints(block *wire.MsgBlock) (created, spent []wire.OutPoint) {
+	for _, transaction := range block.Transactions {
+		txid := transaction.TxHash()
+		for index := range transaction.TxOut {
+			created = append(created, wire.OutPoint{Hash: txid, Index: uint32(index)})
+		}
+		if blockchain.IsCoinBaseTx(transaction) {
+			continue
+		}
+		for _, input := range transaction.TxIn {
+			spent = append(spent, input.PreviousOutPoint)
+		}
+	}
+	return created, spent
+}

@@ -1,0 +1,114 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
+)
+
+const (
+	// maxLeaderCount is the leader and its successor. No later leader can be known.
+	maxLeaderCount = 2
+	// selectionAdvance exceeds the error of the hosts' clocks, so that all select before any injects.
+	selectionAdvance = time.Second
+)
+
+func (s *Schedule) checkLeaderCount(fault *Fault) error {
+	if err := scenario.CheckRange("leaders", fault.LeaderCount, 0, maxLeaderCount); err != nil || fault.LeaderCount == 0 {
+		return err
+	}
+	_, isProcessAction := fault.action.(processAction)
+	if _, isRolling := fault.action.(rollingAction); !isProcessAction || isRolling {
+		return fmt.Errorf("kind %q cannot select leaders", fault.Kind)
+	}
+	if fault.getStart() < -s.scenario.WarmUp.Duration {
+		return errors.New("the selection of the leaders would precede the warm-up: raise at")
+	}
+	fault.LeaderCount = min(fault.LeaderCount, len(fault.validators))
+	fault.requireEvidence(leaderCount, fault.LeaderCount)
+	return nil
+}
+
+// getStart returns the offset at which a host first acts on f.
+func (f *Fault) getStart() time.Duration {
+	if f.LeaderCount == 0 {
+		return f.At.Duration
+	}
+	if action, isLie := f.action.(*lie); isLie {
+		return f.At.Duration - action.Setup.Duration
+	}
+	return f.At.Duration - selectionAdvance
+}
+
+// listValidators returns the validators of f, with the leaders once a host has selected them.
+func (f *Fault) listValidators() []int {
+	if selected := f.selected.Load(); selected != nil {
+		return *selected
+	}
+	return f.validators
+}
+
+// fetchLeadership returns the status of a validator without a fault. It names no leader if every validator leads in turn.
+func (r *faultRun) fetchLeadership(ctx context.Context) (result pinapi.NodeStatus, err error) {
+	err = r.queryNetwork(ctx, func(_ context.Context, _ *client.Client, status pinapi.NodeStatus) error {
+		result = status
+		return nil
+	})
+	return result, err
+}
+
+// fetchLeaders returns the leader and its successor, or nil if every validator leads in turn.
+func (r *faultRun) fetchLeaders(ctx context.Context) ([]int, error) {
+	status, err := r.fetchLeadership(ctx)
+	if status.Leader == nil || status.NextLeader == nil {
+		return nil, err
+	}
+	return []int{*status.Leader, *status.NextLeader}, nil
+}
+
+// selectLeaders replaces the last other members of the fault with the leaders.
+func (r *faultRun) selectLeaders(ctx context.Context) error {
+	leaders, err := r.fetchLeaders(ctx)
+	if err != nil || leaders == nil {
+		return err
+	}
+	leaders = slices.Compact(leaders[:r.LeaderCount])
+	others := slices.DeleteFunc(slices.Clone(r.validators), func(index int) bool { return slices.Contains(leaders, index) })
+	selected := slices.Sorted(slices.Values(append(leaders, others...)[:len(r.validators)]))
+	r.selected.Store(&selected)
+	r.updateObservation(func(o *Observation) { o.Validators = selected })
+	return nil
+}
+
+// countLeaders observes, just before the fault, whether its validators still include the leaders.
+func (r *faultRun) countLeaders(ctx context.Context) error {
+	r.clock.WaitUntil(ctx, r.At.Duration-selectionAdvance/2)
+	leaders, err := r.fetchLeaders(ctx)
+	for position := range r.LeaderCount {
+		r.countIf(leaderCount, err == nil && (leaders == nil || slices.Contains(r.listValidators(), leaders[position])))
+	}
+	return err
+}
+
+// applyToLeaders is the local part of a fault with a LeaderCount.
+func (r *faultRun) applyToLeaders(ctx context.Context, action processAction) {
+	var observer sync.WaitGroup
+	defer observer.Wait()
+	if r.Simulator != nil {
+		observer.Go(func() { r.addError(r.countLeaders(ctx)) })
+	}
+	if lying, isLie := action.(*lie); isLie {
+		r.addError(lying.selectLeaders(ctx, r))
+	} else {
+		r.addError(r.selectLeaders(ctx))
+		r.clock.WaitUntil(ctx, r.At.Duration)
+	}
+	r.forEachValidator(func(index int) error { return r.runProcessAction(ctx, action, index) })
+}

@@ -1,0 +1,82 @@
+package fault
+
+import (
+	"log/slog"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/testtools/bench/load"
+	"github.com/pinchain/pinchain/internal/testtools/bench/record"
+	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
+	"github.com/pinchain/pinchain/internal/testtools/process"
+)
+
+// skewedNode has a clock that is one minute ahead, and a new block in each status.
+type skewedNode struct{ status pinapi.NodeStatus }
+
+func (n skewedNode) GetStatus() pinapi.NodeStatus {
+	n.status.ClockMs, n.status.CertifiedHeight = time.Now().Add(time.Minute).UnixMilli(), uint64(time.Now().UnixMicro())
+	return n.status
+}
+
+// injectFaults applies faults to 7 idle processes, for all of which one skewedNode answers with status.
+func injectFaults(t *testing.T, faults string, status pinapi.NodeStatus) (results []Result, entries []*record.Fault) {
+	schedule, err := parseSchedule(t, faults)
+	require.NoError(t, err)
+	verifier, methods := client.NewVerifier(protocoltest.NewFixture(t, 7).Network), rpc.NewServer()
+	status.GenesisHash = verifier.GenesisHash()
+	require.NoError(t, methods.RegisterName("pin", skewedNode{status}))
+	server := httptest.NewServer(methods)
+	defer server.Close()
+
+	config := Config{Schedule: schedule, URLs: slices.Repeat([]string{server.URL}, 7), Verifier: verifier, Logger: slog.New(slog.DiscardHandler)}
+	recordPath := filepath.Join(t.TempDir(), "record")
+	config.Record, err = record.Create(recordPath)
+	require.NoError(t, err)
+	for index := range config.URLs {
+		path := filepath.Join(t.TempDir(), "node")
+		validator := &supervisor.Validator{Index: index, ConfigPath: path + ".toml"}
+		validator.Spec = process.Spec{Command: []string{"sleep", "600"}, LogPath: path + ".log"}
+		require.NoError(t, validator.Start())
+		defer supervisor.Stop(validator)
+		config.Validators = append(config.Validators, validator)
+	}
+	injector, err := NewInjector(config)
+	require.NoError(t, err)
+	defer injector.Close()
+	observations, err := injector.Run(t.Context(), load.Clock{Start: time.Now().Add(time.Second)})
+	require.NoError(t, err)
+	require.NoError(t, config.Record.Close())
+	require.NoError(t, record.Scan([]string{recordPath}, record.Collect(&entries)))
+	return schedule.EvaluateFaults(observations), entries
+}
+
+func TestSkewedValidatorCountsAsFaultyOnlyWhileItRestarts(t *testing.T) {
+	t.Parallel()
+	results, entries := injectFaults(t, `{kind="clock_skew", offset="1m", duration="2s", group="last"}`, pinapi.NodeStatus{})
+	require.Empty(t, results[0].Failures)
+	entries = slices.DeleteFunc(entries, func(entry *record.Fault) bool { return entry.Effect == record.EffectNone })
+	require.Len(t, entries, 2)
+	for _, entry := range entries {
+		require.Equal(t, record.EffectRestart, entry.Effect)
+	}
+	require.Less(t, entries[0].End, entries[1].Start)
+}
+
+func TestFaultTakesTheCurrentLeadersAndKeepsItsSize(t *testing.T) {
+	t.Parallel()
+	results, entries := injectFaults(t, `{kind="kill", at="1s", duration="2s", group="all", max_validators=3, leaders=2}`,
+		pinapi.NodeStatus{Term: 1, Leader: new(5), NextLeader: new(1)})
+	require.Equal(t, []int{0, 1, 5}, results[0].Validators)
+	require.Len(t, entries, 3)
+	require.ElementsMatch(t, []uint{0, 1, 5}, slices.Concat(entries[0].Validators, entries[1].Validators, entries[2].Validators))
+}

@@ -1,0 +1,135 @@
+package fault
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/statesync"
+	"github.com/pinchain/pinchain/internal/testtools/bench/record"
+	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
+	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
+)
+
+// backupAge is the time for which a validator continues after the backup to which it returns.
+const backupAge = 2 * time.Second
+
+// diskState is what a validator finds on its disk when it rejoins.
+type diskState string
+
+const (
+	diskIntact       diskState = "intact"
+	diskEmpty        diskState = "empty"
+	diskOld          diskState = "old"
+	diskCorruptIndex diskState = "corrupt_index"
+)
+
+// rejoin kills a validator, starts it at the end, and observes it until it answers again. The validator
+// counts as faulty only while it is down, so the liveness limits apply during its catch-up.
+type rejoin struct {
+	Disk diskState `toml:"disk"`
+	// Route is the node's sync.route during the catch-up.
+	Route statesync.Route `toml:"route"`
+	// Interrupt kills and starts the validator once more, in the middle of its catch-up.
+	Interrupt bool `toml:"interrupt"`
+	// MaxVoteDelay, MaxIndexDelay and MaxAnswerDelay, unless 0, bound the figures of each Rejoin.
+	MaxVoteDelay   scenario.Duration `toml:"max_vote_delay"`
+	MaxIndexDelay  scenario.Duration `toml:"max_index_delay"`
+	MaxAnswerDelay scenario.Duration `toml:"max_answer_delay"`
+}
+
+func (a *rejoin) prepareFault(_ *scenario.Scenario, fault *Fault) error {
+	a.Disk = cmp.Or(a.Disk, diskIntact)
+	if err := checkChoice("disk", a.Disk, diskIntact, diskEmpty, diskOld, diskCorruptIndex); err != nil {
+		return err
+	}
+	fault.requireOfEachValidator(unreachableCount)
+	if a.Disk != diskIntact {
+		fault.requireEvidence(lostByteCount, 1)
+	}
+	if a.Interrupt {
+		fault.requireOfEachValidator(resumedCount)
+	}
+	fault.Max[staleAnswerCount], fault.Max[earlyCheckpointCount], fault.Max[equivocationCount] = 0, 0, 0
+	switch a.Route = cmp.Or(a.Route, statesync.RouteAuto); a.Route {
+	case statesync.RouteAuto:
+	case statesync.RouteReplay:
+		fault.Max[snapshotCount] = 0
+	case statesync.RouteSnapshot:
+		fault.requireOfEachValidator(snapshotCount)
+	default:
+		return fmt.Errorf("route is %q, expected %q, %q or %q", a.Route, statesync.RouteAuto, statesync.RouteReplay, statesync.RouteSnapshot)
+	}
+	return nil
+}
+
+// applyToProcess writes the fault's record itself.
+func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
+	start := record.Now()
+	stopped, err := a.stopValidator(ctx, run, validator)
+	if err := cmp.Or(err, run.waitForEnd(ctx)); err != nil {
+		return err
+	}
+	validator.Config.Sync.Route = a.Route
+	defer func() { validator.Config.Sync.Route = statesync.RouteAuto }()
+	observer := &rejoinObserver{faultRun: run, keys: a, validator: validator, stopped: stopped, startTime: time.Now()}
+	err = validator.Start()
+	run.writeRecord(record.EffectUnavailable, start, validator.Index)
+	if err != nil {
+		return err
+	}
+	if a.Disk == diskCorruptIndex {
+		defer run.writeRecord(record.EffectCorruption, record.Now(), validator.Index)
+	}
+	return observer.observeCatchUp(ctx)
+}
+
+// stopValidator returns the last status of validator.
+func (a *rejoin) stopValidator(ctx context.Context, run *faultRun, validator *supervisor.Validator) (pinapi.NodeStatus, error) {
+	if a.Disk == diskOld {
+		if err := run.createBackup(ctx, validator); err != nil {
+			return pinapi.NodeStatus{}, err
+		}
+		run.clock.WaitUntil(ctx, run.clock.GetOffset()+backupAge)
+	}
+	status, err := run.waitForStatus(ctx, validator.Index, acceptAnyStatus)
+	if err := cmp.Or(err, run.killValidator(ctx, validator)); err != nil {
+		return status, err
+	}
+	switch a.Disk {
+	case diskEmpty, diskOld:
+		err = run.restoreBackups(validator.ListStoreDirectories()...)
+	case diskCorruptIndex:
+		err = run.corruptIndex(validator)
+	case diskIntact:
+	}
+	return status, err
+}
+
+// corruptIndex flips a byte in the middle of each table of the output index.
+func (r *faultRun) corruptIndex(validator *supervisor.Validator) error {
+	paths, err := filepath.Glob(filepath.Join(validator.Config.DerivedDirectory, "index", "*.table"))
+	for _, path := range paths {
+		err = errors.Join(err, flipMiddleByte(path))
+	}
+	r.addEvidence(lostByteCount, len(paths))
+	return err
+}
+
+// flipMiddleByte replaces the file at path, because it may be a hard link to the template.
+func flipMiddleByte(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil || len(content) == 0 {
+		return err
+	}
+	content[len(content)/2] ^= 0xff
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
+}

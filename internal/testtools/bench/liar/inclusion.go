@@ -1,0 +1,150 @@
+package liar
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// deadlineMargin covers the execution of a block, and the voters that got a late batch before the leader.
+	deadlineMargin = 100 * time.Millisecond
+	// localDelay is the time from the first chance to propose a transaction until its entry node would declare it late.
+	localDelay      = 350 * time.Millisecond
+	maxReleaseTimes = 1 << 16
+	// maxQueuedBatches bounds the late batches whose delay has not started.
+	maxQueuedBatches = 4096
+	// latencySampleCount is the inverse weight of one block in the mean finalization latency.
+	latencySampleCount = 4
+)
+
+// batchChannels carry transactions.
+var batchChannels = []p2p.ChannelID{p2p.ChannelTransactions, p2p.ChannelLateTransactions}
+
+// addLeaderFilter applies filter only while this validator leads.
+func (l *liar) addLeaderFilter(channel p2p.ChannelID, filter receiveFilter) {
+	l.ignoresDuties = true
+	l.addReceiveFilter(channel, func(from quorum.ValidatorIndex, message []byte, handle func()) {
+		if l.isLeader(l.signer.Index()) {
+			filter(from, message, handle)
+		} else {
+			handle()
+		}
+	})
+}
+
+func dropMessage(quorum.ValidatorIndex, []byte, func()) {}
+
+// termTarget holds one value for each term. It is safe for concurrent use.
+type termTarget[T any] struct {
+	mutex  sync.Mutex
+	term   uint64
+	target T
+}
+
+// selectTarget returns the first candidate of the current term.
+func (t *termTarget[T]) selectTarget(l *liar, candidate T) T {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if term := l.engine.GetLeadership().Term; term != t.term {
+		t.term, t.target = term, candidate
+	}
+	return t.target
+}
+
+// installCensoredEntry ignores all transactions from the first peer that sends one in a term.
+func installCensoredEntry(l *liar, told *counter) {
+	var censored termTarget[quorum.ValidatorIndex]
+	for _, channel := range batchChannels {
+		l.addLeaderFilter(channel, func(from quorum.ValidatorIndex, _ []byte, handle func()) {
+			if from == censored.selectTarget(l, from) {
+				told.countLie()
+			} else {
+				handle()
+			}
+		})
+	}
+	l.addLeaderFilter(p2p.ChannelLateDigests, dropMessage) // The pool would request the batches from the voters.
+}
+
+// installDelayedTransactions ignores a peer's transaction until that peer declares it late, and then delays it.
+func installDelayedTransactions(l *liar, told *counter) {
+	l.addLeaderFilter(p2p.ChannelLateDigests, dropMessage)
+	l.delayBatches(mempool.KindLate, told)
+}
+
+// installFalseRequests also ignores late batches, so that the pool requests them, and delays the voters' relays.
+func installFalseRequests(l *liar, told *counter) { l.delayBatches(mempool.KindRelayed, told) }
+
+// delayBatches makes a leader accept only batches of acceptedKind. It holds each for the inclusion deadline,
+// less the time that it needs to propose and finalize a block.
+func (l *liar) delayBatches(acceptedKind mempool.MessageKind, told *counter) {
+	var finalizationLatency atomic.Int64
+	l.proposer.addDeliveryObserver(func(payload *protocol.SealedPayload) {
+		sample := min(time.Since(time.UnixMilli(int64(payload.Timestamp))), leadership.InclusionDeadline)
+		finalizationLatency.Add((int64(sample) - finalizationLatency.Load()) / latencySampleCount)
+	})
+	computeDelay := func() time.Duration {
+		return leadership.InclusionDeadline - deadlineMargin - l.config.Consensus.BlockInterval.Duration - time.Duration(finalizationLatency.Load())
+	}
+	// Clients would move to the leader if it did not delay their transactions too.
+	releaseTimes := lru.NewCache[string, time.Time](maxReleaseTimes)
+	l.proposer.addValidEdit(func(p *proposal) {
+		p.Transactions = slices.DeleteFunc(p.Transactions, func(raw []byte) bool {
+			releaseTime, found := releaseTimes.Get(string(raw))
+			if !found {
+				releaseTimes.Add(string(raw), time.Now().Add(localDelay+computeDelay()))
+				told.countLie()
+			}
+			return !found || time.Now().Before(releaseTime)
+		})
+	})
+	queue := make(chan func(), maxQueuedBatches)
+	l.addLeaderFilter(p2p.ChannelTransactions, dropMessage)
+	l.addLeaderFilter(p2p.ChannelLateTransactions, func(_ quorum.ValidatorIndex, message []byte, handle func()) {
+		kind, items, _ := mempool.DecodeMessage(message)
+		if kind != acceptedKind {
+			return
+		}
+		releaseBatch := func() {
+			for _, raw := range items {
+				releaseTimes.Add(string(raw), time.Time{})
+				told.countLie()
+			}
+			handle()
+		}
+		select {
+		case queue <- releaseBatch:
+		default:
+			releaseBatch()
+		}
+	})
+	l.services = append(l.services, func(ctx context.Context, _ node.Parts) error {
+		var group sync.WaitGroup
+		defer group.Wait()
+		for {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case releaseBatch := <-queue:
+				group.Go(func() {
+					if concurrency.Sleep(ctx, computeDelay()) {
+						releaseBatch()
+					}
+				})
+			}
+		}
+	})
+}

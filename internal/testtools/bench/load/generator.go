@@ -1,0 +1,236 @@
+// Package load generates a scenario's open-loop traffic, and measures each request.
+//
+// Arrival times, operations and senders depend only on the seed. The generators of a run compute
+// the same schedule, and each sends for its own share of the accounts, so nonces need no
+// coordination. A transaction is signed once, and sent until it has a receipt, the run ends, or it
+// gives its nonce back. So a refusal never leaves a nonce gap.
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/testtools/bench/record"
+	"github.com/pinchain/pinchain/internal/testtools/process"
+)
+
+const (
+	// maxPendingRequests bounds the transactions, and the reads, that one generator waits for.
+	maxPendingRequests = 65536
+	// minConnectionCount spreads the decoding of replies, which is sequential on one connection.
+	minConnectionCount = 16
+	sampleChunkLength  = 256
+)
+
+// Recorder receives every attempt. It must be safe for concurrent use.
+type Recorder interface {
+	Write(record.Entry)
+}
+
+// Config describes one generator.
+type Config struct {
+	Plan  *Plan
+	Clock Clock
+	// Drain is the time after the last arrival at which pending requests become Unanswered.
+	Drain time.Duration
+	// Index selects the share of this generator among Count.
+	Index, Count int
+	// URLs has the RPC endpoint of each validator.
+	URLs     []string
+	Verifier *client.Verifier
+	Feed     *Feed
+	Recorder Recorder
+}
+
+// Result is what a generator measured.
+type Result struct {
+	Samples []Sample
+	// ErrorCounts counts the failed attempts of valid requests by message, with numbers removed.
+	ErrorCounts map[string]int
+}
+
+type generator struct {
+	Config
+	supply *supply
+	nonces nonceTable
+	// buildSlots parks the requests that wait for a core. As runnable goroutines, thousands of them
+	// would delay the rest of the process, such as its monitor, by seconds.
+	buildSlots chan struct{}
+	// readNodes has its own connections, so that reads delay no submission. It is nil if the plan has no reads.
+	nodes, readNodes *client.MultiClient
+	stockClients     []*client.Client
+	regions          []regionHealth
+	// certifiedHeight and suggestion are those of the last polled node.
+	suggestion      atomic.Pointer[Suggestion]
+	certifiedHeight atomic.Uint64
+
+	mutex  sync.Mutex
+	result Result
+	// sampleChunks holds the samples before those in result. Growing one slice of millions of
+	// samples would stall every request for the time of the copy.
+	sampleChunks [][]Sample
+}
+
+// Run sends the requests of one generator. It returns once all are complete, config.Drain has
+// passed, or ctx ends.
+func Run(ctx context.Context, config Config) (Result, error) {
+	connectionCount := (minConnectionCount-1)/len(config.URLs) + 1
+	transport := &http.Transport{MaxIdleConnsPerHost: maxPendingRequests}
+	defer transport.CloseIdleConnections()
+	stockClients, err := newStockClients(ctx, config.URLs, transport, config.Verifier)
+	if err != nil {
+		return Result{}, err
+	}
+	nodes, err := client.NewMultiClient(config.URLs, config.Verifier, connectionCount)
+	if err != nil {
+		return Result{}, err
+	}
+	g := &generator{Config: config, nodes: nodes, stockClients: stockClients, result: Result{ErrorCounts: make(map[string]int)}}
+	g.buildSlots = make(chan struct{}, process.CountCores())
+	if g.Plan.hasReads() {
+		if g.readNodes, err = client.NewMultiClient(config.URLs, config.Verifier, connectionCount); err != nil {
+			nodes.Close()
+			return Result{}, err
+		}
+		defer g.readNodes.Close()
+	}
+	g.supply = newSupply(g.Plan.dataset, g.Feed, g.isOwnAccount)
+	g.nonces.next = map[int]uint64{g.Plan.dataset.OperatorIndex(): g.Plan.dataset.OperatorNonce}
+	end := g.Plan.stages[len(g.Plan.stages)-1].To + g.Drain
+	runContext, cancel := context.WithDeadline(ctx, g.Clock.Start.Add(end))
+	var background sync.WaitGroup
+	g.suggestion.Store(&IdleSuggestion)
+	g.regions = make([]regionHealth, len(g.Plan.regionWeights))
+	for index := range g.regions {
+		g.regions[index].markServing()
+		background.Go(func() { g.pollRegion(runContext, index) })
+	}
+
+	var streams errgroup.Group
+	streams.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listTransactions) })
+	streams.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listReads) })
+	err = streams.Wait()
+	cancel()
+	background.Wait()
+	nodes.Close()
+	g.result.Samples = slices.Concat(append(g.sampleChunks, g.result.Samples)...)
+	return g.result, cmp.Or(ctx.Err(), err)
+}
+
+func (g *generator) isOwnAccount(index int) bool {
+	return g.Plan.selectGenerator(index, g.Count) == g.Index
+}
+
+// dispatchRequests starts each of its own arrivals on time, however many are pending, and waits for them.
+func (g *generator) dispatchRequests(ctx context.Context, arrivals iter.Seq[arrival]) error {
+	var pending errgroup.Group
+	pending.SetLimit(maxPendingRequests)
+	for next := range arrivals {
+		if !g.isOwnAccount(next.sender) {
+			continue
+		}
+		isRunning := g.Clock.WaitUntil(ctx, next.offset)
+		if errors.Is(ctx.Err(), context.Canceled) {
+			break
+		}
+		if !isRunning || !g.startRequest(ctx, next, &pending) {
+			sample := g.newSample(next)
+			sample.Outcome, sample.SentAt = Unsent, g.Clock.GetOffset()
+			g.addSample(sample)
+		}
+	}
+	return pending.Wait()
+}
+
+// startRequest assigns nonces in the order of arrival. It returns false if pending is full.
+func (g *generator) startRequest(ctx context.Context, next arrival, pending *errgroup.Group) bool {
+	if !next.operation.IsTransaction() {
+		return pending.TryGo(func() error { return g.runRequest(ctx, next, g.nonces.peekNonce(next.sender)) })
+	}
+	nonce := g.nonces.takeNonce(next.sender)
+	isStarted := pending.TryGo(func() error { return g.runRequest(ctx, next, nonce) })
+	if !isStarted {
+		g.nonces.releaseNonce(next.sender, nonce)
+	}
+	return isStarted
+}
+
+func (g *generator) runRequest(ctx context.Context, next arrival, nonce uint64) error {
+	r := &request{next, g.Plan, g.supply, rand.New(rand.NewPCG(next.seed, 0))}
+	sample := g.newSample(next)
+	if next.operation == Read {
+		g.sendRead(ctx, r, &sample)
+	} else if transaction, err := g.buildTransaction(r, nonce); err != nil {
+		return err
+	} else if err := g.submitTransaction(ctx, r, transaction, &sample); err != nil {
+		return err
+	}
+	g.addSample(sample)
+	return nil
+}
+
+func (g *generator) buildTransaction(r *request, nonce uint64) (*types.Transaction, error) {
+	g.buildSlots <- struct{}{}
+	defer func() { <-g.buildSlots }()
+	runtime.Gosched() // Every runnable goroutine precedes further load.
+	return r.buildTransaction(nonce, g.selectFees(r.arrival))
+}
+
+func (g *generator) newSample(a arrival) Sample {
+	regionIndex, _ := g.Plan.locateAccount(a.sender)
+	return Sample{Operation: a.operation, Cohort: g.Plan.getCohort(a), RegionIndex: uint8(regionIndex), ScheduledAt: a.offset}
+}
+
+func (g *generator) addSample(sample Sample) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.result.Samples) == sampleChunkLength {
+		g.sampleChunks, g.result.Samples = append(g.sampleChunks, g.result.Samples), make([]Sample, 0, sampleChunkLength)
+	}
+	g.result.Samples = append(g.result.Samples, sample)
+}
+
+// pollRegion polls the available entry nodes of a region. Polls overlap, so a paused node delays none.
+func (g *generator) pollRegion(ctx context.Context, regionIndex int) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	for isRunning := true; isRunning; isRunning = concurrency.Sleep(ctx, FeedInterval) {
+		polls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, regionTimeout)
+			defer cancel()
+			route := client.Route{NodeIndexes: g.Plan.findStage(g.Clock.GetOffset()).regionEntries[regionIndex]}
+			// The next poll replaces one that fails.
+			_ = g.nodes.CallNode(ctx, route, func(_ int, node *client.Client) error { return g.pollNode(ctx, regionIndex, node) })
+		})
+	}
+}
+
+func (g *generator) pollNode(ctx context.Context, regionIndex int, node *client.Client) error {
+	status, err := node.GetStatus(ctx)
+	if err != nil || status.Syncing {
+		return err
+	}
+	g.regions[regionIndex].markServing()
+	g.supply.updatePin(external.Height(status.Pin.Height))
+	g.certifiedHeight.Store(status.CertifiedHeight)
+	suggestion, err := FetchSuggestion(ctx, node)
+	if err == nil {
+		g.suggestion.Store(&suggestion)
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+package load
+
+import (
+	"context"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/contracts/queryprobe"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/testtools/bench/record"
+)
+
+const readTimeout = 15 * time.Second
+
+// The kinds of read, in the order of scenario.ReadMix.
+const (
+	positionRead = iota
+	lookupRead
+	batchedCallRead
+	singleCallsRead
+	logsRead
+	estimateGasRead
+	subscriptionRead
+)
+
+// sendRead makes one attempt at a read.
+func (g *generator) sendRead(ctx context.Context, r *request, sample *Sample) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
+	route, _ := g.getRoute(r.arrival)
+	err := g.readNodes.CallNode(ctx, route, func(nodeIndex int, connection *client.Client) error {
+		switch kind := r.stage.readKinds.selectIndex(r.random.Float64()); kind {
+		case positionRead:
+			return readPosition(ctx, r, connection)
+		case estimateGasRead:
+			_, err := connection.EstimateGas(ctx, ethereum.CallMsg{To: &r.plan.dataset.Deployment.Lend, Data: lendBinding.PackCheckCollateral(r.drawCheckedAccount())})
+			return err
+		case subscriptionRead:
+			subscription, err := connection.SubscribeNewHead(ctx, make(chan *types.Header))
+			if err == nil {
+				subscription.Unsubscribe()
+			}
+			return err
+		case lookupRead:
+			read := &record.Read{Validator: uint(nodeIndex), ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset))}
+			err := readKeys(ctx, r, connection, read)
+			read.AnsweredAt, read.Error = record.Now(), formatError(err)
+			g.Recorder.Write(read)
+			return err
+		case logsRead:
+			return readLogs(ctx, r, connection, g.certifiedHeight.Load())
+		default:
+			return callProbe(ctx, r, connection, kind == singleCallsRead)
+		}
+	})
+	if g.countError(r, err); err == nil {
+		sample.AnsweredAt, sample.Outcome = g.Clock.GetOffset(), Succeeded
+	}
+}
+
+func readPosition(ctx context.Context, r *request, connection *client.Client) error {
+	message := ethereum.CallMsg{To: &r.plan.dataset.Deployment.Lend, Data: lendBinding.PackGetPosition(r.drawCheckedAccount())}
+	_, err := connection.CallContract(ctx, message, nil)
+	return err
+}
+
+// callProbe queries outputs through eth_call, with one precompile call for each if areSingle is set.
+func callProbe(ctx context.Context, r *request, connection *client.Client, areSingle bool) error {
+	var singleCount uint32
+	if areSingle {
+		singleCount = uint32(r.stage.Reads.KeyCount)
+	}
+	input := probeBinding.PackRunQueries(common.Address{}, nil, queryprobe.PackOutpoints(r.drawKeys(r.stage.Reads.KeyCount)), singleCount, nil, 0)
+	_, err := connection.CallContract(ctx, ethereum.CallMsg{To: &r.plan.dataset.Probe, Data: input}, nil)
+	return err
+}
+
+// readLogs requests one borrower's Dolmen Lend events in the blocks that precede certifiedHeight, and all later ones.
+func readLogs(ctx context.Context, r *request, connection *client.Client, certifiedHeight uint64) error {
+	data := r.plan.dataset
+	account := data.Addresses[r.stage.auditedPositions.selectIndex(r.random.Float64())]
+	_, err := connection.FilterLogs(ctx, ethereum.FilterQuery{
+		FromBlock: new(big.Int).SetUint64(certifiedHeight - min(certifiedHeight, r.stage.Reads.LogBlockCount)),
+		Addresses: []common.Address{data.Deployment.Lend}, Topics: [][]common.Hash{nil, {common.BytesToHash(account[:])}},
+	})
+	return err
+}
+
+// readKeys stores the keys and their answers in read.
+func readKeys(ctx context.Context, r *request, connection *client.Client, read *record.Read) error {
+	keys := r.drawKeys(r.stage.Reads.KeyCount)
+	if r.random.Float64() < r.stage.Queries.ConfirmationShare {
+		for _, key := range keys {
+			read.Txids = append(read.Txids, external.ToDisplayOrder(key.Hash))
+		}
+		answer, err := connection.GetConfirmations(ctx, read.Txids, pinapi.AtLatest())
+		read.LocalHeight, read.PinHash, read.Confirmations = answer.LocalHeight, answer.Pin.Hash, answer.Confirmations
+		return err
+	}
+	for _, key := range keys {
+		read.Outpoints = append(read.Outpoints, pinapi.Outpoint{Txid: external.ToDisplayOrder(key.Hash), Vout: key.Index})
+	}
+	answer, err := connection.GetOutputs(ctx, read.Outpoints, pinapi.AtLatest())
+	read.LocalHeight, read.PinHash, read.Outputs = answer.LocalHeight, answer.Pin.Hash, answer.Outputs
+	return err
+}

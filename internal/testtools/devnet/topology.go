@@ -1,0 +1,57 @@
+package devnet
+
+import (
+	"path/filepath"
+	"slices"
+
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
+	"github.com/pinchain/pinchain/internal/testtools/process"
+)
+
+// PortsPerValidator is the number of addresses on which a validator listens.
+const PortsPerValidator = 3
+
+// Topology holds the host:port addresses of a network. Those of validators are in index order.
+// ConsensusAddresses are only for the CometBFT node that benchmarks compare with.
+type Topology struct {
+	MeshAddresses, ConsensusAddresses, RPCAddresses []string
+	ExternalPeers                                   []string
+}
+
+// NewTopology takes PortsPerValidator consecutive elements of addresses for each validator.
+func NewTopology(addresses, externalPeers []string) Topology {
+	topology := Topology{ExternalPeers: externalPeers}
+	for own := range slices.Chunk(addresses, PortsPerValidator) {
+		topology.RPCAddresses = append(topology.RPCAddresses, own[0])
+		topology.MeshAddresses = append(topology.MeshAddresses, own[1])
+		topology.ConsensusAddresses = append(topology.ConsensusAddresses, own[2])
+	}
+	return topology
+}
+
+// ReserveTopology returns a topology on free loopback ports.
+func ReserveTopology(validatorCount int, externalPeers []string) (Topology, error) {
+	addresses, err := process.ReserveAddresses(PortsPerValidator * validatorCount)
+	return NewTopology(addresses, externalPeers), err
+}
+
+// ConfigureValidator returns the configuration of the validator at index, for its directory in a devnet.
+func (t Topology) ConfigureValidator(index int) node.Config {
+	config := node.DefaultConfig()
+	config.Name = layout.ValidatorName(index)
+	config.GenesisFile = layout.Directory("..").GenesisPath()
+	config.Validators = node.PeerConfig{ListenAddress: t.MeshAddresses[index], PeerAddresses: slices.Clone(t.MeshAddresses)}
+	config.External.Peers = slices.Clone(t.ExternalPeers)
+	config.RPC.ListenAddress = t.RPCAddresses[index]
+	return config
+}
+
+// NewValidatorSpec returns the process of the validator at index, and the configuration file that it reads.
+func NewValidatorSpec(executable string, directory layout.Directory, index int) (spec process.Spec, configPath string) {
+	configPath = filepath.Join(directory.ValidatorDirectory(index), "node.toml")
+	return process.Spec{
+		Name: layout.ValidatorName(index), Command: []string{executable, "node", "--config", configPath},
+		LogPath: filepath.Join(directory.ValidatorDirectory(index), "node.log"),
+	}, configPath
+}

@@ -1,0 +1,167 @@
+package powsim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/testtools/powsim/blockfile"
+)
+
+const (
+	// historyFormatVersion covers the manifest and the payment file.
+	historyFormatVersion = 1
+	// The manifest is written last: a directory without one holds no history.
+	historyManifestName = "history.json"
+	// The payment file is a []PaymentOutpoint in little-endian encoding/binary format.
+	paymentFileName = "payments.dat"
+	blockFileName   = "blocks.dat"
+)
+
+type historyManifest struct {
+	FormatVersion      int              `json:"format_version"`
+	Network            external.Network `json:"network"`
+	TipHash            chainhash.Hash   `json:"tip_hash"`
+	UnspentOutputCount int              `json:"unspent_output_count"`
+	PaymentChecksum    uint32           `json:"payment_crc32"`
+}
+
+// PaymentOutpoint locates one of HistoryConfig.Payments.
+type PaymentOutpoint struct {
+	Outpoint wire.OutPoint
+	Height   external.Height
+}
+
+// History describes a seeded chain. Its directory is immutable, so clusters can share it.
+type History struct {
+	Network external.Network
+	// UnspentOutputCount counts the background outputs, payments and faucet outputs at the tip.
+	UnspentOutputCount int
+	// PaymentOutpoints has one element for each of HistoryConfig.Payments, in order.
+	PaymentOutpoints []PaymentOutpoint
+
+	tip *headertree.Node
+}
+
+// Tip returns the last block of h.
+func (h *History) Tip() external.BlockRef { return h.tip.Ref() }
+
+// BlockAt returns the block at height, which must not exceed the height of Tip.
+func (h *History) BlockAt(height external.Height) external.BlockRef {
+	return h.tip.Ancestor(height).Ref()
+}
+
+// LoadHistory reads the history in directory. The error wraps fs.ErrNotExist if there is none.
+func LoadHistory(directory string) (*History, error) {
+	stored, err := openHistory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer stored.blocks.Close()
+	path := filepath.Join(directory, paymentFileName)
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if crc32.ChecksumIEEE(encoded) != stored.PaymentChecksum {
+		return nil, errkind.Corruptf("%s: checksum mismatch", path)
+	}
+	payments := make([]PaymentOutpoint, len(encoded)/binary.Size(PaymentOutpoint{}))
+	if _, err := binary.Decode(encoded, binary.LittleEndian, payments); err != nil {
+		return nil, err
+	}
+	return &History{stored.Network, stored.UnspentOutputCount, payments, stored.tip}, nil
+}
+
+// OpenHistoryBlocks opens the blocks of the history in directory for reading.
+func OpenHistoryBlocks(directory string) (*blockfile.File, error) {
+	stored, err := openHistory(directory)
+	if err != nil {
+		return nil, err
+	}
+	return stored.blocks, nil
+}
+
+func readHistoryManifest(directory string) (historyManifest, error) {
+	var manifest historyManifest
+	path := filepath.Join(directory, historyManifestName)
+	if err := configfile.ReadJSON(path, &manifest); err != nil {
+		return manifest, fmt.Errorf("no history found in %q: %w", directory, err)
+	}
+	if manifest.FormatVersion != historyFormatVersion {
+		return manifest, fmt.Errorf("%s: format_version is %d, expected %d", path, manifest.FormatVersion, historyFormatVersion)
+	}
+	return manifest, nil
+}
+
+// storedHistory is an open history directory.
+type storedHistory struct {
+	historyManifest
+	params *chaincfg.Params
+	blocks *blockfile.File
+	tree   *headertree.Tree
+	tip    *headertree.Node
+}
+
+func openHistory(directory string) (*storedHistory, error) {
+	manifest, err := readHistoryManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	params, err := manifest.Network.Params()
+	if err != nil {
+		return nil, err
+	}
+	tree := headertree.New(params)
+	path := filepath.Join(directory, blockFileName)
+	blocks, tip, err := loadBlockFile(blockfile.OpenReadOnly, path, tree, tree.Genesis())
+	if err != nil {
+		return nil, err
+	}
+	if tip.Hash() != manifest.TipHash {
+		defer blocks.Close()
+		return nil, errkind.Corruptf("%s ends at block %s, expected %s", path, tip.Hash(), manifest.TipHash)
+	}
+	return &storedHistory{manifest, params, blocks, tree, tip}, nil
+}
+
+// loadBlockFile opens path and adds its headers to tree. It returns the first block with the most
+// work among best and the blocks of the file.
+func loadBlockFile(open func(string) (*blockfile.File, [][]byte, error), path string, tree *headertree.Tree, best *headertree.Node) (*blockfile.File, *headertree.Node, error) {
+	file, rawHeaders, err := open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, raw := range rawHeaders {
+		nodes, err := tree.AddHeaders(decodeHeaders(raw))
+		if err != nil {
+			defer file.Close()
+			return nil, nil, errkind.Corruptf("%s: %v", path, err)
+		}
+		if nodes[0].HasMoreWork(best) {
+			best = nodes[0]
+		}
+	}
+	return file, best, nil
+}
+
+// decodeHeaders decodes the complete headers in raw.
+func decodeHeaders(raw []byte) []wire.BlockHeader {
+	headers := make([]wire.BlockHeader, len(raw)/wire.MaxBlockHeaderPayload)
+	reader := bytes.NewReader(raw)
+	for index := range headers {
+		_ = headers[index].Deserialize(reader) // Any 80 bytes decode.
+	}
+	return headers
+}
