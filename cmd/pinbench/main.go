@@ -5,7 +5,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/testtools/process"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 func main() {

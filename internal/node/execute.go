@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // minLongReplay is a lag at which the transaction cache no longer holds what the mempool decoded.

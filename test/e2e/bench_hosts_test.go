@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/bench/hosts"
-	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // roleStartDelay is about ten times what the roles need to become ready on two cores.

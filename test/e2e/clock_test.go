@@ -11,7 +11,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
-	"github.com/pinchain/pinchain/internal/testtools/process"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 // With validator 3 down, every block needs the vote of the skewed validator.

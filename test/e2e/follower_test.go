@@ -15,7 +15,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
-	"github.com/pinchain/pinchain/internal/testtools/process"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 var identityKeyPattern = regexp.MustCompile(`identity_key=(0x[0-9a-f]{64})`)

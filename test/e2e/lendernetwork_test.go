@@ -13,10 +13,10 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/devnet"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 	"github.com/pinchain/pinchain/internal/testtools/powsim"
-	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 var monitoringURLPattern = regexp.MustCompile(`url=(http://\S+)`)

@@ -19,9 +19,9 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
-	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // lyingNetwork is a devnet of 4 validators, one of which is a `pinbench liar` process.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/testtools/process"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 const (

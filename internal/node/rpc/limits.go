@@ -3,7 +3,7 @@ package rpc
 import (
 	"time"
 
-	"github.com/pinchain/pinchain/internal/testtools/process"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 // Limits that clients share by the rule of fairshare.Quota. Package jsonrpc has those of memory and transports.

@@ -10,10 +10,10 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 	"github.com/pinchain/pinchain/internal/testtools/powsim"
-	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // StartConfig describes one run of a devnet.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
-	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // PortsPerValidator is the number of addresses on which a validator listens.

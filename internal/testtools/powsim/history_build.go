@@ -24,11 +24,11 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/powsim/blockfile"
 	"github.com/pinchain/pinchain/internal/testtools/powsim/ledger"
 	"github.com/pinchain/pinchain/internal/testtools/powsim/mining"
 	"github.com/pinchain/pinchain/internal/testtools/powsim/traffic"
-	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 const (

@@ -18,10 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/testtools/powsim/blockfile"
 	"github.com/pinchain/pinchain/internal/testtools/powsim/ledger"
-	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 // node is one simulator process.

@@ -25,8 +25,8 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
-	"github.com/pinchain/pinchain/internal/testtools/process"
 )
 
 const (

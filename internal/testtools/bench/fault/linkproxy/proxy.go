@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/testtools/process"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 const (
