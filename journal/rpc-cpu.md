@@ -38,6 +38,15 @@ Single calls cost up to twice their estimate. A first version admitted 56,000 of
 
 In the last whole run, the p99 of the three RPC windows was 205, 1,261 and 453 ms. In the second the generator itself lagged by 593 ms.
 
+## Status polls that timed out
+
+On 7 VMs, `hostile.toml` failed three of three runs for one or two `pin_getStatus` polls that timed out after 2 s. In the two runs that were examined, the three polls began 0.4, 15.1 and 16.8 s
+after the fault, whose 500 connections are opened at 0 and 15 s from the poller's own address. A status needed a read worker, and the fair queue has two ways to delay it there:
+the first request of a new connection waits beneath every later first request, and a request that was descheduled once is estimated at that wall time. The records do not say which applied.
+
+No queue order can tell a poller from 500 other new connections of its address before their requests have run. But the cost of a status is known: 20 µs, and 40 µs for 150 validators (`BenchmarkStatusMethods`).
+So the three status methods are now charged 100 µs on the transport's throttle, which orders by known cost, and use no worker.
+
 ## Left open
 
 - `all` misses on these cores: p99 1,555 ms, 20 failed users and 2 unready polls. An earlier build missed it without any hostile RPC client too (1,683 ms).

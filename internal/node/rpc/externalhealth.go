@@ -9,7 +9,7 @@ import (
 
 // GetExternalHealth implements pin_getExternalHealth.
 func (api pinAPI) GetExternalHealth(ctx context.Context) (json.RawMessage, error) {
-	return api.server.serveRequest(ctx, func(context.Context) (any, error) {
+	return api.server.serveStatus(ctx, func(context.Context) (any, error) {
 		observed := api.server.config.Observer.GetStatus()
 		return pinapi.ExternalHealth{
 			BlockIntervalMs: api.server.config.Network.External.Network.BlockInterval().Milliseconds(),

@@ -49,6 +49,9 @@ const (
 	maxFeeHistoryPercentiles = 100
 )
 
+// statusCost is an upper estimate of the CPU time of a status method; see BenchmarkStatusMethods.
+const statusCost = 100 * time.Microsecond
+
 // backlogWindow is the time for which reads yield after execution has had a backlog. It spans the gaps between costly blocks.
 const backlogWindow = time.Second
 

@@ -67,71 +67,75 @@ func (api ethAPI) Syncing() any {
 
 // GetStatus implements pin_getStatus.
 func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
-	return api.server.serveRequest(ctx, func(context.Context) (any, error) {
-		config := &api.server.config
-		isSyncing := config.Checkpoints.CheckCurrent() != nil
-		chain := api.server.takeSnapshot()
-		header, err := chain.getHeader(pinapi.AtLatest())
-		if err != nil {
-			return nil, err
-		}
-		// During catch-up, execution runs far ahead of the last certificate.
-		var superfinal, anchored protocol.Height
-		var anchorCount, conflictCount uint64
-		err = chain.readRecords(func(records system.Records) {
-			superfinal, anchored = anchor.GetSuperfinalHeight(records), anchor.GetAnchoredHeight(records)
-			anchorCount, conflictCount = anchor.CountRecords(records), anchor.CountConflicts(records)
-		})
-		if errors.Is(err, execution.ErrStatePruned) {
-			isSyncing, superfinal, anchored, anchorCount, conflictCount = true, 0, 0, 0, 0
-		} else if err != nil {
-			return nil, err
-		}
-		validatorIndex := int(config.Self)
-		if validatorIndex >= config.Network.ValidatorSet.Size() {
-			validatorIndex = -1 // A follower.
-		}
-		var leader, nextLeader *int
-		leadership := config.GetLeadership()
-		if leadership.Term > 0 {
-			leader, nextLeader = new(int(leadership.Leader)), new(int(leadership.Successor))
-		}
-		observed := config.Observer.GetStatus()
-		return pinapi.NodeStatus{
-			GenesisHash:          config.Network.GenesisHash,
-			ChainID:              config.Network.ChainID,
-			ValidatorIndex:       validatorIndex,
-			ValidatorCount:       config.Network.ValidatorSet.Size(),
-			Syncing:              isSyncing,
-			Late:                 config.Checkpoints.IsLagging(),
-			Sync:                 config.GetSyncStatus(),
-			CertifiedHeight:      uint64(chain.latest),
-			CertifiedHash:        header.Hash(),
-			ExecutedHeight:       uint64(config.Chain.Head().Load().Height()),
-			OrderedHeight:        uint64(config.Finalized.Load().Height),
-			SuperfinalHeight:     uint64(superfinal),
-			AnchoredHeight:       uint64(anchored),
-			Pin:                  convertPin(header.Payload.Pin),
-			AnchorCount:          anchorCount,
-			AnchorConflictCount:  conflictCount,
-			ObserverTip:          convertExternalBlock(observed.Tip.Height, observed.Tip.Hash),
-			ObserverHeaderHeight: uint32(observed.HeaderHeight),
-			ValidatorPeerCount:   len(config.Mesh.ListConnectedPeers()),
-			ExternalPeerCount:    observed.PeerCount,
-			Term:                 leadership.Term,
-			Leader:               leader,
-			NextLeader:           nextLeader,
-			TermEndCause:         string(leadership.EndCause),
-			ClockMs:              config.Now().UnixMilli(),
-			AnchorPublisher:      config.GetPublisherStatus(),
-		}, nil
+	return api.server.serveStatus(ctx, api.server.readStatus)
+}
+
+func (s *Server) readStatus(context.Context) (any, error) {
+	config := &s.config
+	isSyncing := config.Checkpoints.CheckCurrent() != nil
+	chain := s.takeSnapshot()
+	header, err := chain.getHeader(pinapi.AtLatest())
+	if err != nil {
+		return nil, err
+	}
+	// During catch-up, execution runs far ahead of the last certificate.
+	var superfinal, anchored protocol.Height
+	var anchorCount, conflictCount uint64
+	err = chain.readRecords(func(records system.Records) {
+		superfinal, anchored = anchor.GetSuperfinalHeight(records), anchor.GetAnchoredHeight(records)
+		anchorCount, conflictCount = anchor.CountRecords(records), anchor.CountConflicts(records)
 	})
+	if errors.Is(err, execution.ErrStatePruned) {
+		isSyncing, superfinal, anchored, anchorCount, conflictCount = true, 0, 0, 0, 0
+	} else if err != nil {
+		return nil, err
+	}
+	validatorIndex := int(config.Self)
+	if validatorIndex >= config.Network.ValidatorSet.Size() {
+		validatorIndex = -1 // A follower.
+	}
+	var leader, nextLeader *int
+	leadership := config.GetLeadership()
+	if leadership.Term > 0 {
+		leader, nextLeader = new(int(leadership.Leader)), new(int(leadership.Successor))
+	}
+	observed := config.Observer.GetStatus()
+	return pinapi.NodeStatus{
+		GenesisHash:          config.Network.GenesisHash,
+		ChainID:              config.Network.ChainID,
+		ValidatorIndex:       validatorIndex,
+		ValidatorCount:       config.Network.ValidatorSet.Size(),
+		Syncing:              isSyncing,
+		Late:                 config.Checkpoints.IsLagging(),
+		Sync:                 config.GetSyncStatus(),
+		CertifiedHeight:      uint64(chain.latest),
+		CertifiedHash:        header.Hash(),
+		ExecutedHeight:       uint64(config.Chain.Head().Load().Height()),
+		OrderedHeight:        uint64(config.Finalized.Load().Height),
+		SuperfinalHeight:     uint64(superfinal),
+		AnchoredHeight:       uint64(anchored),
+		Pin:                  convertPin(header.Payload.Pin),
+		AnchorCount:          anchorCount,
+		AnchorConflictCount:  conflictCount,
+		ObserverTip:          convertExternalBlock(observed.Tip.Height, observed.Tip.Hash),
+		ObserverHeaderHeight: uint32(observed.HeaderHeight),
+		ValidatorPeerCount:   len(config.Mesh.ListConnectedPeers()),
+		ExternalPeerCount:    observed.PeerCount,
+		Term:                 leadership.Term,
+		Leader:               leader,
+		NextLeader:           nextLeader,
+		TermEndCause:         string(leadership.EndCause),
+		ClockMs:              config.Now().UnixMilli(),
+		AnchorPublisher:      config.GetPublisherStatus(),
+	}, nil
 }
 
 // GetValidators implements pin_getValidators.
 func (api pinAPI) GetValidators(ctx context.Context) (json.RawMessage, error) {
-	return api.server.serveRequest(ctx, func(context.Context) (any, error) { return api.server.config.ListValidators(), nil })
+	return api.server.serveStatus(ctx, api.server.readValidators)
 }
+
+func (s *Server) readValidators(context.Context) (any, error) { return s.config.ListValidators(), nil }
 
 // GetEquivocations implements pin_getEquivocations.
 func (api pinAPI) GetEquivocations(ctx context.Context) (json.RawMessage, error) {

@@ -44,6 +44,15 @@ func (s *Server) runOnWorker(ctx context.Context, handle handler) (encoding json
 	return encoding, err
 }
 
+// serveStatus serves a status method, whose cost no argument or transaction controls. It is charged to the transport's throttle
+// and uses no worker, so that a queue of reads does not make the node appear down. It is answered while the node is syncing too.
+func (s *Server) serveStatus(ctx context.Context, handle handler) (json.RawMessage, error) {
+	if err := jsonrpc.ChargeTime(ctx, statusCost); err != nil {
+		return nil, err
+	}
+	return s.admitRequest(ctx, handle)
+}
+
 // serveRequest serves a read that is answered while the node is syncing too.
 func (s *Server) serveRequest(ctx context.Context, handle handler) (json.RawMessage, error) {
 	return s.admitRequest(ctx, func(ctx context.Context) (any, error) { return s.runOnWorker(ctx, handle) })

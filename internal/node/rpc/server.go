@@ -6,6 +6,7 @@
 //   - While the node is not current, only the methods that report its status answer. The others
 //     return a retryable error, never old state or "not found".
 //   - Every read runs on a worker of one pool, which bounds the cores that reads take from execution.
+//     The status methods need no worker.
 //   - A large result is encoded only after its memory is reserved in the budget of package jsonrpc.
 package rpc
 

@@ -31,15 +31,15 @@ func (n *testNode) registerScan(read func(context.Context, snapshot) (any, error
 	require.NoError(n.t, n.server.RegisterAPI("test", scanAPI(func(ctx context.Context) (json.RawMessage, error) { return n.server.serveScan(ctx, read) })))
 }
 
-// occupyLongWorkers blocks every worker that a long read may use, until the test ends.
-func (n *testNode) occupyLongWorkers() {
+// occupyWorkers blocks workerCount workers with tasks that run starts, until the test ends.
+func (n *testNode) occupyWorkers(workerCount int, run func(context.Context, *fairshare.Client, func(context.Context) error) error) {
 	var started sync.WaitGroup
-	for range countReadWorkers() / 2 {
+	for range workerCount {
 		started.Add(1)
 		go func() {
-			_ = n.server.workers.RunLongTask(n.t.Context(), newTestClient(), func(ctx context.Context) error {
+			_ = run(n.t.Context(), newTestClient(), func(context.Context) error {
 				started.Done()
-				<-ctx.Done()
+				<-n.t.Context().Done()
 				return nil
 			})
 		}()
@@ -57,7 +57,7 @@ func newTestClient() *fairshare.Client { return fairshare.NewRegistry().NewClien
 func TestLongReadsAreRefusedRetryablyAndBlockNoShortOne(t *testing.T) {
 	t.Parallel()
 	node, ctx := startNode(t), t.Context()
-	node.occupyLongWorkers()
+	node.occupyWorkers(countReadWorkers()/2, node.server.workers.RunLongTask)
 	node.registerScan(waitForCancellation)
 	results := make(chan error, 2*countReadWorkers())
 	for range cap(results) {
@@ -68,6 +68,31 @@ func TestLongReadsAreRefusedRetryablyAndBlockNoShortOne(t *testing.T) {
 	for range cap(results) {
 		err := receiveValue(t, results)
 		require.True(t, client.IsOverloaded(err) && client.IsRetryable(err), "%v", err)
+	}
+}
+
+func TestStatusMethodsNeedNoReadWorker(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, func(config *Config) {
+		config.ListValidators = func() []pinapi.ValidatorActivity { return make([]pinapi.ValidatorActivity, 150) }
+	})
+	node.occupyWorkers(countReadWorkers(), node.server.workers.RunTask)
+	for _, method := range []string{"pin_getStatus", "pin_getValidators", "pin_getExternalHealth", "eth_syncing"} {
+		require.NoError(t, getError(node.callMethod(method)), method)
+	}
+}
+
+// BenchmarkStatusMethods is the source of statusCost.
+func BenchmarkStatusMethods(b *testing.B) {
+	node := startNode(b, func(config *Config) {
+		config.ListValidators = func() []pinapi.ValidatorActivity { return make([]pinapi.ValidatorActivity, 150) }
+	})
+	for name, read := range map[string]handler{"status": node.server.readStatus, "150 validators": node.server.readValidators} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				mustSucceed(encodeResult(b.Context(), read))(b)
+			}
+		})
 	}
 }
 

@@ -50,6 +50,11 @@ func GetClient(ctx context.Context) *fairshare.Client { return getMessage(ctx).c
 // GetArrivalTime returns the time at which the request or batch of ctx began to arrive.
 func GetArrivalTime(ctx context.Context) time.Time { return getMessage(ctx).startTime }
 
+// ChargeTime waits until the caller of the method whose context is ctx may use cost outside the workers.
+func ChargeTime(ctx context.Context, cost time.Duration) error {
+	return getMessage(ctx).chargeTime(cost)
+}
+
 // ReserveResult sets the memory of the result of the method whose context is ctx, or returns ErrOutOfMemory.
 // A result within its reservation is either sent, or the connection is closed.
 func ReserveResult(ctx context.Context, byteCount int) error {
