@@ -64,6 +64,7 @@ func DialWithVerifier(ctx context.Context, url string, verifier *Verifier) (*Cli
 }
 
 // NewClient returns a Client on an open connection. It does not check the node's genesis hash.
+// verifier may be nil if the caller requests no receipts or receipt proofs.
 func NewClient(connection *rpc.Client, verifier *Verifier) *Client {
 	return &Client{Client: ethclient.NewClient(connection), verifier: verifier}
 }

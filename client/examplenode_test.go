@@ -14,12 +14,12 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof/prooftest"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 )
 
 // exampleNode is the only validator of a network. It certifies any transaction without executing it.

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof/prooftest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 )
 
 func buildProof(t *testing.T, fixture *protocoltest.Fixture, block *prooftest.Block, index uint32, descendantCount int) *receiptproof.Proof {

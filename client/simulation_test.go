@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof/prooftest"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 )
 
 const (
@@ -88,7 +88,9 @@ func (n *simulatedNode) SendRawTransactionWithProof(raw hexutil.Bytes) ([]byte, 
 // senderCount senders have signed in turn.
 func runSimulation(t *testing.T, nodeCount, senderCount, transactionCount int, test func(*testing.T, *simulatedNetwork)) {
 	fixture := protocoltest.NewFixture(t, 4)
-	verifier, block := NewVerifier(fixture.Network), prooftest.NewBlock(fixture.Network, transactionCount)
+	verifier, err := LoadVerifier(prooftest.WriteGenesis(t, fixture.Network))
+	require.NoError(t, err)
+	block := prooftest.NewBlock(fixture.Network, transactionCount)
 	for index := range block.Transactions {
 		key := crypto.ToECDSAUnsafe(crypto.Keccak256(binary.AppendUvarint(nil, uint64(index%senderCount))))
 		fields := &types.DynamicFeeTx{Nonce: uint64(index / senderCount), GasFeeCap: common.Big257, Gas: params.TxGas}

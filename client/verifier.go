@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
 )
 
 // Verifier checks receipt proofs against the validator set of a genesis file. It remembers recent
@@ -26,12 +26,7 @@ func LoadVerifier(genesisPath string) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewVerifier(network), nil
-}
-
-// NewVerifier is LoadVerifier for a program of this module that has already loaded the genesis file.
-func NewVerifier(network *protocol.Network) *Verifier {
-	return &Verifier{network: network, proofs: receiptproof.NewVerifier(network.ValidatorSet, network.ChainID)}
+	return &Verifier{network: network, proofs: receiptproof.NewVerifier(network.ValidatorSet, network.ChainID)}, nil
 }
 
 // GenesisHash returns the hash that identifies the network.

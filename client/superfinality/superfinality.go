@@ -19,12 +19,12 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/merkle"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
 )
 
 const (
@@ -147,11 +147,11 @@ func (v *Verifier) verifyAnchor(proof *Proof, expected protocol.Checkpoint) (txi
 	if int(proof.AnchorVout) >= len(transaction.TxOut) {
 		return txid, fmt.Errorf("the anchor transaction has no output %d", proof.AnchorVout)
 	}
-	certified, isAnchor := anchor.NewCodec(v.network).DecodeScript(transaction.TxOut[proof.AnchorVout].PkScript)
+	certified, isAnchor := anchorscript.NewCodec(v.network).DecodeScript(transaction.TxOut[proof.AnchorVout].PkScript)
 	if !isAnchor || certified.Checkpoint != expected {
 		return txid, fmt.Errorf("output %d of the anchor transaction does not anchor block %d (%s)", proof.AnchorVout, expected.Height, expected.BlockHash)
 	}
-	if !anchor.IsCertified(v.network, certified) {
+	if !anchorscript.IsCertified(v.network, certified) {
 		return txid, errors.New("the anchor has no valid quorum certificate")
 	}
 	return transaction.TxHash(), nil

@@ -93,7 +93,11 @@ func (f *custodianFlags) completeConfig() (err error) {
 
 // connectNodes sets the dialer of f.config. The caller must close the result.
 func (f *custodianFlags) connectNodes() (*client.MultiClient, error) {
-	urls, verifier := f.config.RPCURLs, client.NewVerifier(f.config.Network)
+	verifier, err := client.LoadVerifier(f.getGenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	urls := f.config.RPCURLs
 	nodes, err := client.NewMultiClient(urls, verifier, 1)
 	f.config.Dial = func(ctx context.Context, url string) (custodian.Node, error) {
 		connection, err := client.DialWithVerifier(ctx, url, verifier)

@@ -17,6 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
@@ -166,9 +167,9 @@ func TestDeployDerivesThePinAgeFromTheExternalNetwork(t *testing.T) {
 	require.NotContains(t, f.requireOutput("status", "max-pin-age: 30s"), "below the default")
 	for _, name := range []external.Network{external.Mainnet, external.Signet, external.Testnet4} {
 		network, err := *f.Network, error(nil)
-		network.ExternalParams, err = name.Params()
+		network.External.Network = name
+		f.verifier, err = client.LoadVerifier(prooftest.WriteGenesis(t, &network))
 		require.NoError(t, err)
-		f.verifier = client.NewVerifier(&network)
 		f.requireOutput("status", "below the default of 2h30m0s")
 		flag := " --deployment " + filepath.Join(t.TempDir(), "lend.json")
 		f.requireOutput("deploy --max-price-change 20"+flag, "contract:")

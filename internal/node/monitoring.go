@@ -22,7 +22,7 @@ import (
 // wireMonitoring routes the dashboard, the metrics and the health checks. They read the chain
 // through the RPC server, so its limits and its visibility rule apply to them.
 func (v *validator) wireMonitoring() error {
-	connection := client.NewClient(v.server.DialInProcess(), client.NewVerifier(v.network))
+	connection := client.NewClient(v.server.DialInProcess(), nil)
 	v.openedStores = append(v.openedStores, clientCloser{connection})
 	tips := peertips.New(v.mesh, len(v.network.Validators), v.observer.Headers(), v.observer.Tip().Load)
 	v.pages.Handle("GET /", dashboard.NewHandler(dashboard.Config{

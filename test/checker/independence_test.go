@@ -29,7 +29,7 @@ var (
 	publicPackage = regexp.MustCompile(`^(client|client/pinapi)$`)
 	// supportPackage matches the contract bindings, the client's imports, and the test genesis.
 	supportPackage = regexp.MustCompile(`^(contracts|internal/(platform/(concurrency|watch|configfile|errkind)|node/external|` +
-		`protocol|protocol/(listtrie|protocoltest|quorum)|node/rpc/receiptproof))$`)
+		`protocol|protocol/(listtrie|protocoltest|quorum)|protocol/receiptproof))$`)
 )
 
 // sharedDeclarations lists every function, constant and variable of a support package that the checker

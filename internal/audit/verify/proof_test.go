@@ -10,8 +10,8 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/client/superfinality"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof/prooftest"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 )
 
 // buildProof returns the proof of a receipt whose anchor is descendantCount blocks above it.

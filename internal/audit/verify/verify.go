@@ -21,10 +21,10 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 // ErrContradiction means that a node's history lacks a block that an anchor establishes.
@@ -56,7 +56,7 @@ type State struct {
 type Verifier struct {
 	*State
 	network *protocol.Network
-	codec   anchor.Codec
+	codec   anchorscript.Codec
 	// ancestorHashes maps a block to the hashes of its nearest ancestors, parent first. It lets a
 	// long walk resume after a failure.
 	ancestorHashes lru.BasicLRU[protocol.Checkpoint, []common.Hash]
@@ -65,7 +65,7 @@ type Verifier struct {
 // New returns a Verifier that continues from state, and updates it.
 func New(network *protocol.Network, state *State) *Verifier {
 	return &Verifier{
-		State: state, network: network, codec: anchor.NewCodec(network),
+		State: state, network: network, codec: anchorscript.NewCodec(network),
 		ancestorHashes: lru.NewBasicLRU[protocol.Checkpoint, []common.Hash](maxCachedPages),
 	}
 }
@@ -85,7 +85,7 @@ func (v *Verifier) ConnectBlock(height external.Height, block *btcutil.Block) {
 			if certified, isAnchor := v.codec.DecodeScript(output.PkScript); isAnchor {
 				next := &candidate{Anchor: Anchor{certified.Checkpoint, wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}, height}}
 				candidates = append(candidates, next)
-				checks.Go(func() error { next.isCertified = anchor.IsCertified(v.network, certified); return nil })
+				checks.Go(func() error { next.isCertified = anchorscript.IsCertified(v.network, certified); return nil })
 			}
 		}
 	}

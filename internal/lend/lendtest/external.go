@@ -5,9 +5,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 // MineBranch pins the last of blockCount new blocks on parent. The first of them holds transactions.
@@ -35,7 +35,7 @@ func (n *Node) AnchorHead() {
 	n.t.Helper()
 	head := n.Chain.Head().Load()
 	checkpoint := protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()}
-	script := anchor.NewCodec(n.Network).EncodeScript(protocol.CertifiedCheckpoint{
+	script := anchorscript.NewCodec(n.Network).EncodeScript(protocol.CertifiedCheckpoint{
 		Checkpoint: checkpoint, Certificate: n.SignCertificate(checkpoint.Statement(), len(n.Signers)),
 	})
 	transaction := n.External.NewPayment(n.Pin, wire.NewTxOut(0, script))

@@ -1,3 +1,14 @@
+// Package anchor defines the superfinality rule of the state transition.
+//
+// An anchor is an external OP_RETURN output that carries a checkpoint with a quorum certificate.
+// Execution never scans for anchors: it applies the leader's claim with ApplyClaim, and a branch
+// switch of the pin with ApplyReorg. Both are deterministic and maintain these invariants:
+//
+//   - The superfinal height never falls, and is at least the anchored height.
+//   - The anchored height is that of the last accepted anchor that is still on the pinned chain.
+//   - Accepted anchors that are still on the pinned chain are in ascending local height. Their
+//     external heights may be in any order.
+//   - A conflicting checkpoint is recorded once, however many outputs carry it.
 package anchor
 
 import (
@@ -8,6 +19,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 // EventKind is the name of an anchor event in IExternalChain.
@@ -47,7 +59,7 @@ func ApplyClaim(block BlockContext, claim *protocol.AnchorClaim) ([]Event, error
 	if claim == nil {
 		return nil, nil
 	}
-	certified, isAnchor := NewCodec(block.Network).DecodeScript(claim.Script)
+	certified, isAnchor := anchorscript.NewCodec(block.Network).DecodeScript(claim.Script)
 	if !isAnchor {
 		return nil, nil
 	}
@@ -62,7 +74,7 @@ func ApplyClaim(block BlockContext, claim *protocol.AnchorClaim) ([]Event, error
 	if output.Confirmations < block.Network.External.ConfirmationDepth || output.ScriptHash != sha256.Sum256(claim.Script) {
 		return nil, nil
 	}
-	if !IsCertified(block.Network, certified) {
+	if !anchorscript.IsCertified(block.Network, certified) {
 		return nil, nil
 	}
 
@@ -78,12 +90,6 @@ func ApplyClaim(block BlockContext, claim *protocol.AnchorClaim) ([]Event, error
 		acceptAnchor(block.Storage, record)
 	}
 	return []Event{{Kind: kind, Record: record}}, nil
-}
-
-// IsCertified reports whether a quorum signed checkpoint. It costs at most one pairing check.
-func IsCertified(network *protocol.Network, checkpoint protocol.CertifiedCheckpoint) bool {
-	set := network.ValidatorSet
-	return set.VerifyCertificate(checkpoint.Statement(), checkpoint.Certificate, set.Quorum()) == nil
 }
 
 // classifyCheckpoint returns the event that a valid anchor of checkpoint causes, and false if

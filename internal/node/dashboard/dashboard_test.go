@@ -36,7 +36,7 @@ func newTestHandler(t *testing.T, node any) http.Handler {
 	network, methods := protocoltest.NewFixture(t, 1).Network, ethrpc.NewServer()
 	require.NoError(t, methods.RegisterName("pin", node))
 	require.NoError(t, methods.RegisterName("eth", node))
-	connection := client.NewClient(ethrpc.DialInProc(methods), client.NewVerifier(network))
+	connection := client.NewClient(ethrpc.DialInProc(methods), nil)
 	t.Cleanup(connection.Close)
 	return NewHandler(Config{
 		Network: network, ValidatorNames: []string{"alice"}, LendPath: filepath.Join(t.TempDir(), "lend.json"),

@@ -15,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 func TestPinMoveRecordsTimeWithoutSystemTransaction(t *testing.T) {
@@ -79,7 +80,7 @@ func TestSystemTransactionIsValidlySignedAndCannotBeReplayed(t *testing.T) {
 // mineAnchor mines a child of parent that anchors checkpoint, and returns it with the claim.
 func mineAnchor(h *executiontest.Harness, parent *externaltest.Block, checkpoint protocol.Checkpoint) (*externaltest.Block, *protocol.AnchorClaim) {
 	certificate := h.SignCertificate(checkpoint.Statement(), h.Network.ValidatorSet.Quorum())
-	script := anchor.NewCodec(h.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate})
+	script := anchorscript.NewCodec(h.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate})
 	transaction := h.External.NewPayment(parent, wire.NewTxOut(0, script))
 	return h.External.MineBlock(parent, transaction), &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: script}
 }

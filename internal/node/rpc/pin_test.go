@@ -11,7 +11,6 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
@@ -19,6 +18,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 func (n *testNode) commitPin(pin *externaltest.Block) *execution.Block {
@@ -60,7 +60,7 @@ func TestQueriesAnswerAtThePinOfTheSelectedBlock(t *testing.T) {
 // commitAnchor mines an anchor of block 1 with blockHash on parent, and claims it at the
 // confirmation depth. It returns the new pin and the expected record.
 func (n *testNode) commitAnchor(parent *externaltest.Block, blockHash common.Hash) (*externaltest.Block, pinapi.Anchor) {
-	script := anchor.NewCodec(n.Network).EncodeScript(n.signCheckpoint(1, blockHash, n.Network.ValidatorSet.Quorum()))
+	script := anchorscript.NewCodec(n.Network).EncodeScript(n.signCheckpoint(1, blockHash, n.Network.ValidatorSet.Quorum()))
 	transaction := n.External.NewPayment(parent, wire.NewTxOut(0, script))
 	pin := n.External.MineEmptyBlocks(n.External.MineBlock(parent, transaction), 5)
 	payload := n.NewPayload(n.GetHeadPayload(), pin)

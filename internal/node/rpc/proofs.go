@@ -9,9 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
 )
 
 // proofCacheBlocks bounds the blocks whose tries stay in memory. The tries of a block are about as

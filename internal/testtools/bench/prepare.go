@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
 	"github.com/pinchain/pinchain/internal/testtools/bench/fault"
 	"github.com/pinchain/pinchain/internal/testtools/bench/load"
@@ -96,11 +95,9 @@ func (h *host) planRun() (err error) {
 	if h.plan, err = load.NewPlan(h.scenario, h.dataset); err != nil {
 		return err
 	}
-	network, err := protocol.LoadNetwork(h.dataset.Directory().GenesisPath())
-	if err != nil {
+	if h.verifier, err = client.LoadVerifier(h.dataset.Directory().GenesisPath()); err != nil {
 		return err
 	}
-	h.verifier = client.NewVerifier(network)
 	h.Logger.Info("the dataset is ready", "genesis", h.verifier.GenesisHash())
 	return nil
 }

@@ -7,7 +7,6 @@ package anchoring
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -15,19 +14,14 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/node/duty"
-	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/p2p"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -45,6 +39,12 @@ type Observer interface {
 	Rejections() <-chan observer.Rejection
 }
 
+// Chain is the part of execution.Chain that the service uses.
+type Chain interface {
+	executedChain
+	WatchHead() <-chan struct{}
+}
+
 // Config holds the dependencies of a Service.
 type Config struct {
 	Network *protocol.Network
@@ -58,7 +58,7 @@ type Config struct {
 
 	Observer Observer
 	Mesh     *p2p.Mesh
-	Chain    *execution.Chain
+	Chain    Chain
 	// Checkpoints is the newest checkpoint with a quorum certificate.
 	Checkpoints *watch.Value[protocol.CertifiedCheckpoint]
 	Logger      *slog.Logger
@@ -75,7 +75,7 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	inbox := newInbox(config.Network.ValidatorSet.Size())
 	channel := openChannel(config.Mesh, p2p.ChannelAnchor, publisher.MaxAnnouncementBytes, inbox.addMessage)
-	driver, err := newDriver(config, chainReader{config.Chain}, meshLinks{config.Mesh, channel}, inbox)
+	driver, err := newDriver(config, config.Chain, meshLinks{config.Mesh, channel}, inbox)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func openChannel(mesh *p2p.Mesh, id p2p.ChannelID, maxMessageBytes int, handle f
 func (s *Service) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		_, tipChanged := s.config.Observer.Tip().Watch()
-		_, headChanged := s.config.Chain.Head().Watch()
+		headChanged := s.config.Chain.WatchHead()
 		_, checkpointChanged := s.config.Checkpoints.Watch()
 		wakeTime, err := s.driver.runStep(time.Now())
 		if err != nil {
@@ -145,35 +145,4 @@ func (s *Service) GetStatus() pinapi.PublisherStatus { return s.driver.status.Lo
 type meshLinks struct {
 	*p2p.Mesh
 	*p2p.Channel
-}
-
-// chainReader implements executedChain.
-type chainReader struct {
-	chain *execution.Chain
-}
-
-func (r chainReader) GetBlockHash(height protocol.Height) (common.Hash, bool, error) {
-	header, err := r.chain.GetHeader(height)
-	if errors.Is(err, errkind.ErrUnavailable) {
-		return common.Hash{}, false, nil
-	}
-	if err != nil {
-		return common.Hash{}, false, err
-	}
-	return header.Hash(), true, nil
-}
-
-func (r chainReader) ReadHead(read func(protocol.PayloadHeader, anchor.Reader) error) error {
-	for {
-		head := r.chain.Head().Load()
-		var readErr error
-		state, err := r.chain.GetState(head.Height())
-		if err == nil {
-			err = state.ReadRecords(func(records system.Records) { readErr = read(head.Payload, records) })
-		}
-		// During a replay, execution can prune the state of head before it is read.
-		if !errors.Is(err, execution.ErrStatePruned) || head == r.chain.Head().Load() {
-			return errors.Join(err, readErr)
-		}
-	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 )
@@ -89,7 +90,7 @@ func TestAnchorThatTheLiveChainDoesNotSupplyIsClaimed(t *testing.T) {
 			h := executiontest.NewHarness(t)
 			checkpoint := protocol.Checkpoint{Height: 1, BlockHash: h.ExecuteBlock(nil).Hash()}
 			certified := protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: h.SignCertificate(checkpoint.Statement(), 3)}
-			script, fork := anchor.NewCodec(h.Network).EncodeScript(certified), h.External.MineEmptyBlocks(h.External.Genesis, 100)
+			script, fork := anchorscript.NewCodec(h.Network).EncodeScript(certified), h.External.MineEmptyBlocks(h.External.Genesis, 100)
 			transaction := h.External.NewPayment(fork, wire.NewTxOut(0, script))
 			pin := h.External.MineEmptyBlocks(h.External.MineBlock(fork, transaction), 5)
 			expected := &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: script}

@@ -11,11 +11,11 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -28,7 +28,7 @@ func ComputeBlockHash(height protocol.Height) common.Hash {
 // Fixture is a network that caches the certificates it signs. It is safe for concurrent use.
 type Fixture struct {
 	*protocoltest.Fixture
-	Codec anchor.Codec
+	Codec anchorscript.Codec
 
 	signByCheckpoint sync.Map
 }
@@ -37,7 +37,7 @@ type Fixture struct {
 func NewFixture(t testing.TB, validatorCount int) *Fixture {
 	t.Helper()
 	fixture := protocoltest.NewFixture(t, validatorCount)
-	return &Fixture{Fixture: fixture, Codec: anchor.NewCodec(fixture.Network)}
+	return &Fixture{Fixture: fixture, Codec: anchorscript.NewCodec(fixture.Network)}
 }
 
 // CertifyHeight returns the local block at height with a quorum certificate.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 const (
@@ -31,7 +31,7 @@ type feeMarket struct {
 	lowestFee int64
 }
 
-func (m *feeMarket) scanBlock(codec anchor.Codec, block *wire.MsgBlock) {
+func (m *feeMarket) scanBlock(codec anchorscript.Codec, block *wire.MsgBlock) {
 	m.samples = nil
 	for _, transaction := range block.Transactions {
 		if len(transaction.TxIn) != 1 || len(transaction.TxOut) != 2 || len(m.samples) == maxSampledAnchors {

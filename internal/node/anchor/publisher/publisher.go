@@ -24,9 +24,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -96,7 +96,7 @@ func (a *followedAnchor) getInput() wire.OutPoint { return a.transaction.TxIn[0]
 // Publisher is one validator's anchor wallet and schedule. It is not safe for concurrent use.
 type Publisher struct {
 	config Config
-	codec  anchor.Codec
+	codec  anchorscript.Codec
 	wallet wallet
 	duty   duty
 	market feeMarket
@@ -121,7 +121,7 @@ func New(config Config, saved Snapshot) (*Publisher, error) {
 	if err != nil {
 		return nil, fmt.Errorf("derive anchor wallet address: %w", err)
 	}
-	codec := anchor.NewCodec(config.Network)
+	codec := anchorscript.NewCodec(config.Network)
 	publisher := &Publisher{
 		config: config,
 		codec:  codec,

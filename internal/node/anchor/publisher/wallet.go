@@ -10,8 +10,8 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 const (
@@ -36,7 +36,7 @@ type coin struct {
 // coin look spendable.
 type wallet struct {
 	script           []byte
-	codec            anchor.Codec
+	codec            anchorscript.Codec
 	coinbaseMaturity uint32
 	coins            []coin
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -140,7 +140,7 @@ func (t *Tracker) verifyOutput(node *headertree.Node, output taggedOutput, annou
 
 // verifyClaim makes claim a candidate if the certificate of its script is valid, and marks announcers as faulty otherwise.
 func (t *Tracker) verifyClaim(node *headertree.Node, certified protocol.CertifiedCheckpoint, claim protocol.AnchorClaim, announcers []*announcer) error {
-	if !anchor.IsCertified(t.network, certified) {
+	if !anchorscript.IsCertified(t.network, certified) {
 		for _, faulty := range announcers {
 			*faulty = announcer{isFaulty: true}
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 // retentionBlocks is the number of external blocks for which a candidate is kept after it became
@@ -51,7 +52,7 @@ type candidate struct {
 // Tracker holds the verified anchors near and above the pin. It is not safe for concurrent use.
 type Tracker struct {
 	network *protocol.Network
-	codec   anchor.Codec
+	codec   anchorscript.Codec
 	history History
 
 	announcers []announcer // by validator index
@@ -69,7 +70,7 @@ type Tracker struct {
 func New(network *protocol.Network, history History) *Tracker {
 	return &Tracker{
 		network:      network,
-		codec:        anchor.NewCodec(network),
+		codec:        anchorscript.NewCodec(network),
 		history:      history,
 		announcers:   make([]announcer, network.ValidatorSet.Size()),
 		executed:     network.GenesisPayload().PayloadHeader,

@@ -15,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 	"github.com/pinchain/pinchain/internal/testtools/bench/load"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
@@ -32,7 +33,9 @@ func (n skewedNode) GetStatus() pinapi.NodeStatus {
 func injectFaults(t *testing.T, faults string, status pinapi.NodeStatus) (results []Result, entries []*record.Fault) {
 	schedule, err := parseSchedule(t, faults)
 	require.NoError(t, err)
-	verifier, methods := client.NewVerifier(protocoltest.NewFixture(t, 7).Network), rpc.NewServer()
+	verifier, err := client.LoadVerifier(prooftest.WriteGenesis(t, protocoltest.NewFixture(t, 7).Network))
+	require.NoError(t, err)
+	methods := rpc.NewServer()
 	status.GenesisHash = verifier.GenesisHash()
 	require.NoError(t, methods.RegisterName("pin", skewedNode{status}))
 	server := httptest.NewServer(methods)

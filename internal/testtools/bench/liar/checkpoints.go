@@ -11,13 +11,13 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -76,7 +76,7 @@ func installFalseAnchors(l *liar, told *counter) {
 			if certified.Height == 0 {
 				return
 			}
-			unminedClaim.Store(&protocol.AnchorClaim{Outpoint: wire.OutPoint{Hash: drawHash()}, Script: anchor.NewCodec(l.network).EncodeScript(certified)})
+			unminedClaim.Store(&protocol.AnchorClaim{Outpoint: wire.OutPoint{Hash: drawHash()}, Script: anchorscript.NewCodec(l.network).EncodeScript(certified)})
 			certified.BlockHash[0]++
 			if certified.Height%2 == 0 {
 				certified.Certificate = l.forgeCertificate(certified.Statement(), 1)
@@ -106,10 +106,10 @@ func findUncertifiedAnchor(parts node.Parts, pin external.BlockRef) *protocol.An
 	if err != nil {
 		return nil
 	}
-	codec := anchor.NewCodec(parts.Network)
+	codec := anchorscript.NewCodec(parts.Network)
 	for _, transaction := range block.Transactions {
 		for vout, output := range transaction.TxOut {
-			if certified, isAnchor := codec.DecodeScript(output.PkScript); isAnchor && !anchor.IsCertified(parts.Network, certified) {
+			if certified, isAnchor := codec.DecodeScript(output.PkScript); isAnchor && !anchorscript.IsCertified(parts.Network, certified) {
 				return &protocol.AnchorClaim{Outpoint: wire.OutPoint{Hash: transaction.TxHash(), Index: uint32(vout)}, Script: output.PkScript}
 			}
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
 )
 
 // installFalseReceipts discards each synchronously sent transaction, and acknowledges it as successful.

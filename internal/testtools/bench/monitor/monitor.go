@@ -67,6 +67,10 @@ func New(config Config) (*Monitor, error) {
 	if err != nil {
 		return nil, err
 	}
+	verifier, err := client.LoadVerifier(config.GenesisPath)
+	if err != nil {
+		return nil, err
+	}
 	count := len(network.Validators) + config.FollowerCount
 	if len(config.URLs) != count {
 		return nil, fmt.Errorf("there are %d URLs for the %d nodes of %s", len(config.URLs), count, config.GenesisPath)
@@ -78,7 +82,7 @@ func New(config Config) (*Monitor, error) {
 		PinLag: rules.PinLag, ConfirmationDepth: rules.ConfirmationDepth, SpentWindow: rules.SpentWindow,
 	})
 	return &Monitor{
-		config: config, verifier: client.NewVerifier(network),
+		config: config, verifier: verifier,
 		clients: make([]atomic.Pointer[client.Client], count), statuses: make([]record.ValidatorStatus, count),
 	}, nil
 }

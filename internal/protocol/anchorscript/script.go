@@ -1,15 +1,6 @@
-// Package anchor defines the anchor script and the superfinality rule of the state transition.
-//
-// An anchor is an external OP_RETURN output that carries a checkpoint with a quorum certificate.
-// Execution never scans for anchors: it applies the leader's claim with ApplyClaim, and a branch
-// switch of the pin with ApplyReorg. Both are deterministic and maintain these invariants:
-//
-//   - The superfinal height never falls, and is at least the anchored height.
-//   - The anchored height is that of the last accepted anchor that is still on the pinned chain.
-//   - Accepted anchors that are still on the pinned chain are in ascending local height. Their
-//     external heights may be in any order.
-//   - A conflicting checkpoint is recorded once, however many outputs carry it.
-package anchor
+// Package anchorscript encodes anchors: external OP_RETURN outputs that carry a checkpoint with a
+// quorum certificate.
+package anchorscript
 
 import (
 	"bytes"
@@ -85,4 +76,10 @@ func (c Codec) DecodeScript(script []byte) (protocol.CertifiedCheckpoint, bool) 
 			Signature: quorum.CompressedSignature(fields[signatureOffset:]),
 		},
 	}, true
+}
+
+// IsCertified reports whether a quorum signed checkpoint. It costs at most one pairing check.
+func IsCertified(network *protocol.Network, checkpoint protocol.CertifiedCheckpoint) bool {
+	set := network.ValidatorSet
+	return set.VerifyCertificate(checkpoint.Statement(), checkpoint.Certificate, set.Quorum()) == nil
 }

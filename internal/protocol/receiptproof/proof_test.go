@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof"
-	"github.com/pinchain/pinchain/internal/node/rpc/receiptproof/prooftest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 )
 
 func newVerifier(fixture *protocoltest.Fixture) *receiptproof.Verifier {

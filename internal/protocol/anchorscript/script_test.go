@@ -1,4 +1,4 @@
-package anchor
+package anchorscript
 
 import (
 	"encoding/hex"
