@@ -81,7 +81,10 @@ func checkFieldSizes(encoding []byte, maxCount uint64, visitTransaction func([]b
 			return errkind.Invalidf("payload %s has %d bytes, the limit is %d", limit.name, len(content), limit.maxBytes)
 		}
 	}
-	transactions, _, err := rlp.SplitList(fields)
+	transactions, change, err := rlp.SplitList(fields)
+	if err == nil && len(change) > MaxChangeBytes {
+		return errkind.Invalidf("payload change has %d bytes, the limit is %d", len(change), MaxChangeBytes)
+	}
 	for count := uint64(0); err == nil && len(transactions) > 0; count++ {
 		if count == maxCount {
 			return errkind.Invalidf("payload has more than %d transactions", maxCount)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -118,25 +119,42 @@ func (g *Genesis) validate() error {
 	if g.External.PinWork == nil || g.External.PinWork.IsZero() {
 		return errors.New("external.pin_work is missing or zero")
 	}
-	for _, field := range []struct {
-		name             string
-		value, low, high uint64
-	}{
-		{"chain_id", g.ChainID, 1, 1<<52 - 1},
-		{"timestamp_ms", uint64(g.Timestamp), 1, 1<<52 - 1},
-		{"external.pin_lag", uint64(g.External.PinLag), 1, 1024},
-		{"external.confirmation_depth", uint64(g.External.ConfirmationDepth), 1, 1024},
-		{"external.spent_window", uint64(g.External.SpentWindow), uint64(g.External.ConfirmationDepth) + 1, 1 << 20},
-		{"limits.gas", g.Limits.Gas, 1 << 24, 1 << 40},
-		{"limits.transaction_count", g.Limits.TransactionCount, 1, maxTransactionCount},
-		{"limits.transaction_bytes", g.Limits.TransactionBytes, 128 << 10, 64 << 20},
-	} {
-		if field.value < field.low || field.value > field.high {
-			return fmt.Errorf("%s is %d, expected %d..%d", field.name, field.value, field.low, field.high)
-		}
+	return cmp.Or(
+		checkRange("chain_id", g.ChainID, 1, 1<<52-1),
+		checkRange("timestamp_ms", uint64(g.Timestamp), 1, 1<<52-1),
+		checkRange("external.pin_lag", uint64(g.External.PinLag), 1, 1024),
+		checkRange("external.confirmation_depth", uint64(g.External.ConfirmationDepth), 1, 1024),
+		checkRange("external.spent_window", uint64(g.External.SpentWindow), uint64(g.External.ConfirmationDepth)+1, 1<<20),
+		g.Limits.validate(), checkIdentityKeys(g.Validators),
+	)
+}
+
+func (l BlockLimits) validate() error {
+	return cmp.Or(
+		checkRange("limits.gas", l.Gas, 1<<24, 1<<40),
+		checkRange("limits.transaction_count", l.TransactionCount, 1, maxTransactionCount),
+		checkRange("limits.transaction_bytes", l.TransactionBytes, 128<<10, 64<<20),
+	)
+}
+
+func checkRange(name string, value, low, high uint64) error {
+	if value < low || value > high {
+		return fmt.Errorf("%s is %d, expected %d..%d", name, value, low, high)
 	}
+	return nil
+}
+
+func listMembers(validators []Validator) []quorum.Member {
+	members := make([]quorum.Member, len(validators))
+	for index, validator := range validators {
+		members[index] = validator.Member
+	}
+	return members
+}
+
+func checkIdentityKeys(validators []Validator) error {
 	indexByKey := make(map[string]int)
-	for index, validator := range g.Validators {
+	for index, validator := range validators {
 		if len(validator.IdentityKey) != ed25519.PublicKeySize {
 			return fmt.Errorf("validator %d: identity_key has %d bytes, expected %d", index, len(validator.IdentityKey), ed25519.PublicKeySize)
 		}

@@ -12,14 +12,22 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// Network is a validated genesis with the values derived from it. It is immutable.
+// Network describes one epoch: a validated genesis with the values derived from it, in which each later
+// epoch replaces Validators, ValidatorSet and Limits. It is immutable, but its Epochs grows.
 type Network struct {
 	Genesis
 	// GenesisHash is the SHA-256 of the RLP of Genesis, so it ignores how the file is formatted.
 	GenesisHash    common.Hash
 	ValidatorSet   *quorum.Set
 	ExternalParams *chaincfg.Params
+	// Epochs is shared by all epochs that derive from one result of NewNetwork or CopyGenesisEpoch.
+	Epochs *Epochs
+	// PreviousEnd proves the end of the previous epoch, at ParentCheckpoint. Both are zero in epoch 0.
+	PreviousEnd      *EpochEnd
+	ParentCheckpoint CertifiedCheckpoint
 
+	// parent is the last payload of the previous epoch, or nil.
+	parent *SealedPayload
 	// directory is the base of AccountFile.Name.
 	directory string
 }
@@ -33,16 +41,13 @@ func NewNetwork(genesis *Genesis) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	members := make([]quorum.Member, len(genesis.Validators))
-	for index, validator := range genesis.Validators {
-		members[index] = validator.Member
-	}
 	hash := sha256.Sum256(MustEncodeRLP(genesis))
-	set, err := quorum.NewSet(hash, 0, members)
+	set, err := quorum.NewSet(hash, 0, listMembers(genesis.Validators))
 	if err != nil {
 		return nil, err
 	}
-	return &Network{Genesis: *genesis, GenesisHash: hash, ValidatorSet: set, ExternalParams: params}, nil
+	network := Network{Genesis: *genesis, GenesisHash: hash, ValidatorSet: set, ExternalParams: params}
+	return network.CopyGenesisEpoch(), nil
 }
 
 // LoadNetwork reads and validates the genesis file at path.
@@ -61,20 +66,25 @@ func LoadNetwork(path string) (*Network, error) {
 
 // GenesisPayload returns the parent of the payload at height 1.
 func (n *Network) GenesisPayload() *SealedPayload {
+	set := n.getGenesisEpoch().ValidatorSet
 	return &SealedPayload{Hash: n.GenesisHash, Payload: Payload{PayloadHeader: PayloadHeader{
 		RulesVersion:       GenesisRulesVersion,
-		Epoch:              n.ValidatorSet.Epoch(),
-		NextValidatorsHash: n.ValidatorSet.Hash(),
+		Epoch:              set.Epoch(),
+		NextValidatorsHash: set.Hash(),
 		Timestamp:          n.Timestamp,
 		Pin:                Pin{BlockRef: n.External.Pin()},
 	}}}
 }
 
 // NewChild returns a payload that follows p at timestamp, with the same pin and no content.
+// The child of a payload with a change is the first one of the next epoch.
 func (p *SealedPayload) NewChild(timestamp Timestamp) *Payload {
 	header := p.PayloadHeader
 	header.Height, header.ParentHash, header.Timestamp = p.Height+1, p.Hash, timestamp
 	header.RulesVersion = max(p.RulesVersion, RulesVersion)
+	if p.Change != nil {
+		header.Epoch, header.RulesVersion = p.Change.Epoch, p.Change.RulesVersion
+	}
 	return &Payload{PayloadHeader: header}
 }
 

@@ -28,6 +28,9 @@ const (
 // Height is the height of a local block. The genesis block has height 0.
 type Height uint64
 
+// maxHeight keeps sums of heights from overflowing.
+const maxHeight Height = 1<<52 - 1
+
 // Timestamp is local block time in milliseconds since the Unix epoch.
 type Timestamp uint64
 
@@ -108,6 +111,8 @@ type Payload struct {
 	AnchorClaim *AnchorClaim `rlp:"nil"`
 	// Transactions are signed Ethereum transactions in the EIP-2718 encoding.
 	Transactions [][]byte
+	// Change makes the payload the last one of its epoch. Without it, the encoding has no such field.
+	Change *SignedChange `rlp:"optional"`
 }
 
 // ForkHeight returns the height of the last external block that the pin shares with the parent's

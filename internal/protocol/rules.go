@@ -4,13 +4,12 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
-	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
 	// GenesisRulesVersion is the version of every genesis payload, and of all payloads of release 0.1.0.
 	GenesisRulesVersion = 1
-	// RulesVersion is the version of the payloads that this code proposes and votes for.
+	// RulesVersion is the version of the payloads that are proposed in epoch 0. Only a NetworkChange activates a later one.
 	RulesVersion = 2
 )
 
@@ -74,11 +73,3 @@ func GetRules(version uint32) (*Rules, error) {
 
 // GetCurrentRules returns the rules of RulesVersion.
 func GetCurrentRules() *Rules { return rulesByVersion[RulesVersion] }
-
-// GetValidatorSet returns the validators of epoch. The error for an unknown epoch wraps errkind.ErrInvalid.
-func (n *Network) GetValidatorSet(epoch quorum.Epoch) (*quorum.Set, error) {
-	if epoch != n.ValidatorSet.Epoch() {
-		return nil, errkind.Invalidf("epoch is %d, expected %d", epoch, n.ValidatorSet.Epoch())
-	}
-	return n.ValidatorSet, nil
-}

@@ -38,14 +38,19 @@ type Checkpoint struct {
 	Height Height
 	// BlockHash is the hash of the derived Ethereum block.
 	BlockHash common.Hash
+	// ChangeHash is the NetworkChange.Hash of the change in the block. It is zero unless the block ends an epoch.
+	ChangeHash common.Hash `rlp:"optional"`
 }
 
 // Statement returns what a validator signs:
 //
-//	| height, 8 big-endian | block hash, 32 |
+//	| height, 8 big-endian | block hash, 32 | change hash, 32, unless it is zero |
 func (c Checkpoint) Statement() quorum.Statement {
-	body := binary.BigEndian.AppendUint64(nil, uint64(c.Height))
-	return quorum.Statement{Domain: "pinchain/checkpoint", Body: append(body, c.BlockHash[:]...)}
+	body := append(binary.BigEndian.AppendUint64(nil, uint64(c.Height)), c.BlockHash[:]...)
+	if c.ChangeHash != (common.Hash{}) {
+		body = append(body, c.ChangeHash[:]...)
+	}
+	return quorum.Statement{Domain: "pinchain/checkpoint", Body: body}
 }
 
 // CertifiedCheckpoint is a checkpoint with its votes. With f+1 signers it proves the finality

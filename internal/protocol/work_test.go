@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
 func getMeteredRules(t *testing.T) *protocol.Rules {
@@ -18,17 +17,11 @@ func getMeteredRules(t *testing.T) *protocol.Rules {
 	return rules
 }
 
-func TestUnknownRulesVersionAndEpochAreInvalid(t *testing.T) {
+func TestUnknownRulesVersionIsInvalid(t *testing.T) {
 	for _, version := range []uint32{0, 3} {
 		_, err := protocol.GetRules(version)
 		require.ErrorIs(t, err, errkind.ErrInvalid)
 	}
-	network := protocoltest.NewFixture(t, 4).Network
-	set, err := network.GetValidatorSet(0)
-	require.NoError(t, err)
-	require.Equal(t, 4, set.Size())
-	_, err = network.GetValidatorSet(1)
-	require.ErrorIs(t, err, errkind.ErrInvalid)
 }
 
 func TestBudgetRepaysAnOverdraftAndStopsAtItsCap(t *testing.T) {

@@ -50,7 +50,8 @@ type Executor interface {
 	Speculate(payload *protocol.SealedPayload)
 }
 
-// Application implements consensus.Application. All exported fields are required.
+// Application implements consensus.Application for the epoch of Network. Each epoch has its own engine, for which
+// the epoch's parent payload has height 0. All exported fields but GetPendingChange are required.
 type Application struct {
 	Network  *protocol.Network
 	Log      Log
@@ -61,6 +62,8 @@ type Application struct {
 	Now      func() time.Time
 	// ObserveProposal receives each payload that this node builds or verifies.
 	ObserveProposal func(*protocol.Payload)
+	// GetPendingChange returns a change that Network.VerifyChange accepts, or nil.
+	GetPendingChange func() *protocol.SignedChange
 
 	// verifiedHashes holds recent payloads that this node built or verified, by height modulo its length.
 	verifiedHashes [16]atomic.Pointer[common.Hash]
@@ -72,13 +75,25 @@ func (a *Application) BuildPayload(_ context.Context, parentEncoding []byte) ([]
 	if err != nil {
 		return nil, err
 	}
-	payload := parent.NewChild(max(a.getTimestamp(), parent.Timestamp+1))
+	if a.Network.IsEndedBy(parent) {
+		return parent.Encoding, nil
+	}
+	sealed := a.buildChild(parent, max(a.getTimestamp(), parent.Timestamp+1)).Seal()
+	a.announceProposal(sealed)
+	return sealed.Encoding, nil
+}
+
+func (a *Application) buildChild(parent *protocol.SealedPayload, timestamp protocol.Timestamp) *protocol.Payload {
+	if a.GetPendingChange != nil {
+		if change := a.GetPendingChange(); change != nil {
+			return parent.NewLastChild(timestamp, change)
+		}
+	}
+	payload := parent.NewChild(timestamp)
 	payload.Pin, payload.PinProof = a.Pins.SelectPin(parent.PayloadHeader)
 	payload.AnchorClaim = a.Anchors.SelectClaim(parent, payload.Pin.BlockRef)
 	payload.Transactions = a.Mempool.SelectTransactions(parent, payload.Timestamp)
-	sealed := payload.Seal()
-	a.announceProposal(sealed)
-	return sealed.Encoding, nil
+	return payload
 }
 
 // VerifyPayload implements consensus.Application.
@@ -87,11 +102,14 @@ func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding 
 	if err != nil {
 		return err
 	}
+	if a.Network.IsEndedBy(parent) {
+		return checkRepetition(parent, encoding)
+	}
 	sealed, err := a.Network.DecodePayload(encoding)
 	if err != nil {
 		return err
 	}
-	if err := CheckHeader(parent, sealed.PayloadHeader); err != nil {
+	if err := CheckChild(a.Network, parent, sealed); err != nil {
 		return err
 	}
 	if err := checkLimits(a.Network.Limits, &sealed.Payload); err != nil {
@@ -110,6 +128,9 @@ func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding 
 
 // DeliverPayload implements consensus.Application.
 func (a *Application) DeliverPayload(_ context.Context, encoding []byte) error {
+	if last := a.Log.Last().Load(); a.Network.IsEndedBy(last) {
+		return checkRepetition(last, encoding)
+	}
 	sealed, err := protocol.DecodePayload(encoding)
 	if err != nil {
 		return err
@@ -142,11 +163,15 @@ func (a *Application) getVerifiedHash(height protocol.Height) *atomic.Pointer[co
 // LastDelivered implements consensus.Application.
 func (a *Application) LastDelivered() (protocol.Height, []byte) {
 	last := a.Log.Last().Load()
-	return last.Height, last.Encoding
+	return last.Height + 1 - a.Network.GetFirstHeight(), last.Encoding
 }
 
 // ReadPayload implements consensus.Application.
 func (a *Application) ReadPayload(height protocol.Height) ([]byte, error) {
+	height += a.Network.GetFirstHeight() - 1
+	if last := a.Log.Last().Load(); height > last.Height && a.Network.IsEndedBy(last) {
+		return last.Encoding, nil
+	}
 	payload, err := a.Log.GetPayload(height)
 	if err != nil {
 		return nil, err
@@ -163,7 +188,7 @@ func (a *Application) announceProposal(payload *protocol.SealedPayload) {
 
 func (a *Application) decodeParent(encoding []byte) (*protocol.SealedPayload, error) {
 	if len(encoding) == 0 {
-		return a.Network.GenesisPayload(), nil
+		return a.Network.GetParentPayload(), nil
 	}
 	if last := a.Log.Last().Load(); bytes.Equal(encoding, last.Encoding) {
 		return last, nil

@@ -5,11 +5,11 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// CheckHeader checks every header field except the pin. It reads no clock; CheckClock does.
+// CheckHeader checks every header field of a payload without a change, except the pin. It reads no clock; CheckClock does.
 func CheckHeader(parent *protocol.SealedPayload, header protocol.PayloadHeader) error {
 	expected := parent.NewChild(header.Timestamp).PayloadHeader
 	expected.Pin = header.Pin
-	if header.RulesVersion == parent.RulesVersion { // Stored history has earlier versions.
+	if header.RulesVersion == parent.RulesVersion && parent.Change == nil { // Stored history has earlier versions.
 		expected.RulesVersion = header.RulesVersion
 	}
 	if header != expected {

@@ -23,12 +23,10 @@ type Fixture struct {
 // NewFixture returns a network pinned at the regtest genesis block, after applying edits to its genesis.
 func NewFixture(t testing.TB, validatorCount int, edits ...func(*protocol.Genesis)) *Fixture {
 	t.Helper()
-	fixture := &Fixture{}
+	keys := DeriveKeys(0, validatorCount)
 	var validators []protocol.Validator
-	for index := range validatorCount {
-		keys := protocol.DeriveValidatorKeys([32]byte{byte(index), byte(index >> 8)})
-		fixture.Keys = append(fixture.Keys, keys)
-		validators = append(validators, keys.Validator())
+	for _, key := range keys {
+		validators = append(validators, key.Validator())
 	}
 	header := chaincfg.RegressionNetParams.GenesisBlock.Header
 	pin := external.BlockRef{Hash: header.BlockHash(), Work: blockchain.CalcWork(header.Bits)}
@@ -36,15 +34,9 @@ func NewFixture(t testing.TB, validatorCount int, edits ...func(*protocol.Genesi
 	for _, edit := range edits {
 		edit(genesis)
 	}
-	var err error
-	fixture.Network, err = protocol.NewNetwork(genesis)
+	network, err := protocol.NewNetwork(genesis)
 	require.NoError(t, err)
-	for _, keys := range fixture.Keys {
-		signer, err := fixture.Network.ValidatorSet.NewSigner(keys.BLS)
-		require.NoError(t, err)
-		fixture.Signers = append(fixture.Signers, signer)
-	}
-	return fixture
+	return NewEpochFixture(t, network, keys)
 }
 
 // SignCertificate returns the certificate of the first signerCount validators for statement.

@@ -5,9 +5,7 @@
 package quorum
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 )
 
@@ -44,7 +42,6 @@ func NewSet(genesisHash [32]byte, epoch Epoch, members []Member) (*Set, error) {
 	}
 	set := &Set{genesisHash: genesisHash, epoch: epoch, size: len(members), indexByKey: make(map[PublicKey]ValidatorIndex)}
 	var keys blsScheme
-	hasher := sha256.New()
 	for index, member := range members {
 		key, err := member.decodeVerifiedKey()
 		if err != nil {
@@ -55,9 +52,8 @@ func NewSet(genesisHash [32]byte, epoch Epoch, members []Member) (*Set, error) {
 		}
 		set.indexByKey[member.PublicKey] = ValidatorIndex(index)
 		keys = append(keys, key)
-		hasher.Write(member.PublicKey[:])
 	}
-	hasher.Sum(set.hash[:0])
+	set.hash = HashMembers(members)
 	set.scheme = keys
 	return set, nil
 }
@@ -66,11 +62,7 @@ func NewSet(genesisHash [32]byte, epoch Epoch, members []Member) (*Set, error) {
 // the signer of each, which calls sign.
 func NewSetWithScheme(size int, scheme Scheme, sign func(signer ValidatorIndex, message []byte) Signature) (*Set, []*Signer) {
 	set := &Set{size: size, scheme: scheme}
-	var signers []*Signer
-	for index := range ValidatorIndex(size) {
-		signers = append(signers, &Signer{set: set, index: index, signMessage: func(message []byte) Signature { return sign(index, message) }})
-	}
-	return set, signers
+	return set, set.NewSchemeSigners(sign)
 }
 
 // Size returns n, the number of validators.
@@ -122,7 +114,7 @@ type Signer struct {
 func (s *Set) NewSigner(key SecretKey) (*Signer, error) {
 	index, isMember := s.indexByKey[key.Member().PublicKey]
 	if !isMember {
-		return nil, errors.New("the validator key is not in the genesis validator set")
+		return nil, fmt.Errorf("the validator key is not in the validator set of epoch %d", s.epoch)
 	}
 	return &Signer{set: s, index: index, signMessage: key.signMessage}, nil
 }

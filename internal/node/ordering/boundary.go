@@ -1,0 +1,27 @@
+package ordering
+
+import (
+	"bytes"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// CheckChild is CheckHeader for any payload of the epoch of network, with or without a change.
+func CheckChild(network *protocol.Network, parent, payload *protocol.SealedPayload) error {
+	if payload.Change == nil {
+		return CheckHeader(parent, payload.PayloadHeader)
+	}
+	if expected := parent.NewLastChild(max(payload.Timestamp, parent.Timestamp+1), payload.Change).Seal(); payload.Hash != expected.Hash {
+		return errkind.Invalidf("payload %d has a change, expected no other content and the header %+v", payload.Height, expected.PayloadHeader)
+	}
+	return network.VerifyChange(payload.Change)
+}
+
+// checkRepetition checks a descendant of the epoch's last payload. It must repeat that payload, so it orders nothing.
+func checkRepetition(last *protocol.SealedPayload, encoding []byte) error {
+	if !bytes.Equal(last.Encoding, encoding) {
+		return errkind.Invalidf("payload %d ends epoch %d, but its descendant does not repeat it", last.Height, last.Epoch)
+	}
+	return nil
+}
