@@ -100,7 +100,7 @@ func (v *validator) loadIdentity() (err error) {
 		ListenAddress: v.config.Validators.ListenAddress, PeerAddresses: v.config.Validators.PeerAddresses, Hooks: v.hooks.Mesh,
 	})
 	if err == nil && !v.config.isFollower() {
-		v.collectors = collectors.NewService(v.mesh, v.network.ValidatorSet.Size(), v.self)
+		v.collectors = collectors.NewService(v.mesh, v.network.ValidatorSet, v.self)
 	}
 	return err
 }
@@ -150,7 +150,7 @@ func (v *validator) openStores() (err error) {
 	})
 	v.checkpoints, err = checkpoint.Open(checkpoint.Config{
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Directory: v.config.GetCheckpointDirectory(),
-		Readiness: v.readiness, ListCollectors: v.collectors.ListCollectors, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
+		Readiness: v.readiness, GetTopology: v.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
 	})
 	if err != nil {

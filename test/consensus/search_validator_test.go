@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -45,7 +46,7 @@ func (v *validator) startMachine() {
 	s := v.search
 	v.machine = simplex.NewMachine(simplex.MachineConfig{
 		Network: s.network, Signer: s.signers[v.self], Codec: s.codec, Settings: leadership.DefaultSettings(), MaxDirectBytes: 1 << 20,
-		ListCollectors: func(uint64) []quorum.ValidatorIndex { return nil }, Records: v.log, DeliveredHeight: v.delivered.Height,
+		GetTopology: func() collectors.Topology { return collectors.Topology{} }, Records: v.log, DeliveredHeight: v.delivered.Height,
 	}, v.now)
 	v.stepMachine(simplex.Tick{})
 	for _, peer := range listPeers(v.self) {

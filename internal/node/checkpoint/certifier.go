@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -44,8 +45,7 @@ type CertifierConfig struct {
 	Self quorum.ValidatorIndex
 	// GetBlockHash returns the hash of an executed block.
 	GetBlockHash func(protocol.Height) (common.Hash, error)
-	// ListCollectors is collectors.Groups.ListCollectors on the current groups.
-	ListCollectors func(round uint64) []quorum.ValidatorIndex
+	GetTopology  func() collectors.Topology
 	// Send and Broadcast may lose a message, and skip Self.
 	Send      func(Message, ...quorum.ValidatorIndex)
 	Broadcast func(Message)
@@ -98,7 +98,7 @@ func (c *Certifier) CastVote(now time.Duration, vote Vote) error {
 		}
 	}
 	c.ownVote, c.votedAt = vote, now
-	c.config.Send(Message{Vote: &vote}, c.config.ListCollectors(uint64(vote.Checkpoint.Height))...)
+	c.config.Send(Message{Vote: &vote}, c.config.GetTopology().ListCollectors(uint64(vote.Checkpoint.Height))...)
 	return c.addVote(c.config.Self, vote)
 }
 
@@ -116,7 +116,7 @@ func (c *Certifier) isLate(level *certificateLevel) bool {
 }
 
 func (c *Certifier) isCollector(height protocol.Height) bool {
-	return slices.Contains(c.config.ListCollectors(uint64(height)), c.config.Self)
+	return slices.Contains(c.config.GetTopology().ListCollectors(uint64(height)), c.config.Self)
 }
 
 // AddMessage takes a message whose sender the transport has authenticated.

@@ -22,7 +22,7 @@ var honestCheckpoint = protocol.Checkpoint{Height: 1, BlockHash: common.Hash{1}}
 // newIsolatedCertifier returns a certifier whose messages are lost.
 func newIsolatedCertifier(set *quorum.Set, getBlockHash func(protocol.Height) (common.Hash, error)) *Certifier {
 	return NewCertifier(CertifierConfig{
-		Set: set, GetBlockHash: getBlockHash, ListCollectors: collectors.Groups{}.ListCollectors,
+		Set: set, GetBlockHash: getBlockHash, GetTopology: func() collectors.Topology { return collectors.Topology{} },
 		Send: func(Message, ...quorum.ValidatorIndex) {}, Broadcast: func(Message) {},
 	})
 }
@@ -80,8 +80,8 @@ func TestVotesForASkippedBlockCertifyNothing(t *testing.T) {
 func TestCollectorsCertifyWithFewMessagesAndSilentOnesOnlyDelay(t *testing.T) {
 	const validatorCount = 40
 	set, signers := quorumtest.NewSet(validatorCount)
-	groups := collectors.Groups{slices.Concat(collectors.NewSingletonGroups(validatorCount)...)}
-	for expectedDelay, silent := range map[time.Duration][]quorum.ValidatorIndex{0: nil, collectorTimeout: groups.ListCollectors(1)} {
+	topology := collectors.NewTopology(validatorCount)
+	for expectedDelay, silent := range map[time.Duration][]quorum.ValidatorIndex{0: nil, collectorTimeout: topology.ListCollectors(1)} {
 		var (
 			now        time.Duration
 			certifiers []*Certifier
@@ -97,7 +97,8 @@ func TestCollectorsCertifyWithFewMessagesAndSilentOnesOnlyDelay(t *testing.T) {
 			}
 			certifier := NewCertifier(CertifierConfig{
 				Set: set, Self: self, GetBlockHash: func(protocol.Height) (common.Hash, error) { return honestCheckpoint.BlockHash, nil },
-				ListCollectors: groups.ListCollectors, Send: send, Broadcast: func(message Message) { send(message, groups[0]...) },
+				GetTopology: func() collectors.Topology { return topology },
+				Send:        send, Broadcast: func(message Message) { send(message, slices.Concat(topology.Groups...)...) },
 			})
 			require.NoError(t, certifier.SetExecutedHeight(1))
 			require.NoError(t, certifier.CastVote(now, Vote{honestCheckpoint, signers[self].Sign(honestCheckpoint.Statement())}))
@@ -116,7 +117,7 @@ func TestCollectorsCertifyWithFewMessagesAndSilentOnesOnlyDelay(t *testing.T) {
 		}
 		require.Equal(t, expectedDelay, now)
 		if silent == nil {
-			require.Len(t, deliveries, 3*12*(validatorCount-1), "a vote and two certificates on each link of 12 collectors")
+			require.Len(t, deliveries, 3*8*(validatorCount-1), "a vote and two certificates on each link of 8 collectors")
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/peerfetch"
@@ -50,9 +51,8 @@ type Config struct {
 	// RetainedBlocks is how many certified blocks keep their certificate. 0 keeps all.
 	RetainedBlocks uint64
 	// Readiness receives the heights that the tracker learns.
-	Readiness *readiness.Monitor
-	// ListCollectors is collectors.Service.ListCollectors.
-	ListCollectors func(round uint64) []quorum.ValidatorIndex
+	Readiness   *readiness.Monitor
+	GetTopology func() collectors.Topology
 	// WatchExecuted returns the executed height, and a channel that is closed when it changes.
 	WatchExecuted func() (protocol.Height, <-chan struct{})
 	// GetHeader returns the header of an executed block.
@@ -106,7 +106,7 @@ func Open(config Config) (*Tracker, error) {
 	t.retention = kvstore.Retention{Prefix: keyPrefix, HeightCount: config.RetainedBlocks}
 	t.signedHeights = make([]atomic.Uint64, config.Network.ValidatorSet.Size())
 	certifierConfig := CertifierConfig{
-		Set: config.Network.ValidatorSet, GetBlockHash: t.getBlockHash, ListCollectors: config.ListCollectors, Send: t.sendMessage,
+		Set: config.Network.ValidatorSet, GetBlockHash: t.getBlockHash, GetTopology: config.GetTopology, Send: t.sendMessage,
 		Broadcast: func(message Message) { t.voteChannel.Broadcast(protocol.MustEncodeRLP(&message)) },
 	}
 	if config.Signer != nil {

@@ -76,8 +76,8 @@ func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.
 		})
 		var err error
 		v.Tracker, err = Open(Config{
-			ListCollectors: collectors.NewSingletonGroups(fixture.Network.ValidatorSet.Size()).ListCollectors,
-			Network:        fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
+			GetTopology: func() collectors.Topology { return collectors.NewTopology(fixture.Network.ValidatorSet.Size()) },
+			Network:     fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
 			Readiness: v.Monitor, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
 			Now: v.getTime,
 		})

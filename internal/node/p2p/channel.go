@@ -3,6 +3,7 @@ package p2p
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -123,10 +124,13 @@ func (c *Channel) queueMessage(to quorum.ValidatorIndex, message []byte) bool {
 	return isQueued
 }
 
-// Broadcast sends message to every connected validator.
+// Broadcast sends message to every connected validator. It starts at a random one, so that
+// no validator is the last recipient of every sender.
 func (c *Channel) Broadcast(message []byte) {
-	for index := range c.mesh.config.Network.Validators {
-		c.Send(quorum.ValidatorIndex(index), message)
+	validatorCount := len(c.mesh.config.Network.Validators)
+	first := rand.IntN(validatorCount)
+	for offset := range validatorCount {
+		c.Send(quorum.ValidatorIndex((first+offset)%validatorCount), message)
 	}
 }
 

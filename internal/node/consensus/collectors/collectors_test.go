@@ -1,6 +1,7 @@
 package collectors
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -8,17 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/protocol/quorum/quorumtest"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 )
 
 func TestLocatorsFindTheRegionsAndDropAStoppedValidator(t *testing.T) {
 	const validatorCount, regionCount = 9, 3
 	readClock := func(index int, now time.Duration) time.Duration { return now + time.Duration(index)*time.Hour }
+	set, _ := quorumtest.NewSet(validatorCount)
 	var locators []*Locator
 	for index := range validatorCount {
-		locators = append(locators, NewLocator(validatorCount, quorum.ValidatorIndex(index), readClock(index, 0)))
+		locators = append(locators, NewLocator(set, quorum.ValidatorIndex(index), readClock(index, 0)))
 	}
-	require.Equal(t, NewSingletonGroups(validatorCount), locators[0].BuildGroups(0))
+	require.Equal(t, NewTopology(validatorCount), locators[0].BuildTopology(0))
 	var now time.Duration
 	for firstRunning, expected := range []Groups{{{0, 3, 6}, {1, 4, 7}, {2, 5, 8}}, {{1, 4, 7}, {2, 5, 8}, {3, 6}}} {
 		for range 5 {
@@ -34,7 +37,7 @@ func TestLocatorsFindTheRegionsAndDropAStoppedValidator(t *testing.T) {
 			}
 		}
 		for index := firstRunning; index < validatorCount; index++ {
-			groups := locators[index].BuildGroups(readClock(index, now))
+			groups := locators[index].BuildTopology(readClock(index, now)).Groups
 			for _, group := range groups {
 				slices.Sort(group)
 			}
@@ -43,32 +46,63 @@ func TestLocatorsFindTheRegionsAndDropAStoppedValidator(t *testing.T) {
 	}
 }
 
-func TestCollectorsComeFromEveryGroupAndRotateEvenly(t *testing.T) {
-	const roundCount = 3000
-	large := slices.Concat(NewSingletonGroups(30)...)
-	groups, counts := Groups{large, {30, 31}}, make([]int, 32)
+func TestValidatorIsRemoteOnlyIfAQuorumClaimsToBeNearer(t *testing.T) {
+	const now, roundTrip = time.Minute, 150 * time.Millisecond
+	set, _ := quorumtest.NewSet(10)
+	for nearerCount := range set.Size() {
+		locator := NewLocator(set, 0, 0)
+		for peer := 1; peer < set.Size(); peer++ {
+			probe := Probe{Echo: now - roundTrip, QuorumRoundTrip: roundTrip - remoteMargin}
+			if peer > nearerCount {
+				probe.QuorumRoundTrip++
+			}
+			locator.AddProbe(now, quorum.ValidatorIndex(peer), probe)
+			locator.AddProbe(now+time.Second, quorum.ValidatorIndex(peer), probe) // A sample under load changes nothing.
+		}
+		require.Equal(t, nearerCount >= set.Quorum(), locator.BuildTopology(now+time.Second).IsRemote, "%d are nearer", nearerCount)
+	}
+}
+
+// The last 49 validators each claim a group of their own.
+func TestCollectorsComeFromEveryLargeGroupAndRotateEvenly(t *testing.T) {
+	const roundCount, validatorCount = 10_000, 150
+	singletons := NewTopology(validatorCount).Groups
+	topology := Topology{Groups: append(Groups{slices.Concat(singletons[:60]...), slices.Concat(singletons[60:101]...)}, singletons[101:]...)}
+	counts, missedRoundCount := make([]int, validatorCount), 0
 	for round := range uint64(roundCount) {
-		selected := groups.ListCollectors(round)
+		selected := topology.ListCollectors(round)
 		require.Len(t, selected, collectorCount)
 		for _, collector := range selected {
 			counts[collector]++
 		}
+		if !slices.ContainsFunc(selected, func(collector quorum.ValidatorIndex) bool { return slices.Contains(topology.Groups[1], collector) }) {
+			missedRoundCount++
+		}
 	}
-	require.Equal(t, []int{roundCount, roundCount}, counts[30:])
-	for _, count := range counts[:30] {
-		require.InEpsilon(t, roundCount*(collectorCount-2)/len(large), count, 0.2)
+	require.Less(t, missedRoundCount, roundCount/1000)
+	for _, count := range counts {
+		require.InEpsilon(t, roundCount*collectorCount/validatorCount, count, 0.2)
 	}
 }
 
+func TestRelaysAreNearThenFarThenUnresponsive(t *testing.T) {
+	topology := Topology{Groups: Groups{{0, 1, 2, 3}, {4, 5}}}
+	relays := topology.SelectRelays(rand.New(rand.NewPCG(1, 2)), 7, 1, 2, 7)
+	require.ElementsMatch(t, []quorum.ValidatorIndex{0, 2, 3}, []quorum.ValidatorIndex{relays[0], relays[1], relays[4]})
+	require.ElementsMatch(t, []quorum.ValidatorIndex{4, 5}, relays[2:4])
+	require.Equal(t, []quorum.ValidatorIndex{6}, relays[5:])
+}
+
 func FuzzProbe(f *testing.F) {
+	set, _ := quorumtest.NewSet(4)
 	f.Add(make([]byte, probeBytes))
 	f.Add(slices.Repeat([]byte{0xff}, probeBytes))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		service := &Service{startedAt: time.Now(), locator: NewLocator(4, 0, -responseTimeout)}
+		service := &Service{startedAt: time.Now(), locator: NewLocator(set, 0, -responseTimeout)}
 		var groups Groups
 		_ = costtest.Check(t, len(message), func() error {
 			service.receiveProbe(3, message)
-			groups = service.locator.BuildGroups(0)
+			groups = service.locator.BuildTopology(0).Groups
 			return nil
 		})
 		require.Contains(t, [][]quorum.ValidatorIndex{{0}, {0, 3}}, slices.Concat(groups...))

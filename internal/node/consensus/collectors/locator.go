@@ -16,6 +16,8 @@ const (
 	maxGroupRoundTrip = 20 * time.Millisecond
 	// sampleLifetime is how long one short round trip keeps a peer near. Load only lengthens round trips.
 	sampleLifetime = 30 * time.Second
+	// remoteMargin is the gain in the round trip to a quorum that is worth a change of leader.
+	remoteMargin = 50 * time.Millisecond
 )
 
 // Probe measures a round trip without a reply of its own, and without synchronized clocks.
@@ -26,36 +28,41 @@ type Probe struct {
 	Echo time.Duration
 	// Group is the lowest index among the sender and its near peers.
 	Group quorum.ValidatorIndex
+	// QuorumRoundTrip is the time in which the sender can hear back from a quorum, or 0 if it is unknown.
+	QuorumRoundTrip time.Duration
 }
 
 type peerRecord struct {
 	// lastProbe is nil until the first one arrives.
 	lastProbe             *Probe
 	receivedAt, nearUntil time.Duration
+	// roundTrip is the shortest sample since measuredAt, or 0.
+	roundTrip, measuredAt time.Duration
 }
 
 func (p *peerRecord) isResponsive(now time.Duration) bool {
 	return p.lastProbe != nil && now-p.receivedAt < responseTimeout
 }
 
-// Locator is the deterministic state machine that derives Groups from probes. Times are readings
+// Locator is the deterministic state machine that derives a Topology from probes. Times are readings
 // of one monotonic clock. It is not safe for concurrent use.
 type Locator struct {
-	self      quorum.ValidatorIndex
-	peers     []peerRecord
-	startedAt time.Duration
+	self       quorum.ValidatorIndex
+	quorumSize int
+	peers      []peerRecord
+	startedAt  time.Duration
 }
 
 // NewLocator returns a locator that has heard from no peer.
-func NewLocator(validatorCount int, self quorum.ValidatorIndex, now time.Duration) *Locator {
-	return &Locator{self: self, startedAt: now, peers: make([]peerRecord, validatorCount)}
+func NewLocator(set *quorum.Set, self quorum.ValidatorIndex, now time.Duration) *Locator {
+	return &Locator{self: self, quorumSize: set.Quorum(), startedAt: now, peers: make([]peerRecord, set.Size())}
 }
 
 // SendProbes calls send for each peer.
 func (l *Locator) SendProbes(now time.Duration, send func(quorum.ValidatorIndex, Probe)) {
-	group := l.findOwnGroup(now)
+	group, quorumRoundTrip := l.findOwnGroup(now), l.computeQuorumRoundTrip(now)
 	for index, peer := range l.peers {
-		probe := Probe{SentAt: now, Group: group}
+		probe := Probe{SentAt: now, Group: group, QuorumRoundTrip: quorumRoundTrip}
 		if peer.lastProbe != nil {
 			probe.Echo = peer.lastProbe.SentAt + now - peer.receivedAt
 		}
@@ -72,9 +79,40 @@ func (l *Locator) AddProbe(now time.Duration, from quorum.ValidatorIndex, probe 
 	}
 	peer := &l.peers[from]
 	peer.lastProbe, peer.receivedAt = &probe, now
-	if probe.Echo > 0 && now-probe.Echo <= maxGroupRoundTrip {
+	if probe.Echo <= 0 {
+		return
+	}
+	sample := max(now-probe.Echo, 1)
+	if sample <= maxGroupRoundTrip {
 		peer.nearUntil = now + sampleLifetime
 	}
+	if peer.roundTrip == 0 || sample <= peer.roundTrip || now-peer.measuredAt >= sampleLifetime {
+		peer.roundTrip, peer.measuredAt = sample, now
+	}
+}
+
+// findNthShortest returns the nth lowest of the positive durations of the responsive peers, or 0 if there are fewer.
+func (l *Locator) findNthShortest(now time.Duration, n int, getDuration func(*peerRecord) time.Duration) time.Duration {
+	durations := []time.Duration{0}
+	for index := range l.peers {
+		if peer := &l.peers[index]; peer.isResponsive(now) && getDuration(peer) > 0 {
+			durations = append(durations, getDuration(peer))
+		}
+	}
+	if slices.Sort(durations); n < len(durations) {
+		return durations[n]
+	}
+	return 0
+}
+
+func (l *Locator) computeQuorumRoundTrip(now time.Duration) time.Duration {
+	return l.findNthShortest(now, l.quorumSize-1, func(peer *peerRecord) time.Duration { return peer.roundTrip })
+}
+
+// isRemote needs the claims of a quorum, so that f+1 honest validators are never remote.
+func (l *Locator) isRemote(now time.Duration) bool {
+	claimed := l.findNthShortest(now, l.quorumSize, func(peer *peerRecord) time.Duration { return peer.lastProbe.QuorumRoundTrip })
+	return claimed > 0 && l.computeQuorumRoundTrip(now)-claimed >= remoteMargin
 }
 
 func (l *Locator) findOwnGroup(now time.Duration) quorum.ValidatorIndex {
@@ -86,10 +124,10 @@ func (l *Locator) findOwnGroup(now time.Duration) quorum.ValidatorIndex {
 	return l.self
 }
 
-// BuildGroups joins the validators that name the same group.
-func (l *Locator) BuildGroups(now time.Duration) Groups {
+// BuildTopology joins the validators that name the same group.
+func (l *Locator) BuildTopology(now time.Duration) Topology {
 	if now-l.startedAt < responseTimeout { // A working peer may not have been heard yet.
-		return NewSingletonGroups(len(l.peers))
+		return NewTopology(len(l.peers))
 	}
 	groups := make(Groups, len(l.peers))
 	groups[l.findOwnGroup(now)] = []quorum.ValidatorIndex{l.self}
@@ -98,5 +136,6 @@ func (l *Locator) BuildGroups(now time.Duration) Groups {
 			groups[peer.lastProbe.Group] = append(groups[peer.lastProbe.Group], quorum.ValidatorIndex(index))
 		}
 	}
-	return slices.DeleteFunc(groups, func(group []quorum.ValidatorIndex) bool { return len(group) == 0 })
+	groups = slices.DeleteFunc(groups, func(group []quorum.ValidatorIndex) bool { return len(group) == 0 })
+	return Topology{Groups: groups, IsRemote: l.isRemote(now)}
 }

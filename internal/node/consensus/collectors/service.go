@@ -19,24 +19,22 @@ var probeBytes = binary.Size(Probe{})
 type Service struct {
 	channel   *p2p.Channel
 	startedAt time.Time
-	groups    watch.Value[Groups]
+	topology  watch.Value[Topology]
 
 	mutex   sync.Mutex
 	locator *Locator
 }
 
 // NewService registers with mesh, which must not run yet.
-func NewService(mesh *p2p.Mesh, validatorCount int, self quorum.ValidatorIndex) *Service {
-	s := &Service{startedAt: time.Now(), locator: NewLocator(validatorCount, self, 0)}
-	s.groups.Store(NewSingletonGroups(validatorCount))
+func NewService(mesh *p2p.Mesh, set *quorum.Set, self quorum.ValidatorIndex) *Service {
+	s := &Service{startedAt: time.Now(), locator: NewLocator(set, self, 0)}
+	s.topology.Store(NewTopology(set.Size()))
 	s.channel = mesh.OpenChannel(p2p.ChannelConfig{ID: p2p.ChannelProbe, MaxMessageBytes: probeBytes, Handle: s.receiveProbe})
 	return s
 }
 
-// ListCollectors is Groups.ListCollectors on the latest groups.
-func (s *Service) ListCollectors(round uint64) []quorum.ValidatorIndex {
-	return s.groups.Load().ListCollectors(round)
-}
+// GetTopology returns the latest measurements.
+func (s *Service) GetTopology() Topology { return s.topology.Load() }
 
 // Run probes the peers until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
@@ -44,7 +42,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.mutex.Lock()
 		now := time.Since(s.startedAt)
 		s.locator.SendProbes(now, s.sendProbe)
-		s.groups.Store(s.locator.BuildGroups(now))
+		s.topology.Store(s.locator.BuildTopology(now))
 		s.mutex.Unlock()
 		concurrency.Sleep(ctx, ProbeInterval)
 	}

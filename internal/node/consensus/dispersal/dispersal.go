@@ -1,5 +1,5 @@
-// Package dispersal splits a payload into Reed-Solomon shards with Merkle proofs, one for each
-// validator, any f+1 of which rebuild it.
+// Package dispersal splits a payload into Reed-Solomon shards with Merkle proofs. Each shard has one
+// relay, which sends it to every validator.
 //
 // Invariant: a Commitment matches at most one payload. An Assembler encodes what it decoded again
 // and compares the root, so shards that are not one codeword are rejected from every subset.
@@ -20,8 +20,11 @@ const (
 	// shardAlignment is the multiple of bytes that the Leopard codes require of a shard.
 	shardAlignment = 64
 	// maxGF8Shards bounds the data shards plus the parity shards, rounded up to a power of two, of
-	// the faster 8-bit code. With f+1 data shards it holds up to this many validators.
+	// the faster 8-bit code. With a third or more as data shards, it holds this many shards.
 	maxGF8Shards = 192
+	// Above minSampleSize validators only a sample relays: a third of them, and at least that many.
+	// A message costs much more CPU time than its bytes. See journal/message-count.md.
+	minSampleSize = 48
 )
 
 // Commitment identifies a payload and how it travels.
@@ -32,9 +35,9 @@ type Commitment struct {
 	Root Hash
 }
 
-// Shard is the part of a coded payload that validator Index relays.
+// Shard is the part of a coded payload that one validator relays.
 type Shard struct {
-	Index quorum.ValidatorIndex
+	Index uint16
 	Data  []byte
 	// Proof holds the siblings on the path from the leaf to the root.
 	Proof []Hash
@@ -47,24 +50,35 @@ type Codec struct {
 	encoder reedsolomon.Encoder
 }
 
-// NewCodec returns the codec of set.
+// NewCodec returns the codec of set. It needs f+1 shards, or 5 in 12 if that is fewer.
 func NewCodec(set *quorum.Set) *Codec {
-	codec := &Codec{shardCount: set.Size(), dataShardCount: set.WeakQuorum()}
-	if set.Size() == 1 {
+	shardCount := min(set.Size(), max(set.Size()/3, minSampleSize))
+	return newCodec(shardCount, min(set.WeakQuorum(), (shardCount*5+11)/12))
+}
+
+// NewVersion1Codec returns the codec to which the headers of release 0.1.0 commit.
+func NewVersion1Codec(set *quorum.Set) *Codec { return newCodec(set.Size(), set.WeakQuorum()) }
+
+func newCodec(shardCount, dataShardCount int) *Codec {
+	codec := &Codec{shardCount: shardCount, dataShardCount: dataShardCount}
+	if shardCount == 1 {
 		return codec
 	}
 	field := reedsolomon.WithLeopardGF(true)
-	if set.Size() > maxGF8Shards {
+	if shardCount > maxGF8Shards {
 		field = reedsolomon.WithLeopardGF16(true)
 	}
 	var err error
 	// The inversion cache would grow with every new subset of shards.
-	codec.encoder, err = reedsolomon.New(codec.dataShardCount, set.Size()-codec.dataShardCount, field, reedsolomon.WithInversionCache(false))
+	codec.encoder, err = reedsolomon.New(dataShardCount, shardCount-dataShardCount, field, reedsolomon.WithInversionCache(false))
 	if err != nil {
-		panic(fmt.Sprintf("create the code for %d validators: %v", set.Size(), err))
+		panic(fmt.Sprintf("create the code for %d shards: %v", shardCount, err))
 	}
 	return codec
 }
+
+// DataShardCount returns the number of shards that rebuild a payload.
+func (c *Codec) DataShardCount() int { return c.dataShardCount }
 
 // CommitDirect returns the commitment of a payload that is sent whole.
 func CommitDirect(payload []byte) Commitment {
@@ -76,12 +90,12 @@ func CommitShards(payloadBytes uint32, contents [][]byte) (Commitment, []Shard) 
 	tree := buildMerkleTree(contents)
 	shards := make([]Shard, len(contents))
 	for index, data := range contents {
-		shards[index] = Shard{Index: quorum.ValidatorIndex(index), Data: data, Proof: tree.buildProof(index)}
+		shards[index] = Shard{Index: uint16(index), Data: data, Proof: tree.buildProof(index)}
 	}
 	return Commitment{PayloadBytes: payloadBytes, IsCoded: true, Root: tree.getRoot()}, shards
 }
 
-// EncodePayload returns the commitment of payload and its shards by validator index.
+// EncodePayload returns the commitment of payload and its shards by index.
 func (c *Codec) EncodePayload(payload []byte) (Commitment, []Shard) {
 	return CommitShards(uint32(len(payload)), c.computeCodeword(payload))
 }
@@ -159,19 +173,17 @@ func (a *Assembler) AddShard(shard Shard) bool {
 	return a.shardCount >= a.codec.dataShardCount
 }
 
-// DecodePayload returns the payload and the shard at index. The error wraps errkind.ErrInvalid if
+// DecodePayload returns the payload. The error wraps errkind.ErrInvalid if
 // the committed shards are not the encoding of any payload.
-func (a *Assembler) DecodePayload(index quorum.ValidatorIndex) ([]byte, Shard, error) {
+func (a *Assembler) DecodePayload() ([]byte, error) {
 	if encoder := a.codec.encoder; encoder != nil {
 		if err := encoder.ReconstructData(a.contents); err != nil {
 			panic(fmt.Sprintf("decode from %d shards: %v", a.shardCount, err))
 		}
 	}
 	payload := slices.Concat(a.contents[:a.codec.dataShardCount]...)[:a.commitment.PayloadBytes]
-	contents := a.codec.computeCodeword(payload)
-	tree := buildMerkleTree(contents)
-	if root := tree.getRoot(); root != a.commitment.Root {
-		return nil, Shard{}, errkind.Invalidf("decoded payload has root %x, expected %x", root, a.commitment.Root)
+	if err := a.codec.VerifyPayload(a.commitment, payload); err != nil {
+		return nil, err
 	}
-	return payload, Shard{Index: index, Data: contents[index], Proof: tree.buildProof(int(index))}, nil
+	return payload, nil
 }

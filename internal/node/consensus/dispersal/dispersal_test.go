@@ -34,11 +34,7 @@ func decodeFromPrefix(codec *Codec, commitment Commitment, shards []Shard) ([]by
 			break
 		}
 	}
-	payload, rebuilt, err := assembler.DecodePayload(0)
-	if err != nil {
-		return nil, err
-	}
-	return payload, codec.VerifyShard(commitment, rebuilt)
+	return assembler.DecodePayload()
 }
 
 func TestParityShardsRebuildThePayloadForEverySetSize(t *testing.T) {
@@ -55,7 +51,7 @@ func TestParityShardsRebuildThePayloadForEverySetSize(t *testing.T) {
 
 func TestAnySubsetRebuildsThePayload(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
-		codec, payload := newTestCodec(rapid.IntRange(1, 40).Draw(t, "validators")), generatePayload(rapid.IntRange(0, 9000).Draw(t, "bytes"))
+		codec, payload := newTestCodec(rapid.IntRange(1, 160).Draw(t, "validators")), generatePayload(rapid.IntRange(0, 9000).Draw(t, "bytes"))
 		commitment, shards := codec.EncodePayload(payload)
 		decoded, err := decodeFromPrefix(codec, commitment, rapid.Permutation(shards).Draw(t, "order"))
 		require.NoError(t, err)
@@ -65,7 +61,7 @@ func TestAnySubsetRebuildsThePayload(t *testing.T) {
 
 func TestInconsistentShardsAreRejectedFromEverySubset(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
-		codec, payload := newTestCodec(rapid.IntRange(2, 40).Draw(t, "validators")), generatePayload(rapid.IntRange(0, 9000).Draw(t, "bytes"))
+		codec, payload := newTestCodec(rapid.IntRange(2, 160).Draw(t, "validators")), generatePayload(rapid.IntRange(0, 9000).Draw(t, "bytes"))
 		contents := codec.computeCodeword(payload)
 		rapid.SampledFrom(contents).Draw(t, "shard")[rapid.IntRange(0, len(contents[0])-1).Draw(t, "offset")]++
 		commitment, shards := CommitShards(uint32(len(payload)), contents)
@@ -95,9 +91,12 @@ func TestModifiedShardFailsVerification(t *testing.T) {
 
 // Archived headers commit to the parity shards, so a library upgrade must not change the code.
 func TestCodeIsStable(t *testing.T) {
-	for validatorCount, expected := range map[int]string{150: "cba4970ebb2ba118", 300: "a7162e68144b9887"} {
-		commitment, _ := newTestCodec(validatorCount).EncodePayload(generatePayload(100_000))
-		require.Equal(t, expected, fmt.Sprintf("%x", commitment.Root[:8]))
+	for validatorCount, expected := range map[int][]string{150: {"cba4970ebb2ba118", "578f0ed1cc44658a"}, 300: {"a7162e68144b9887", "7e7b997c324c3b47"}} {
+		set, _ := quorumtest.NewSet(validatorCount)
+		for index, codec := range []*Codec{NewVersion1Codec(set), NewCodec(set)} {
+			commitment, _ := codec.EncodePayload(generatePayload(100_000))
+			require.Equal(t, expected[index], fmt.Sprintf("%x", commitment.Root[:8]))
+		}
 	}
 }
 

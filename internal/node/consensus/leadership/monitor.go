@@ -12,8 +12,8 @@ const (
 	progressMargin = 400 * time.Millisecond
 	// InclusionDeadline is how long a consensus.Duty may wait, without backoff.
 	InclusionDeadline = 650 * time.Millisecond
-	// payloadByteTime is the time to upload three times a payload's size, twice, at 1 Gbit/s.
-	payloadByteTime = 48 * time.Nanosecond
+	// payloadByteTime is the time in which the leader and then a relay upload ten times a payload's size in all, at 1 Gbit/s.
+	payloadByteTime = 80 * time.Nanosecond
 
 	maxDoublings = 5
 	// The timeout doubles after earlyFailureCount failed terms, and again after four times as many, although

@@ -20,7 +20,7 @@ func BenchmarkView(b *testing.B) {
 	signed := h.signHeader(h.newHeader(firstView, genesisRef, commitment))
 	var events []Event
 	for _, peer := range h.peers {
-		events = append(events, Received{peer, &ProposalShard{signed, shards[peer]}})
+		events = append(events, Received{peer, &ProposalShard{signed, shards[int(peer)%len(shards)]}})
 	}
 	for _, kind := range []VoteKind{Notarize, Finalize} {
 		for _, peer := range h.peers {

@@ -44,24 +44,23 @@ func (m *Machine) handleProposalPart(from quorum.ValidatorIndex, part proposalPa
 			m.completeCandidate(c, part.Payload)
 		}
 	case *ProposalShard:
+		if from == c.Header.Leader {
+			m.relayShard(c, part.Shard)
+		}
 		m.addShard(c, part.Shard)
 	}
 }
 
 func (m *Machine) addShard(c *candidate, shard dispersal.Shard) {
-	if shard.Index == m.self {
-		m.relayShard(c, shard)
-	}
 	if c.assembler == nil || !c.assembler.AddShard(shard) {
 		return
 	}
-	payload, ownShard, err := c.assembler.DecodePayload(m.self)
+	payload, err := c.assembler.DecodePayload()
 	if err != nil {
 		c.assembler = nil
 		m.reportInvalidProposal(c.ref.View)
 		return
 	}
-	m.relayShard(c, ownShard)
 	m.completeCandidate(c, payload)
 }
 

@@ -66,7 +66,7 @@ func (m *Machine) addCollectedCertificate(certificate *Certificate) {
 	m.addCertificate(certificate)
 	if !certificate.Kind.isForBlock() {
 		m.log.isAnnouncementDue = true
-	} else if slices.Contains(m.listCollectors(uint64(certificate.View)), m.self) {
+	} else if slices.Contains(m.getTopology().ListCollectors(uint64(certificate.View)), m.self) {
 		m.emit(Broadcast{m.buildUpdate([]*Certificate{certificate}, nil)})
 	}
 }

@@ -36,13 +36,16 @@ func EncodeMessage(message Message) []byte {
 // Decoder parses messages, and checks payloads and shards against their headers, so that this work
 // stays off the machine's thread. It verifies no signature. It is safe for concurrent use.
 type Decoder struct {
-	codec           *dispersal.Codec
-	maxPayloadBytes int
+	codec, termZeroCodec *dispersal.Codec
+	maxPayloadBytes      int
 }
 
 // NewDecoder returns the decoder for the messages of network.
 func NewDecoder(network *protocol.Network) *Decoder {
-	return &Decoder{codec: dispersal.NewCodec(network.ValidatorSet), maxPayloadBytes: network.MaxPayloadBytes()}
+	return &Decoder{
+		codec: dispersal.NewCodec(network.ValidatorSet), termZeroCodec: dispersal.NewVersion1Codec(network.ValidatorSet),
+		maxPayloadBytes: network.MaxPayloadBytes(),
+	}
 }
 
 // DecodeMessage is the inverse of EncodeMessage. Every error wraps errkind.ErrInvalid.
@@ -73,6 +76,9 @@ func (d *Decoder) validateHeader(header Header) error {
 func (d *Decoder) validateBlock(header Header, payload []byte) error {
 	if err := d.validateHeader(header); err != nil {
 		return err
+	}
+	if header.View.Term() == 0 {
+		return d.termZeroCodec.VerifyPayload(header.Payload, payload)
 	}
 	return d.codec.VerifyPayload(header.Payload, payload)
 }

@@ -79,3 +79,12 @@ func FuzzDecodeMessage(f *testing.F) {
 		require.Equal(t, message, again)
 	})
 }
+
+func TestBlocksOfTermZeroUseTheCodeOfVersion1(t *testing.T) {
+	h := newHarness(t, 150)
+	block := &Block{Header: Header{View: 1}, Payload: []byte("a")}
+	block.Header.Payload, _ = dispersal.NewVersion1Codec(h.network.ValidatorSet).EncodePayload(block.Payload)
+	require.NoError(t, block.validate(h.decoder))
+	block.Header.View = firstView
+	require.ErrorIs(t, block.validate(h.decoder), errkind.ErrInvalid)
+}

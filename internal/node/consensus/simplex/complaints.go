@@ -71,9 +71,11 @@ func (m *Machine) handleResignation(from quorum.ValidatorIndex, term leadership.
 }
 
 // handleDuty lets an unfit leader finalize one block first, so that blocks continue if all validators are unfit.
+// A remote leader also renews the seed, and so clears the backlog of the leader change before it causes another.
 func (m *Machine) handleDuty(polled DutyPolled) {
 	monitor, term := m.leaders.monitor, m.getTerm()
-	if polled.IsUnfitToLead && m.finalized.View.Term() == term && m.isExpectedLeader(Header{View: m.finalized.View, Leader: m.self}) {
+	isHandoverDue := m.getTopology().IsRemote && m.finalized.View >= GetFirstView(term)+SeedRenewalPosition
+	if (polled.IsUnfitToLead || isHandoverDue) && m.finalized.View.Term() == term && m.isExpectedLeader(Header{View: m.finalized.View, Leader: m.self}) {
 		m.resignTerm()
 	}
 	if monitor.GetCause() == "" {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -24,8 +25,7 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	leadership.Settings
-	// ListCollectors is collectors.Service.ListCollectors.
-	ListCollectors func(round uint64) []quorum.ValidatorIndex
+	GetTopology func() collectors.Topology
 	// RetainedBlocks is how many delivered blocks keep their header and finalization. 0 keeps all.
 	RetainedBlocks uint64
 	Application    consensus.Application

@@ -110,7 +110,7 @@ func (c *testCluster) openEngine(index int) *Engine {
 		Network: c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
 		Directory: testDirectory, Application: c.validators[index].chain, Logger: discardLogger,
 		RetainedBlocks: testRetainedBlocks, Settings: leadership.Settings{BlockInterval: 10 * time.Millisecond, TermDuration: 100 * time.Millisecond},
-		ListCollectors: collectors.NewSingletonGroups(len(c.validators)).ListCollectors,
+		GetTopology:    func() collectors.Topology { return collectors.NewTopology(len(c.validators)) },
 		FindOldestDuty: func() consensus.Duty { return consensus.Duty{} }, IsUnfitToLead: func() bool { return false }, ObserveLeaderChange: func() {},
 	})
 	require.NoError(c.t, err)

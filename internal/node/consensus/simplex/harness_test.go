@@ -36,10 +36,10 @@ type harness struct {
 	// peers holds the leaders of the terms from 1 to n-1, until a block is notarized.
 	peers []quorum.ValidatorIndex
 
-	machine *Machine
-	groups  collectors.Groups
-	now     time.Duration
-	log     []Record
+	machine  *Machine
+	topology collectors.Topology
+	now      time.Duration
+	log      []Record
 	// effects holds all effects since the last restart.
 	effects []Effect
 	// isDiskStalled leaves every WriteLog incomplete.
@@ -57,7 +57,7 @@ func newHarness(t testing.TB, validatorCount int) *harness {
 
 func newHarnessInTermZero(t testing.TB, network *protocol.Network, signers []*quorum.Signer) *harness {
 	h := &harness{t: t, network: network, signers: signers, decoder: NewDecoder(network)}
-	h.groups = collectors.NewSingletonGroups(len(signers))
+	h.topology = collectors.NewTopology(len(signers))
 	h.restartMachine()
 	order := listEffects[ReportLeaders](h)[0].Leaders
 	h.peers, h.self = order[:len(order)-1], order[len(order)-1]
@@ -69,7 +69,7 @@ func (h *harness) restartMachine() {
 	h.effects = nil
 	h.machine = NewMachine(MachineConfig{
 		Network: h.network, Signer: h.signers[h.self], Codec: h.decoder.codec, MaxDirectBytes: 1 << 20, Seed: uint64(h.now), Records: h.log,
-		Settings: leadership.DefaultSettings(), ListCollectors: func(round uint64) []quorum.ValidatorIndex { return h.groups.ListCollectors(round) },
+		Settings: leadership.DefaultSettings(), GetTopology: func() collectors.Topology { return h.topology },
 	}, h.now)
 	h.stepMachine(Tick{})
 }

@@ -38,10 +38,10 @@ func TestViewBothNotarizedAndNullifiedGetsTheOtherCertificate(t *testing.T) {
 
 func TestVotesGoToCollectorsUntilACertificateIsLate(t *testing.T) {
 	h := newHarness(t, 10)
-	h.groups, h.effects = collectors.Groups{h.peers}, nil
+	h.topology.Groups, h.effects = collectors.Groups{h.peers}, nil
 	vote := h.signVote(h.self, Ballot{Notarize, h.receiveProposal(firstView, genesisRef, "")})
 	h.advanceClock(stageTimeout - 1)
-	require.Equal(t, []Multicast{{h.groups.ListCollectors(uint64(firstView)), &Update{Votes: []*Vote{vote}}}}, listEffects[Multicast](h))
+	require.Equal(t, []Multicast{{h.topology.ListCollectors(uint64(firstView)), &Update{Votes: []*Vote{vote}}}}, listEffects[Multicast](h))
 	require.Empty(t, listEffects[Broadcast](h))
 	h.advanceClock(1)
 	require.Equal(t, []*Vote{vote}, listEffects[Broadcast](h)[0].Message.(*Update).Votes)
@@ -131,14 +131,33 @@ func TestRelayedShardCarriesOnlyAVerifiedSignature(t *testing.T) {
 	require.Equal(t, []*ProposalShard{{signed, shards[h.self]}}, listSent[*ProposalShard](h))
 }
 
-func TestRebuiltShardIsRelayed(t *testing.T) {
+func TestOnlyTheFirstShardFromTheLeaderIsRelayed(t *testing.T) {
 	h := newHarness(t, 7)
 	commitment, shards := h.decoder.codec.EncodePayload([]byte("a"))
 	signed := h.signHeader(h.newHeader(firstView, genesisRef, commitment))
-	for _, peer := range h.peers {
+	for _, peer := range h.peers[1:] {
 		h.receiveMessage(peer, &ProposalShard{signed, shards[peer]})
 	}
-	require.Equal(t, []*ProposalShard{{signed, shards[h.self]}}, listSent[*ProposalShard](h))
+	require.Len(t, h.listSentBallots(Notarize), 1)
+	for _, shard := range shards {
+		h.receiveMessage(signed.Header.Leader, &ProposalShard{signed, shard})
+	}
+	require.Equal(t, []*ProposalShard{{signed, shards[0]}}, listSent[*ProposalShard](h))
+}
+
+func TestRemoteLeaderResignsOnceItsSeedIsFinalized(t *testing.T) {
+	for _, isRemote := range []bool{false, true} {
+		h := newHarness(t, 4)
+		h.topology.IsRemote = isRemote
+		h.startTerm(4)
+		for index := range SeedRenewalPosition + 1 {
+			require.Zero(t, h.machine.leaders.resignedTerm)
+			h.receiveCertificate(Ballot{Finalize, listSent[*Proposal](h)[index].Header.ComputeRef()})
+			h.stepMachine(DutyPolled{})
+			h.advanceClock(leadership.DefaultSettings().BlockInterval)
+		}
+		require.Equal(t, isRemote, h.machine.leaders.resignedTerm == 4)
+	}
 }
 
 func TestUnavailablePayloadIsVerifiedAgain(t *testing.T) {

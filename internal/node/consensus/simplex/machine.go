@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -20,8 +21,7 @@ type MachineConfig struct {
 	Signer  *quorum.Signer
 	Codec   *dispersal.Codec
 	leadership.Settings
-	// ListCollectors is collectors.Groups.ListCollectors on the current groups.
-	ListCollectors func(round uint64) []quorum.ValidatorIndex
+	GetTopology func() collectors.Topology
 	// MaxDirectBytes is the most that a leader uploads, to all peers together, without coding.
 	MaxDirectBytes int
 	// Seed determines nonces and the choice of peers. It must differ between starts.
@@ -43,7 +43,7 @@ type Machine struct {
 	codec          *dispersal.Codec
 	aggregator     *quorum.Aggregator
 	random         *rand.Rand
-	listCollectors func(round uint64) []quorum.ValidatorIndex
+	getTopology    func() collectors.Topology
 
 	now time.Duration
 	// deadline is when applyRules must run next. An event that may enable a rule sets it to now.
@@ -82,7 +82,7 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 	set, random := config.Network.ValidatorSet, rand.New(rand.NewPCG(config.Seed, 0))
 	m := &Machine{
 		set: set, signer: config.Signer, self: config.Signer.Index(), maxDirectBytes: config.MaxDirectBytes,
-		codec: config.Codec, aggregator: quorum.NewAggregator(set), random: random, listCollectors: config.ListCollectors,
+		codec: config.Codec, aggregator: quorum.NewAggregator(set), random: random, getTopology: config.GetTopology,
 		now: now, deadline: now,
 		rounds: make(map[View]*round), blocks: make(map[BlockRef]*Block),
 		finalized: &Certificate{}, notarized: &Certificate{}, nullification: &Certificate{}, complaints: &Certificate{},

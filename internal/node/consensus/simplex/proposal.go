@@ -71,10 +71,11 @@ func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 	signed, batch := SignedHeader{Header: header, Signature: vote.Signature}, &m.log.next
 	if shards == nil {
 		batch.proposal = append(batch.proposal, Broadcast{&Proposal{signed, built.Payload}})
+		return
 	}
-	for _, shard := range shards {
-		if shard.Index != m.self {
-			batch.proposal = append(batch.proposal, Send{shard.Index, &ProposalShard{signed, shard}})
-		}
+	// The near relays suffice without their slowest quarter. The others cover faults that are concentrated in this group.
+	nearCount := m.codec.DataShardCount() * 7 / 5
+	for index, relay := range m.getTopology().SelectRelays(m.random, m.set.Size(), m.self, nearCount, len(shards)) {
+		batch.proposal = append(batch.proposal, Send{relay, &ProposalShard{signed, shards[index]}})
 	}
 }

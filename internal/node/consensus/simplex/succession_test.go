@@ -76,7 +76,7 @@ func TestWithheldNotarizationsDoNotSplitEveryTerm(t *testing.T) {
 	byzantine := order[:set.MaxFaulty()]
 	var honest []*harness
 	for _, self := range order[set.MaxFaulty():] {
-		h := &harness{t: t, network: source.network, signers: signers, decoder: source.decoder, self: self, peers: byzantine, groups: collectors.NewSingletonGroups(set.Size())}
+		h := &harness{t: t, network: source.network, signers: signers, decoder: source.decoder, self: self, peers: byzantine, topology: collectors.NewTopology(set.Size())}
 		h.restartMachine()
 		honest = append(honest, h)
 	}

@@ -109,7 +109,7 @@ func (m *Machine) sendVotes(votes []*Vote) {
 	var termVotes []*Vote
 	for _, vote := range votes {
 		if vote.Kind.isForBlock() {
-			m.emit(Multicast{m.listCollectors(uint64(vote.View)), m.buildUpdate(nil, []*Vote{vote})})
+			m.emit(Multicast{m.getTopology().ListCollectors(uint64(vote.View)), m.buildUpdate(nil, []*Vote{vote})})
 		} else {
 			termVotes = append(termVotes, vote)
 		}

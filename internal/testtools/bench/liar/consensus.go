@@ -24,7 +24,7 @@ func installEquivocatingProposals(l *liar, told *counter) {
 		for index, half := range [][]quorum.ValidatorIndex{peers[:len(peers)/2], peers[len(peers)/2:]} {
 			signed, shards := l.dispersePayload(header, []*protocol.SealedPayload{first, second.Seal()}[index].Encoding, half)
 			for _, peer := range half { // In a small network the shards of one half are too few.
-				l.sendShard(peer, signed, shards[l.signer.Index()])
+				l.sendShard(peer, signed, getShard(shards, l.signer.Index()))
 			}
 		}
 	})
@@ -42,7 +42,7 @@ func installBadShards(l *liar, told *counter) {
 		contents[len(contents)-1][0]++
 		commitment, shards = dispersal.CommitShards(commitment.PayloadBytes, contents)
 		for _, peer := range l.listPeers() {
-			l.sendShard(peer, l.signHeader(header, commitment), shards[peer])
+			l.sendShard(peer, l.signHeader(header, commitment), getShard(shards, peer))
 		}
 	})
 	l.filterRelayedShards(func(message *simplex.ProposalShard, send func([]byte) bool) {
@@ -51,14 +51,18 @@ func installBadShards(l *liar, told *counter) {
 	})
 }
 
-// installWithheldShards relays no shard. Of its own payload it publishes f shards, and gives the one
+// installWithheldShards relays no shard. Of its own payload it publishes one shard too few, and gives the one
 // that is still missing only to a bare quorum, so the others must fetch a certified block.
 func installWithheldShards(l *liar, told *counter) {
 	l.addProposalLie(told, func(header simplex.Header, payload *protocol.SealedPayload) {
 		set, peers := l.network.ValidatorSet, l.listPeers()
-		signed, shards := l.dispersePayload(header, payload.Encoding, peers[:set.MaxFaulty()])
-		for _, peer := range peers[:set.Quorum()-1] {
-			l.sendShard(peer, signed, shards[l.signer.Index()])
+		signed, shards := l.dispersePayload(header, payload.Encoding, nil)
+		publicCount := max(l.codec.DataShardCount()-1, 1)
+		for index, peer := range peers {
+			l.sendShard(peer, signed, shards[index%publicCount])
+		}
+		for _, peer := range peers[:set.Quorum()-1] { // A peer relays only its first shard.
+			l.sendShard(peer, signed, shards[publicCount])
 		}
 	})
 	l.filterRelayedShards(func(*simplex.ProposalShard, func([]byte) bool) {})
@@ -74,7 +78,7 @@ func installWithheldPayloads(l *liar, told *counter) {
 	l.addProposalLie(told, func(header simplex.Header, payload *protocol.SealedPayload) {
 		signed, shards := l.dispersePayload(header, payload.Encoding, nil)
 		for _, peer := range l.listPeers() {
-			l.sendShard(peer, signed, shards[l.signer.Index()])
+			l.sendShard(peer, signed, getShard(shards, l.signer.Index()))
 		}
 	})
 }

@@ -130,12 +130,17 @@ func (l *liar) sendProposal(header simplex.Header, payload []byte) {
 	}
 }
 
+// getShard assigns the shards to the validators in turn.
+func getShard(shards []dispersal.Shard, validator quorum.ValidatorIndex) dispersal.Shard {
+	return shards[int(validator)%len(shards)]
+}
+
 // dispersePayload sends each of peers the shard that it should relay.
 func (l *liar) dispersePayload(header simplex.Header, payload []byte, peers []quorum.ValidatorIndex) (simplex.SignedHeader, []dispersal.Shard) {
 	commitment, shards := l.codec.EncodePayload(payload)
 	signed := l.signHeader(header, commitment)
 	for _, peer := range peers {
-		l.sendShard(peer, signed, shards[peer])
+		l.sendShard(peer, signed, getShard(shards, peer))
 	}
 	return signed, shards
 }

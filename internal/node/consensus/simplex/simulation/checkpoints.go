@@ -10,7 +10,7 @@ import (
 
 func (p *process) newCertifier(getBlockHash func(protocol.Height) (common.Hash, error)) *checkpoint.Certifier {
 	return checkpoint.NewCertifier(checkpoint.CertifierConfig{
-		Set: p.network.ValidatorSet, Self: p.host.index, GetBlockHash: getBlockHash, ListCollectors: p.listCollectors, Send: p.sendCheckpointMessage,
+		Set: p.network.ValidatorSet, Self: p.host.index, GetBlockHash: getBlockHash, GetTopology: p.getTopology, Send: p.sendCheckpointMessage,
 		Broadcast: func(message checkpoint.Message) { p.sendCheckpointMessage(message, allPeers) },
 	})
 }

@@ -46,7 +46,7 @@ type process struct {
 	application
 	leaders     simplex.ReportLeaders
 	locator     *collectors.Locator
-	groups      collectors.Groups
+	topology    collectors.Topology
 	undelivered []*simplex.Segment
 	// recovery is nil until the validator votes.
 	recovery *simplex.ReportRecovery
@@ -68,12 +68,12 @@ func (s *Simulation) startHost(h *host) {
 	}
 	s.writeTrace("validator %d starts at height %d", h.index, h.disk.getHeight())
 	p := &process{
-		Simulation: s, host: h, locator: collectors.NewLocator(len(s.signers), h.index, s.now), groups: collectors.NewSingletonGroups(len(s.signers)),
+		Simulation: s, host: h, locator: collectors.NewLocator(s.network.ValidatorSet, h.index, s.now), topology: collectors.NewTopology(len(s.signers)),
 	}
 	p.machine = simplex.NewMachine(simplex.MachineConfig{
 		Network: s.network, Signer: s.signers[h.index], Codec: s.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / s.config.PayloadScale,
-		ListCollectors: p.listCollectors,
-		Seed:           s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: h.disk.getHeight(),
+		GetTopology: p.getTopology,
+		Seed:        s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: h.disk.getHeight(),
 	}, s.now)
 	h.process = p
 	p.startApplication()
@@ -83,18 +83,16 @@ func (s *Simulation) startHost(h *host) {
 	p.runAfter(0, (*process).pollDuty)
 }
 
-func (p *process) listCollectors(round uint64) []quorum.ValidatorIndex {
-	return p.groups.ListCollectors(round)
-}
+func (p *process) getTopology() collectors.Topology { return p.topology }
 
 func (p *process) sendProbes() {
 	p.locator.SendProbes(p.now, func(to quorum.ValidatorIndex, probe collectors.Probe) {
 		if p.host.lie == SilentCollector { // It joins another group in the eyes of each peer.
-			probe.Group = min(drawElement(p.random, p.groups...)[0], p.host.index)
+			probe.Group = min(drawElement(p.random, p.topology.Groups...)[0], p.host.index)
 		}
 		p.transmit(p.host, to, 0, func(peer *process) { peer.locator.AddProbe(peer.now, p.host.index, probe) })
 	})
-	p.groups = p.locator.BuildGroups(p.now)
+	p.topology = p.locator.BuildTopology(p.now)
 	p.runAfter(collectors.ProbeInterval, (*process).sendProbes)
 }
 

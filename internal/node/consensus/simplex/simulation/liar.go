@@ -194,8 +194,8 @@ func (p *process) sendBadShards(header simplex.Header, payload []byte) {
 	drawElement(p.random, contents...)[0]++
 	header.Payload, shards = dispersal.CommitShards(uint32(len(payload)), contents)
 	signed := p.signHeader(header)
-	for _, shard := range shards {
-		p.sendMessage(p.host, &simplex.ProposalShard{SignedHeader: signed, Shard: shard}, shard.Index)
+	for peer := range quorum.ValidatorIndex(len(p.signers)) {
+		p.sendMessage(p.host, &simplex.ProposalShard{SignedHeader: signed, Shard: shards[int(peer)%len(shards)]}, peer)
 	}
 }
 
@@ -203,7 +203,7 @@ func (p *process) sendBadShards(header simplex.Header, payload []byte) {
 func (p *process) sendLateHeader(header simplex.Header, payload []byte) {
 	var shards []dispersal.Shard
 	header.Payload, shards = p.codec.EncodePayload(payload)
-	message := &simplex.ProposalShard{SignedHeader: p.signHeader(header), Shard: shards[p.host.index]}
+	message := &simplex.ProposalShard{SignedHeader: p.signHeader(header), Shard: shards[0]}
 	p.runAfter(lateHeaderDelay, func(p *process) { p.sendMessage(p.host, message, allPeers) })
 }
 
