@@ -6,6 +6,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - gocognit
     - gocritic
@@ -17,6 +18,55 @@ linters:
     - unconvert
     - usetesting
   settings:
+    # The layers of docs/architecture.md. Tests and their helper packages may import any of them.
+    depguard:
+      rules:
+        platform:
+          files: ["**/internal/platform/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/pinchain/pinchain/internal/platform]
+          deny:
+            - { pkg: github.com/pinchain/pinchain, desc: internal/platform is the lowest layer }
+        protocol:
+          files: ["**/internal/protocol/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pinchain/pinchain/internal/node/external$
+            - github.com/pinchain/pinchain/internal/platform
+            - github.com/pinchain/pinchain/internal/protocol
+          deny:
+            - { pkg: github.com/pinchain/pinchain, desc: internal/protocol is below the client and the node }
+        external-format:
+          files: ["**/internal/node/external/*.go", "**/internal/node/external/{headertree,merkle}/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pinchain/pinchain/internal/node/external$
+            - github.com/pinchain/pinchain/internal/platform
+          deny:
+            - { pkg: github.com/pinchain/pinchain, desc: the protocol and the client import the external chain's data format }
+        public:
+          files: ["${config-path}/client/**", "${config-path}/contracts/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pinchain/pinchain/internal/node/external$
+            - github.com/pinchain/pinchain/internal/node/external/headertree
+            - github.com/pinchain/pinchain/internal/node/external/merkle
+            - github.com/pinchain/pinchain/internal/platform
+            - github.com/pinchain/pinchain/internal/protocol
+          deny:
+            - { pkg: github.com/pinchain/pinchain/internal, desc: a public package must not link the node }
+        anchor-rules:
+          files: ["**/internal/node/anchor/*.go", "**/internal/node/anchor/{publisher,tracker}/*.go", "!$test"]
+          deny:
+            - { pkg: github.com/pinchain/pinchain/internal/node/execution, desc: execution imports the anchor rules }
+        below-rpc:
+          files: ["**/internal/node/*/**", "!**/internal/node/rpc/**", "!$test"]
+          deny:
+            - { pkg: github.com/pinchain/pinchain/internal/node/rpc, desc: only the node's wiring imports the RPC server }
+        product:
+          files: ["**/internal/{node,lend,audit}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: github.com/pinchain/pinchain/internal/testtools, desc: test tools import the product and not the reverse }
     gocognit:
       min-complexity: 30
     nolintlint:

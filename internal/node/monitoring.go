@@ -16,7 +16,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/ordering"
 	"github.com/pinchain/pinchain/internal/node/peertips"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // wireMonitoring routes the dashboard, the metrics and the health checks. They read the chain
@@ -27,7 +26,7 @@ func (v *validator) wireMonitoring() error {
 	tips := peertips.New(v.mesh, len(v.network.Validators), v.observer.Headers(), v.observer.Tip().Load)
 	v.pages.Handle("GET /", dashboard.NewHandler(dashboard.Config{
 		Network: v.network, Version: Version, ValidatorNames: v.validatorNames,
-		LendPath: layout.Directory(filepath.Dir(v.config.GenesisFile)).LendPath(),
+		LendPath: filepath.Join(filepath.Dir(v.config.GenesisFile), protocol.LendFileName),
 		Client:   connection, Headers: v.observer.Headers(), ReadLatencies: v.metrics.ReadLatencies,
 		FetchPeerTips: tips.FetchTips, ListConnectedPeers: v.mesh.ListConnectedPeers,
 	}))

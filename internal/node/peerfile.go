@@ -10,7 +10,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const peerFileFormatVersion = 1
@@ -64,7 +63,7 @@ func readPeerFile(path string, validators []protocol.Validator) ([]Peer, error) 
 func (v *validator) loadPeers() error {
 	if len(v.config.Validators.PeerAddresses) > 0 {
 		for index := range v.network.Validators {
-			v.validatorNames = append(v.validatorNames, layout.ValidatorName(index))
+			v.validatorNames = append(v.validatorNames, protocol.FormatValidatorName(index))
 		}
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 const (
@@ -29,7 +30,7 @@ func (d Directory) joinPath(elements ...string) string {
 func (d Directory) GenesisPath() string { return d.joinPath("genesis.json") }
 
 // LendPath returns the path of the Dolmen Lend deployment record.
-func (d Directory) LendPath() string { return d.joinPath("lend.json") }
+func (d Directory) LendPath() string { return d.joinPath(protocol.LendFileName) }
 
 // AccountKeyPath returns the path of the hex private key of the named account.
 func (d Directory) AccountKeyPath(name string) string { return d.joinPath("accounts", name+".key") }
@@ -55,7 +56,7 @@ func (d Directory) ValidatorDirectory(index int) string { return d.joinPath(Vali
 func (d Directory) endpointsPath() string { return d.joinPath("endpoints.json") }
 
 // ValidatorName returns the name by which the simulator knows the observer of a validator.
-func ValidatorName(index int) string { return fmt.Sprintf("validator-%d", index) }
+func ValidatorName(index int) string { return protocol.FormatValidatorName(index) }
 
 // Endpoints holds the addresses of a devnet's last start.
 type Endpoints struct {
