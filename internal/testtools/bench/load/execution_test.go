@@ -98,7 +98,7 @@ type payloadSource struct {
 
 func (s *payloadSource) buildPayloads(b *testing.B, plan *Plan, blockCount, transactionCount int) (payloads []*protocol.SealedPayload) {
 	// The pin never moves, so all blocks must fit within Dolmen Lend's limit on its age.
-	const blockIntervalMilliseconds = 400
+	const blockIntervalMilliseconds = 150
 	getNextArrival, stop := iter.Pull(plan.listTransactions)
 	defer stop()
 	for range blockCount {
