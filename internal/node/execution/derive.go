@@ -10,7 +10,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 	"golang.org/x/time/rate"
 
@@ -28,7 +27,7 @@ type processor struct {
 	transactions *TransactionCache
 	views        Views
 	threadCount  int
-	jumpDests    vm.JumpDestCache
+	analyses     codeAnalyses
 	traceQuery   func(common.Hash, precompile.Call)
 	// unpaidRunLimiter counts the microseconds of scheduler.chargeUnpaidRuns.
 	unpaidRunLimiter *rate.Limiter
@@ -38,7 +37,7 @@ type processor struct {
 
 // newEnvironment returns an environment with the current rules.
 func (p *processor) newEnvironment(header *types.Header, view external.View) environment {
-	return environment{rules: protocol.GetCurrentRules(), chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view}
+	return environment{rules: protocol.GetCurrentRules(), chainConfig: p.chainConfig, analyses: p.analyses, header: header, view: view}
 }
 
 // newHeader returns the header fields that payload determines by itself.
