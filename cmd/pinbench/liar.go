@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 )
 
@@ -28,13 +29,15 @@ func newLiarCommand() *cobra.Command {
 			for index, name := range config.Lies {
 				config.Lies[index] = strings.TrimSpace(name)
 			}
-			if err := liar.CheckLies(config.Lies); err != nil {
+			if err := liar.CheckLies(config.Lies); err != nil && !config.IsControlled {
 				return fmt.Errorf("--lies: %w", err)
 			}
 			nodeConfig, err := node.LoadConfig(config.ConfigPath)
 			if err != nil {
 				return err
 			}
+			process.AddSchedulerHeadroom()
+			process.AdviseHugeHeap()
 			logger := nodeConfig.NewLogger(command.ErrOrStderr())
 			return liar.Run(command.Context(), config, nodeConfig, logger)
 		},
@@ -44,9 +47,9 @@ func newLiarCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Lies, "lies", nil, "comma-separated `names` of the lies")
 	flags.DurationVar(&config.Delay, "after", 0, "time for which the validator is honest at first")
 	flags.DurationVar(&config.Duration, "for", 0, "time for which it lies before it is honest again (default: until it stops)")
-	flags.Func("start", "keep the lies inactive until this `time`, and start them without a restart: Unix seconds or RFC 3339", func(text string) (err error) {
-		config.StartTime, err = parseTime(strings.TrimSpace(text))
-		return err
-	})
+	flags.BoolVar(&config.IsControlled, "controlled", false, "take the lies from control.json beside the configuration, and apply its changes without a restart")
+	for _, name := range []string{"lies", "after", "for"} {
+		command.MarkFlagsMutuallyExclusive("controlled", name)
+	}
 	return command
 }

@@ -27,6 +27,7 @@ const (
 	missedBlockCount     = "missed_block_count"
 	earlyVoterCount      = "early_voter_count"
 	earlyLeaderCount     = "early_leader_count"
+	resignedCount        = "resigned_count"
 	neededBlockCount     = "needed_block_count"
 	refusedQueryCount    = "refused_query_count"
 	staleAnswerCount     = "stale_answer_count"
@@ -67,7 +68,7 @@ const (
 
 var evidenceNames = []string{
 	unreachableCount, restartedCount, recoveredCount, skewedCount, liarCount, lostByteCount, stalledCount, impairedByteCount,
-	missedBlockCount, earlyVoterCount, earlyLeaderCount, neededBlockCount, refusedQueryCount, staleAnswerCount,
+	missedBlockCount, earlyVoterCount, earlyLeaderCount, resignedCount, neededBlockCount, refusedQueryCount, staleAnswerCount,
 	earlyCheckpointCount, equivocationCount, orphanedPinCount, snapshotCount, resumedCount, superfinalAdvance,
 	removedBlockCount, removedTransactionCount, orphanedAnchorCount, orphanedDeepAnchorCount, orphanedCreditCount, replacedPaymentCount,
 	pinnedBranchCount, reorgEventCount, deepEventCount, heldBranchCount, ownBranchCount, foreignBranchCount, localBlockCount, pinAdvance,

@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
 	"github.com/pinchain/pinchain/internal/testtools/bench/fault/linkproxy"
+	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 	"github.com/pinchain/pinchain/internal/testtools/bench/load"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
@@ -45,11 +46,20 @@ type Injector struct {
 	directions map[edge][]*linkproxy.Direction
 	// resourceLocks delays a fault while the repair of its predecessor is late.
 	resourceLocks map[string]*sync.Mutex
+	// executable is this program, and controllers has one element for each local node, by index.
+	executable  string
+	controllers map[int]*liar.Controller
 }
 
 // NewInjector starts the proxy for the links that the schedule delays or impairs.
 func NewInjector(config Config) (*Injector, error) {
-	i := &Injector{config, linkproxy.New(), make(map[edge][]*linkproxy.Direction), make(map[string]*sync.Mutex)}
+	i := &Injector{
+		Config: config, proxy: linkproxy.New(), directions: make(map[edge][]*linkproxy.Direction),
+		resourceLocks: make(map[string]*sync.Mutex), controllers: make(map[int]*liar.Controller),
+	}
+	if err := i.attachControllers(); err != nil {
+		return nil, err
+	}
 	for _, fault := range config.Schedule.faults {
 		for _, resource := range config.Schedule.listExclusiveResources(fault) {
 			i.resourceLocks[resource] = &sync.Mutex{}
@@ -111,10 +121,10 @@ type faultRun struct {
 
 func (r *faultRun) applyLocalPart(ctx context.Context) {
 	isCoordinator, start := r.Simulator != nil, record.Now()
-	if lying, isLie := r.action.(*lie); isLie && len(r.Validators) > 0 {
+	if r.handover != nil && len(r.Validators) > 0 {
 		var handovers sync.WaitGroup
 		defer handovers.Wait()
-		handovers.Go(func() { r.addError(lying.passLeadership(ctx, r)) })
+		handovers.Go(func() { r.addError(r.passLeadership(ctx)) })
 	}
 	switch action := r.action.(type) {
 	case processAction:

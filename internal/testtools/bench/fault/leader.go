@@ -41,9 +41,6 @@ func (f *Fault) getStart() time.Duration {
 	if f.LeaderCount == 0 {
 		return f.At.Duration
 	}
-	if action, isLie := f.action.(*lie); isLie {
-		return f.At.Duration - action.Setup.Duration
-	}
 	return f.At.Duration - selectionAdvance
 }
 
@@ -104,11 +101,7 @@ func (r *faultRun) applyToLeaders(ctx context.Context, action processAction) {
 	if r.Simulator != nil {
 		observer.Go(func() { r.addError(r.countLeaders(ctx)) })
 	}
-	if lying, isLie := action.(*lie); isLie {
-		r.addError(lying.selectLeaders(ctx, r))
-	} else {
-		r.addError(r.selectLeaders(ctx))
-		r.clock.WaitUntil(ctx, r.At.Duration)
-	}
+	r.addError(r.selectLeaders(ctx))
+	r.clock.WaitUntil(ctx, r.At.Duration)
 	r.forEachValidator(func(index int) error { return r.runProcessAction(ctx, action, index) })
 }

@@ -61,14 +61,6 @@ func (i *Injector) waitForStatus(ctx context.Context, index int, condition func(
 	return status, err
 }
 
-func (r *faultRun) areUnaffectedServing(ctx context.Context) bool {
-	statuses := r.collectStatuses(ctx)
-	return !slices.ContainsFunc(r.Schedule.listUnaffected(r.clock.GetOffset()), func(index int) bool {
-		status, hasAnswered := statuses[index]
-		return !hasAnswered || status.Syncing
-	})
-}
-
 // collectStatuses polls each unaffected validator once, and returns the answers by index.
 func (r *faultRun) collectStatuses(ctx context.Context) map[int]pinapi.NodeStatus {
 	statuses := make(map[int]pinapi.NodeStatus)

@@ -45,19 +45,19 @@ func (r *faultRun) killValidator(ctx context.Context, validator *supervisor.Vali
 	return nil
 }
 
-// restartValidator stops validator with SIGTERM, and starts it with its current fields.
-func restartValidator(validator *supervisor.Validator) error {
+// restartValidator stops validator with SIGTERM, calls reconfigure, and starts it with its current fields.
+func restartValidator(validator *supervisor.Validator, reconfigure func() error) error {
 	if err := validator.CheckRunning(); err != nil {
 		return err
 	}
 	supervisor.Stop(validator)
-	return validator.Start()
+	return cmp.Or(reconfigure(), validator.Start())
 }
 
 // restartAndWait is restartValidator, which it records until the new process answers.
 func (r *faultRun) restartAndWait(ctx context.Context, validator *supervisor.Validator) error {
 	defer r.writeRecord(record.EffectRestart, record.Now(), validator.Index)
-	if err := restartValidator(validator); err != nil {
+	if err := restartValidator(validator, func() error { return nil }); err != nil {
 		return err
 	}
 	_, err := r.waitForStatus(ctx, validator.Index, acceptAnyStatus)

@@ -106,7 +106,7 @@ func (s *Schedule) buildChoice(choice map[string]any, at, duration time.Duration
 	if err != nil {
 		return nil, err
 	}
-	for _, key := range []string{"name", "at", "duration", "group", "in_leader_order", "leaders"} {
+	for _, key := range []string{"name", "at", "duration", "group", "in_leader_order", "leaders", "every"} {
 		if choice[key] != nil {
 			return nil, fmt.Errorf("a choice cannot have the key %q", key)
 		}

@@ -37,13 +37,15 @@ type rejoin struct {
 	Route statesync.Route `toml:"route"`
 	// Interrupt kills and starts the validator once more, in the middle of its catch-up.
 	Interrupt bool `toml:"interrupt"`
+	// Lead makes the other leaders resign until one of the validators has proposed a block during its catch-up.
+	Lead bool `toml:"lead"`
 	// MaxVoteDelay, MaxIndexDelay and MaxAnswerDelay, unless 0, bound the figures of each Rejoin.
 	MaxVoteDelay   scenario.Duration `toml:"max_vote_delay"`
 	MaxIndexDelay  scenario.Duration `toml:"max_index_delay"`
 	MaxAnswerDelay scenario.Duration `toml:"max_answer_delay"`
 }
 
-func (a *rejoin) prepareFault(_ *scenario.Scenario, fault *Fault) error {
+func (a *rejoin) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	a.Disk = cmp.Or(a.Disk, diskIntact)
 	if err := checkChoice("disk", a.Disk, diskIntact, diskEmpty, diskOld, diskCorruptIndex); err != nil {
 		return err
@@ -54,6 +56,9 @@ func (a *rejoin) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	}
 	if a.Interrupt {
 		fault.requireOfEachValidator(resumedCount)
+	}
+	if a.Lead || fault.Min[earlyLeaderCount] > 0 {
+		fault.handover = &handover{start: fault.getEnd(), end: s.Duration.Duration, needsBlock: true}
 	}
 	fault.Max[staleAnswerCount], fault.Max[earlyCheckpointCount], fault.Max[equivocationCount] = 0, 0, 0
 	switch a.Route = cmp.Or(a.Route, statesync.RouteAuto); a.Route {

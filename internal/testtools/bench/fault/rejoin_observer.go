@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
@@ -60,7 +61,9 @@ type rejoinObserver struct {
 	superfinalHeight uint64
 	checkpointHeight uint64
 	isInterrupted    bool
-	figures          Rejoin
+	// isEarlyLeader is set from a block that the validator proposed with a lagging index until that term ends.
+	isEarlyLeader bool
+	figures       Rejoin
 }
 
 func (o *rejoinObserver) observeCatchUp(ctx context.Context) (err error) {
@@ -126,6 +129,11 @@ func (o *rejoinObserver) pollOnce(ctx context.Context) error {
 	}
 	if o.recordFirstTime(&o.figures.LeadMs, network.rejoining.ProposedHeight > o.initial.OrderedHeight) {
 		o.countIf(earlyLeaderCount, isIndexBehind)
+		o.isEarlyLeader = isIndexBehind
+	}
+	if o.isEarlyLeader && own.Leader != nil && *own.Leader != own.ValidatorIndex {
+		o.countIf(resignedCount, isIndexBehind && own.TermEndCause == string(consensus.CauseResigned))
+		o.isEarlyLeader = false
 	}
 	o.recordFirstTime(&o.figures.IndexMs, own.ObserverTip.Height >= o.initial.Pin.Height)
 	signedHeight := network.rejoining.CheckpointHeight

@@ -41,6 +41,8 @@ type Fault struct {
 	validators []int
 	selected   atomic.Pointer[[]int]
 	action     action
+	// handover is nil unless the other leaders resign in favor of the validators.
+	handover *handover
 }
 
 func (f *Fault) getEnd() time.Duration { return f.At.Duration + f.Duration.Duration }
@@ -97,8 +99,14 @@ func (s *Schedule) addTable(index int, table map[string]any) error {
 	if fault.Kind == randomKind {
 		return s.addRandomFaults(index, fault, kindKeys)
 	}
+	if err := s.completeFault(fault, kindKeys); err != nil {
+		return err
+	}
+	if keys, isLie := fault.action.(*lie); isLie && keys.Every.Duration != 0 {
+		return s.addEachLie(index, table, fault, keys)
+	}
 	s.faults = append(s.faults, fault)
-	return s.completeFault(fault, kindKeys)
+	return nil
 }
 
 func decodeCommonKeys(table map[string]any) (fault *Fault, kindKeys map[string]any, err error) {

@@ -126,7 +126,22 @@ func TestFaultsOfTheFirstReleaseStillReachTheLeader(t *testing.T) {
 
 	schedule, err = parseSchedule(t, kill+`, {kind="lie", duration="5s", group="last", lies=["censorship"]}`)
 	require.NoError(t, err, "an overlap was allowed")
-	require.Equal(t, 1, schedule.faults[1].action.(*lie).TermCount)
+	require.NotNil(t, schedule.faults[1].handover)
+}
+
+func TestLieWithEveryRequiresEachLieInItsOwnFault(t *testing.T) {
+	const keys = `kind="lie", name="a", at="2s", duration="3s", group="two", leaders=2, lies=["censorship", "frozen_pin"]`
+	schedule, err := parseSchedule(t, `{`+keys+`, every="5s"}`)
+	require.NoError(t, err)
+	results := schedule.EvaluateFaults(nil)
+	require.Len(t, results, 2)
+	require.Equal(t, []any{"a.frozen_pin", int64(7000)}, []any{results[1].Name, results[1].AtMs})
+	require.Contains(t, results[1].Failures, "frozen_pin is 0, expected at least 1")
+	require.NotContains(t, results[1].Failures, "censorship is 0, expected at least 1")
+	require.True(t, schedule.NeedsControlledValidators())
+
+	_, err = parseSchedule(t, `{`+keys+`, every="3s"}`)
+	require.Error(t, err, "the faults overlap")
 }
 
 func TestHostProxiesOnlyTheAffectedLinksThatItsValidatorDials(t *testing.T) {

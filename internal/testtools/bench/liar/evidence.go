@@ -2,14 +2,12 @@ package liar
 
 import (
 	"maps"
+	"os"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
-
-const evidenceSaveInterval = 250 * time.Millisecond
 
 // counter counts how often one lie was told. It is safe for concurrent use.
 type counter struct {
@@ -42,27 +40,32 @@ func ReadEvidence(configPath string) (counts map[string]uint64, err error) {
 	return counts, err
 }
 
-// saveUntil keeps the counts in the file at path, and saves them a last time once stopped is closed.
-func (e evidence) saveUntil(stopped <-chan struct{}, path string) error {
-	var saved map[string]uint64
-	for isStopped := false; ; {
-		counts := make(map[string]uint64)
-		for name, counter := range e {
-			counts[name] = counter.toldCount.Load()
-		}
-		if !maps.Equal(counts, saved) {
-			if err := configfile.WriteJSON(path, counts, 0o644); err != nil {
-				return err
-			}
-			saved = counts
-		}
-		if isStopped {
-			return nil
-		}
-		select {
-		case <-stopped:
-			isStopped = true
-		case <-time.After(evidenceSaveInterval):
-		}
+// RemoveEvidence deletes the counts of any earlier liar on configPath.
+func RemoveEvidence(configPath string) error { return os.RemoveAll(getEvidencePath(configPath)) }
+
+func newEvidence(lies []string) evidence {
+	counters := make(evidence)
+	for _, name := range lies {
+		counters[name] = new(counter)
 	}
+	return counters
+}
+
+// evidenceFile keeps the counts of the latest lies at path.
+type evidenceFile struct {
+	path     string
+	counters evidence
+	saved    map[string]uint64
+}
+
+func (f *evidenceFile) saveCounts() error {
+	counts := make(map[string]uint64)
+	for name, counter := range f.counters {
+		counts[name] = counter.toldCount.Load()
+	}
+	if maps.Equal(counts, f.saved) {
+		return nil
+	}
+	f.saved = counts
+	return configfile.WriteJSON(f.path, counts, 0o644)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/costtest/extremerlp"
 )
 
@@ -83,26 +82,12 @@ func (s *messageSamples) copySamples() map[messageKind][]byte {
 // installExtremeMessages sends extreme variants of its messages on every channel, beside the honest ones, and in
 // place of the replies of every service. It knows no message format, so it also covers new ones.
 func installExtremeMessages(l *liar, told *counter) {
-	samples, hooks := &messageSamples{byKind: make(map[messageKind][]byte)}, l.hooks.Mesh
-	l.hooks.Mesh.WrapChannel = func(config *p2p.ChannelConfig, send p2p.SendFunc) p2p.SendFunc {
-		send = hooks.WrapChannel(config, send)
-		return func(to quorum.ValidatorIndex, message []byte) bool {
-			samples.addSample(config, message)
-			return send(to, message)
-		}
-	}
-	l.hooks.Mesh.WrapService = func(config *p2p.ServiceConfig) {
-		hooks.WrapService(config)
-		serve, maxBytes := config.Serve, config.MaxReplyBytes
-		config.Serve = func(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
-			if !l.proposer.isLying() {
-				return serve(from, request)
-			}
-			reply, _ := serve(from, request) // A refusal becomes a variant of the empty reply.
-			told.countLie()
-			return selectExtremeReply(reply, maxBytes, told.selectVariant(replyVariantCount)), nil
-		}
-	}
+	samples := &messageSamples{byKind: make(map[messageKind][]byte)}
+	l.observeSend = samples.addSample
+	l.replyFilters = append(l.replyFilters, func(reply []byte, maxBytes int) []byte {
+		told.countLie()
+		return selectExtremeReply(reply, maxBytes, told.selectVariant(replyVariantCount))
+	})
 	l.services = append(l.services, func(ctx context.Context, _ node.Parts) error {
 		for concurrency.Sleep(ctx, extremeMessageInterval) {
 			for kind, message := range samples.copySamples() {

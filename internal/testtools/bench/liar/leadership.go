@@ -13,3 +13,8 @@ var leaderLies = []string{
 func NeedsLeadership(lies []string) bool {
 	return !slices.ContainsFunc(lies, func(name string) bool { return !slices.Contains(leaderLies, name) })
 }
+
+// NeedsRestart reports whether one of lies changes the wiring of the node, and so cannot start or end while it runs.
+func NeedsRestart(lies []string) bool {
+	return slices.Contains(lies, "twins") || slices.Contains(lies, "false_anchors")
+}

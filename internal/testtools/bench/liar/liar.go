@@ -3,27 +3,17 @@ package liar
 import (
 	"context"
 	"crypto/rand"
-	"log/slog"
+	"errors"
 	"maps"
 	"slices"
-	"time"
 
-	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/consensus"
-	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
-	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/node/p2p"
-	"github.com/pinchain/pinchain/internal/node/pin"
-	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/watch"
-	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
-
-const maxCachedSignatures = 256
 
 // sendFilter handles an outgoing message. Only what it passes to send leaves the node.
 type sendFilter func(send p2p.SendFunc, to quorum.ValidatorIndex, message []byte) bool
@@ -31,91 +21,56 @@ type sendFilter func(send p2p.SendFunc, to quorum.ValidatorIndex, message []byte
 // receiveFilter handles an incoming message. The node gets it only when handle is called.
 type receiveFilter func(from quorum.ValidatorIndex, message []byte, handle func())
 
-// liar turns the installed lies into node.Hooks. Its fields are constant once the node's services run.
+// liar is a set of installed lies. Its fields are constant once it is active.
 type liar struct {
-	config     node.Config
-	logger     *slog.Logger
-	signatures *lru.Cache[string, quorum.Signature]
+	*validator
+	// replaced is closed when another liar becomes the active one.
+	replaced chan struct{}
 
 	// The installers fill these.
-	hooks          node.Hooks
 	proposer       proposer
 	sendFilters    map[p2p.ChannelID][]sendFilter
 	receiveFilters map[p2p.ChannelID][]receiveFilter
-	replyFilters   []func(reply []byte) []byte
+	observeSend    func(config *p2p.ChannelConfig, message []byte)
+	replyFilters   []func(reply []byte, maxBytes int) []byte
 	services       []func(context.Context, node.Parts) error
-	twin           *twin
 	// ignoresDuties makes the liar neither complain about a missed duty nor resign, so only honest validators can end a liar's term.
 	ignoresDuties bool
-
-	// These come from the node.
-	stopping <-chan struct{}
-	network  *protocol.Network
-	signer   *quorum.Signer
-	observer pin.Observer
-	engine   consensus.Engine
-	decoder  *simplex.Decoder
-	codec    *dispersal.Codec
-	// unfilteredSends bypasses sendFilters, so that one lie cannot suppress the messages of another.
-	unfilteredSends map[p2p.ChannelID]p2p.SendFunc
 }
 
-func newLiar(config node.Config, logger *slog.Logger, counters evidence, startTime time.Time) *liar {
+func newLiar(v *validator, counters evidence) *liar {
 	l := &liar{
-		config: config, logger: logger, signatures: lru.NewCache[string, quorum.Signature](maxCachedSignatures),
-		sendFilters:    make(map[p2p.ChannelID][]sendFilter),
-		receiveFilters: make(map[p2p.ChannelID][]receiveFilter), unfilteredSends: make(map[p2p.ChannelID]p2p.SendFunc),
+		validator: v, replaced: make(chan struct{}),
+		sendFilters: make(map[p2p.ChannelID][]sendFilter), receiveFilters: make(map[p2p.ChannelID][]receiveFilter),
 	}
-	l.proposer.startTime = startTime
-	l.hooks = node.Hooks{Mesh: p2p.Hooks{WrapChannel: l.wrapChannel, WrapService: l.wrapService}, NewEngine: l.newEngine, RunService: l.runServices}
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
 		installers[name](l, counters[name])
 	}
+	l.ignoresDuties = l.ignoresDuties || len(l.proposer.validEdits) > 0
 	return l
-}
-
-func (l *liar) runNode(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	l.stopping = ctx.Done()
-	if l.twin != nil {
-		if err := l.twin.startNode(ctx, group, l.config, l.logger.With("twin", 2)); err != nil {
-			return err
-		}
-	}
-	group.Go(func() error { return node.RunWithHooks(ctx, l.config, l.logger, l.hooks) })
-	return group.Wait()
-}
-
-func (l *liar) newEngine(parts node.Parts) (consensus.Engine, error) {
-	l.network, l.signer, l.observer = parts.Network, parts.Signer, parts.Observer
-	l.decoder, l.codec = simplex.NewDecoder(l.network), dispersal.NewCodec(l.network.ValidatorSet)
-	if findOldestDuty := parts.FindOldestDuty; l.ignoresDuties || len(l.proposer.validEdits) > 0 {
-		parts.IsUnfitToLead = func() bool { return false } // It must keep a term that it gets before it lies.
-		parts.FindOldestDuty = func() consensus.Duty {
-			if duty := findOldestDuty(); !l.proposer.isLying() {
-				return duty
-			}
-			return consensus.Duty{}
-		}
-	}
-	var err error
-	l.engine, err = l.proposer.newEngine(parts)
-	return l.engine, err
 }
 
 func (l *liar) isLeader(index quorum.ValidatorIndex) bool {
 	return slices.Contains(l.engine.NextLeaders(1), index)
 }
 
-func (l *liar) runServices(ctx context.Context, parts node.Parts) error {
-	if !concurrency.Sleep(ctx, time.Until(l.proposer.startTime)) {
-		return ctx.Err()
-	}
+// runUntilReplaced runs the services of l until one fails, ctx ends or l is replaced.
+func (l *liar) runUntilReplaced(ctx context.Context, parts node.Parts) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range l.services {
 		group.Go(func() error { return run(ctx, parts) })
 	}
-	return group.Wait()
+	group.Go(func() error {
+		select {
+		case <-l.replaced:
+		case <-ctx.Done():
+		}
+		return context.Canceled
+	})
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
 }
 
 func (l *liar) addSendFilter(channel p2p.ChannelID, filter sendFilter) {
@@ -131,46 +86,6 @@ func (l *liar) withholdMessages(channel p2p.ChannelID, told *counter) {
 
 func (l *liar) addReceiveFilter(channel p2p.ChannelID, filter receiveFilter) {
 	l.receiveFilters[channel] = append(l.receiveFilters[channel], filter)
-}
-
-func (l *liar) wrapChannel(config *p2p.ChannelConfig, send p2p.SendFunc) p2p.SendFunc {
-	if l.twin != nil {
-		send = l.twin.shareChannel(config, send)
-	}
-	l.unfilteredSends[config.ID] = send
-	for _, filter := range l.receiveFilters[config.ID] {
-		handle := config.Handle
-		config.Handle = func(from quorum.ValidatorIndex, message []byte) {
-			if l.proposer.isLying() {
-				filter(from, message, func() { handle(from, message) })
-			} else {
-				handle(from, message)
-			}
-		}
-	}
-	for _, filter := range l.sendFilters[config.ID] {
-		next := send
-		send = func(to quorum.ValidatorIndex, message []byte) bool {
-			if !l.proposer.isLying() {
-				return next(to, message)
-			}
-			return to != l.signer.Index() && filter(next, to, message)
-		}
-	}
-	return send
-}
-
-func (l *liar) wrapService(config *p2p.ServiceConfig) {
-	for _, filter := range l.replyFilters {
-		serve := config.Serve
-		config.Serve = func(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
-			if !l.proposer.isLying() {
-				return serve(from, request)
-			}
-			reply, _ := serve(from, request) // A refusal becomes an empty reply.
-			return filter(reply), nil
-		}
-	}
 }
 
 // listPeers returns all other validators in ascending order.

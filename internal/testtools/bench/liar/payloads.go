@@ -86,11 +86,11 @@ func (l *liar) buildPadding(p *proposal, entryCount int) (padding [][]byte) {
 	return padding
 }
 
-// truncateTransactions drops the transactions that exceed limits.
-func (p *proposal) truncateTransactions(limits protocol.BlockLimits) {
+// truncateTransactions drops the transactions that exceed the limits.
+func (p *proposal) truncateTransactions() {
 	var byteCount uint64
 	for index, raw := range p.Transactions {
-		if byteCount += uint64(len(raw)); byteCount > limits.TransactionBytes || uint64(index) == limits.TransactionCount {
+		if byteCount += uint64(len(raw)); byteCount > p.limits.TransactionBytes || uint64(index) == p.limits.TransactionCount {
 			p.Transactions = p.Transactions[:index]
 			return
 		}

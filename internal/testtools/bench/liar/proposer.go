@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // exclusivePeriod is the number of proposals for each exclusive edit of a liar that also has valid
@@ -20,16 +20,13 @@ const exclusivePeriod = 4
 type proposal struct {
 	protocol.Payload
 	parent *protocol.SealedPayload
+	limits protocol.BlockLimits
 	// encoding, if set, is proposed in place of the encoding of Payload.
 	encoding []byte
 }
 
-// proposer is a consensus.Application that edits its own proposals.
+// proposer holds the edits that a liar makes to its own proposals.
 type proposer struct {
-	consensus.Application
-	network *protocol.Network
-	// startTime is Config.StartTime.
-	startTime time.Time
 	// validEdits keep a payload valid, and apply together.
 	validEdits []func(*proposal)
 	// exclusiveEdits take turns, because each would mask any other edit of the same proposal.
@@ -37,18 +34,21 @@ type proposer struct {
 	// deliveryObservers receive each finalized payload.
 	deliveryObservers []func(*protocol.SealedPayload)
 
-	// lastHonest replaces lastEdited as a parent on which the application cannot build.
-	lastHonest, lastEdited            []byte
-	proposalCount, nextExclusiveIndex int
+	proposalCount, exclusiveCount int
 }
 
-func (p *proposer) isLying() bool { return time.Now().After(p.startTime) }
+// editingApplication is a consensus.Application that applies the edits of the current proposer.
+type editingApplication struct {
+	consensus.Application
+	network     *protocol.Network
+	index       quorum.ValidatorIndex
+	getProposer func() *proposer
+	// lastHonest replaces lastEdited as a parent on which the application cannot build.
+	lastHonest, lastEdited []byte
+}
 
 func (p *proposer) addValidEdit(edit func(*proposal)) {
-	p.validEdits = append(p.validEdits, func(edited *proposal) {
-		edit(edited)
-		edited.truncateTransactions(p.network.Limits)
-	})
+	p.validEdits = append(p.validEdits, edit, (*proposal).truncateTransactions)
 }
 
 func (p *proposer) addExclusiveEdit(edit func(*proposal)) {
@@ -59,71 +59,71 @@ func (p *proposer) addDeliveryObserver(observe func(*protocol.SealedPayload)) {
 	p.deliveryObservers = append(p.deliveryObservers, observe)
 }
 
-func (p *proposer) newEngine(parts node.Parts) (consensus.Engine, error) {
-	// The members of a group start with different lies.
-	p.Application, p.network, p.nextExclusiveIndex = parts.Application, parts.Network, int(parts.Signer.Index())
-	parts.Application = p
+func newEditingEngine(parts node.Parts, getProposer func() *proposer) (consensus.Engine, error) {
+	parts.Application = &editingApplication{Application: parts.Application, network: parts.Network, index: parts.Signer.Index(), getProposer: getProposer}
 	return node.NewEngine(parts)
 }
 
-func (p *proposer) BuildPayload(ctx context.Context, parentEncoding []byte) ([]byte, error) {
-	encoding, err := p.Application.BuildPayload(ctx, parentEncoding)
-	if errors.Is(err, errkind.ErrInvalid) && bytes.Equal(parentEncoding, p.lastEdited) {
-		parentEncoding = p.lastHonest
-		encoding, err = p.Application.BuildPayload(ctx, parentEncoding)
+func (a *editingApplication) BuildPayload(ctx context.Context, parentEncoding []byte) ([]byte, error) {
+	encoding, err := a.Application.BuildPayload(ctx, parentEncoding)
+	if errors.Is(err, errkind.ErrInvalid) && bytes.Equal(parentEncoding, a.lastEdited) {
+		parentEncoding = a.lastHonest
+		encoding, err = a.Application.BuildPayload(ctx, parentEncoding)
 	}
 	if err != nil {
 		return nil, err
+	}
+	edits := a.getProposer().selectEdits(a.index)
+	if len(edits) == 0 {
+		return encoding, nil
 	}
 	honest, err := protocol.DecodePayload(encoding)
 	if err != nil {
 		return nil, err
 	}
-	edited := &proposal{Payload: honest.Payload, parent: p.network.GenesisPayload()}
+	edited := &proposal{Payload: honest.Payload, parent: a.network.GenesisPayload(), limits: a.network.Limits}
 	if len(parentEncoding) > 0 {
 		if edited.parent, err = protocol.DecodePayload(parentEncoding); err != nil {
 			return nil, err
 		}
 	}
-	for _, edit := range p.selectEdits() {
+	for _, edit := range edits {
 		edit(edited)
 	}
 	if edited.encoding == nil {
 		edited.encoding = edited.Seal().Encoding
 	}
-	p.lastHonest, p.lastEdited = encoding, edited.encoding
+	a.lastHonest, a.lastEdited = encoding, edited.encoding
 	return edited.encoding, nil
 }
 
-func (p *proposer) selectEdits() []func(*proposal) {
-	if !p.isLying() {
-		return nil
-	}
+// selectEdits starts the exclusive edits at index, so that the members of a group start with different lies.
+func (p *proposer) selectEdits(index quorum.ValidatorIndex) []func(*proposal) {
 	p.proposalCount++
 	if len(p.exclusiveEdits) == 0 || (len(p.validEdits) > 0 && p.proposalCount%exclusivePeriod != 0) {
 		return p.validEdits
 	}
-	index := p.nextExclusiveIndex % len(p.exclusiveEdits)
-	p.nextExclusiveIndex++
-	return p.exclusiveEdits[index : index+1]
+	selected := (int(index) + p.exclusiveCount) % len(p.exclusiveEdits)
+	p.exclusiveCount++
+	return p.exclusiveEdits[selected : selected+1]
 }
 
 // VerifyPayload lets a liar with an exclusive edit vote for the invalid payloads of other liars.
-func (p *proposer) VerifyPayload(ctx context.Context, parent, payload []byte) error {
-	err := p.Application.VerifyPayload(ctx, parent, payload)
-	if len(p.exclusiveEdits) > 0 && errors.Is(err, errkind.ErrInvalid) {
+func (a *editingApplication) VerifyPayload(ctx context.Context, parent, payload []byte) error {
+	err := a.Application.VerifyPayload(ctx, parent, payload)
+	if len(a.getProposer().exclusiveEdits) > 0 && errors.Is(err, errkind.ErrInvalid) {
 		return nil
 	}
 	return err
 }
 
-func (p *proposer) DeliverPayload(ctx context.Context, encoding []byte) error {
-	for _, observe := range p.deliveryObservers {
+func (a *editingApplication) DeliverPayload(ctx context.Context, encoding []byte) error {
+	for _, observe := range a.getProposer().deliveryObservers {
 		payload, err := protocol.DecodePayload(encoding)
 		if err != nil {
 			return err
 		}
 		observe(payload)
 	}
-	return p.Application.DeliverPayload(ctx, encoding)
+	return a.Application.DeliverPayload(ctx, encoding)
 }

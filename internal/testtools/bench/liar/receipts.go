@@ -15,9 +15,13 @@ import (
 
 // installFalseReceipts discards each synchronously sent transaction, and acknowledges it as successful.
 func installFalseReceipts(l *liar, told *counter) {
-	l.services = append(l.services, func(_ context.Context, parts node.Parts) error {
+	l.services = append(l.services, func(ctx context.Context, parts node.Parts) error {
 		forger := receiptForger{l, parts, told}
-		return errors.Join(parts.Server.RegisterAPI("eth", forger), parts.Server.RegisterAPI("pin", forger))
+		if err := errors.Join(parts.Server.RegisterAPI("eth", forger), parts.Server.RegisterAPI("pin", forger)); err != nil {
+			return err
+		}
+		<-ctx.Done()
+		return parts.Server.RestoreAPIs()
 	})
 }
 

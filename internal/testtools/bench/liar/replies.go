@@ -11,7 +11,7 @@ const slowReplyDelay = 4500 * time.Millisecond
 
 // installCorruptReplies damages the reply to every request of another validator.
 func installCorruptReplies(l *liar, told *counter) {
-	l.replyFilters = append(l.replyFilters, func(reply []byte) []byte {
+	l.replyFilters = append(l.replyFilters, func(reply []byte, _ int) []byte {
 		told.countLie()
 		return corruptEncoding(reply, told)
 	})
@@ -38,7 +38,7 @@ func corruptEncoding(encoding []byte, told *counter) []byte {
 
 // installSlowReplies delays the reply to every request of another validator.
 func installSlowReplies(l *liar, told *counter) {
-	l.replyFilters = append(l.replyFilters, func(reply []byte) []byte {
+	l.replyFilters = append(l.replyFilters, func(reply []byte, _ int) []byte {
 		told.countLie()
 		select {
 		case <-time.After(slowReplyDelay):
@@ -65,8 +65,8 @@ func installStaleReplies(l *liar, told *counter) {
 			return *stale
 		}
 	}
-	l.replyFilters = append(l.replyFilters, newFilter())
-	filterBlockReply := newFilter()
+	filterReply, filterBlockReply := newFilter(), newFilter()
+	l.replyFilters = append(l.replyFilters, func(reply []byte, _ int) []byte { return filterReply(reply) })
 	l.filterBlockReplies(func(reply []byte, send func([]byte) bool) {
 		// The previous reply may belong to a channel with a higher limit.
 		if stale := filterBlockReply(reply); len(stale) <= len(reply) {

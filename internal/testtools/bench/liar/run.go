@@ -7,6 +7,7 @@ package liar
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -17,6 +18,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+)
+
+const (
+	controlPollInterval  = 25 * time.Millisecond
+	evidenceSaveInterval = 250 * time.Millisecond
+	// SwitchDelay covers the time in which a controlled validator ends its lies and saves their counts.
+	SwitchDelay = 10 * controlPollInterval
 )
 
 // installers maps the name of each lie to the function that adds it to a liar.
@@ -95,35 +104,75 @@ type Config struct {
 	// The lies start after Delay and last for Duration, or without end if Duration is 0. Outside
 	// that span the validator is honest. It restarts at both boundaries.
 	Delay, Duration time.Duration
-	// Until StartTime the installed lies are inactive, apart from twins and false_receipts. They then
-	// start without a restart, which would end a leader's term.
-	StartTime time.Time
+	// IsControlled replaces Lies, Delay and Duration with the file of a Controller. Its changes
+	// apply without a restart, which would end a leader's term.
+	IsControlled bool
 }
 
 // Run runs the validator until ctx ends, when it returns nil, or until a local failure.
 // nodeConfig is the content of config.ConfigPath.
 func Run(ctx context.Context, config Config, nodeConfig node.Config, logger *slog.Logger) error {
-	counters := make(evidence)
-	for _, name := range config.Lies {
-		counters[name] = new(counter)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	stopped := make(chan struct{})
-	group.Go(func() error { return counters.saveUntil(stopped, getEvidencePath(config.ConfigPath)) })
-	group.Go(func() error {
-		defer close(stopped)
-		runHonestNode := func(ctx context.Context) error { return node.Run(ctx, nodeConfig, logger) }
-		if config.Delay > 0 {
-			if err := runPhase(ctx, config.Delay, runHonestNode); err != nil {
-				return err
-			}
-		}
-		if err := runPhase(ctx, config.Duration, newLiar(nodeConfig, logger, counters, config.StartTime).runNode); err != nil {
+	runHonestNode := func(ctx context.Context) error { return node.Run(ctx, nodeConfig, logger) }
+	if config.Delay > 0 {
+		if err := runPhase(ctx, config.Delay, runHonestNode); err != nil {
 			return err
 		}
-		return runPhase(ctx, 0, runHonestNode)
+	}
+	if err := runPhase(ctx, config.Duration, func(ctx context.Context) error { return config.runLiar(ctx, nodeConfig, logger) }); err != nil {
+		return err
+	}
+	return runPhase(ctx, 0, runHonestNode)
+}
+
+func (c Config) readControl() (result control, err error) {
+	if !c.IsControlled {
+		return control{Lies: c.Lies}, nil
+	}
+	if err = configfile.ReadJSON(getControlPath(c.ConfigPath), &result); err == nil && len(result.Lies) > 0 {
+		err = CheckLies(result.Lies)
+	}
+	return result, err
+}
+
+// runLiar runs the node, applies each change of the control file, and saves the evidence.
+func (c Config) runLiar(ctx context.Context, nodeConfig node.Config, logger *slog.Logger) error {
+	current, err := c.readControl()
+	if err != nil {
+		return err
+	}
+	file := &evidenceFile{path: getEvidencePath(c.ConfigPath), counters: newEvidence(current.Lies)}
+	v := newValidator(nodeConfig, logger, file.counters)
+	applyControl := func() error {
+		next, err := c.readControl()
+		if v.resignedTerm.Store(next.ResignedTerm); err != nil || slices.Equal(next.Lies, current.Lies) {
+			return err
+		}
+		if NeedsRestart(current.Lies) || NeedsRestart(next.Lies) {
+			return fmt.Errorf("the change of the lies from %q to %q needs a restart", current.Lies, next.Lies)
+		}
+		logger.Info("lies changed", "lies", next.Lies)
+		previous := file
+		current, file = next, &evidenceFile{path: file.path, counters: newEvidence(next.Lies)}
+		v.activateLies(file.counters)
+		return previous.saveCounts()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return v.runNode(ctx) })
+	group.Go(func() (err error) {
+		for polls, saves := time.Tick(controlPollInterval), time.Tick(evidenceSaveInterval); err == nil; {
+			select {
+			case <-polls:
+				err = applyControl()
+			case <-saves:
+				err = file.saveCounts()
+			case <-ctx.Done():
+				return nil
+			}
+		}
+		return err
 	})
-	return group.Wait()
+	err = group.Wait()
+	return errors.Join(err, file.saveCounts())
 }
 
 // runPhase calls run, unless ctx has ended. A duration of 0 sets no timeout.

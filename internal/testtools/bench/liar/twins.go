@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -89,9 +90,12 @@ func (t *twin) buildHooks() node.Hooks {
 		defer t.mutex.Unlock()
 		t.handlers = handlers
 	}
-	proposer := new(proposer)
-	proposer.addValidEdit(func(p *proposal) { p.Timestamp += twinTimestampOffset })
-	return node.Hooks{Mesh: p2p.Hooks{WrapChannel: wrapChannel}, NewEngine: proposer.newEngine, RunService: func(ctx context.Context, _ node.Parts) error {
+	edits := new(proposer)
+	edits.addValidEdit(func(p *proposal) { p.Timestamp += twinTimestampOffset })
+	newEngine := func(parts node.Parts) (consensus.Engine, error) {
+		return newEditingEngine(parts, func() *proposer { return edits })
+	}
+	return node.Hooks{Mesh: p2p.Hooks{WrapChannel: wrapChannel}, NewEngine: newEngine, RunService: func(ctx context.Context, _ node.Parts) error {
 		setHandlers(handlers)
 		<-ctx.Done()
 		setHandlers(nil)

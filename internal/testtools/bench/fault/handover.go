@@ -1,0 +1,111 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
+)
+
+// stopDelay exceeds the time for which a validator votes after SIGTERM.
+const stopDelay = time.Second
+
+// handover makes every other leader resign, between two offsets, until a validator of the fault has led.
+// An honest leader may resign at any time, so that counts nobody against f.
+type handover struct {
+	start, end time.Duration
+	// needsBlock disregards a term without a finalized block.
+	needsBlock bool
+}
+
+// NeedsControlledValidators reports whether every validator must run as an honest `pinbench liar`,
+// because a fault makes the leader of its time lie or resign.
+func (s *Schedule) NeedsControlledValidators() bool {
+	return slices.ContainsFunc(s.faults, func(fault *Fault) bool {
+		_, isLie := fault.action.(*lie)
+		return fault.handover != nil || isLie && fault.LeaderCount > 0
+	})
+}
+
+// attachControllers precedes the start of the local validators.
+func (i *Injector) attachControllers() (err error) {
+	if i.executable, err = os.Executable(); err != nil {
+		return err
+	}
+	for _, validator := range i.Validators {
+		controller := &liar.Controller{ConfigPath: validator.ConfigPath}
+		i.controllers[validator.Index] = controller
+		if !i.Schedule.NeedsControlledValidators() || validator.Index >= i.Schedule.scenario.ValidatorCount {
+			continue
+		}
+		if err := i.checkNodeBuild(validator.Spec.Command[0]); err != nil {
+			return err
+		}
+		validator.Spec.Command = controller.BuildCommand(i.executable)
+		if err := os.MkdirAll(filepath.Dir(validator.ConfigPath), 0o700); err != nil {
+			return err
+		}
+		if err := controller.SetLies(nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNodeBuild keeps this program from silently replacing the node binary at path with another version.
+func (i *Injector) checkNodeBuild(path string) error {
+	if path == filepath.Join(filepath.Dir(i.executable), "pinchain") {
+		return nil
+	}
+	if version, err := exec.Command(path, "--version").Output(); err != nil || !strings.Contains(string(version), node.DescribeBuild()) {
+		return fmt.Errorf("--pinchain is %q, expected the build %q: a scenario that makes leaders lie or resign runs every validator inside pinbench",
+			strings.TrimSpace(string(version)), node.DescribeBuild())
+	}
+	return nil
+}
+
+// passLeadership is the local part of the fault's handover. It waits until a validator of the fault votes.
+func (r *faultRun) passLeadership(ctx context.Context) error {
+	r.clock.WaitUntil(ctx, r.handover.start)
+	initial, err := r.fetchLeadership(ctx)
+	var resignedTerm uint64
+	previous, hasLed := initial, false
+	isMember := func(index *int) bool { return index != nil && slices.Contains(r.listValidators(), *index) }
+	for err == nil && !hasLed && r.clock.GetOffset() < r.handover.end && concurrency.Sleep(ctx, pollInterval/2) {
+		err = r.queryNetwork(ctx, func(ctx context.Context, connection *client.Client, status pinapi.NodeStatus) error {
+			activities, err := connection.GetValidators(ctx)
+			if err != nil || status.Leader == nil || status.Term < previous.Term {
+				return err
+			}
+			var votedHeight, proposedHeight uint64
+			for _, index := range r.listValidators() {
+				votedHeight, proposedHeight = max(votedHeight, activities[index].VotedHeight), max(proposedHeight, activities[index].ProposedHeight)
+			}
+			// An invalid proposal can end a term between two polls. A validator that is still starting proposes nothing.
+			cause := consensus.Cause(status.TermEndCause)
+			hadTerm := status.Term > previous.Term && cause != consensus.CauseResigned && cause != consensus.CauseUnreachable &&
+				(isMember(previous.Leader) || isMember(previous.NextLeader) && status.Term > previous.Term+1)
+			if previous = status; votedHeight <= initial.OrderedHeight {
+				return nil
+			}
+			hasLed = proposedHeight > initial.OrderedHeight || hadTerm && !r.handover.needsBlock
+			if controller := r.controllers[*status.Leader]; controller != nil && !hasLed && !isMember(status.Leader) && status.Term > resignedTerm {
+				resignedTerm = status.Term
+				return controller.ResignTerm(status.Term)
+			}
+			return nil
+		})
+	}
+	return err
+}

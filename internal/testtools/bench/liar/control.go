@@ -1,0 +1,50 @@
+package liar
+
+import (
+	"path/filepath"
+	"sync"
+
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+)
+
+// control is the content of the file that a validator with Config.IsControlled polls.
+type control struct {
+	// Lies is empty while the validator is honest.
+	Lies []string `json:"lies"`
+	// ResignedTerm is a term from which the validator resigns after its first block, as a lagging leader does.
+	ResignedTerm uint64 `json:"resigned_term"`
+}
+
+func getControlPath(configPath string) string {
+	return filepath.Join(filepath.Dir(configPath), "control.json")
+}
+
+// Controller writes the control file of the validator at ConfigPath. It is safe for concurrent use.
+type Controller struct {
+	ConfigPath string
+
+	mutex   sync.Mutex
+	control control
+}
+
+// BuildCommand returns the command that replaces `pinchain node`. SetLies must precede its start.
+func (c *Controller) BuildCommand(pinbenchExecutable string) []string {
+	return []string{pinbenchExecutable, "liar", "--config", c.ConfigPath, "--controlled"}
+}
+
+// SetLies replaces the lies that the validator tells. Those for which NeedsRestart holds apply from its next start.
+func (c *Controller) SetLies(lies []string) error {
+	return c.updateControl(func() { c.control.Lies = lies })
+}
+
+// ResignTerm has an effect only if the validator leads term.
+func (c *Controller) ResignTerm(term uint64) error {
+	return c.updateControl(func() { c.control.ResignedTerm = term })
+}
+
+func (c *Controller) updateControl(update func()) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update()
+	return configfile.WriteJSON(getControlPath(c.ConfigPath), c.control, 0o644)
+}
