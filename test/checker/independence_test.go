@@ -88,7 +88,7 @@ func TestCheckerCallsNoProtocolRule(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, sharedDeclarations, slices.Sorted(maps.Keys(isUsed)))
+	require.ElementsMatch(t, sharedDeclarations, slices.Sorted(maps.Keys(isUsed)))
 }
 
 // resolveIdentifiers type-checks the non-test files of listed, and returns the object of each identifier.

@@ -70,6 +70,11 @@ func TestAgreement(t *testing.T) {
 		restartExecution(h)
 		h.addFault(record.EffectCorruption, s.loan, time.Second, 2)
 	})
+	s.requireViolation(t, "second recomputation after one corruption", check.Agreement, "without an injected fault", func(h *history) {
+		restartExecution(h)
+		h.Statuses[s.loan+2][2].ExecutedHeight = 0
+		h.addFault(record.EffectCorruption, s.loan, time.Minute, 2)
+	})
 	s.requireViolation(t, "different state root", check.Agreement, "contradicts", func(h *history) { h.Blocks[s.loan].Header.Root[0]++ })
 	s.requireViolation(t, "another genesis", check.Agreement, "commits to genesis hash", func(h *history) { h.Network.GenesisHash[0]++ })
 	s.requireViolation(t, "repeated timestamp", check.Agreement, "has timestamp", func(h *history) { h.Blocks[2].TimestampMs = h.Blocks[1].TimestampMs })

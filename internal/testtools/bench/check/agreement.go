@@ -29,7 +29,7 @@ func (c *checker) checkHeader(block *record.Block) {
 // checkStatuses compares everything that honest validators reported during the run with the chain
 // that they held after it.
 func (c *checker) checkStatuses() {
-	previous := make(map[uint]*record.ValidatorStatus)
+	previous, excused := make(map[uint]*record.ValidatorStatus), make(map[corruption]bool)
 	for _, status := range c.statuses {
 		if status.Error != "" {
 			continue
@@ -40,12 +40,30 @@ func (c *checker) checkStatuses() {
 			c.addChecked(Agreement, 1)
 		}
 		// A node that computes another result never shows it, but executes the chain again.
-		if earlier != nil && status.ExecutedHeight < earlier.ExecutedHeight && !c.mayHaveRestarted(status.Validator, interval{earlier.Time, status.Time}) {
+		if earlier != nil && status.ExecutedHeight < earlier.ExecutedHeight && !c.excuseDecrease(status.Validator, interval{earlier.Time, status.Time}, excused) {
 			c.addViolation(Agreement, "at %s the executed height of validator %d fell from %d to %d without an injected fault",
 				status.Time, status.Validator, earlier.ExecutedHeight, status.ExecutedHeight)
 		}
 		c.checkStatus(status)
 	}
+}
+
+// corruption is the part of one validator in a fault with record.EffectCorruption.
+type corruption struct {
+	faultIndex int
+	validator  uint
+}
+
+// excuseDecrease reports whether a fault explains a decrease of validator's executed height in period. A corruption
+// explains only one, and is then added to excused.
+func (c *checker) excuseDecrease(validator uint, period interval, excused map[corruption]bool) bool {
+	if c.mayHaveRestarted(validator, period) {
+		return true
+	}
+	cause := corruption{c.findFault(validator, period, record.EffectCorruption), validator}
+	isExcused := cause.faultIndex >= 0 && !excused[cause]
+	excused[cause] = true
+	return isExcused
 }
 
 func (c *checker) checkStatus(status *record.ValidatorStatus) {

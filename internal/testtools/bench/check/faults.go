@@ -47,11 +47,16 @@ func (c *checker) isFaulty(validator uint, period interval) bool {
 }
 
 func (c *checker) mayHaveRestarted(validator uint, period interval) bool {
-	return c.hasFault(validator, period, record.EffectLying, record.EffectUnavailable, record.EffectRestart, record.EffectCorruption)
+	return c.hasFault(validator, period, record.EffectLying, record.EffectUnavailable, record.EffectRestart)
 }
 
 func (c *checker) hasFault(validator uint, period interval, effects ...record.Effect) bool {
-	return slices.ContainsFunc(c.faults, func(fault *record.Fault) bool {
+	return c.findFault(validator, period, effects...) >= 0
+}
+
+// findFault returns an index in c.faults, or -1.
+func (c *checker) findFault(validator uint, period interval, effects ...record.Effect) int {
+	return slices.IndexFunc(c.faults, func(fault *record.Fault) bool {
 		return getFaultInterval(fault).overlaps(period) && slices.Contains(effects, fault.Effect) && slices.Contains(fault.Validators, validator)
 	})
 }

@@ -120,18 +120,22 @@ type faultRun struct {
 }
 
 func (r *faultRun) applyLocalPart(ctx context.Context) {
-	isCoordinator, start := r.Simulator != nil, record.Now()
+	var background sync.WaitGroup
+	defer background.Wait()
+	isCoordinator := r.Simulator != nil
 	if r.handover != nil && len(r.Validators) > 0 {
-		var handovers sync.WaitGroup
-		defer handovers.Wait()
-		handovers.Go(func() { r.addError(r.passLeadership(ctx)) })
+		background.Go(func() { r.addError(r.passLeadership(ctx)) })
 	}
+	if r.LeaderCount > 0 && isCoordinator {
+		background.Go(func() { r.addError(r.countLeaders(ctx)) })
+	}
+	if _, isProcessAction := r.action.(processAction); isProcessAction && r.LeaderCount > 0 {
+		r.addError(r.selectLeaders(ctx))
+	}
+	r.clock.WaitUntil(ctx, r.At.Duration)
+	start := record.Now()
 	switch action := r.action.(type) {
 	case processAction:
-		if r.LeaderCount > 0 {
-			r.applyToLeaders(ctx, action)
-			return
-		}
 		r.forEachValidator(func(index int) error { return r.runProcessAction(ctx, action, index) })
 	case linkAction:
 		rule := action.getRule()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/pinchain/pinchain/client"
@@ -18,6 +17,8 @@ const (
 	maxLeaderCount = 2
 	// selectionAdvance exceeds the error of the hosts' clocks, so that all select before any injects.
 	selectionAdvance = time.Second
+	// handoverAdvance suffices for about 20 resignations across regions.
+	handoverAdvance = 15 * time.Second
 )
 
 func (s *Schedule) checkLeaderCount(fault *Fault) error {
@@ -25,7 +26,14 @@ func (s *Schedule) checkLeaderCount(fault *Fault) error {
 		return err
 	}
 	_, isProcessAction := fault.action.(processAction)
-	if _, isRolling := fault.action.(rollingAction); !isProcessAction || isRolling {
+	_, isRolling := fault.action.(rollingAction)
+	if _, isManual := fault.action.(*manual); isManual {
+		// The operator must know the group in advance, so the leadership moves into it.
+		fault.handover = &handover{start: fault.At.Duration - handoverAdvance, end: fault.At.Duration - selectionAdvance, needsBlock: true}
+		if err := scenario.CheckRange("leaders", fault.LeaderCount, 0, 1); err != nil {
+			return err
+		}
+	} else if !isProcessAction || isRolling {
 		return fmt.Errorf("kind %q cannot select leaders", fault.Kind)
 	}
 	if fault.getStart() < -s.scenario.WarmUp.Duration {
@@ -40,6 +48,9 @@ func (s *Schedule) checkLeaderCount(fault *Fault) error {
 func (f *Fault) getStart() time.Duration {
 	if f.LeaderCount == 0 {
 		return f.At.Duration
+	}
+	if f.handover != nil {
+		return min(f.handover.start, f.At.Duration-selectionAdvance)
 	}
 	return f.At.Duration - selectionAdvance
 }
@@ -92,16 +103,4 @@ func (r *faultRun) countLeaders(ctx context.Context) error {
 		r.countIf(leaderCount, err == nil && (leaders == nil || slices.Contains(r.listValidators(), leaders[position])))
 	}
 	return err
-}
-
-// applyToLeaders is the local part of a fault with a LeaderCount.
-func (r *faultRun) applyToLeaders(ctx context.Context, action processAction) {
-	var observer sync.WaitGroup
-	defer observer.Wait()
-	if r.Simulator != nil {
-		observer.Go(func() { r.addError(r.countLeaders(ctx)) })
-	}
-	r.addError(r.selectLeaders(ctx))
-	r.clock.WaitUntil(ctx, r.At.Duration)
-	r.forEachValidator(func(index int) error { return r.runProcessAction(ctx, action, index) })
 }

@@ -120,7 +120,7 @@ const (
 	// EffectRestart is EffectUnavailable for a graceful restart that ends once the new process answers.
 	// It has no grace period.
 	EffectRestart
-	// EffectCorruption lets the validators execute their blocks again, once they find the damage. They
+	// EffectCorruption lets the validators execute their blocks again once, when they find the damage. They
 	// do not count against f.
 	EffectCorruption
 )
