@@ -61,14 +61,20 @@ func (t *Tracker) fetchCertificate(ctx context.Context, fetcher *peerfetch.Fetch
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	_, err = fetcher.FetchReply(ctx, protocol.MustEncodeRLP(heights.First), func(reply []byte) (err error) {
-		fetched, err = decodeCertificate(t.config.Network.ValidatorSet, reply, heights)
-		return err
+		if fetched, err = decodeCertificate(t.config.Network.Epochs, reply, heights); err != nil {
+			return err
+		}
+		// Retired keys may sign anything, so their certificate cannot prove this node's result wrong.
+		if fetched.Height < t.config.Network.GetFirstHeight() && errors.Is(checkOwnResult(fetched.Checkpoint, t.getBlockHash), errkind.ErrCorrupt) {
+			return errkind.Invalidf("the certificate of an earlier epoch does not match block %d", fetched.Height)
+		}
+		return nil
 	})
 	return fetched, err
 }
 
 // decodeCertificate accepts only a valid certificate for one of heights.
-func decodeCertificate(set *quorum.Set, reply []byte, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
+func decodeCertificate(epochs *protocol.Epochs, reply []byte, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
 	decoded, err := decodeMessage[protocol.CertifiedCheckpoint](reply)
 	if err != nil {
 		return decoded, err
@@ -76,6 +82,7 @@ func decodeCertificate(set *quorum.Set, reply []byte, heights gaps.Range) (proto
 	if decoded.Height < heights.First || decoded.Height > heights.Last {
 		return decoded, errkind.Unavailablef("certificate has height %d, expected %d..%d", decoded.Height, heights.First, heights.Last)
 	}
+	set := epochs.GetByHeight(decoded.Height).ValidatorSet
 	return decoded, set.VerifyCertificate(decoded.Statement(), decoded.Certificate, set.WeakQuorum())
 }
 

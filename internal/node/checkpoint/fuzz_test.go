@@ -40,7 +40,7 @@ func FuzzMessageCost(f *testing.F) {
 		_ = costtest.Check(t, len(message), func() error {
 			p.receiveMessage(3, message)
 			_, voteErr := decodeMessage[Message](message)
-			_, err := decodeCertificate(fixture.Network.ValidatorSet, message, gaps.Range{First: 1, Last: math.MaxUint64})
+			_, err := decodeCertificate(fixture.Network.Epochs, message, gaps.Range{First: 1, Last: math.MaxUint64})
 			return errors.Join(voteErr, err)
 		})
 		require.Zero(t, p.networkHeight.Load())

@@ -25,6 +25,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/peerfetch"
 	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -57,8 +58,10 @@ type Config struct {
 	WatchExecuted func() (protocol.Height, <-chan struct{})
 	// GetHeader returns the header of an executed block.
 	GetHeader func(protocol.Height) (*types.Header, error)
-	Now       func() time.Time
-	Logger    *slog.Logger
+	// GetFinalized returns the last payload of the log.
+	GetFinalized func() *protocol.SealedPayload
+	Now          func() time.Time
+	Logger       *slog.Logger
 }
 
 type receivedMessage struct {
@@ -66,10 +69,19 @@ type receivedMessage struct {
 	message Message
 }
 
-// Tracker exchanges checkpoint votes and publishes the certified heights.
+// certifiedState is the part of a Tracker that outlasts its epoch.
+type certifiedState struct {
+	store Store
+	// retention belongs to the goroutine that publishes certificates.
+	retention                  kvstore.Retention
+	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
+	coverage                   watch.Value[coverage]
+}
+
+// Tracker exchanges the checkpoint votes of one epoch, and publishes the certified heights.
 type Tracker struct {
+	*certifiedState
 	config             Config
-	store              Store
 	voteChannel        *p2p.Channel
 	certificateFetcher *peerfetch.Fetcher
 	latestFetcher      *peerfetch.Fetcher
@@ -81,16 +93,12 @@ type Tracker struct {
 
 	voteLimiters, signatureLimiters peerLimiters
 
-	// certifier and retention belong to the goroutine that publishes certificates.
+	// certifier belongs to the goroutine that publishes certificates.
 	certifier *Certifier
-	retention kvstore.Retention
 
-	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
-	latestOwnVote              atomic.Pointer[Vote]
+	latestOwnVote atomic.Pointer[Vote]
 	// signedHeights has the height of each validator's latest vote, which need not be verified.
 	signedHeights []atomic.Uint64
-
-	coverage watch.Value[coverage]
 }
 
 // Open opens the certificate store and registers with config.Mesh, which must not run yet.
@@ -99,11 +107,17 @@ func Open(config Config) (*Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracker{config: config, store: store, openedAt: time.Now(), receivedMessages: make(chan receivedMessage, voteQueueLength), stopped: make(chan struct{})}
+	return newTracker(config, &certifiedState{store: store, retention: kvstore.Retention{Prefix: keyPrefix, HeightCount: config.RetainedBlocks}}), nil
+}
+
+// NewSuccessor is Open for a later epoch. The result shares the store and the watched values of t, whose Run must have returned.
+func (t *Tracker) NewSuccessor(config Config) *Tracker { return newTracker(config, t.certifiedState) }
+
+func newTracker(config Config, state *certifiedState) *Tracker {
+	t := &Tracker{config: config, certifiedState: state, openedAt: time.Now(), receivedMessages: make(chan receivedMessage, voteQueueLength), stopped: make(chan struct{})}
 	t.prober = newProber(config)
 	t.voteLimiters = newPeerLimiters(config.Network, voteRateFactor*int(config.Readiness.CountBlocks(time.Second)), votesPerValidator)
 	t.signatureLimiters = newPeerLimiters(config.Network, signaturesPerSecond, signatureBurstCount)
-	t.retention = kvstore.Retention{Prefix: keyPrefix, HeightCount: config.RetainedBlocks}
 	t.signedHeights = make([]atomic.Uint64, config.Network.ValidatorSet.Size())
 	certifierConfig := CertifierConfig{
 		Set: config.Network.ValidatorSet, GetBlockHash: t.getBlockHash, GetTopology: config.GetTopology, Send: t.sendMessage,
@@ -124,7 +138,7 @@ func Open(config Config) (*Tracker, error) {
 			t.sendMessage(Message{Vote: vote, IsWaiting: true}, peer)
 		}
 	})
-	return t, nil
+	return t
 }
 
 // openService opens a service whose request is a height, and whose reply is the result of serve, both in RLP.
@@ -230,7 +244,7 @@ func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
 	lagBlocks := min(t.config.Readiness.CountBlocks(maxVoteLag), maxVoteLagBlocks)
 	for height := max(first, max(t.getNetworkHeight(), last, lagBlocks)-lagBlocks); height <= last; height++ {
 		vote, err := t.signBlock(height)
-		if errors.Is(err, gaps.ErrMissing) {
+		if errors.Is(err, gaps.ErrMissing) || errors.Is(err, errOtherEpoch) {
 			continue
 		}
 		if err != nil {
@@ -245,12 +259,24 @@ func (t *Tracker) voteForBlocks(first, last protocol.Height) error {
 	return t.publishCertificates()
 }
 
+var errOtherEpoch = errkind.Unavailablef("only the validators of a block's epoch sign it")
+
 func (t *Tracker) signBlock(height protocol.Height) (Vote, error) {
+	// The log passes the last payload of an epoch only once the next epoch is known, so it is read first.
+	finalized, network := t.config.GetFinalized(), t.config.Network
+	if network.Epochs.GetByHeight(height).Epoch() != network.Epoch() {
+		return Vote{}, errOtherEpoch
+	}
 	blockHash, err := t.getBlockHash(height)
 	if err != nil {
 		return Vote{}, err
 	}
 	checkpoint := protocol.Checkpoint{Height: height, BlockHash: blockHash}
+	if finalized.Height == height {
+		checkpoint.ChangeHash = finalized.GetChangeHash()
+	} else if end := network.Epochs.GetByHeight(height + 1).ParentCheckpoint; end.Height == height {
+		checkpoint.ChangeHash = end.ChangeHash
+	}
 	return Vote{Checkpoint: checkpoint, Signature: t.config.Signer.Sign(checkpoint.Statement())}, nil
 }
 
@@ -298,7 +324,7 @@ func (t *Tracker) publishCertified(certified protocol.CertifiedCheckpoint) error
 
 // getNetworkHeight returns a height that an honest validator has executed, or 0.
 func (t *Tracker) getNetworkHeight() protocol.Height {
-	return max(t.certifier.weak.highest.Height, protocol.Height(t.prober.networkHeight.Load()))
+	return max(t.certifier.weak.highest.Height, protocol.Height(t.prober.networkHeight.Load()), t.config.Network.GetFirstHeight()-1)
 }
 
 func (t *Tracker) getBlockHash(height protocol.Height) (common.Hash, error) {

@@ -79,7 +79,7 @@ func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.
 			GetTopology: func() collectors.Topology { return collectors.NewTopology(fixture.Network.ValidatorSet.Size()) },
 			Network:     fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
 			Readiness: v.Monitor, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
-			Now: v.getTime,
+			Now: v.getTime, GetFinalized: fixture.Network.GenesisPayload,
 		})
 		require.NoError(t, err)
 		running.Go(func() { v.runResult <- v.Run(t.Context()) })
@@ -175,7 +175,7 @@ func TestFollowerLeaseCountsFromTheRequest(t *testing.T) {
 	_, _, validators := startValidators(t)
 	v := validators[0]
 	// Without its Run loop, the tracker acts as that of a follower.
-	follower := &Tracker{config: v.config, store: v.store}
+	follower := &Tracker{config: v.config, certifiedState: &certifiedState{store: v.store}}
 	acceptBlock := func(height protocol.Height, requestedAfter, receivedAfter time.Duration) error {
 		v.executed.Store(height)
 		v.elapsed.Store(receivedAfter)

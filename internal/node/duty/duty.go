@@ -1,5 +1,5 @@
 // Package duty finds the oldest thing that the leader must include and has not: a late transaction,
-// a certified pin or a deep anchor.
+// a certified pin, a deep anchor or a signed network change.
 //
 // Tracker is a deterministic state machine with no clock or goroutine. Its invariants:
 //
@@ -45,8 +45,10 @@ type Source interface {
 
 // Config holds the dependencies of a Tracker.
 type Config struct {
-	Self               quorum.ValidatorIndex
-	Pins, Anchors      Source
+	Self          quorum.ValidatorIndex
+	Pins, Anchors Source
+	// Changes may be nil.
+	Changes            Source
 	GetTransactionWait func() time.Duration
 	NextLeaders        func(count int) []quorum.ValidatorIndex
 }
@@ -57,13 +59,17 @@ type Tracker struct {
 	timers []*timer
 
 	mutex sync.Mutex
-	// proposals holds the header and the claim of the latest verified payloads, in ascending height.
+	// proposals holds the header, the claim and the change of the latest verified payloads, in ascending height.
 	proposals []*protocol.Payload
 }
 
 // NewTracker returns a tracker without duties.
 func NewTracker(config Config) *Tracker {
-	return &Tracker{config: config, timers: []*timer{{cause: consensus.CausePin, source: config.Pins}, {cause: consensus.CauseAnchor, source: config.Anchors}}}
+	timers := []*timer{{cause: consensus.CausePin, source: config.Pins}, {cause: consensus.CauseAnchor, source: config.Anchors}}
+	if config.Changes != nil {
+		timers = append(timers, &timer{cause: consensus.CauseChange, source: config.Changes})
+	}
+	return &Tracker{config: config, timers: timers}
 }
 
 // ObserveProposal takes each payload that this validator builds or verifies. It may overlap with FindOldestDuty.
@@ -73,7 +79,7 @@ func (t *Tracker) ObserveProposal(payload *protocol.Payload) {
 	t.proposals = slices.DeleteFunc(t.proposals, func(earlier *protocol.Payload) bool {
 		return earlier.Height >= payload.Height || earlier.Height+maxProposals <= payload.Height
 	})
-	t.proposals = append(t.proposals, &protocol.Payload{PayloadHeader: payload.PayloadHeader, AnchorClaim: payload.AnchorClaim})
+	t.proposals = append(t.proposals, &protocol.Payload{PayloadHeader: payload.PayloadHeader, AnchorClaim: payload.AnchorClaim, Change: payload.Change})
 }
 
 // FindOldestDuty sends the reports that are due, and returns the duty with the longest wait. One goroutine calls

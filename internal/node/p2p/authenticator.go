@@ -17,11 +17,13 @@ const wireVersion = 2
 
 // authenticator maps TLS sessions to validators. A certificate is only a container for an identity
 // key, whose possession the handshake proves. The ALPN protocol name carries the wire version, the
-// genesis hash and the lane, so both sides' handshake signatures cover them.
+// genesis hash, the epoch and the lane, so both sides' handshake signatures cover them.
 type authenticator struct {
-	certificate   tls.Certificate
-	indexByKey    map[string]quorum.ValidatorIndex
-	protocolNames [laneCount]string
+	certificate        tls.Certificate
+	indexByKey         map[string]quorum.ValidatorIndex
+	guests             guestTable
+	protocolNames      [laneCount]string
+	publicProtocolName string
 }
 
 func newAuthenticator(config Config) (*authenticator, error) {
@@ -34,6 +36,8 @@ func newAuthenticator(config Config) (*authenticator, error) {
 		certificate: tls.Certificate{Certificate: [][]byte{encoding}, PrivateKey: config.Identity},
 		indexByKey:  make(map[string]quorum.ValidatorIndex),
 	}
+	a.guests.firstIndex = GetFollowerSelf(config.Network) + quorum.ValidatorIndex(len(config.FollowerKeys))
+	a.publicProtocolName = fmt.Sprintf("pinchain/%d/%x", wireVersion, config.Network.GenesisHash)
 	for position, key := range config.FollowerKeys {
 		a.indexByKey[string(key)] = GetFollowerSelf(config.Network) + quorum.ValidatorIndex(position)
 	}
@@ -41,13 +45,13 @@ func newAuthenticator(config Config) (*authenticator, error) {
 		a.indexByKey[string(validator.IdentityKey)] = quorum.ValidatorIndex(index)
 	}
 	for lane := range laneCount {
-		a.protocolNames[lane] = fmt.Sprintf("pinchain/%d/%x/%s", wireVersion, config.Network.GenesisHash, lane)
+		a.protocolNames[lane] = fmt.Sprintf("%s/%d/%s", a.publicProtocolName, config.Network.Epoch(), lane)
 	}
 	return a, nil
 }
 
 // newTLSConfig returns a client or server configuration that offers protocolNames and completes
-// the handshake only with a validator that satisfies isExpected.
+// the handshake only with a validator that satisfies isExpected, or for the public service.
 func (a *authenticator) newTLSConfig(protocolNames []string, isExpected func(quorum.ValidatorIndex) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -60,6 +64,9 @@ func (a *authenticator) newTLSConfig(protocolNames []string, isExpected func(quo
 		// Links carry only public data, so a post-quantum key exchange would add cost and protect nothing.
 		CurvePreferences: []tls.CurveID{tls.X25519},
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol == a.publicProtocolName {
+				return nil
+			}
 			index, _, err := a.identifyPeer(state)
 			if err == nil && !isExpected(index) {
 				return fmt.Errorf("unexpected identity key of validator %d", index)
@@ -72,12 +79,15 @@ func (a *authenticator) newTLSConfig(protocolNames []string, isExpected func(quo
 func (a *authenticator) identifyPeer(state tls.ConnectionState) (quorum.ValidatorIndex, lane, error) {
 	laneIndex := slices.Index(a.protocolNames[:], state.NegotiatedProtocol)
 	if laneIndex < 0 {
-		return 0, 0, errors.New("the peer has another genesis hash or wire version")
+		return 0, 0, errors.New("the peer has another genesis hash, epoch or wire version")
 	}
 	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	index, isKnown := a.indexByKey[string(key)]
 	if !isKnown {
-		return 0, 0, errors.New("the peer's key is not a genesis identity_key, nor that of a configured follower")
+		index, isKnown = a.guests.findIndex(string(key))
+	}
+	if !isKnown {
+		return 0, 0, errors.New("the peer's key is not the identity_key of a validator, nor that of an admitted follower")
 	}
 	return index, lane(laneIndex), nil
 }

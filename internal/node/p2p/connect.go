@@ -32,7 +32,7 @@ var errHandshake = errors.New("handshake failed")
 // acceptLinks serves inbound connections until listener is closed. A new connection cancels the
 // oldest handshake instead of waiting for it, so idle connections cannot lock validators out.
 func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
-	tlsConfig := m.authenticator.newTLSConfig(m.authenticator.protocolNames[:],
+	tlsConfig := m.authenticator.newTLSConfig(append(m.authenticator.protocolNames[:], m.authenticator.publicProtocolName),
 		func(index quorum.ValidatorIndex) bool { return m.config.isDialer(index, m.config.Self) })
 	recentHandshakes := make(chan context.CancelFunc, maxInboundHandshakes)
 	limiter := newHandshakeLimiter(m.config)
@@ -61,6 +61,14 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 			defer socket.Close()
 			inbound := newInboundConn(socket)
 			connection := tls.Server(timeoutConn{inbound, m.linkTimeout}, tlsConfig)
+			defer cancel()
+			if connection.HandshakeContext(handshakeCtx) == nil && connection.ConnectionState().NegotiatedProtocol == m.authenticator.publicProtocolName {
+				inbound.reader = socket
+				if err := m.servePublicRequest(handshakeCtx, connection); err != nil {
+					m.config.Logger.Debug("refused a public request", "address", socket.RemoteAddr(), "error", truncateError(err))
+				}
+				return
+			}
 			index, lane, err := m.authenticateInbound(handshakeCtx, connection)
 			cancel()
 			if err != nil {
@@ -89,7 +97,7 @@ func (m *Mesh) authenticateInbound(ctx context.Context, connection *tls.Conn) (q
 func (m *Mesh) maintainLink(ctx context.Context, peer *peer, lane lane) {
 	retryDelay := minRetryDelay
 	hasWarned := false
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !m.isRetired.Load() {
 		connection, err := m.dialPeer(ctx, peer.index, lane)
 		if err == nil {
 			connectedAt := time.Now()
@@ -98,9 +106,9 @@ func (m *Mesh) maintainLink(ctx context.Context, peer *peer, lane lane) {
 				retryDelay, hasWarned = minRetryDelay, false
 			}
 		} else if ctx.Err() == nil {
-			// A peer that is down is normal. A failed handshake suggests a wrong configuration.
+			// A peer that is down is normal, as is one that enters an epoch a moment later. Repeated failed handshakes suggest a wrong configuration.
 			level := slog.LevelDebug
-			if errors.Is(err, errHandshake) && !hasWarned {
+			if errors.Is(err, errHandshake) && !hasWarned && retryDelay > maxRetryDelay/2 {
 				level, hasWarned = slog.LevelWarn, true
 			}
 			m.config.Logger.Log(ctx, level, "cannot connect to a validator", "peer", peer.index, "lane", lane, "error", truncateError(err))

@@ -14,10 +14,12 @@ import (
 
 // A follower dials the validators that list its identity key. Each numbers its followers from the size
 // of the validator set on, and offers them only the channels and services with IsOpenToFollowers. They are
-// not in Broadcast, OnConnect or ListConnectedPeers. A follower handles no message and serves no request.
+// not in Broadcast, OnConnect or ListConnectedPeers. A follower handles no message, and serves only the
+// services with IsServedByFollowers.
 const (
+	maxFollowerKeys = 16
 	// MaxFollowers bounds the followers of one validator.
-	MaxFollowers = 16
+	MaxFollowers = maxFollowerKeys + MaxGuests
 
 	// The traffic of a validator with all its followers. The upload is a tenth of 1 Gbit/s.
 	followerUploadBytesPerSecond   = 12 << 20
@@ -46,8 +48,8 @@ func (c Config) validateFollowers() error {
 	if c.isFollower(c.Self) && slices.ContainsFunc(c.Network.Validators, hasOwnKey) {
 		return fmt.Errorf("validator index %d is outside the set, but the identity key is that of a validator", c.Self)
 	}
-	if len(c.FollowerKeys) > MaxFollowers {
-		return fmt.Errorf("got %d follower keys, expected at most %d", len(c.FollowerKeys), MaxFollowers)
+	if len(c.FollowerKeys) > maxFollowerKeys {
+		return fmt.Errorf("got %d follower keys, expected at most %d", len(c.FollowerKeys), maxFollowerKeys)
 	}
 	for index, key := range c.FollowerKeys {
 		if len(key) != ed25519.PublicKeySize {
@@ -61,6 +63,10 @@ func (c Config) validateFollowers() error {
 func (l *link) permitsPeer(isOpenToFollowers bool) bool {
 	config := &l.mesh.config
 	return !config.isFollower(config.Self) && (isOpenToFollowers || !config.isFollower(l.peer.index))
+}
+
+func (l *link) permitsRequest(service ServiceConfig) bool {
+	return l.permitsPeer(service.IsOpenToFollowers) || (service.IsServedByFollowers && !l.mesh.config.isFollower(l.peer.index))
 }
 
 // limitReceivedFrame delays a follower's frame, and with it the rest of its link.

@@ -4,8 +4,8 @@
 // not even in a socket buffer. The validator with the lower index dials.
 //
 // Invariants:
-//   - The sender that a handler sees holds that validator's genesis identity key and has the same
-//     genesis hash.
+//   - The sender that a handler sees holds that validator's identity key and has the same
+//     genesis hash and epoch. Each epoch has its own mesh.
 //   - Sending never blocks, and no queue or goroutine is shared between peers.
 //   - The messages of one channel and sender arrive in order and at most once. A message in the
 //     priority lane is lost only with its link, so resending from OnConnect repairs every loss.
@@ -36,8 +36,9 @@ type Config struct {
 	Network *protocol.Network
 	// Self is the result of GetFollowerSelf on a follower.
 	Self quorum.ValidatorIndex
-	// Identity is the private half of the genesis identity key of Self.
-	Identity      ed25519.PrivateKey
+	// Identity is the private half of the identity key of Self.
+	Identity ed25519.PrivateKey
+	// ListenAddress may be empty on a follower, which then has no public service.
 	ListenAddress string
 	// PeerAddresses holds a host:port for each validator index. The entry of Self is ignored.
 	// A follower leaves the entries of the validators that it does not dial empty.
@@ -55,7 +56,7 @@ func (c Config) Validate() error {
 		return fmt.Errorf("validator index %d is outside the set of %d validators", c.Self, len(validators))
 	}
 	if len(c.Identity) != ed25519.PrivateKeySize || (!c.isFollower(c.Self) && !ed25519.PublicKey(validators[c.Self].IdentityKey).Equal(c.Identity.Public())) {
-		return fmt.Errorf("the identity key is not the genesis identity_key of validator %d", c.Self)
+		return fmt.Errorf("the identity key is not the identity_key of validator %d", c.Self)
 	}
 	if len(c.PeerAddresses) != len(validators) {
 		return fmt.Errorf("got %d peer addresses, expected one for each of %d validators", len(c.PeerAddresses), len(validators))
@@ -90,6 +91,11 @@ type Mesh struct {
 	goroutines   sync.WaitGroup
 	// runContext is nil before Run.
 	runContext atomic.Pointer[context.Context]
+	// listenerMutex guards listener, and the changes of isRetired.
+	listenerMutex sync.Mutex
+	listener      net.Listener
+	isRetired     atomic.Bool
+	publicService *PublicService
 
 	channels                            map[ChannelID]*Channel
 	services                            map[ChannelID]*Service
@@ -109,7 +115,7 @@ func New(config Config) (*Mesh, error) {
 		config:           config,
 		authenticator:    authenticator,
 		linkTimeout:      defaultLinkTimeout,
-		peers:            make([]*peer, len(config.PeerAddresses)+len(config.FollowerKeys)),
+		peers:            make([]*peer, len(config.PeerAddresses)+len(config.FollowerKeys)+MaxGuests),
 		followerUpload:   rate.NewLimiter(followerUploadBytesPerSecond, followerBurstBytes),
 		followerDownload: rate.NewLimiter(followerDownloadBytesPerSecond, followerBurstBytes),
 		writeBuffers:     sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }},
@@ -138,8 +144,11 @@ func (m *Mesh) OnDisconnect(handle func(peer quorum.ValidatorIndex)) {
 
 // ListConnectedPeers returns the validators that have a link in both lanes, in ascending order.
 func (m *Mesh) ListConnectedPeers() []quorum.ValidatorIndex {
-	var connected []quorum.ValidatorIndex
-	for _, peer := range m.peers[:len(m.config.PeerAddresses)] {
+	return listConnected(m.peers[:len(m.config.PeerAddresses)])
+}
+
+func listConnected(peers []*peer) (connected []quorum.ValidatorIndex) {
+	for _, peer := range peers {
 		if peer != nil && peer.isConnected() {
 			connected = append(connected, peer.index)
 		}
@@ -150,14 +159,8 @@ func (m *Mesh) ListConnectedPeers() []quorum.ValidatorIndex {
 // Run listens and dials until ctx ends. It returns after the last handler has returned.
 func (m *Mesh) Run(ctx context.Context) error {
 	m.runContext.Store(&ctx)
-	closeListener := func() error { return nil }
-	if !m.config.isFollower(m.config.Self) {
-		listener, err := net.Listen("tcp", m.config.ListenAddress)
-		if err != nil {
-			return fmt.Errorf("listen for validators: %w", err)
-		}
-		closeListener = listener.Close
-		m.goroutines.Go(func() { m.acceptLinks(ctx, listener) })
+	if err := m.startListening(ctx); err != nil {
+		return err
 	}
 	for index, address := range m.config.PeerAddresses {
 		if address != "" && m.config.isDialer(m.config.Self, quorum.ValidatorIndex(index)) {
@@ -167,12 +170,37 @@ func (m *Mesh) Run(ctx context.Context) error {
 		}
 	}
 	<-ctx.Done()
-	err := closeListener()
+	err := m.Retire()
 	m.goroutines.Wait()
 	for _, channel := range m.channels {
 		channel.closeQueues()
 	}
 	return err
+}
+
+func (m *Mesh) startListening(ctx context.Context) error {
+	m.listenerMutex.Lock()
+	defer m.listenerMutex.Unlock()
+	if m.isRetired.Load() || (m.config.isFollower(m.config.Self) && (m.config.ListenAddress == "" || m.publicService == nil)) {
+		return nil
+	}
+	listener, err := net.Listen("tcp", m.config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for validators: %w", err)
+	}
+	m.listener = listener
+	m.goroutines.Go(func() { m.acceptLinks(ctx, listener) })
+	return nil
+}
+
+// Retire frees the listen address for the next epoch's mesh, and stops dialing. The links stay until Run ends.
+func (m *Mesh) Retire() error {
+	m.listenerMutex.Lock()
+	defer m.listenerMutex.Unlock()
+	if m.isRetired.Swap(true) || m.listener == nil {
+		return nil
+	}
+	return m.listener.Close()
 }
 
 // getPeer returns nil if index is this node or unknown.

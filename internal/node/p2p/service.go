@@ -32,6 +32,8 @@ type ServiceConfig struct {
 	MaxReplyBytes   int
 	// IsOpenToFollowers lets Serve see the indexes of followers, which are outside the validator set.
 	IsOpenToFollowers bool
+	// IsServedByFollowers lets a validator send requests to its followers.
+	IsServedByFollowers bool
 	// Serve runs concurrently. It must not modify a reply after returning it. The peer receives
 	// the text of an error.
 	Serve func(from quorum.ValidatorIndex, request []byte) ([]byte, error)
@@ -132,7 +134,7 @@ func (s *Service) serveRequest(link *link, request []byte) (frameKind, []byte) {
 
 func (l *link) receiveRequest(header frameHeader) error {
 	service := l.mesh.services[header.channel]
-	if service == nil || l.lane != laneBulk || !l.permitsPeer(service.config.IsOpenToFollowers) {
+	if service == nil || l.lane != laneBulk || !l.permitsRequest(service.config) {
 		l.sendResponse(header, frameFailure, []byte("unknown service"))
 		return header.skipBody(l.stream)
 	}

@@ -32,6 +32,9 @@ func (b *backoff) recordFailure() {
 // maintainHistory prunes the payloads and blocks that are not retained, and backfills the others.
 // It has one request open at a time, and so takes at most one core from execution.
 func (s *Syncer) maintainHistory(ctx context.Context) error {
+	if err := s.backfillPreviousEpoch(ctx); err != nil {
+		return err
+	}
 	var retry backoff
 	for concurrency.Sleep(ctx, pollInterval) {
 		if s.config.Readiness.CheckCurrent() == nil {
@@ -53,6 +56,21 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// backfillPreviousEpoch does not wait for the first poll if this node entered the epoch without the last payloads of
+// the previous one. It retries while the new mesh connects.
+func (s *Syncer) backfillPreviousEpoch(ctx context.Context) error {
+	const attemptCount = 50
+	for range attemptCount {
+		if !s.needsSkippedPayload() || s.getExecutedHeight()+1 >= s.config.Network.GetFirstHeight() || !concurrency.Sleep(ctx, pollInterval/attemptCount) {
+			break
+		}
+		if err := s.backfillGaps(ctx); !errors.Is(err, errkind.ErrUnavailable) {
+			return err
+		}
+	}
+	return nil
 }
 
 // pruneHistory deletes a block before its payload, from which it finds the block's index entries.

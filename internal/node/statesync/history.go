@@ -27,7 +27,11 @@ const (
 
 // getMaxHistoryReplyBytes fits a reply whose last item is a block that spends all its gas on log data.
 func getMaxHistoryReplyBytes(network *protocol.Network) int {
-	return min(targetChunkBytes+network.MaxPayloadBytes()+int(network.Limits.Gas/params.LogDataGas), p2p.MaxFrameBytes)
+	itemBytes := 0
+	for _, epoch := range network.Epochs.List() {
+		itemBytes = max(itemBytes, epoch.MaxPayloadBytes()+int(epoch.Limits.Gas/params.LogDataGas))
+	}
+	return min(targetChunkBytes+itemBytes, p2p.MaxFrameBytes)
 }
 
 // itemKind selects what a historyRequest asks for.
@@ -146,7 +150,7 @@ func (s *Syncer) fetchPayloads(ctx context.Context, heights gaps.Range, lastHash
 		if hashChunk(encoding) != hash {
 			return nil, hash, errkind.Invalidf("payload %d does not match hash %s", height, hash)
 		}
-		payload, err := s.config.Network.DecodePayload(encoding)
+		payload, err := s.config.Network.Epochs.GetByHeight(height).DecodePayload(encoding)
 		if err != nil {
 			return nil, hash, err
 		}
@@ -184,7 +188,7 @@ func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash c
 func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyRequest, lastHash common.Hash,
 	decodeItem func(encoding []byte, height protocol.Height, hash common.Hash) (Item, common.Hash, error),
 ) (items []Item, err error) {
-	_, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), func(reply []byte) error {
+	decodeReply := func(reply []byte) error {
 		items = nil
 		remainder, _, err := rlp.SplitList(reply)
 		for height, hash := request.Heights.Last, lastHash; err == nil; height-- {
@@ -200,6 +204,13 @@ func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyReq
 			}
 		}
 		return err
-	})
+	}
+	_, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), decodeReply)
+	// The only nodes that hold the last blocks of an earlier epoch may be followers now.
+	if err != nil && request.Heights.Last < s.config.Network.GetFirstHeight() {
+		if _, followerErr := s.followerHistoryFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), decodeReply); followerErr == nil {
+			return items, nil
+		}
+	}
 	return items, err
 }

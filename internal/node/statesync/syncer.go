@@ -90,7 +90,7 @@ type Syncer struct {
 	hasInstalledChunks bool
 
 	offerService, chunkService, pruneLimitService *p2p.Service
-	historyFetcher                                *peerfetch.Fetcher
+	historyFetcher, followerHistoryFetcher        *peerfetch.Fetcher
 	selector                                      routeSelector
 	orphans                                       orphanBackfill
 }
@@ -103,13 +103,14 @@ func New(config Config) *Syncer {
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{
 			ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve,
-			IsOpenToFollowers: id == p2p.ChannelHistory || id == p2p.ChannelPruneLimit,
+			IsOpenToFollowers: id == p2p.ChannelHistory || id == p2p.ChannelPruneLimit, IsServedByFollowers: id == p2p.ChannelHistory,
 		})
 	}
 	s.offerService = openService(p2p.ChannelSnapshotOffer, maxOffersBytes, s.server.serveOffers)
 	s.chunkService = openService(p2p.ChannelSnapshotChunk, maxChunkBytes, s.server.serveChunk)
 	s.pruneLimitService = openService(p2p.ChannelPruneLimit, maxRequestBytes, s.servePruneLimit)
-	s.historyFetcher = peerfetch.New(config.Mesh, openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory))
+	history := openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory)
+	s.historyFetcher, s.followerHistoryFetcher = peerfetch.New(config.Mesh, history), peerfetch.New(p2p.Followers{Mesh: config.Mesh}, history)
 	return s
 }
 

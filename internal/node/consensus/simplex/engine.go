@@ -16,7 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// Config describes one validator's engine. All fields but RetainedBlocks are required.
+// Config describes one validator's engine. All fields but HasCompleteLog and RetainedBlocks are required.
 type Config struct {
 	Network *protocol.Network
 	Signer  *quorum.Signer
@@ -24,6 +24,8 @@ type Config struct {
 	// Directory, on FS, holds the write-ahead log, the finalizations and the evidence.
 	FS        vfs.FS
 	Directory string
+	// HasCompleteLog is MachineConfig.HasCompleteLog.
+	HasCompleteLog bool
 	leadership.Settings
 	GetTopology func() collectors.Topology
 	// RetainedBlocks is how many delivered blocks keep their header and finalization. 0 keeps all.

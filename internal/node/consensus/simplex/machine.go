@@ -29,6 +29,8 @@ type MachineConfig struct {
 
 	// Records is the content of the log, in any order.
 	Records []Record
+	// HasCompleteLog states that Records has every vote that the key has cast in this epoch. Recovery then only waits for a quorum.
+	HasCompleteLog bool
 	// DeliveredHeight is the height of the application's last durable payload.
 	DeliveredHeight protocol.Height
 }
@@ -91,7 +93,7 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 		leaders:    leaderState{monitor: leadership.NewMonitor(config.Settings, set.MaxFaulty(), now)},
 		succession: newSuccessionState(config.Network),
 		pace:       pace{voteAt: -noDeadline},
-		recovery:   recovery{isActive: true},
+		recovery:   recovery{isActive: true, hasCompleteLog: config.HasCompleteLog},
 		delivery:   deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
 		syncer:     NewSyncer(set, set.Size(), random),
 	}

@@ -10,7 +10,7 @@ import (
 // A first poll of a quorum bounds the views in which a lost vote can exist. The validator waits
 // until the network has finalized a later one, unless a further poll shows that it does not advance.
 type recovery struct {
-	isActive bool
+	isActive, hasCompleteLog bool
 	// barrierView is the view from which a finalization makes every lost vote harmless. It is 0 until the first poll ends.
 	barrierView View
 	// supportedView is the highest view with f+1 notarize votes for one block.
@@ -35,6 +35,8 @@ func (m *Machine) advanceRecovery() {
 	switch r := &m.recovery; {
 	case !r.isActive:
 	case r.barrierView > 0 && m.finalized.View >= r.barrierView:
+		m.finishRecovery(false)
+	case r.poll != nil && len(r.poll.hasReplied) >= m.set.Quorum() && r.hasCompleteLog:
 		m.finishRecovery(false)
 	case r.poll != nil && len(r.poll.hasReplied) >= m.set.Quorum():
 		m.finishPoll()

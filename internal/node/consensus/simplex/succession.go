@@ -32,9 +32,11 @@ type successionState struct {
 }
 
 func newSuccessionState(network *protocol.Network) successionState {
-	return successionState{
-		genesisHash: network.GenesisHash, order: leadership.NewSuccession(network.ValidatorSet.Size(), network.GenesisHash, leadership.Seed{}),
+	genesisHash := network.GenesisHash
+	if network.Epoch() > 0 { // The first leaders of a later epoch are unknown while its change is signed.
+		genesisHash = network.GetParentPayload().Hash
 	}
+	return successionState{genesisHash: genesisHash, order: leadership.NewSuccession(network.ValidatorSet.Size(), genesisHash, leadership.Seed{})}
 }
 
 func (v View) renewsSeed() bool { return v == GetFirstView(v.Term())+SeedRenewalPosition }

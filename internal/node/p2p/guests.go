@@ -1,0 +1,64 @@
+package p2p
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// MaxGuests bounds the followers that SetGuests admits.
+const MaxGuests = 512
+
+var errGuestRemoved = errors.New("the peer is no longer admitted")
+
+// guestTable assigns the last MaxGuests peer indexes to identity keys.
+type guestTable struct {
+	firstIndex quorum.ValidatorIndex
+	mutex      sync.Mutex
+	// keys is empty at a free index.
+	keys [MaxGuests]string
+}
+
+func (g *guestTable) findIndex(key string) (index quorum.ValidatorIndex, isKnown bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	offset := slices.Index(g.keys[:], key)
+	return g.firstIndex + quorum.ValidatorIndex(offset), offset >= 0 && key != ""
+}
+
+// SetGuests admits the first MaxGuests of keys as followers, beside Config.FollowerKeys. It disconnects earlier guests
+// that are not among them.
+func (m *Mesh) SetGuests(keys []hexutil.Bytes) {
+	isMissing, guests := make(map[string]bool), &m.authenticator.guests
+	for _, key := range keys[:min(len(keys), MaxGuests)] {
+		isMissing[string(key)] = true
+	}
+	guests.mutex.Lock()
+	defer guests.mutex.Unlock()
+	for offset, key := range guests.keys {
+		if !isMissing[key] {
+			guests.keys[offset] = ""
+			for lane := range laneCount {
+				if link := m.getLink(guests.firstIndex+quorum.ValidatorIndex(offset), lane); link != nil {
+					link.close(errGuestRemoved)
+				}
+			}
+		}
+		delete(isMissing, key)
+	}
+	for key := range isMissing {
+		guests.keys[slices.Index(guests.keys[:], "")] = key
+	}
+}
+
+// Followers is a mesh's links to its followers, for a service with IsServedByFollowers.
+type Followers struct{ Mesh *Mesh }
+
+// ListConnectedPeers is Mesh.ListConnectedPeers for followers.
+func (f Followers) ListConnectedPeers() []quorum.ValidatorIndex {
+	return listConnected(f.Mesh.peers[len(f.Mesh.config.PeerAddresses):])
+}
