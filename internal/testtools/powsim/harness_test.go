@@ -230,3 +230,19 @@ func (o testObserver) queryTip() chainhash.Hash {
 func newGetData(kind wire.InvType, hash chainhash.Hash) *wire.MsgGetData {
 	return &wire.MsgGetData{InvList: []*wire.InvVect{{Type: kind, Hash: hash}}}
 }
+
+// waitForMessage discards messages until one of type M arrives, for at most peerTimeout.
+func waitForMessage[M wire.Message](c *peerConnection) (expected M, err error) {
+	if err := c.socket.SetReadDeadline(time.Now().Add(peerTimeout)); err != nil {
+		return expected, err
+	}
+	for {
+		message, _, err := c.readMessage()
+		if err != nil {
+			return expected, err
+		}
+		if expected, matches := message.(M); matches {
+			return expected, c.socket.SetReadDeadline(time.Time{})
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/node/external/peers"
 )
 
 const (
@@ -57,22 +59,6 @@ func (c *peerConnection) writeEncoded(message wire.Message, encoding wire.Messag
 	return err
 }
 
-// waitForMessage discards messages until one of type M arrives, for at most peerTimeout.
-func waitForMessage[M wire.Message](c *peerConnection) (expected M, err error) {
-	if err := c.socket.SetReadDeadline(time.Now().Add(peerTimeout)); err != nil {
-		return expected, err
-	}
-	for {
-		message, _, err := c.readMessage()
-		if err != nil {
-			return expected, err
-		}
-		if expected, matches := message.(M); matches {
-			return expected, c.socket.SetReadDeadline(time.Time{})
-		}
-	}
-}
-
 func (c *peerConnection) sendVersion(userAgent string, height int32) error {
 	version := wire.NewMsgVersion(&wire.NetAddress{}, &wire.NetAddress{}, rand.Uint64(), height)
 	version.ProtocolVersion = protocolVersion
@@ -81,20 +67,23 @@ func (c *peerConnection) sendVersion(userAgent string, height int32) error {
 	return c.writeMessage(version)
 }
 
-func (c *peerConnection) receiveVersion() error {
-	version, err := waitForMessage[*wire.MsgVersion](c)
-	if err == nil {
-		c.identity = parseUserAgent(version.UserAgent)
-	}
-	return err
-}
-
-func (c *peerConnection) exchangeVerAck() error {
-	if err := c.writeMessage(wire.NewMsgVerAck()); err != nil {
+// completeHandshake calls answerVersion once the peer's identity is known.
+func (c *peerConnection) completeHandshake(answerVersion func() error) error {
+	if err := c.socket.SetReadDeadline(time.Now().Add(peerTimeout)); err != nil {
 		return err
 	}
-	_, err := waitForMessage[*wire.MsgVerAck](c)
-	return err
+	readMessage := func() (any, error) {
+		message, _, err := c.readMessage()
+		return message, err
+	}
+	err := peers.CompleteHandshake(readMessage, c.writeMessage, func(version *wire.MsgVersion) error {
+		c.identity = parseUserAgent(version.UserAgent)
+		return answerVersion()
+	})
+	if err != nil {
+		return err
+	}
+	return c.socket.SetReadDeadline(time.Time{})
 }
 
 // initiateHandshake performs the dialing side of the handshake.
@@ -102,10 +91,7 @@ func (c *peerConnection) initiateHandshake(userAgent string) error {
 	if err := c.sendVersion(userAgent, 0); err != nil {
 		return err
 	}
-	if err := c.receiveVersion(); err != nil {
-		return err
-	}
-	return c.exchangeVerAck()
+	return c.completeHandshake(func() error { return nil })
 }
 
 func formatNodeUserAgent(index int) string { return fmt.Sprintf("%s(%d)/", nodeUserAgent, index) }

@@ -66,16 +66,14 @@ func (s *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	closeOnDone(ctx, s.socket)
 	group.Go(func() error {
-		if err := s.receiveVersion(); err != nil {
-			return err
-		}
-		tip := s.node.visibility.Load().getTip(s.identity)
-		if err := s.sendVersion(formatNodeUserAgent(s.node.index), int32(tip.Height())); err != nil {
-			return err
-		}
-		s.node.sessions.Store(s, s.identity)
+		var tip *headertree.Node
 		defer s.node.sessions.Delete(s)
-		if err := s.exchangeVerAck(); err != nil {
+		err := s.completeHandshake(func() error {
+			tip = s.node.visibility.Load().getTip(s.identity)
+			s.node.sessions.Store(s, s.identity)
+			return s.sendVersion(formatNodeUserAgent(s.node.index), int32(tip.Height()))
+		})
+		if err != nil {
 			return err
 		}
 		group.Go(func() error { return s.announceTips(ctx, tip) })

@@ -81,23 +81,12 @@ func (c *connection) exchangeVersions() error {
 	if err := c.writeMessage(version); err != nil {
 		return err
 	}
-	for hasVerAck := false; c.version == nil || !hasVerAck; {
-		message, err := c.readMessage()
-		if err != nil {
-			return err
-		}
-		switch message := message.(type) {
-		case *wire.MsgVersion:
-			if message.ProtocolVersion < int32(wire.SendHeadersVersion) {
-				return fmt.Errorf("peer has protocol version %d, expected at least %d", message.ProtocolVersion, wire.SendHeadersVersion)
-			}
-			if err := c.writeMessage(wire.NewMsgVerAck()); err != nil {
-				return err
-			}
-			c.version = message
-		case *wire.MsgVerAck:
-			hasVerAck = true
-		}
+	err := CompleteHandshake(c.readMessage, c.writeMessage, func(received *wire.MsgVersion) error {
+		c.version = received
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return c.writeMessage(wire.NewMsgSendHeaders())
 }
