@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	externalAddressPattern = regexp.MustCompile(`bcrt1\w+`)
+	externalAddressPattern = regexp.MustCompile(`\b(?:bcrt|tb)1\w+`)
 	outpointPattern        = regexp.MustCompile(`[0-9a-f]{64}:\d+`)
 )
 

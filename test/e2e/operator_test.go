@@ -20,6 +20,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 	"github.com/pinchain/pinchain/internal/testtools/powsim"
@@ -34,12 +35,16 @@ type operator struct {
 }
 
 func initializeOperator(t *testing.T, name, externalPeers string) *operator {
+	return initializeOperatorOn(t, external.Regtest, name, externalPeers)
+}
+
+func initializeOperatorOn(t *testing.T, network external.Network, name, externalPeers string) *operator {
 	addresses, err := process.ReserveAddresses(3)
 	require.NoError(t, err)
 	directory := t.TempDir()
 	o := &operator{t: t, directory: directory, configPath: filepath.Join(directory, "node.toml"), rpcAddress: addresses[1], metricsAddress: addresses[2]}
 	o.anchorAddress = externalAddressPattern.FindString(runProgram(t, "pinchain", "init", "--dir", directory, "--name", name,
-		"--address", addresses[0], "--rpc", o.rpcAddress, "--external-network", "regtest", "--external-peer", externalPeers))
+		"--address", addresses[0], "--rpc", o.rpcAddress, "--external-network", string(network), "--external-peer", externalPeers))
 	edits := strings.NewReplacer("log_format = 'text'", "log_format = 'json'", "metrics_address = ''", "metrics_address = '"+o.metricsAddress+"'")
 	require.NoError(t, os.WriteFile(o.configPath, []byte(edits.Replace(o.readFile("node.toml"))), 0o600))
 	return o

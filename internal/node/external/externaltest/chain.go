@@ -5,6 +5,7 @@
 package externaltest
 
 import (
+	"encoding/binary"
 	"math/big"
 	"slices"
 	"sync"
@@ -59,7 +60,7 @@ func (b *Block) ListHeadersAbove(height external.Height) []wire.BlockHeader {
 	return headers
 }
 
-// Chain is a tree of regtest blocks. It is safe for concurrent use.
+// Chain is a tree of blocks. It is safe for concurrent use.
 type Chain struct {
 	Params  *chaincfg.Params
 	Genesis *Block
@@ -69,9 +70,13 @@ type Chain struct {
 	blocks      map[chainhash.Hash]*Block
 }
 
-// NewChain returns a Chain that holds the genesis block, and whose views use spentWindow.
+// NewChain returns a Chain that holds the regtest genesis block, and whose views use spentWindow.
 func NewChain(spentWindow uint32) *Chain {
-	params := &chaincfg.RegressionNetParams
+	return NewChainWithParams(&chaincfg.RegressionNetParams, spentWindow)
+}
+
+// NewChainWithParams is NewChain for another network. Its blocks have that network's lowest difficulty.
+func NewChainWithParams(params *chaincfg.Params, spentWindow uint32) *Chain {
 	genesis := &Block{
 		MsgBlock: params.GenesisBlock,
 		Ref:      external.BlockRef{Hash: *params.GenesisHash, Work: blockchain.CalcWork(params.GenesisBlock.Header.Bits)},
@@ -135,15 +140,17 @@ func (c *Chain) MineCustomBlock(parent *Block, customize func(*wire.MsgBlock)) *
 	return block
 }
 
-// solveBlock sets the Merkle root and finds a nonce that meets the header's target.
+// solveBlock sets the Merkle root, and increments the header's nonce until it meets the target.
 func solveBlock(block *wire.MsgBlock) {
+	const nonceOffset = wire.MaxBlockHeaderPayload - 4
 	block.Header.MerkleRoot = blockchain.CalcMerkleRoot(btcutil.NewBlock(block).Transactions(), false)
-	target := blockchain.CompactToBig(block.Header.Bits)
-	for {
-		hash := block.BlockHash()
-		if blockchain.HashToBig(&hash).Cmp(target) <= 0 {
+	header, target := EncodeBlock(wire.NewMsgBlock(&block.Header))[:wire.MaxBlockHeaderPayload], blockchain.CompactToBig(block.Header.Bits)
+	for value := new(big.Int); ; block.Header.Nonce++ {
+		binary.LittleEndian.PutUint32(header[nonceOffset:], block.Header.Nonce)
+		hash := chainhash.DoubleHashH(header)
+		slices.Reverse(hash[:])
+		if value.SetBytes(hash[:]).Cmp(target) <= 0 {
 			return
 		}
-		block.Header.Nonce++
 	}
 }

@@ -76,12 +76,21 @@ func newPeer(t testing.TB, chain *externaltest.Chain, tip *externaltest.Block, a
 // StartPeer serves the chain that ends at tip on a loopback port until t ends. Its clients must
 // disconnect before that.
 func StartPeer(t testing.TB, chain *externaltest.Chain, tip *externaltest.Block) *Peer {
+	return startListener(t, chain, tip, func(socket net.Conn) net.Conn { return socket })
+}
+
+// StartLoopbackPeer is the function StartPeer with the bandwidth of l, for clients in other processes.
+func (l *Link) StartLoopbackPeer(t testing.TB, chain *externaltest.Chain, tip *externaltest.Block) *Peer {
+	return startListener(t, chain, tip, func(socket net.Conn) net.Conn { return limitedSocket{socket, l} })
+}
+
+func startListener(t testing.TB, chain *externaltest.Chain, tip *externaltest.Block, wrapSocket func(net.Conn) net.Conn) *Peer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	p := newPeer(t, chain, tip, listener.Addr().String())
 	p.handlers.Go(func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			p.acceptSocket(socket)
+			p.acceptSocket(wrapSocket(socket))
 		}
 	})
 	t.Cleanup(func() { require.NoError(t, listener.Close()) })
