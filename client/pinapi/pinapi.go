@@ -45,6 +45,11 @@ type NodeStatus struct {
 	ChainID        uint64      `json:"chainId"`
 	ValidatorIndex int         `json:"validatorIndex"`
 	ValidatorCount int         `json:"validatorCount"`
+	// Quorum is the number of validators whose votes finalize a block.
+	Quorum int `json:"quorum"`
+	// Epoch numbers the validator set to which all validator indexes refer.
+	Epoch        uint32 `json:"epoch"`
+	RulesVersion uint32 `json:"rulesVersion"`
 	// Syncing means that the node refuses reads, and that the values below may be old.
 	Syncing bool       `json:"syncing"`
 	Sync    SyncStatus `json:"sync"`

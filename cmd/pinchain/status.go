@@ -99,6 +99,9 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 		printRow("Missing history", "%d blocks, %d orphaned external branches", sync.MissingBlockCount, sync.MissingBranchCount)
 	}
 	printRow("Network", "chain ID %d, genesis hash %s", status.ChainID, status.GenesisHash)
+	if status.RulesVersion > 0 { // A node of release 0.1.0 reports no epoch.
+		printRow("Epoch", "%d, rules version %d, quorum %d of %d", status.Epoch, status.RulesVersion, status.Quorum, status.ValidatorCount)
+	}
 	otherValidatorCount := status.ValidatorCount
 	if status.ValidatorIndex >= 0 {
 		printRow("Validator", "index %d of %d", status.ValidatorIndex, status.ValidatorCount)

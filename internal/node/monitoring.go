@@ -25,7 +25,7 @@ func (v *validator) wireMonitoring() error {
 	v.openedStores = append(v.openedStores, clientCloser{connection})
 	tips := peertips.New(v.mesh, len(v.network.Validators), v.observer.Headers(), v.observer.Tip().Load)
 	v.pages.Handle("GET /", dashboard.NewHandler(dashboard.Config{
-		Network: v.network, Version: Version, ValidatorNames: v.validatorNames,
+		Network: v.network, Version: Version,
 		LendPath: filepath.Join(filepath.Dir(v.config.GenesisFile), protocol.LendFileName),
 		Client:   connection, Headers: v.observer.Headers(), ReadLatencies: v.metrics.ReadLatencies,
 		FetchPeerTips: tips.FetchTips, ListConnectedPeers: v.mesh.ListConnectedPeers,
@@ -34,7 +34,7 @@ func (v *validator) wireMonitoring() error {
 	if v.config.MetricsAddress != "" {
 		metricsPages = &v.metricsPages
 	}
-	metricsPages.Handle("GET /metrics", metrics.NewHandler(v.metrics, connection, v.network.ValidatorSet.Quorum(), Version))
+	metricsPages.Handle("GET /metrics", metrics.NewHandler(v.metrics, connection, Version))
 	for _, pages := range []*http.ServeMux{&v.pages, &v.metricsPages} {
 		pages.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "running") })
 		pages.HandleFunc("GET /readyz", v.serveReadiness)

@@ -199,7 +199,7 @@ func (v *validator) wireServices() (err error) {
 	}
 	v.openedStores = append(v.openedStores, v.engine)
 	v.server, err = rpc.New(rpc.Config{
-		Network: v.network, Self: v.self, Version: Version, Now: v.config.readClock, GetPublisherStatus: getPublisherStatus, Logger: v.getLogger("rpc"),
+		Network: v.network, GetEpoch: v.describeEpoch, Version: Version, Now: v.config.readClock, GetPublisherStatus: getPublisherStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
 		Pages: &v.pages, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: certifiedChain{v.checkpoints, v.readiness}, Pool: v.pool, Observer: v.getHistory(), Mesh: v.mesh,

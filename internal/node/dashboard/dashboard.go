@@ -40,8 +40,6 @@ var embeddedFiles embed.FS
 type Config struct {
 	Network *protocol.Network
 	Version string
-	// ValidatorNames is indexed by validator index.
-	ValidatorNames []string
 	// LendPath is the Dolmen Lend deployment record. It is read at each loan lookup, and may be absent.
 	LendPath string
 

@@ -24,8 +24,17 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// syncingNode is a node that has just started. It serves only pin_getStatus.
-type syncingNode struct{ callCount atomic.Int64 }
+type singleValidatorNode struct{}
+
+func (singleValidatorNode) GetEpoch() pinapi.Epoch {
+	return pinapi.Epoch{Validators: []pinapi.Validator{{Name: "alice"}}}
+}
+
+// syncingNode is a node that has just started. It serves only pin_getStatus and pin_getEpoch.
+type syncingNode struct {
+	singleValidatorNode
+	callCount atomic.Int64
+}
 
 func (n *syncingNode) GetStatus() pinapi.NodeStatus {
 	n.callCount.Add(1)
@@ -39,7 +48,7 @@ func newTestHandler(t *testing.T, node any) http.Handler {
 	connection := client.NewClient(ethrpc.DialInProc(methods), nil)
 	t.Cleanup(connection.Close)
 	return NewHandler(Config{
-		Network: network, ValidatorNames: []string{"alice"}, LendPath: filepath.Join(t.TempDir(), "lend.json"),
+		Network: network, LendPath: filepath.Join(t.TempDir(), "lend.json"),
 		Client: connection, Headers: newTestTree(t).Tree, ReadLatencies: metrics.NewRecorder(time.Now).ReadLatencies,
 		FetchPeerTips:      func(context.Context) []*headertree.Node { return make([]*headertree.Node, 1) },
 		ListConnectedPeers: func() []quorum.ValidatorIndex { return nil },
@@ -67,7 +76,7 @@ func TestNodeIsReadOnlyOnRequestAndOnceForAllViewers(t *testing.T) {
 }
 
 // nodeWithoutBlocks is a current follower that does not serve pin_getBlockSummaries.
-type nodeWithoutBlocks struct{}
+type nodeWithoutBlocks struct{ singleValidatorNode }
 
 func (nodeWithoutBlocks) GetStatus() pinapi.NodeStatus           { return pinapi.NodeStatus{ValidatorIndex: -1} }
 func (nodeWithoutBlocks) GetReorgs(_, _ uint64) []pinapi.Reorg   { return []pinapi.Reorg{} }

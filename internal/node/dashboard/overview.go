@@ -5,6 +5,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -49,9 +50,23 @@ func (s *server) buildOverview(ctx context.Context) (*overview, error) {
 	if err != nil {
 		return nil, err
 	}
+	epoch, err := s.Client.GetEpoch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if epoch.Epoch != status.Epoch { // The validator indexes of status refer to the previous set.
+		return s.buildOverview(ctx)
+	}
+	if len(tips) != len(epoch.Validators) {
+		tips = make([]*headertree.Node, len(epoch.Validators))
+	}
+	var names []string
+	for _, member := range epoch.Validators {
+		names = append(names, member.Name)
+	}
 	rules := s.Network.External
 	result := &overview{
-		Version: s.Version, ExternalNetwork: rules.Network, Quorum: s.Network.ValidatorSet.Quorum(),
+		Version: s.Version, ExternalNetwork: rules.Network, Quorum: status.Quorum,
 		PinLag: rules.PinLag, ConfirmationDepth: rules.ConfirmationDepth,
 		Status: status, Latencies: s.ReadLatencies(), Reorgs: []pinapi.Reorg{},
 	}
@@ -83,7 +98,7 @@ func (s *server) buildOverview(ctx context.Context) (*overview, error) {
 	graph := newForkGraph(s.Headers, status.ObserverTip, status.Pin.ExternalBlock, tips)
 	graph.addAnchors(anchors, result.Reorgs)
 	result.Branches = graph.listBranches()
-	result.Validators = graph.classifyValidators(s.ValidatorNames, tips, connected)
+	result.Validators = graph.classifyValidators(names, tips, connected)
 	return result, nil
 }
 

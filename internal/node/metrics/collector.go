@@ -28,20 +28,19 @@ type Node interface {
 }
 
 // NewHandler returns the /metrics endpoint. It reads node only during a scrape.
-func NewHandler(recorder *Recorder, node Node, quorum int, version string) http.Handler {
+func NewHandler(recorder *Recorder, node Node, version string) http.Handler {
 	buildInfo := prometheus.NewGauge(prometheus.GaugeOpts{
 		Namespace: namespace, Name: "build_info", Help: "Always 1. The label is the node's version.", ConstLabels: prometheus.Labels{"version": version},
 	})
 	buildInfo.Set(1)
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(buildInfo, &statusCollector{node: node, quorum: quorum},
+	registry.MustRegister(buildInfo, &statusCollector{node: node},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(prometheus.Gatherers{registry, recorder.registry}, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
 }
 
 type statusCollector struct {
-	node   Node
-	quorum int
+	node Node
 
 	mutex  sync.Mutex
 	reorgs reorgSummary
@@ -75,7 +74,9 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendGauge(output, "external_peers", status.ExternalPeerCount, "Connected external peers.")
 	sendGauge(output, "validator_peers", status.ValidatorPeerCount, "Connected validators, without this one.")
 	sendGauge(output, "validators", status.ValidatorCount, "Size of the validator set.")
-	sendGauge(output, "quorum_validators", c.quorum, "Validators that make a quorum.")
+	sendGauge(output, "quorum_validators", status.Quorum, "Validators that make a quorum.")
+	sendGauge(output, "epoch", status.Epoch, "Epoch in which the node runs.")
+	sendGauge(output, "rules_version", status.RulesVersion, "Rules version of that epoch.")
 	collectTerm(output, status)
 	publisher := status.AnchorPublisher
 	sendCounter(output, "published_anchors_total", publisher.PublishedCount, "New anchors that this process published.")

@@ -68,7 +68,7 @@ func requireSamples(t *testing.T, handler http.Handler, samples ...string) {
 
 func TestReorgRecordsAreReadOnce(t *testing.T) {
 	node := &fakeNode{reorgs: append(make([]pinapi.Reorg, pinapi.MaxPageLength), pinapi.Reorg{Depth: 9, Deep: true})}
-	handler := NewHandler(NewRecorder(time.Now), node, 3, "test")
+	handler := NewHandler(NewRecorder(time.Now), node, "test")
 	requireSamples(t, handler, "reorgs_total 1001", "deep_reorgs_total 1", "last_reorg_depth 9")
 	node.reorgs = append(node.reorgs, pinapi.Reorg{Depth: 2})
 	requireSamples(t, handler, "reorgs_total 1002", "deep_reorgs_total 1", "last_reorg_depth 2")
@@ -76,11 +76,11 @@ func TestReorgRecordsAreReadOnce(t *testing.T) {
 }
 
 func TestSyncingNodeExportsNoOldChainValues(t *testing.T) {
-	node := &fakeNode{status: pinapi.NodeStatus{OrderedHeight: 9, SuperfinalHeight: 4}}
-	handler := NewHandler(NewRecorder(time.Now), node, 3, "test")
+	node := &fakeNode{status: pinapi.NodeStatus{Epoch: 5, RulesVersion: 2, Quorum: 3, OrderedHeight: 9, SuperfinalHeight: 4}}
+	handler := NewHandler(NewRecorder(time.Now), node, "test")
 	requireSamples(t, handler, "ready 1", "superfinal_height 4")
 	node.status.Syncing = true
-	requireSamples(t, handler, "ready 0", "finalized_height 9", "equivocating_validators 2")
+	requireSamples(t, handler, "ready 0", "finalized_height 9", "equivocating_validators 2", "epoch 5", "rules_version 2", "quorum_validators 3")
 	requireSamples(t, handler, "external_block_interval_seconds 600", "external_tip_age_seconds 7",
 		`external_peer_problems{kind="pruned"} 1`, `external_peer_problems{kind="syncing"} 0`)
 	require.NotRegexp(t, "superfinal_height|reorgs_total", scrapeMetrics(t, handler))
@@ -110,7 +110,7 @@ func TestStagesAreTimedFromTheLastProposalOfAHeight(t *testing.T) {
 		certified.Store(protocol.CertifiedCheckpoint{Checkpoint: protocol.Checkpoint{Height: 3}})
 		synctest.Wait()
 
-		requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"),
+		requireSamples(t, NewHandler(recorder, &fakeNode{}, "test"),
 			`block_stage_seconds_sum{stage="verified"} 1`, `block_stage_seconds_sum{stage="finalized"} 2`,
 			`block_stage_seconds_sum{stage="executed"} 3`, `block_stage_seconds_sum{stage="certified"} 4`,
 			`block_stage_seconds_count{stage="certified"} 1`, "executed_transactions_total 2", "skipped_transactions_total 3",
@@ -122,7 +122,7 @@ func TestOnlyReceiptsEnterTheLatencyHistogram(t *testing.T) {
 	recorder := NewRecorder(time.Now)
 	recorder.ObserveReceipt(Receipt{Latency: 450 * time.Millisecond})
 	recorder.ObserveFailedSubmission()
-	requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"),
+	requireSamples(t, NewHandler(recorder, &fakeNode{}, "test"),
 		`receipt_latency_seconds_bucket{le="0.4"} 0`, `receipt_latency_seconds_bucket{le="0.5"} 1`, "failed_submissions_total 1")
 	latencies := recorder.ReadLatencies()
 	require.Len(t, latencies.Receipt.CumulativeCounts, len(latencies.BucketSeconds))
@@ -131,7 +131,7 @@ func TestOnlyReceiptsEnterTheLatencyHistogram(t *testing.T) {
 
 func TestEachTermEndIsCountedOnce(t *testing.T) {
 	recorder, node := NewRecorder(time.Now), &fakeNode{}
-	handler := NewHandler(recorder, node, 3, "test")
+	handler := NewHandler(recorder, node, "test")
 	require.NotContains(t, scrapeMetrics(t, handler), "leader_index")
 	node.status = pinapi.NodeStatus{Term: 9, Leader: new(0), NextLeader: new(2)}
 	for _, leadership := range []consensus.Leadership{
@@ -146,7 +146,7 @@ func TestEachTermEndIsCountedOnce(t *testing.T) {
 func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 	recorder := NewRecorder(time.Now)
 	recorder.NewResourceMonitor(newTestResources(slog.Default()))
-	text := scrapeMetrics(t, NewHandler(recorder, &fakeNode{status: pinapi.NodeStatus{Leader: new(0), NextLeader: new(1)}}, 3, "test"))
+	text := scrapeMetrics(t, NewHandler(recorder, &fakeNode{status: pinapi.NodeStatus{Leader: new(0), NextLeader: new(1)}}, "test"))
 	problems, err := promlint.New(strings.NewReader(text)).Lint()
 	require.NoError(t, err)
 	require.Empty(t, problems)
@@ -179,5 +179,5 @@ func TestReceiptStagesAddUpToTheLatency(t *testing.T) {
 		expected = append(expected, fmt.Sprintf(`receipt_stage_seconds_total{bucket="+Inf",stage=%q} %d`, name, index+1),
 			fmt.Sprintf(`receipt_stage_seconds_total{bucket="10",stage=%q} %d`, name, map[string]int{"checkpoint": 2, "reply": 8}[name]))
 	}
-	requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"), expected...)
+	requireSamples(t, NewHandler(recorder, &fakeNode{}, "test"), expected...)
 }

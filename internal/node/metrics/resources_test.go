@@ -34,6 +34,6 @@ func TestFillingDiskIsExportedAndLoggedOncePerInterval(t *testing.T) {
 			cancel()
 			require.Equal(t, expectedCount, strings.Count(log.String(), "level=WARN"))
 		}
-		requireSamples(t, NewHandler(recorder, &fakeNode{}, 3, "test"), `disk_free_bytes{directory="data_directory"} 3.221225472e+10`, "rpc_memory_bytes 7")
+		requireSamples(t, NewHandler(recorder, &fakeNode{}, "test"), `disk_free_bytes{directory="data_directory"} 3.221225472e+10`, "rpc_memory_bytes 7")
 	})
 }

@@ -104,8 +104,9 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	}, mesh, node.Chain, node.Config.Transactions)
 	node.finalized.Store(node.GetHeadPayload())
 	config := Config{
-		Now:     func() time.Time { return time.UnixMilli(1234) },
-		Network: node.Network, Self: 1, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,
+		Now:      func() time.Time { return time.UnixMilli(1234) },
+		GetEpoch: func() Epoch { return Epoch{Network: node.Network, Self: 1} },
+		Network:  node.Network, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,
 		Chain: node.Chain, Checkpoints: node, Pool: node.pool, Observer: node, Mesh: mesh, Logger: logger,
 		GetLeadership:      func() consensus.Leadership { return consensus.Leadership{} },
 		GetSyncStatus:      func() pinapi.SyncStatus { return pinapi.SyncStatus{Stage: pinapi.StageWaiting} },

@@ -90,8 +90,9 @@ func (s *Server) readStatus(context.Context) (any, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	validatorIndex := int(config.Self)
-	if validatorIndex >= config.Network.ValidatorSet.Size() {
+	epoch := config.GetEpoch()
+	set, validatorIndex := epoch.Network.ValidatorSet, int(epoch.Self)
+	if validatorIndex >= set.Size() {
 		validatorIndex = -1 // A follower.
 	}
 	var leader, nextLeader *int
@@ -104,7 +105,10 @@ func (s *Server) readStatus(context.Context) (any, error) {
 		GenesisHash:          config.Network.GenesisHash,
 		ChainID:              config.Network.ChainID,
 		ValidatorIndex:       validatorIndex,
-		ValidatorCount:       config.Network.ValidatorSet.Size(),
+		ValidatorCount:       set.Size(),
+		Quorum:               set.Quorum(),
+		Epoch:                uint32(set.Epoch()),
+		RulesVersion:         epoch.Network.GetRulesVersion(),
 		Syncing:              isSyncing,
 		Late:                 config.Checkpoints.IsLagging(),
 		Sync:                 config.GetSyncStatus(),

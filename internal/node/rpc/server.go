@@ -67,7 +67,8 @@ type Mesh interface {
 // Config holds the settings and dependencies of a Server.
 type Config struct {
 	Network *protocol.Network
-	Self    quorum.ValidatorIndex
+	// GetEpoch is safe for concurrent use.
+	GetEpoch func() Epoch
 	// ListenAddress is a TCP host and port. Empty selects DefaultListenAddress.
 	ListenAddress string
 	// AllowedHosts lists the names that a Host header may have, beside localhost and IP addresses.

@@ -39,6 +39,7 @@
  * @property {{state: string, stage: string, secondsLeft: number | null, firstRetainedHeight: number}} sync
  * @property {number} validatorPeerCount
  * @property {number} externalPeerCount
+ * @property {number} epoch
  * @property {number} [term]
  * @property {number} [leader]
  * @property {number} [nextLeader]
