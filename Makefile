@@ -4,7 +4,7 @@ FORGE = $(CURDIR)/node_modules/@foundry-rs/forge-$(shell go env GOHOSTOS)-$(shel
 VERSION = $(shell sed -n 's/^const Version = "\(.*\)"/\1/p' internal/node/node.go)
 DIST_NAME = pinchain-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build demo dist dist-files test test-unit test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts
+.PHONY: build demo dist dist-files test test-long test-consensus test-experiments test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts
 
 build:
 	go build -o bin/ ./cmd/...
@@ -27,18 +27,22 @@ dist-files:
 	cp -R --parents README.md CHANGELOG.md docs journal deploy scenarios contracts/package.json contracts/src -t "$(DIST_DIRECTORY)"
 
 test:
-	$(MAKE) test-unit
+	go test -race -timeout 30m $$(go list ./... | grep -v /test/)
+	go test -count 1 -timeout 30m ./internal/node/execution/state $$(go list ./test/... | grep -vE '/(consensus|e2e|scenario)$$')
+
+test-long:
+	$(MAKE) test-consensus test-experiments
 	$(MAKE) test-networks
 
-test-unit:
-	go test -race -timeout 30m $$(go list ./... | grep -v /test/)
-	go test -timeout 30m ./internal/node/execution/state
-	go test -count 1 -timeout 30m $$(go list ./test/... | grep -vE '/(e2e|scenario)$$')
+test-consensus:
+	go test -count 1 -timeout 40m ./test/consensus
+
+test-experiments:
 	go test -C experiments -timeout 30m ./...
 
-# These tests put whole networks under load, so nothing else may run beside them.
+# These tests put whole networks under load, so nothing else may run beside them. Package corepool limits their parallelism.
 test-networks:
-	go test -count 1 -timeout 50m -p 1 ./test/e2e ./test/scenario
+	go test -count 1 -timeout 50m -p 1 -parallel 200 ./test/e2e ./test/scenario
 
 lint: $(GOLANGCI_LINT)
 	go vet ./...

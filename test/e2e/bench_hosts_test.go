@@ -45,6 +45,7 @@ type roleRun struct {
 
 func startRoleRun(t *testing.T, arguments ...string) *roleRun {
 	t.Helper()
+	runBenchmarkInParallel(t)
 	directory := t.TempDir()
 	run := &roleRun{t: t, directory: directory, reportPath: filepath.Join(directory, "report.json"), commands: make(map[string]*exec.Cmd)}
 	hostsPath := filepath.Join(directory, "hosts.toml")

@@ -37,6 +37,7 @@ func requireSmokeReport(t *testing.T, result report.Report) {
 }
 
 func TestBenchmarkRunsSmokeScenarioAndReusesItsDirectory(t *testing.T) {
+	runBenchmarkInParallel(t)
 	directory, reportPath := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
 	arguments := []string{"run", smokeScenario, "--dir", directory, "--report", reportPath}
 	require.Contains(t, runProgram(t, "pinbench", arguments...), "PASSED")

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -18,10 +17,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/testtools/corepool"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
@@ -31,10 +30,9 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// coresPerNetwork is the CPU budget of a network without a load generator.
 	coresPerNetwork = 3
+	// coresPerBenchmark is that of a pinbench run, whose load follows a schedule.
+	coresPerBenchmark = 10
 )
-
-// networkSlots limits the networks that run at once.
-var networkSlots = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerNetwork)))
 
 // binaryDirectory holds the programs that TestMain builds.
 var binaryDirectory string
@@ -51,13 +49,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// runInParallel marks t as parallel and holds a network slot until its cleanup has ended. Tests
-// that generate load on a schedule do not call it, so they run alone.
-func runInParallel(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, networkSlots.Acquire(t.Context(), 1))
-	t.Cleanup(func() { networkSlots.Release(1) })
-}
+func runInParallel(t *testing.T) { corepool.RunInParallel(t, coresPerNetwork, 0) }
+
+func runBenchmarkInParallel(t *testing.T) { corepool.RunInParallel(t, coresPerBenchmark, time.Minute) }
 
 func newCommand(program string, args ...string) *exec.Cmd {
 	return exec.Command(filepath.Join(binaryDirectory, program), args...)

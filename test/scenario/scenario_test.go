@@ -10,10 +10,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/testtools/bench/report"
+	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
+	"github.com/pinchain/pinchain/internal/testtools/corepool"
 )
 
 const (
@@ -25,9 +26,6 @@ const (
 	harnessCoreCount = 6
 )
 
-// freeCores admits as many scenarios at once as the machine carries.
-var freeCores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
-
 func selectRate() int {
 	if coreCount := runtime.GOMAXPROCS(0); coreCount < fullScaleCoreCount {
 		return coreCount * ratePerCore
@@ -37,19 +35,20 @@ func selectRate() int {
 
 // runScenario requires that the scenario passes, which includes the evidence of each fault.
 func runScenario(t *testing.T, name string, validatorCount int, assignments ...string) {
-	t.Parallel()
 	coreCount := validatorCount + harnessCoreCount
 	if selectRate() < fullRate {
 		validatorCount, coreCount = 4, runtime.GOMAXPROCS(0)
 	}
-	require.NoError(t, freeCores.Acquire(t.Context(), int64(coreCount)))
-	defer freeCores.Release(int64(coreCount))
+	path := "../../scenarios/" + name + ".toml"
+	definition, err := scenario.ReadFile(path, scenario.Overrides{})
+	require.NoError(t, err)
+	corepool.RunInParallel(t, coreCount, definition.Duration.Duration)
 
 	directory := t.TempDir()
 	output, err := exec.Command("go", "build", "-o", directory, "../../cmd/...").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	reportPath := filepath.Join(directory, "report.json")
-	arguments := []string{"run", "../../scenarios/" + name + ".toml", "--validators", strconv.Itoa(validatorCount), "--report", reportPath}
+	arguments := []string{"run", path, "--validators", strconv.Itoa(validatorCount), "--report", reportPath}
 	for _, assignment := range append(assignments, fmt.Sprintf("load.rate=%d", selectRate())) {
 		arguments = append(arguments, "--set", assignment)
 	}

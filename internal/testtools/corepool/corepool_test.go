@@ -1,0 +1,29 @@
+package corepool
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLongestRequestStartsFirstAndSmallOnesUseTheRemainingCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cores, startTime := pool{freeCount: 4}, time.Now()
+		requests := []struct{ coreCount, minuteCount int }{{1, 1}, {1, 2}, {2, 3}, {3, 10}}
+		startMinutes := make([]int, len(requests))
+		var group sync.WaitGroup
+		for index, next := range requests {
+			group.Go(func() {
+				duration := time.Duration(next.minuteCount) * time.Minute
+				defer cores.reserveCores(next.coreCount, duration)()
+				startMinutes[index] = int(time.Since(startTime).Minutes())
+				time.Sleep(duration)
+			})
+		}
+		group.Wait()
+		require.Equal(t, []int{2, 0, 10, 0}, startMinutes)
+	})
+}
