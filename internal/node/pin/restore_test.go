@@ -31,7 +31,7 @@ func (o *fakeObserver) AddCertifiedHeaders(headers []wire.BlockHeader) error {
 	return err
 }
 
-func (o *fakeObserver) Prefetch(chainhash.Hash) {
+func (o *fakeObserver) Prefetch(chainhash.Hash, ...wire.BlockHeader) {
 	o.prefetchCount++
 	_ = o.AddCertifiedHeaders(o.peerHeaders)
 }

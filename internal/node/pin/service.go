@@ -26,7 +26,7 @@ func getMaxMessageBytes(network *protocol.Network) int {
 type Observer interface {
 	Headers() *headertree.Tree
 	Tip() *watch.Value[*headertree.Node]
-	Prefetch(hash chainhash.Hash)
+	Prefetch(hash chainhash.Hash, headers ...wire.BlockHeader)
 	AddCertifiedHeaders(headers []wire.BlockHeader) error
 }
 
@@ -52,11 +52,12 @@ type Service struct {
 
 	mutex    sync.Mutex
 	attester *Attester
+	tips     *tipTally
 }
 
 // NewService registers with config.Mesh, which must not run yet.
 func NewService(config Config) *Service {
-	s := &Service{config: config, attester: NewAttester(config.Network, config.Signer, config.Observer.Headers())}
+	s := &Service{config: config, attester: NewAttester(config.Network, config.Signer, config.Observer.Headers()), tips: newTipTally(config.Network.ValidatorSet)}
 	s.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelPinAttestation, MaxMessageBytes: getMaxMessageBytes(config.Network), Handle: s.receiveVotes,
 	})
@@ -139,7 +140,16 @@ func (s *Service) receiveVotes(signer quorum.ValidatorIndex, message []byte) {
 			prefetchHash = &vote.Attestation.HeaderHash
 		}
 	}
+	var branch []protocol.RawHeader
+	if len(votes) > 0 {
+		branch = votes[len(votes)-1].Headers
+	}
+	isBranchHeld := len(branch) > 0 && s.tips.recordTip(signer, branch[len(branch)-1])
 	s.mutex.Unlock()
+	if isBranchHeld {
+		headers := protocol.DecodeHeaders(branch)
+		s.config.Observer.Prefetch(headers[len(headers)-1].BlockHash(), headers...)
+	}
 	if prefetchHash != nil {
 		s.config.Observer.Prefetch(*prefetchHash)
 	}

@@ -23,10 +23,15 @@ func (o *Observer) AddCertifiedHeaders(headers []wire.BlockHeader) error {
 	return o.store.Sync()
 }
 
-// Prefetch starts to fetch and index the chain that ends at hash, which f+1 validators attested.
+// Prefetch starts to fetch and index the chain that ends at hash, which f+1 validators hold.
 // It does not block. The request expires after prefetchLifetime.
-func (o *Observer) Prefetch(hash chainhash.Hash) {
-	o.updateScheduler(func(s *scheduler) { s.addExpiringBranch(attested, hash, time.Now()) })
+//
+// headers is the unverified end of that chain. Without a header, a body is requested only after that of its child.
+func (o *Observer) Prefetch(hash chainhash.Hash, headers ...wire.BlockHeader) {
+	o.updateScheduler(func(s *scheduler) {
+		s.addDetachedHeaders(hash, headers)
+		s.addExpiringBranch(attested, hash, time.Now())
+	})
 }
 
 // WaitHeader returns the header of hash once it is known.

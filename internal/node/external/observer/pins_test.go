@@ -32,6 +32,19 @@ func TestPrefetchIndexesUnknownBranchWithoutMovingTip(t *testing.T) {
 	h.advanceTip(other)
 }
 
+func TestPrefetchAddsOnlyTheHeadersThatLeadToItsHash(t *testing.T) {
+	h := newHarness(t, 1)
+	h.startObserver()
+	h.advanceTip(h.minePaymentBlocks(h.base, 1))
+	held, unrelated := h.minePaymentBlocks(h.base, 4), h.minePaymentBlocks(h.base, 2)
+	unrelatedHeaders := unrelated.ListHeadersAbove(h.base.Ref.Height)
+
+	h.Prefetch(held.Ref.Hash, unrelatedHeaders...)
+	h.Prefetch(held.Ref.Hash, append(unrelatedHeaders, held.ListHeadersAbove(h.base.Ref.Height)...)...)
+	h.waitUntil("the headers are known, although no source has a body", func() bool { return h.Headers().Get(held.Ref.Hash) != nil })
+	require.Nil(t, h.Headers().Get(unrelated.Ref.Hash))
+}
+
 func TestCertifiedInvalidBlockIsApplied(t *testing.T) {
 	h := newHarness(t, 1)
 	unfunded := externaltest.NewTransaction([]wire.OutPoint{{Hash: chainhash.Hash{1}}}, externaltest.NewOutput(5))

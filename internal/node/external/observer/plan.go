@@ -68,6 +68,16 @@ func (s *scheduler) planStep(now time.Time) effects {
 	return result
 }
 
+// addDetachedHeaders keeps the longest suffix of headers that is an unknown chain and ends at hash.
+func (s *scheduler) addDetachedHeaders(hash chainhash.Hash, headers []wire.BlockHeader) {
+	for _, header := range slices.Backward(headers) {
+		if s.headers.Get(hash) != nil || header.BlockHash() != hash || len(s.detachedHeaders) >= maxDetachedHeaders {
+			return
+		}
+		s.detachedHeaders[hash], hash = header, header.PrevBlock
+	}
+}
+
 // walkDetachedHeaders returns the detached chain that ends at hash, and the hash that precedes it.
 func (s *scheduler) walkDetachedHeaders(hash chainhash.Hash) ([]wire.BlockHeader, chainhash.Hash) {
 	var headers []wire.BlockHeader

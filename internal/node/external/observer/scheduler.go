@@ -30,7 +30,7 @@ type branchKind int
 const (
 	// certified: execution waits for the view at the tip of the branch.
 	certified branchKind = iota
-	// attested: f+1 validators attested the tip, so it may become the pin.
+	// attested: f+1 validators hold the tip, so it may become the pin.
 	attested
 	// announced: an external peer announced the tip. Only this kind enters the fork choice.
 	announced
@@ -76,7 +76,7 @@ type scheduler struct {
 	invalidBlocks []*headertree.Node
 	// arrivalCounts has the bodies from peers that are being checked and stored.
 	arrivalCounts map[chainhash.Hash]int
-	// detachedHeaders come from bodies that were fetched by hash, and do not yet link to headers.
+	// detachedHeaders come from Prefetch or from bodies that were fetched by hash, and do not yet link to headers.
 	detachedHeaders map[chainhash.Hash]wire.BlockHeader
 	tip             *headertree.Node
 	genesisPin      external.BlockRef
