@@ -34,7 +34,7 @@ func reserveRoleAddresses(t *testing.T, count int) (roleAddresses []string) {
 	return roleAddresses
 }
 
-// roleRun is a run of smoke.toml with a process for each of 2 generators, 4 validators and the coordinator.
+// roleRun is a run of smoke.toml with a process for each of 2 generators, 4 validators, 2 relays and the coordinator.
 type roleRun struct {
 	t                     *testing.T
 	directory, reportPath string
@@ -51,11 +51,15 @@ func startRoleRun(t *testing.T, arguments ...string) *roleRun {
 	hostsPath := filepath.Join(directory, "hosts.toml")
 	require.NoError(t, configfile.WriteTOML(hostsPath, map[string]any{
 		"coordinator": reserveRoleAddresses(t, 1)[0], "generators": reserveRoleAddresses(t, 2), "validators": reserveRoleAddresses(t, 4),
+		"relays": reserveRoleAddresses(t, 2),
 	}, 0o600))
 	file, err := hosts.ReadFile(hostsPath)
 	require.NoError(t, err)
 	for _, role := range file.ListRoles() {
 		runProgram(t, "pinbench", run.listArguments("prepare", role.Name)...)
+	}
+	for index := range file.Relays {
+		run.startProcess("relay", "--hosts", hostsPath, "--index", strconv.Itoa(index))
 	}
 	run.start = time.Now().Add(roleStartDelay).Truncate(time.Second)
 	run.hostArguments = append([]string{
@@ -72,14 +76,18 @@ func (r *roleRun) listArguments(verb, role string) []string {
 }
 
 func (r *roleRun) startRole(role string) *exec.Cmd {
-	command := newCommand("pinbench", slices.Concat(r.listArguments("host", role), r.hostArguments, []string{"--role", role})...)
+	r.commands[role] = r.startProcess(slices.Concat(r.listArguments("host", role), r.hostArguments, []string{"--role", role})...)
+	return r.commands[role]
+}
+
+func (r *roleRun) startProcess(arguments ...string) *exec.Cmd {
+	command := newCommand("pinbench", arguments...)
 	command.Stdout, command.Stderr = r.t.Output(), r.t.Output()
 	require.NoError(r.t, command.Start())
 	r.t.Cleanup(func() {
 		_ = command.Process.Signal(os.Interrupt) // Both fail if the test has already waited for the role.
 		_ = command.Wait()
 	})
-	r.commands[role] = command
 	return command
 }
 

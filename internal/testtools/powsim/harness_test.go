@@ -195,7 +195,11 @@ type testObserver struct {
 }
 
 func (c *testCluster) connectObserver(name string, nodeIndex int) testObserver {
-	socket, err := net.Dial("tcp", c.PeerAddresses()[nodeIndex])
+	return c.dialObserver(name, c.PeerAddresses()[nodeIndex])
+}
+
+func (c *testCluster) dialObserver(name, address string) testObserver {
+	socket, err := net.Dial("tcp", address)
 	require.NoError(c.t, err)
 	closeOnDone(c.ctx, socket)
 	observer := testObserver{&peerConnection{socket: socket, network: chaincfg.RegressionNetParams.Net}, c.t}

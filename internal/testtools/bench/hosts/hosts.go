@@ -68,6 +68,8 @@ type File struct {
 	Coordinator Address   `toml:"coordinator"`
 	Generators  []Address `toml:"generators"`
 	Validators  []Address `toml:"validators"`
+	// Relays, if any, deliver the external blocks. Each serves an equal, contiguous share of Validators.
+	Relays []Address `toml:"relays,omitempty"`
 }
 
 // Kind is a kind of role.
@@ -98,7 +100,11 @@ func ReadFile(path string) (*File, error) {
 		return nil, fmt.Errorf("%s: coordinator, generators and validators are all required", path)
 	}
 	ownerByAddress := make(map[Address]string)
-	for _, role := range f.ListRoles() {
+	owners := f.ListRoles()
+	for index, address := range f.Relays {
+		owners = append(owners, Role{Name: fmt.Sprintf("relay-%d", index), Address: address})
+	}
+	for _, role := range owners {
 		for offset := range PortCount {
 			address := Address{role.Address.Host, role.Address.Port + offset}
 			if owner, exists := ownerByAddress[address]; exists {
@@ -141,5 +147,9 @@ func (f *File) BuildTopology(role Role) devnet.Topology {
 		}
 		addresses = append(addresses, address.ListServiceAddresses(devnet.PortsPerValidator)...)
 	}
-	return devnet.NewTopology(addresses, f.Coordinator.ListServiceAddresses(SimulatorNodeCount))
+	externalHost := f.Coordinator
+	if role.Kind == Validator && len(f.Relays) > 0 {
+		externalHost = f.Relays[role.Index*len(f.Relays)/len(f.Validators)]
+	}
+	return devnet.NewTopology(addresses, externalHost.ListServiceAddresses(SimulatorNodeCount))
 }
