@@ -66,10 +66,13 @@ var rulesByVersion = map[uint32]*Rules{
 func GetRules(version uint32) (*Rules, error) {
 	rules := rulesByVersion[version]
 	if rules == nil {
-		return nil, errkind.Invalidf("rules version is %d, this binary implements 1..%d", version, len(rulesByVersion))
+		return nil, errkind.Invalidf("rules version is %d, this binary implements 1..%d", version, GetMaxRulesVersion())
 	}
 	return rules, nil
 }
+
+// GetMaxRulesVersion returns the highest version that this binary implements.
+func GetMaxRulesVersion() uint32 { return uint32(len(rulesByVersion)) }
 
 // GetCurrentRules returns the rules of RulesVersion.
 func GetCurrentRules() *Rules { return rulesByVersion[RulesVersion] }

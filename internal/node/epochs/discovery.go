@@ -1,0 +1,159 @@
+package epochs
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// A node that may have missed the end of its epoch asks discoveryFanout others, at an interval that doubles.
+const (
+	discoveryFanout      = 4
+	minDiscoveryInterval = 200 * time.Millisecond
+	maxDiscoveryInterval = 2 * time.Second
+)
+
+// publicRequest is a request to the p2p.PublicService, in RLP.
+type publicRequest struct {
+	// Epoch is the first one whose end the reply should have.
+	Epoch quorum.Epoch
+	// Ends are for a receiver in an earlier epoch, whose validators may all be gone.
+	Ends      []*protocol.EpochEnd
+	Challenge *challenge `rlp:"nil"`
+}
+
+type publicReply struct {
+	Status NodeStatus
+	Ends   []*protocol.EpochEnd
+	// Signature answers publicRequest.Challenge.
+	Signature []byte
+}
+
+// listEnds returns the ends from that of epoch on, as far as they fit one message.
+func (s *Service) listEnds(epoch quorum.Epoch) (ends []*protocol.EpochEnd) {
+	networks, byteCount := s.config.Network.Epochs.List(), 0
+	for _, next := range networks[min(uint64(epoch)+1, uint64(len(networks))):] {
+		end := next.PreviousEnd
+		if byteCount += len(end.Payload) + len(end.Header) + maxScalarBytes; byteCount > protocol.MaxEpochEndBytes {
+			break
+		}
+		ends = append(ends, end)
+	}
+	return ends
+}
+
+func (s *Service) appendEnds(ends []*protocol.EpochEnd) error {
+	for _, end := range ends {
+		if err := s.appendEnd(end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getMaxRequestBytes spares a working node the memory and the pairing checks of unrequested ends.
+func (s *Service) getMaxRequestBytes() int {
+	if s.mayLackEnd() {
+		return maxEndMessageBytes
+	}
+	return maxScalarBytes
+}
+
+func (s *Service) servePublic(encoding []byte) ([]byte, error) {
+	request, err := decodeMessage[publicRequest](encoding)
+	if err == nil {
+		err = s.appendEnds(request.Ends)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply := publicReply{Status: s.getStatus(), Ends: s.listEnds(request.Epoch)}
+	if request.Challenge != nil {
+		reply.Signature = s.signStatus(*request.Challenge, reply.Status)
+	}
+	return protocol.MustEncodeRLP(&reply), nil
+}
+
+func (s *Service) requestPublic(ctx context.Context, address string, request publicRequest) (publicReply, error) {
+	request.Epoch = s.config.Network.Epoch()
+	encoding, err := s.config.Mesh.RequestPublic(ctx, address, protocol.MustEncodeRLP(&request), maxEndMessageBytes)
+	if err != nil {
+		return publicReply{}, err
+	}
+	return decodeMessage[publicReply](encoding)
+}
+
+func (s *Service) mayLackEnd() bool {
+	expectedPeerCount := 1
+	if s.config.isValidator() {
+		expectedPeerCount = s.config.Network.ValidatorSet.Quorum() - 1
+	}
+	_, isCurrent := s.config.GetProgress()
+	return !isCurrent || !s.isOpen() || len(s.config.Mesh.ListConnectedPeers()) < expectedPeerCount
+}
+
+// discoverEpochs exchanges ends with nodes that are outside this epoch's mesh.
+func (s *Service) discoverEpochs(ctx context.Context) {
+	var (
+		exchanges sync.WaitGroup
+		remaining []string
+	)
+	defer exchanges.Wait()
+	for interval := minDiscoveryInterval; concurrency.Sleep(ctx, interval); interval = min(2*interval, maxDiscoveryInterval) {
+		count := min(int(s.config.Network.Epoch()), 1) // A working node only offers its ends.
+		if s.mayLackEnd() {
+			count = discoveryFanout
+		} else if !s.config.isValidator() {
+			continue
+		}
+		if len(remaining) == 0 {
+			remaining = s.listUnconnectedAddresses()
+		}
+		count = min(count, len(remaining))
+		for _, address := range remaining[:count] {
+			exchanges.Go(func() {
+				if err := s.exchangeEnds(ctx, address); err != nil {
+					s.config.Logger.Debug("cannot compare epochs with a node", "address", address, "error", err)
+				}
+			})
+		}
+		remaining = remaining[count:]
+	}
+}
+
+func (s *Service) listUnconnectedAddresses() (addresses []string) {
+	connected := append(s.config.Mesh.ListConnectedPeers(), s.config.Self)
+	for _, index := range rand.Perm(len(s.config.Addresses)) {
+		if !slices.Contains(connected, quorum.ValidatorIndex(index)) {
+			addresses = append(addresses, s.config.Addresses[index])
+		}
+	}
+	if !s.mayLackEnd() {
+		return addresses
+	}
+	if source := s.lastSource.Load(); source != nil {
+		addresses = slices.Insert(addresses, 0, *source)
+	}
+	return slices.Concat(s.config.SeedAddresses, addresses)
+}
+
+func (s *Service) exchangeEnds(ctx context.Context, address string) error {
+	reply, err := s.requestPublic(ctx, address, publicRequest{})
+	if err != nil {
+		return err
+	}
+	if reply.Status.Epoch < s.config.Network.Epoch() {
+		_, err = s.requestPublic(ctx, address, publicRequest{Ends: s.listEnds(reply.Status.Epoch)})
+		return err
+	}
+	if err = s.appendEnds(reply.Ends); err == nil && len(reply.Ends) > 0 && s.findEnd() != nil {
+		s.lastSource.Store(&address)
+	}
+	return err
+}
