@@ -137,7 +137,7 @@ func Open(config Config) (*Chain, error) {
 			transactions:     config.Transactions,
 			views:            config.Views,
 			threadCount:      config.countThreads(),
-			analyses:         codeAnalyses{core.NewJumpDestCache(), core.NewJumpDestCache()},
+			jumpDests:        core.NewJumpDestCache(),
 			traceQuery:       config.TraceQuery,
 			unpaidRunLimiter: newUnpaidRunLimiter(),
 		},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 	"golang.org/x/time/rate"
 
@@ -27,7 +28,7 @@ type processor struct {
 	transactions *TransactionCache
 	views        Views
 	threadCount  int
-	analyses     codeAnalyses
+	jumpDests    vm.JumpDestCache
 	traceQuery   func(common.Hash, precompile.Call)
 	// unpaidRunLimiter counts the microseconds of scheduler.chargeUnpaidRuns.
 	unpaidRunLimiter *rate.Limiter
@@ -37,7 +38,7 @@ type processor struct {
 
 // newEnvironment returns an environment with the current rules.
 func (p *processor) newEnvironment(header *types.Header, view external.View) environment {
-	return environment{rules: protocol.GetCurrentRules(), chainConfig: p.chainConfig, analyses: p.analyses, header: header, view: view}
+	return environment{rules: protocol.GetCurrentRules(), chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view}
 }
 
 // newHeader returns the header fields that payload determines by itself.

@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/pinchain/pinchain/internal/node/execution/interpreter"
 	"github.com/pinchain/pinchain/internal/node/execution/meter"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
@@ -48,22 +47,18 @@ func NewChainConfig(network *protocol.Network) *params.ChainConfig {
 type environment struct {
 	rules       *protocol.Rules
 	chainConfig *params.ChainConfig
-	analyses    codeAnalyses
+	jumpDests   vm.JumpDestCache
 	header      *types.Header
 	view        external.View
 }
-
-// codeAnalyses caches the valid jump destinations of contracts. The two interpreters have different formats.
-type codeAnalyses struct{ reference, interpreter vm.JumpDestCache }
 
 // machine is an EVM with the precompile, on one overlay.
 type machine struct {
 	*vm.EVM
 	queries *precompile.Contract
 	overlay *state.Overlay
-	// meter and interpreter are nil unless the rules are metered.
-	meter       *meter.Meter
-	interpreter *interpreter.Interpreter
+	// meter is nil unless the rules are metered.
+	meter *meter.Meter
 	// lastWork is that of the last message.
 	lastWork     protocol.TransactionWork
 	checkContext func() error
@@ -96,11 +91,10 @@ func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *ma
 		BlobBaseFee: big.NewInt(params.BlobTxMinBlobGasprice),
 		Random:      &e.header.MixDigest,
 	}, stateDB, e.chainConfig, vm.Config{})
-	m.SetJumpDestCache(e.analyses.reference)
+	m.SetJumpDestCache(e.jumpDests)
 	m.queries = precompile.Install(m.EVM, e.view, system.NewRecords(overlay))
 	if m.meter != nil {
 		m.meter.Attach(m.EVM, m.queries.Precompiles)
-		m.interpreter = interpreter.New(m.EVM, m.meter, m.queries.Precompiles, e.analyses.interpreter)
 	}
 	m.watchContext(ctx)
 	return m
@@ -143,10 +137,6 @@ type outcome struct {
 // runTransaction runs message in a block that has remainingGas left, overwrites result, and resets
 // the overlay.
 func (m *machine) runTransaction(message *core.Message, remainingGas uint64, result *outcome) {
-	if m.interpreter != nil {
-		m.interpreter.InterceptMessage(message)
-		defer m.interpreter.EndInterception()
-	}
 	execution, rejection := m.applyMessage(message, core.NewGasPool(remainingGas))
 	m.overlay.Finalise(m.GetRules())
 	m.overlay.ExtractEffects(&result.effects)
@@ -164,7 +154,4 @@ func (m *machine) runTransaction(message *core.Message, remainingGas uint64, res
 func (m *machine) releaseResources() {
 	m.stopWatcher()
 	m.Release()
-	if m.interpreter != nil {
-		m.interpreter.Release()
-	}
 }

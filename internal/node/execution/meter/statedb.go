@@ -48,30 +48,13 @@ func (m *Meter) AddressInAccessList(address common.Address) bool {
 
 // SlotInAccessList implements vm.StateDB. The EVM calls it to compute the gas of SLOAD and SSTORE.
 func (m *Meter) SlotInAccessList(address common.Address, slot common.Hash) (hasAddress, hasSlot bool) {
-	m.addSlotAccess()
-	if hasAddress, hasSlot = m.Overlay.SlotInAccessList(address, slot); !hasSlot {
-		m.addColdSlot()
-	}
-	return hasAddress, hasSlot
-}
-
-// AccessSlot is state.Overlay.AccessSlot, with the work of SlotInAccessList.
-func (m *Meter) AccessSlot(address *common.Address, slot, value *common.Hash) (wasWarm bool) {
-	m.addSlotAccess()
-	if wasWarm = m.Overlay.AccessSlot(address, slot, value); !wasWarm {
-		m.addColdSlot()
-	}
-	return wasWarm
-}
-
-func (m *Meter) addSlotAccess() {
 	m.replacedGas += warmAccessGas
 	m.addComputation(m.rates.SlotAccess)
-}
-
-func (m *Meter) addColdSlot() {
-	m.replacedGas += int64(params.ColdSloadCostEIP2929) - warmAccessGas
-	m.addReads(1, m.rates.ColdSlot)
+	if hasAddress, hasSlot = m.Overlay.SlotInAccessList(address, slot); !hasSlot {
+		m.replacedGas += int64(params.ColdSloadCostEIP2929) - warmAccessGas
+		m.addReads(1, m.rates.ColdSlot)
+	}
+	return hasAddress, hasSlot
 }
 
 // SetState implements vm.StateDB.

@@ -193,16 +193,6 @@ func (o *Overlay) SlotInAccessList(address common.Address, slot common.Hash) (ha
 	return o.AddressInAccessList(address), o.loadWord(kindStorage, &address, &slot).isMarked
 }
 
-// AccessSlot adds slot to the access list, which has address, and stores its value. It reports whether the list had the slot.
-func (o *Overlay) AccessSlot(address *common.Address, slot, value *common.Hash) (wasWarm bool) {
-	word := o.loadWord(kindStorage, address, slot)
-	if *value, wasWarm = word.current, word.isMarked; !wasWarm {
-		o.journalLastWord()
-		word.isMarked = true
-	}
-	return wasWarm
-}
-
 // AddAddressToAccessList implements vm.StateDB.
 func (o *Overlay) AddAddressToAccessList(address common.Address) {
 	if !o.AddressInAccessList(address) {

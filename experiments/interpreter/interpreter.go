@@ -1,5 +1,6 @@
 // Package interpreter runs the message calls of a block's transactions under the Osaka rules, in place of go-ethereum's
-// interpreter. It reuses its frames and keeps the hot state of a frame in registers. See journal/interpreter.md.
+// interpreter. It reuses its frames and keeps the hot state of a frame in registers.
+// It is not in the node, because it is a second implementation of the EVM. See journal/interpreter.md.
 //
 // go-ethereum still validates the transaction, buys and refunds gas, and runs precompiles and contract creations.
 //
@@ -17,23 +18,16 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/pinchain/pinchain/internal/node/execution/keccakcache"
+	"github.com/pinchain/pinchain/experiments/interpreter/keccakcache"
 )
 
 // errExceptionalHalt ends a frame that lacks gas or operands, or has an invalid opcode, jump or write.
 var errExceptionalHalt = errors.New("exceptional halt")
 
-// State is the state database of the EVM.
-type State interface {
-	vm.StateDB
-	// AccessSlot equals SlotInAccessList, AddSlotToAccessList and GetState, for an address in the access list.
-	AccessSlot(address *common.Address, slot, value *common.Hash) (wasWarm bool)
-}
-
 // Interpreter belongs to one EVM. It is not safe for concurrent use.
 type Interpreter struct {
 	evm         *vm.EVM
-	state       State
+	state       vm.StateDB
 	precompiles vm.PrecompiledContracts
 	// entryPoints maps the recipient of the current message to entryPoint.
 	entryPoints vm.PrecompiledContracts
@@ -49,7 +43,7 @@ var interpreterPool = sync.Pool{New: func() any {
 }}
 
 // New returns an interpreter for evm, which uses state and precompiles. No EVM may share analyses. The caller must call Release.
-func New(evm *vm.EVM, state State, precompiles vm.PrecompiledContracts, analyses vm.JumpDestCache) *Interpreter {
+func New(evm *vm.EVM, state vm.StateDB, precompiles vm.PrecompiledContracts, analyses vm.JumpDestCache) *Interpreter {
 	in := interpreterPool.Get().(*Interpreter)
 	in.evm, in.state, in.precompiles, in.analyses.shared = evm, state, precompiles, analyses
 	return in

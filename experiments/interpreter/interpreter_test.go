@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/experiments/interpreter"
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/execution/interpreter"
 	"github.com/pinchain/pinchain/internal/node/execution/meter"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/protocol"

@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 )
 
-// The work meter observes the calls of State. So each instruction makes them in go-ethereum's order relative to its gas checks.
+// The work meter observes the calls of the state database. So each instruction makes them in go-ethereum's order relative to its gas checks.
 
 const (
 	warmAccessGas = params.WarmStorageReadCostEIP2929
@@ -56,10 +56,17 @@ func (f *frame) copyAccountCode() bool {
 	return isPaid
 }
 
+func (f *frame) accessSlot(slot common.Hash) (wasWarm bool) {
+	if _, wasWarm = f.state.SlotInAccessList(f.address, slot); !wasWarm {
+		f.state.AddSlotToAccessList(f.address, slot)
+	}
+	return wasWarm
+}
+
 func (f *frame) loadSlot() bool {
-	storeWord((*[wordBytes]byte)(&f.slot), f.peekWord())
-	wasWarm := f.state.AccessSlot(&f.address, &f.slot, &f.slotValue)
-	loadWord(f.peekWord(), (*[wordBytes]byte)(&f.slotValue))
+	slot := f.peekWord().Bytes32()
+	wasWarm := f.accessSlot(slot)
+	f.peekWord().SetBytes32(f.state.GetState(f.address, slot).Bytes())
 	if wasWarm {
 		return f.chargeGas(warmAccessGas)
 	}
@@ -71,18 +78,18 @@ func (f *frame) storeSlot() bool {
 	if f.gas <= params.SstoreSentryGasEIP2200 {
 		return false
 	}
-	f.slot = f.popWord().Bytes32()
+	slot := f.popWord().Bytes32()
 	value, gas := common.Hash(f.popWord().Bytes32()), warmAccessGas
-	if current, original := f.state.GetStateAndCommittedState(f.address, f.slot); value != current {
+	if current, original := f.state.GetStateAndCommittedState(f.address, slot); value != current {
 		gas = f.priceSlotChange(original, current, value)
 	}
-	if !f.state.AccessSlot(&f.address, &f.slot, &f.slotValue) {
+	if !f.accessSlot(slot) {
 		gas += params.ColdSloadCostEIP2929
 	}
 	if !f.chargeGas(gas) {
 		return false
 	}
-	f.state.SetState(f.address, f.slot, value)
+	f.state.SetState(f.address, slot, value)
 	return true
 }
 

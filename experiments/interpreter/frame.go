@@ -34,8 +34,6 @@ type frame struct {
 	memory  []byte
 	// returnData may alias the memory of the next deeper frame.
 	returnData []byte
-	// slot and slotValue are the arguments of State.AccessSlot, which would otherwise escape to the heap.
-	slot, slotValue common.Hash
 
 	programCounter, height uint
 	stack                  [stackLimit]uint256.Int
