@@ -63,7 +63,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		Settings:    leadership.Settings{BlockInterval: parts.Config.Consensus.BlockInterval.Duration, TermDuration: parts.Config.Consensus.TermDuration.Duration},
 		GetTopology: parts.Collectors.GetTopology, FindOldestDuty: parts.FindOldestDuty, IsUnfitToLead: parts.IsUnfitToLead,
 		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
-		Application: parts.Application, ObserveLeaderChange: parts.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
+		Application: parts.Application, Hints: parts.Chain, ObserveLeaderChange: parts.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
 	}
 	if parts.Config.isFollower() {
 		return simplex.NewFollower(config), nil

@@ -60,18 +60,18 @@ func (b *blockBuilder) applySystemStep(parentPin protocol.Pin, payload *protocol
 	if len(logs) > 0 {
 		transaction := system.NewTransaction(b.processor.transactions.signer, b.header, b.rules.SystemTransactionGas)
 		encoding := chainstore.EncodeTransactions(types.Transactions{transaction})[0]
-		b.includeTransaction(&Transaction{transaction, encoding, system.Sender}, &outcome{status: types.ReceiptStatusSuccessful, effects: state.Effects{Logs: logs}})
+		b.includeTransaction(&Transaction{Transaction: transaction, Raw: encoding, Sender: system.Sender}, &outcome{status: types.ReceiptStatusSuccessful, effects: state.Effects{Logs: logs}})
 	}
 	return nil
 }
 
-func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte) error {
+func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte, decoder *entryDecoder) error {
 	// This goroutine often waits for a long transaction, so it does not count as one of several threads.
 	workerCount := min(b.processor.threadCount, len(encodings))
 	if workerCount == 1 || b.checkCapacity() != nil {
 		workerCount = 0
 	}
-	b.scheduler = b.startScheduler(ctx, b.processor, b.budget.parallelClasses, encodings, b.transition.Fork(workerCount))
+	b.scheduler = b.startScheduler(ctx, b.processor, b.budget.parallelClasses, decoder, b.transition.Fork(workerCount))
 	defer b.scheduler.cancel()
 	for index, raw := range encodings {
 		if reason := b.checkCapacity(); reason != nil {

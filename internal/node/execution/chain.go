@@ -201,7 +201,7 @@ func (c *Chain) deriveFinalizedBlock(ctx context.Context, parent *derivedBlock, 
 		}
 		c.logger.Warn("speculative execution failed; executing again", "height", payload.Height, "error", err)
 	}
-	return c.processor.deriveBlock(ctx, parent, payload)
+	return c.processor.deriveBlock(ctx, parent, payload, c.processor.newEntryDecoder(payload))
 }
 
 // Head holds the last executed block. The caller must not store to it.

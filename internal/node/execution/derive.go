@@ -72,7 +72,7 @@ func (b *derivedBlock) getEncoding(store *chainstore.Store, payload *protocol.Se
 
 // deriveBlock executes payload on parent, and stores nothing. Every error is a local failure or that
 // of ctx: no content of a verified payload causes one.
-func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, payload *protocol.SealedPayload) (*derivedBlock, error) {
+func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, payload *protocol.SealedPayload, decoder *entryDecoder) (*derivedBlock, error) {
 	rules, err := protocol.GetRules(payload.RulesVersion)
 	if err != nil {
 		return nil, err
@@ -103,7 +103,7 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 		return nil, err
 	}
 	startTime := time.Now()
-	if err := builder.applyTransactions(ctx, payload.Transactions); err != nil {
+	if err := builder.applyTransactions(ctx, payload.Transactions, decoder); err != nil {
 		return nil, err
 	}
 	block := builder.sealBlock()

@@ -3,7 +3,6 @@ package execution
 import (
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,7 +57,7 @@ type optimisticRun struct {
 // give the same.
 type scheduler struct {
 	environment
-	transactions     *TransactionCache
+	decoder          *entryDecoder
 	unpaidRunLimiter *rate.Limiter
 	// parallelClasses is that of the parent block's work report.
 	parallelClasses uint32
@@ -96,14 +95,14 @@ func (w *worker) releaseMachine() {
 const decodeBatchLength = 8
 
 // startScheduler starts a worker for each overlay. The caller must call cancel, and lock running before it releases the view.
-func (e environment) startScheduler(ctx context.Context, processor *processor, parallelClasses uint32, encodings [][]byte, overlays []*state.Overlay) *scheduler {
+func (e environment) startScheduler(ctx context.Context, processor *processor, parallelClasses uint32, decoder *entryDecoder, overlays []*state.Overlay) *scheduler {
 	s := &scheduler{
-		environment: e, transactions: processor.transactions, unpaidRunLimiter: processor.unpaidRunLimiter, parallelClasses: parallelClasses,
-		taskCount: len(encodings), optimisticTasks: make(chan *task, len(encodings)),
+		environment: e, decoder: decoder, unpaidRunLimiter: processor.unpaidRunLimiter, parallelClasses: parallelClasses,
+		taskCount: len(decoder.entries), optimisticTasks: make(chan *task, len(decoder.entries)),
 	}
 	ctx, s.cancel = context.WithCancel(ctx)
-	for batch := range slices.Chunk(encodings, decodeBatchLength) {
-		s.batches = append(s.batches, sync.OnceValue(func() []task { return s.decodeTasks(ctx, batch) }))
+	for firstIndex := 0; firstIndex < s.taskCount; firstIndex += decodeBatchLength {
+		s.batches = append(s.batches, sync.OnceValue(func() []task { return s.decodeTasks(ctx, firstIndex) }))
 	}
 	for _, overlay := range overlays {
 		processor.workers.Go(func() {
@@ -144,14 +143,14 @@ func (s *scheduler) getTask(index int) *task {
 	return &s.batches[index/decodeBatchLength]()[index%decodeBatchLength]
 }
 
-func (s *scheduler) decodeTasks(ctx context.Context, encodings [][]byte) []task {
-	tasks := make([]task, len(encodings))
+func (s *scheduler) decodeTasks(ctx context.Context, firstIndex int) []task {
+	tasks := make([]task, min(decodeBatchLength, s.taskCount-firstIndex))
 	for index := range tasks {
 		t := &tasks[index]
-		if t.transaction, t.rejection = s.transactions.decodeOrdered(encodings[index]); t.rejection != nil {
+		if t.transaction, t.rejection = s.decoder.decodeEntry(firstIndex + index); t.rejection != nil {
 			continue
 		}
-		t.message, t.rejection = core.TransactionToMessage(t.transaction.Transaction, s.transactions.signer, s.header.BaseFee)
+		t.message, t.rejection = core.TransactionToMessage(t.transaction.Transaction, s.decoder.cache.signer, s.header.BaseFee)
 		if t.rejection != nil {
 			continue
 		}

@@ -37,16 +37,13 @@ func (r *retainedSenders) addSender(key [sha256.Size]byte, sender common.Address
 	}
 }
 
-// takeSigner returns signer, or an equal one that needs no recovery for the transaction of key.
-func (r *retainedSenders) takeSigner(key [sha256.Size]byte, signer types.Signer) types.Signer {
+// takeSender removes and returns the sender of the transaction of key.
+func (r *retainedSenders) takeSender(key [sha256.Size]byte) (sender common.Address, isRetained bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	sender, isRetained := r.byKey[key]
-	if !isRetained {
-		return signer
-	}
+	sender, isRetained = r.byKey[key]
 	delete(r.byKey, key)
-	return knownSenderSigner{signer, sender}
+	return sender, isRetained
 }
 
 // knownSenderSigner is the only way to fill the sender cache of a types.Transaction.

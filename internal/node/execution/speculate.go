@@ -89,24 +89,25 @@ func (s *speculator) countAtHeight(height protocol.Height) (count int) {
 }
 
 func (s *speculator) runSpeculation(ctx context.Context, parent, child *speculation) (*derivedBlock, error) {
-	parentBlock, err := s.waitForParentBlock(ctx, parent, child.payload)
+	decoder := s.processor.newEntryDecoder(child.payload)
+	parentBlock, err := s.waitForParentBlock(ctx, parent, child.payload, decoder)
 	if err != nil {
 		return nil, err
 	}
 	close(child.started)
-	return s.processor.deriveBlock(ctx, parentBlock, child.payload)
+	return s.processor.deriveBlock(ctx, parentBlock, child.payload, decoder)
 }
 
 // waitForParentBlock returns the result of parent, or the head if parent is nil or fails. One block alone leaves
 // cores idle, so it recovers the senders of payload while parent executes.
-func (s *speculator) waitForParentBlock(ctx context.Context, parent *speculation, payload *protocol.SealedPayload) (*derivedBlock, error) {
+func (s *speculator) waitForParentBlock(ctx context.Context, parent *speculation, payload *protocol.SealedPayload, decoder *entryDecoder) (*derivedBlock, error) {
 	if parent != nil {
 		preloading, stopPreloading := context.WithCancel(ctx)
 		defer stopPreloading()
 		s.running.Go(func() {
 			select {
 			case <-parent.started:
-				s.processor.transactions.preloadEntries(preloading, payload.Transactions)
+				decoder.preloadEntries(preloading)
 			case <-preloading.Done():
 			}
 		})

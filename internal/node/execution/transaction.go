@@ -2,9 +2,7 @@ package execution
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
-	"sync"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -22,8 +21,6 @@ const (
 	transactionCacheBytes = 64 << 20
 	// transactionOverheadBytes estimates the memory of a decoded transaction apart from its data.
 	transactionOverheadBytes = 900
-	// preloadWorkerCount goroutines recover the senders of a block faster than one applies its transactions.
-	preloadWorkerCount = 2
 )
 
 // Transaction is a decoded transaction with a valid signature. It is shared and never mutated.
@@ -32,6 +29,8 @@ type Transaction struct {
 	// Raw is the EIP-2718 encoding.
 	Raw    []byte
 	Sender common.Address
+	// hint is nil or verified.
+	hint *senderhint.Hint
 }
 
 // TransactionCache decodes transactions and keeps the recent results, so that the mempool and
@@ -40,6 +39,9 @@ type TransactionCache struct {
 	signer  types.Signer
 	decoded *sizedCache[common.Hash, *Transaction]
 	senders retainedSenders
+	// hintsByPayload has the arguments of Chain.AddSenderHints.
+	hintsByPayload *sizedCache[common.Hash, []byte]
+	recoveryCount  atomic.Uint64
 }
 
 // NewTransactionCache returns an empty cache for the transactions of network.
@@ -49,6 +51,7 @@ func NewTransactionCache(network *protocol.Network) *TransactionCache {
 		decoded: newSizedCache[common.Hash](transactionCacheBytes, func(transaction *Transaction) int {
 			return 2*len(transaction.Raw) + transactionOverheadBytes
 		}),
+		hintsByPayload: newSizedCache[common.Hash](hintCacheBytes, func(hints []byte) int { return len(hints) }),
 	}
 }
 
@@ -56,55 +59,69 @@ func NewTransactionCache(network *protocol.Network) *TransactionCache {
 // transactions and those of the system sender. Every error wraps errkind.ErrInvalid.
 func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
 	key := sha256.Sum256(raw) // several times faster than the transaction hash
-	transaction, err := c.decodeWithKey(key, raw)
+	transaction, err := c.decodeWithKey(key, raw, true)
 	if err == nil {
 		c.senders.addSender(key, transaction.Sender)
 	}
 	return transaction, err
 }
 
-// decodeOrdered is Decode for an entry of a payload, whose sender need not be retained.
-func (c *TransactionCache) decodeOrdered(raw []byte) (*Transaction, error) {
-	return c.decodeWithKey(sha256.Sum256(raw), raw)
-}
+// CountRecoveries returns the number of signatures that c has examined one at a time, and not in a batch.
+func (c *TransactionCache) CountRecoveries() uint64 { return c.recoveryCount.Load() }
 
-func (c *TransactionCache) decodeWithKey(key [sha256.Size]byte, raw []byte) (*Transaction, error) {
+// decodeWithKey also computes the sender hint if needsHint is set, which takes a sixth longer.
+func (c *TransactionCache) decodeWithKey(key common.Hash, raw []byte, needsHint bool) (*Transaction, error) {
 	if transaction, found := c.decoded.getValue(key); found {
 		return transaction, nil
 	}
-	decoded := new(types.Transaction)
-	if err := decoded.UnmarshalBinary(raw); err != nil {
-		return nil, errkind.Invalidf("decode transaction: %w", err)
-	}
-	if decoded.Type() == types.BlobTxType {
-		return nil, errkind.Invalidf("%w: blob transaction", types.ErrTxTypeNotSupported)
-	}
-	sender, err := types.Sender(c.senders.takeSigner(key, c.signer), decoded)
+	parsed, err := parseTransaction(raw)
 	if err != nil {
-		return nil, errkind.Invalidf("%w: %w", txpool.ErrInvalidSender, err)
+		return nil, err
 	}
-	if sender == system.Sender {
-		return nil, errkind.Invalidf("%w: %s is reserved for system transactions", txpool.ErrInvalidSender, sender)
+	transaction, isRetained := &Transaction{Transaction: parsed, Raw: raw}, false
+	if transaction.Sender, isRetained = c.senders.takeSender(key); !isRetained {
+		if err := c.recoverSender(transaction, needsHint); err != nil {
+			return nil, errkind.Invalidf("%w: %w", txpool.ErrInvalidSender, err)
+		}
 	}
-	transaction := &Transaction{Transaction: decoded, Raw: bytes.Clone(raw), Sender: sender}
-	decoded.Hash() // caches the hash here, off the serial part of execution
-	c.decoded.addValue(key, transaction)
-	return transaction, nil
+	return c.addTransaction(key, transaction)
 }
 
-// preloadEntries decodes encodings into the cache until ctx ends. It starts with the last ones, so that it
-// repeats little of the work of an execution that has started with the first.
-func (c *TransactionCache) preloadEntries(ctx context.Context, encodings [][]byte) {
-	var claimedCount atomic.Int64
-	var workers sync.WaitGroup
-	for range preloadWorkerCount {
-		workers.Go(func() {
-			claimIndexes(ctx, &claimedCount, len(encodings), func(index int) {
-				_, _ = c.decodeOrdered(encodings[len(encodings)-1-index]) // Execution skips an invalid entry.
-			})
-		})
+func parseTransaction(raw []byte) (*types.Transaction, error) {
+	parsed := new(types.Transaction)
+	if err := parsed.UnmarshalBinary(raw); err != nil {
+		return nil, errkind.Invalidf("decode transaction: %w", err)
 	}
-	workers.Wait()
+	if parsed.Type() == types.BlobTxType {
+		return nil, errkind.Invalidf("%w: blob transaction", types.ErrTxTypeNotSupported)
+	}
+	parsed.Hash() // caches the hash here, off the serial part of execution
+	return parsed, nil
+}
+
+func (c *TransactionCache) recoverSender(transaction *Transaction, needsHint bool) (err error) {
+	c.recoveryCount.Add(1)
+	if needsHint {
+		if signature, isWellFormed := senderhint.ParseSignature(c.signer, transaction.Transaction); isWellFormed {
+			if transaction.hint, err = signature.RecoverHint(); err == nil {
+				transaction.Sender = transaction.hint.ComputeSender()
+			}
+			return err
+		}
+	}
+	transaction.Sender, err = c.signer.Sender(transaction.Transaction)
+	return err
+}
+
+// addTransaction caches a transaction whose sender is verified, with a copy of its Raw.
+func (c *TransactionCache) addTransaction(key common.Hash, transaction *Transaction) (*Transaction, error) {
+	if transaction.Sender == system.Sender {
+		return nil, errkind.Invalidf("%w: %s is reserved for system transactions", txpool.ErrInvalidSender, transaction.Sender)
+	}
+	_, _ = types.Sender(knownSenderSigner{c.signer, transaction.Sender}, transaction.Transaction) // This signer does not fail.
+	transaction.Raw = bytes.Clone(transaction.Raw)
+	c.decoded.addValue(key, transaction)
+	return transaction, nil
 }
 
 // ReadGasLimit returns the gas limit of an encoded transaction without allocating. It succeeds,

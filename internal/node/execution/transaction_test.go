@@ -2,6 +2,7 @@ package execution
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -66,7 +67,7 @@ func TestRetainedSenderOutlivesTheDecodedTransaction(t *testing.T) {
 	}
 	for index, raw := range encodings {
 		require.Len(t, cache.senders.byKey, len(encodings)-index)
-		transaction, err := cache.decodeOrdered(raw)
+		transaction, err := cache.decodeWithKey(sha256.Sum256(raw), raw, false)
 		require.NoError(t, err)
 		require.Equal(t, senders[index], transaction.Sender)
 		require.Zero(t, testing.AllocsPerRun(1, func() { _, _ = types.Sender(cache.signer, transaction.Transaction) }), "the sender was recovered")

@@ -72,8 +72,13 @@ func (m *Machine) relayShard(c *candidate, shard dispersal.Shard) {
 	}
 }
 
-func (m *Machine) completeCandidate(c *candidate, payload []byte) {
-	c.assembler, c.block = nil, &Block{Header: c.Header, Payload: payload}
+func (m *Machine) completeCandidate(c *candidate, content []byte) {
+	payload, hints, isValid := c.Header.splitContent(content)
+	if c.assembler = nil; !isValid {
+		m.reportInvalidProposal(c.ref.View)
+		return
+	}
+	c.block, c.hints = &Block{Header: c.Header, Payload: payload}, hints
 	m.scheduleRules()
 }
 
@@ -102,7 +107,7 @@ func (m *Machine) admitCandidate(from quorum.ValidatorIndex, part proposalPart) 
 	if len(r.candidates) > 0 {
 		m.reportInvalidProposal(header.View)
 	}
-	c := &candidate{SignedHeader: signed, ref: vote.BlockRef, assembler: m.codec.NewAssembler(header.Payload)}
+	c := &candidate{SignedHeader: signed, ref: vote.BlockRef, assembler: m.codec.NewAssembler(header.getContentCommitment())}
 	r.candidates = append(r.candidates, c)
 	m.observeProposal(header.View)
 	m.addVote(header.Leader, vote)
@@ -186,7 +191,7 @@ func (m *Machine) requestVerification(c *candidate) {
 		return
 	}
 	m.applicationCallCount++
-	m.emit(VerifyPayload{Ref: c.ref, ParentPayload: parentPayload, Payload: c.block.Payload})
+	m.emit(VerifyPayload{Ref: c.ref, ParentPayload: parentPayload, Payload: c.block.Payload, Hints: c.hints, PayloadHash: c.Header.Payload.Root})
 	m.logBlock(c.ref, c.block)
 }
 

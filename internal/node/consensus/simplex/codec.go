@@ -2,6 +2,8 @@ package simplex
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/rlp"
@@ -67,8 +69,8 @@ func (d *Decoder) validateHeader(header Header) error {
 	if header.View <= header.Parent.View {
 		return errkind.Invalidf("header has view %d, expected more than its parent's view %d", header.View, header.Parent.View)
 	}
-	if int(header.Payload.PayloadBytes) > d.maxPayloadBytes {
-		return errkind.Invalidf("payload has %d bytes, expected at most %d", header.Payload.PayloadBytes, d.maxPayloadBytes)
+	if byteCount := max(header.Payload.PayloadBytes, header.HintedPayload.PayloadBytes); int(byteCount) > d.maxPayloadBytes {
+		return errkind.Invalidf("payload has %d bytes, expected at most %d", byteCount, d.maxPayloadBytes)
 	}
 	return nil
 }
@@ -125,17 +127,18 @@ func (b *Block) validate(d *Decoder) error       { return d.validateBlock(b.Head
 
 // validate refuses a coded payload, whose check would cost a hash for each validator however short it is.
 func (p *Proposal) validate(d *Decoder) error {
-	if p.Header.Payload.IsCoded {
+	commitment := p.Header.getContentCommitment()
+	if commitment.IsCoded {
 		return errkind.Invalidf("whole proposal with a coded payload")
 	}
-	return d.validateBlock(p.Header, p.Payload)
+	return cmp.Or(d.validateHeader(p.Header), d.codec.VerifyPayload(commitment, p.Payload))
 }
 
 func (p *ProposalShard) validate(d *Decoder) error {
 	if err := d.validateHeader(p.Header); err != nil {
 		return err
 	}
-	return d.codec.VerifyShard(p.Header.Payload, p.Shard)
+	return d.codec.VerifyShard(p.Header.getContentCommitment(), p.Shard)
 }
 
 func (r *SegmentRequest) validate(*Decoder) error {
@@ -144,6 +147,25 @@ func (r *SegmentRequest) validate(*Decoder) error {
 			r.BlockCount, r.FirstHeight, maxSegmentBlocks)
 	}
 	return nil
+}
+
+// HeaderList is the headers of a Segment.
+type HeaderList []Header
+
+// DecodeRLP allocates l once, because growing it would allocate over ten times the size of the input.
+func (l *HeaderList) DecodeRLP(stream *rlp.Stream) error {
+	const minHeaderBytes = 2 * sha256.Size
+	byteCount, err := stream.List()
+	if err != nil {
+		return err
+	}
+	for *l = make(HeaderList, 0, byteCount/minHeaderBytes+1); stream.MoreDataInList(); {
+		*l = append(*l, Header{})
+		if err := stream.Decode(&(*l)[len(*l)-1]); err != nil {
+			return err
+		}
+	}
+	return stream.ListEnd()
 }
 
 // PayloadList is the payloads of a Segment.

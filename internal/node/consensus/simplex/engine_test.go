@@ -81,6 +81,7 @@ func (c *hashChain) ReadPayload(height protocol.Height) ([]byte, error) {
 
 type testValidator struct {
 	chain  *hashChain
+	hints  hashHints
 	disk   *vfs.MemFS
 	engine *Engine
 	// stop returns the result of Run, and stopped is closed once Run has returned.
@@ -108,7 +109,7 @@ func newTestCluster(t *testing.T, validatorCount int) *testCluster {
 func (c *testCluster) openEngine(index int) *Engine {
 	engine, err := Open(Config{
 		Network: c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
-		Directory: testDirectory, Application: c.validators[index].chain, Logger: discardLogger,
+		Directory: testDirectory, Application: c.validators[index].chain, Hints: &c.validators[index].hints, Logger: discardLogger,
 		RetainedBlocks: testRetainedBlocks, Settings: leadership.Settings{BlockInterval: 10 * time.Millisecond, TermDuration: 100 * time.Millisecond},
 		GetTopology:    func() collectors.Topology { return collectors.NewTopology(len(c.validators)) },
 		FindOldestDuty: func() consensus.Duty { return consensus.Duty{} }, IsUnfitToLead: func() bool { return false }, ObserveLeaderChange: func() {},

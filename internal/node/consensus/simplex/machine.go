@@ -38,14 +38,15 @@ type MachineConfig struct {
 // Machine is the protocol state of one validator. Times are readings of one monotonic clock.
 // It is not safe for concurrent use.
 type Machine struct {
-	set            *quorum.Set
-	signer         *quorum.Signer
-	self           quorum.ValidatorIndex
-	maxDirectBytes int
-	codec          *dispersal.Codec
-	aggregator     *quorum.Aggregator
-	random         *rand.Rand
-	getTopology    func() collectors.Topology
+	set             *quorum.Set
+	signer          *quorum.Signer
+	self            quorum.ValidatorIndex
+	maxDirectBytes  int
+	maxContentBytes int
+	codec           *dispersal.Codec
+	aggregator      *quorum.Aggregator
+	random          *rand.Rand
+	getTopology     func() collectors.Topology
 
 	now time.Duration
 	// deadline is when applyRules must run next. An event that may enable a rule sets it to now.
@@ -83,7 +84,7 @@ type Machine struct {
 func NewMachine(config MachineConfig, now time.Duration) *Machine {
 	set, random := config.Network.ValidatorSet, rand.New(rand.NewPCG(config.Seed, 0))
 	m := &Machine{
-		set: set, signer: config.Signer, self: config.Signer.Index(), maxDirectBytes: config.MaxDirectBytes,
+		set: set, signer: config.Signer, self: config.Signer.Index(), maxDirectBytes: config.MaxDirectBytes, maxContentBytes: config.Network.MaxPayloadBytes(),
 		codec: config.Codec, aggregator: quorum.NewAggregator(set), random: random, getTopology: config.GetTopology,
 		now: now, deadline: now,
 		rounds: make(map[View]*round), blocks: make(map[BlockRef]*Block),

@@ -90,7 +90,7 @@ type SegmentRequest struct {
 // Segment is a run of finalized blocks that proves itself to anyone who has the genesis.
 type Segment struct {
 	// Headers is a chain in ascending order, whose last block Finalization certifies.
-	Headers      []Header
+	Headers      HeaderList
 	Finalization *Certificate
 	// Payloads belong to the first headers. The remaining headers only link them to Finalization.
 	Payloads PayloadList

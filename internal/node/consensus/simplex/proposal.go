@@ -1,10 +1,6 @@
 package simplex
 
-import (
-	"time"
-
-	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
-)
+import "time"
 
 // pace limits the rate of this validator's proposals and notarize votes.
 type pace struct {
@@ -55,12 +51,7 @@ func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 		return
 	}
 	header := Header{View: built.View, Parent: built.Parent, Leader: m.self, Seed: m.selectSeed(built.View, built.Parent)}
-	var shards []dispersal.Shard
-	if len(built.Payload)*(m.set.Size()-1) <= m.maxDirectBytes {
-		header.Payload = dispersal.CommitDirect(built.Payload)
-	} else {
-		header.Payload, shards = m.codec.EncodePayload(built.Payload)
-	}
+	content, shards := m.commitContent(&header, built)
 	vote := m.castVote(Ballot{Notarize, header.ComputeRef()})
 	if vote == nil {
 		return
@@ -70,7 +61,7 @@ func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 
 	signed, batch := SignedHeader{Header: header, Signature: vote.Signature}, &m.log.next
 	if shards == nil {
-		batch.proposal = append(batch.proposal, Broadcast{&Proposal{signed, built.Payload}})
+		batch.proposal = append(batch.proposal, Broadcast{&Proposal{signed, content}})
 		return
 	}
 	// The near relays suffice without their slowest quarter. The others cover faults that are concentrated in this group.

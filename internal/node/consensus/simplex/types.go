@@ -48,6 +48,8 @@ type Header struct {
 	// Leader and Seed are absent in term 0. Seed is the parent's, except in the view in which the leader renews it.
 	Leader quorum.ValidatorIndex `rlp:"optional"`
 	Seed   leadership.Seed       `rlp:"optional"`
+	// HintedPayload, unless zero, covers the payload followed by the hints of a HintExchange. Payload is then not coded.
+	HintedPayload dispersal.Commitment `rlp:"optional"`
 }
 
 // Height returns the height of the block.

@@ -15,11 +15,13 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
@@ -32,7 +34,10 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
-var datasetDirectory = flag.String("dataset", "", "directory that keeps the dataset of BenchmarkExecuteMission between runs")
+var (
+	datasetDirectory = flag.String("dataset", "", "directory that keeps the dataset of BenchmarkExecuteMission between runs")
+	hasHints         = flag.Bool("hints", true, "give BenchmarkExecuteMission the sender hints that a leader sends")
+)
 
 // indexViews serves the views of a real output index.
 type indexViews struct {
@@ -96,7 +101,7 @@ type payloadSource struct {
 	nonces map[int]uint64
 }
 
-func (s *payloadSource) buildPayloads(b *testing.B, plan *Plan, blockCount, transactionCount int) (payloads []*protocol.SealedPayload) {
+func (s *payloadSource) buildPayloads(b *testing.B, chain *execution.Chain, plan *Plan, blockCount, transactionCount int) (payloads []*protocol.SealedPayload) {
 	// The pin never moves, so all blocks must fit within Dolmen Lend's limit on its age.
 	const blockIntervalMilliseconds = 150
 	getNextArrival, stop := iter.Pull(plan.listTransactions)
@@ -104,6 +109,7 @@ func (s *payloadSource) buildPayloads(b *testing.B, plan *Plan, blockCount, tran
 	for range blockCount {
 		payload := s.parent.NewChild(s.parent.Timestamp + blockIntervalMilliseconds)
 		payload.Transactions = make([][]byte, transactionCount)
+		hints := make([]byte, transactionCount*senderhint.Size)
 		var signers errgroup.Group
 		signers.SetLimit(runtime.GOMAXPROCS(0))
 		for index := range transactionCount {
@@ -112,14 +118,24 @@ func (s *payloadSource) buildPayloads(b *testing.B, plan *Plan, blockCount, tran
 			s.nonces[next.sender]++
 			signers.Go(func() error {
 				transaction, err := (&request{next, plan, s.supply, rand.New(rand.NewPCG(next.seed, 0))}).buildTransaction(nonce, IdleSuggestion.ComputeFees(1, 0))
-				if err == nil {
-					payload.Transactions[index], err = transaction.MarshalBinary()
+				if err != nil {
+					return err
 				}
+				signature, _ := senderhint.ParseSignature(types.LatestSignerForChainID(transaction.ChainId()), transaction)
+				hint, err := signature.RecoverHint()
+				if err != nil {
+					return err
+				}
+				copy(hints[index*senderhint.Size:], hint[:])
+				payload.Transactions[index], err = transaction.MarshalBinary()
 				return err
 			})
 		}
 		require.NoError(b, signers.Wait())
 		s.parent = payload.Seal()
+		if *hasHints {
+			chain.AddHints(s.parent.Hash, hints)
+		}
 		payloads = append(payloads, s.parent)
 	}
 	return payloads
@@ -186,7 +202,7 @@ func BenchmarkExecuteMission(b *testing.B) {
 			workload.editLoad(&edited.Load)
 			plan, err := NewPlan(&edited, data)
 			require.NoError(b, err)
-			executiontest.MeasureExecution(b, chain, source.buildPayloads(b, plan, b.N, workload.transactionCount))
+			executiontest.MeasureExecution(b, chain, source.buildPayloads(b, chain, plan, b.N, workload.transactionCount))
 		})
 	}
 }

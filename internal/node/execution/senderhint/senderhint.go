@@ -1,0 +1,184 @@
+// Package senderhint verifies the signatures of many transactions at once, from hints that whoever recovered their
+// senders supplies. That takes about a third of the time of recovering each. See journal/sender-hints.md.
+//
+// Invariant: hints are untrusted. Except with probability 2^-64 for each batch, VerifyBatch returns only the senders
+// that types.Sender does. The probability is over local randomness, so a peer cannot search for a failure offline.
+package senderhint
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"math/big"
+
+	"github.com/consensys/gnark-crypto/ecc"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	coordinateBytes = 32
+	publicKeyBytes  = 2 * coordinateBytes
+	// Size is the length of a Hint in bytes.
+	Size = publicKeyBytes + coordinateBytes
+	// compressedEvenPrefix starts the SEC 1 encoding of a point with an even y.
+	compressedEvenPrefix = 2
+)
+
+// Hint has the two curve points of a signature. The x of the nonce point is the signature's r. The zero value is no hint.
+//
+//	| public key x, 32 | public key y, 32 | nonce point y, 32 |
+type Hint [Size]byte
+
+func (h *Hint) getPublicKey() *[publicKeyBytes]byte { return (*[publicKeyBytes]byte)(h[:]) }
+
+// ComputeSender returns the address of the public key.
+func (h *Hint) ComputeSender() common.Address {
+	return common.BytesToAddress(crypto.Keccak256Hash(h.getPublicKey()[:]).Bytes())
+}
+
+// Signature is a well-formed signature with the hash that it signs.
+type Signature struct {
+	hash common.Hash
+	// encoding is | r, 32 | s, 32 | parity of the nonce point's y, 1 |.
+	encoding [crypto.SignatureLength]byte
+}
+
+func (s *Signature) getR() []byte    { return s.encoding[:coordinateBytes] }
+func (s *Signature) getS() []byte    { return s.encoding[coordinateBytes:crypto.RecoveryIDOffset] }
+func (s *Signature) getParity() byte { return s.encoding[crypto.RecoveryIDOffset] }
+
+// ParseSignature returns false unless transaction has the chain id of signer and signature values in their ranges.
+func ParseSignature(signer types.Signer, transaction *types.Transaction) (signature Signature, isWellFormed bool) {
+	if !transaction.Protected() || transaction.ChainId().Cmp(signer.ChainID()) != 0 {
+		return Signature{}, false
+	}
+	v, r, s := transaction.RawSignatureValues()
+	if transaction.Type() == types.LegacyTxType {
+		const eip155Offset = 35
+		offset := new(big.Int).Lsh(signer.ChainID(), 1)
+		v = offset.Sub(v, offset.Add(offset, big.NewInt(eip155Offset)))
+	}
+	if !v.IsUint64() || v.Uint64() > 1 || !crypto.ValidateSignatureValues(byte(v.Uint64()), r, s, true) {
+		return Signature{}, false
+	}
+	signature.hash, signature.encoding[crypto.RecoveryIDOffset] = signer.Hash(transaction), byte(v.Uint64())
+	r.FillBytes(signature.getR())
+	s.FillBytes(signature.getS())
+	return signature, true
+}
+
+// RecoverHint fails exactly if types.Sender does.
+func (s *Signature) RecoverHint() (*Hint, error) {
+	publicKey, err := crypto.Ecrecover(s.hash[:], s.encoding[:])
+	if err != nil {
+		return nil, err
+	}
+	noncePoint, err := crypto.DecompressPubkey(append([]byte{compressedEvenPrefix + s.getParity()}, s.getR()...))
+	if err != nil {
+		return nil, err
+	}
+	hint := new(Hint)
+	copy(hint[:], publicKey[1:])
+	copy(hint[publicKeyBytes:], crypto.FromECDSAPub(noncePoint)[1+coordinateBytes:])
+	return hint, nil
+}
+
+// Claim asserts that Hint is the result of RecoverHint.
+type Claim struct {
+	Signature
+	Hint *Hint
+}
+
+// VerifyBatch returns the sender of each claim, or false if any claim is wrong. It uses up to threadCount goroutines at a time for each sum.
+//
+// For the hash z, public key Q and nonce point R, a claim holds if R = (z/s)G + (r/s)Q. VerifyBatch checks the sum of
+// these equations, each multiplied by a random 64-bit weight.
+func VerifyBatch(claims []Claim, threadCount int) (senders []common.Address, isValid bool) {
+	nonceTerms, keyTerms := newCombination(len(claims)), newCombination(len(claims)+1)
+	weights, inverses := drawWeights(len(claims)), invertS(claims)
+	termByKey, termSenders := make(map[[publicKeyBytes]byte]int, len(claims)), make([]common.Address, 0, len(claims))
+	senders = make([]common.Address, len(claims))
+	var generatorScalar, factor, product fr.Element
+	for index := range claims {
+		claim := &claims[index]
+		key, nonceY := claim.Hint.getPublicKey(), claim.Hint[publicKeyBytes:]
+		if nonceY[coordinateBytes-1]%2 != claim.getParity() || !nonceTerms.addTerm(claim.getR(), nonceY, weights[index]) {
+			return nil, false
+		}
+		termIndex, isKnown := termByKey[*key]
+		if !isKnown {
+			if !keyTerms.addTerm(key[:coordinateBytes], key[coordinateBytes:], fr.Element{}) {
+				return nil, false
+			}
+			termIndex, termSenders = len(termSenders), append(termSenders, claim.Hint.ComputeSender())
+			termByKey[*key] = termIndex
+		}
+		senders[index] = termSenders[termIndex]
+		factor.Mul(&weights[index], &inverses[index])
+		generatorScalar.Add(&generatorScalar, product.Mul(product.SetBytes(claim.hash[:]), &factor))
+		keyScalar := &keyTerms.scalars[termIndex]
+		keyScalar.Add(keyScalar, product.Mul(product.SetBytes(claim.getR()), &factor))
+	}
+	_, generator := secp256k1.Generators()
+	keyTerms.points, keyTerms.scalars = append(keyTerms.points, generator), append(keyTerms.scalars, generatorScalar)
+	if !haveEqualSums(nonceTerms, keyTerms, threadCount) {
+		return nil, false
+	}
+	return senders, true
+}
+
+func drawWeights(count int) []fr.Element {
+	const weightBytes = 8
+	weights, randomBytes := make([]fr.Element, count), make([]byte, count*weightBytes)
+	_, _ = rand.Read(randomBytes) // It never fails.
+	for index := range weights {
+		weights[index].SetUint64(binary.LittleEndian.Uint64(randomBytes[index*weightBytes:]))
+	}
+	return weights
+}
+
+func invertS(claims []Claim) []fr.Element {
+	values := make([]fr.Element, len(claims))
+	for index := range claims {
+		values[index].SetBytes(claims[index].getS())
+	}
+	return fr.BatchInvert(values)
+}
+
+// combination is the sum of scalars[i] times points[i].
+type combination struct {
+	points  []secp256k1.G1Affine
+	scalars []fr.Element
+}
+
+func newCombination(capacity int) *combination {
+	return &combination{make([]secp256k1.G1Affine, 0, capacity), make([]fr.Element, 0, capacity)}
+}
+
+// addTerm returns false unless x and y are the canonical coordinates of a finite point of the curve.
+func (c *combination) addTerm(x, y []byte, scalar fr.Element) bool {
+	var point secp256k1.G1Affine
+	if point.X.SetBytesCanonical(x) != nil || point.Y.SetBytesCanonical(y) != nil || point.IsInfinity() || !point.IsOnCurve() {
+		return false
+	}
+	c.points, c.scalars = append(c.points, point), append(c.scalars, scalar)
+	return true
+}
+
+func haveEqualSums(first, second *combination, threadCount int) bool {
+	var (
+		sums  [2]secp256k1.G1Jac
+		group errgroup.Group
+	)
+	for index, terms := range []*combination{first, second} {
+		group.Go(func() error {
+			_, err := sums[index].MultiExp(terms.points, terms.scalars, ecc.MultiExpConfig{NbTasks: threadCount})
+			return err
+		})
+	}
+	return group.Wait() == nil && sums[0].Equal(&sums[1])
+}
