@@ -151,7 +151,7 @@ func (v *validator) openStores() (err error) {
 	v.checkpoints, err = checkpoint.Open(checkpoint.Config{
 		Network: v.network, Signer: v.signer, Mesh: v.mesh, Directory: v.config.GetCheckpointDirectory(),
 		Readiness: v.readiness, GetTopology: v.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
-		Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
+		GetFinalized: v.payloads.Last().Load, Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
 	})
 	if err != nil {
 		return err
