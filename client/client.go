@@ -2,7 +2,8 @@
 //
 // A Client is a go-ethereum ethclient with two additions: receipts that are verified against the
 // genesis file, and the pin_ methods. SendTransactionVerified and GetVerifiedReceipt trust only
-// that fewer than a third of the validators lie. Every other result, and every error, is the
+// that fewer than a third of the validators lie, in each epoch since the genesis or since the checkpoint
+// of Verifier.TrustCheckpoint. Every other result, and every error, is the
 // unverified statement of the one node that answered.
 //
 // A MultiClient adds retries, failover and latency-aware routing over several nodes.
@@ -20,12 +21,17 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // Client is a connection to one node. It is safe for concurrent use.
 type Client struct {
 	*ethclient.Client
 	verifier *Verifier
+	// epochFetch is held during a download of epoch proofs.
+	epochFetch *semaphore.Weighted
 
 	// transport and proofs are nil after NewClient.
 	transport     *http.Transport
@@ -51,7 +57,8 @@ func DialWithVerifier(ctx context.Context, url string, verifier *Verifier) (*Cli
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", url, err)
 	}
-	client := &Client{Client: ethclient.NewClient(connection), verifier: verifier, transport: transport, proofs: proofs}
+	client := NewClient(connection, verifier)
+	client.transport, client.proofs = transport, proofs
 	status, err := client.GetStatus(ctx)
 	if err == nil && status.GenesisHash != verifier.GenesisHash() {
 		err = fmt.Errorf("%w: its genesis hash is %s, expected %s", ErrWrongNetwork, status.GenesisHash, verifier.GenesisHash())
@@ -66,7 +73,7 @@ func DialWithVerifier(ctx context.Context, url string, verifier *Verifier) (*Cli
 // NewClient returns a Client on an open connection. It does not check the node's genesis hash.
 // verifier may be nil if the caller requests no receipts or receipt proofs.
 func NewClient(connection *rpc.Client, verifier *Verifier) *Client {
-	return &Client{Client: ethclient.NewClient(connection), verifier: verifier}
+	return &Client{Client: ethclient.NewClient(connection), verifier: verifier, epochFetch: semaphore.NewWeighted(1)}
 }
 
 // Close releases the connections of c.
@@ -93,27 +100,32 @@ func (c *Client) SendTransactionVerified(ctx context.Context, transaction *types
 	if err != nil {
 		return nil, err
 	}
+	knownEpoch := quorum.Epoch(c.verifier.Epoch())
 	proof, err := c.callForProof(ctx, "pin_sendRawTransactionWithProof", raw)
 	if err != nil && !errors.Is(err, ethereum.NotFound) { // a null result fails as an empty proof
 		return nil, err
 	}
-	return c.verifier.VerifyReceipt(transaction.Hash(), proof)
+	return c.verifyReceipt(ctx, knownEpoch, transaction.Hash(), proof)
 }
 
 // GetVerifiedReceipt returns the verified receipt of a transaction, or ethereum.NotFound if the
 // node reports that no finalized block holds it. Absence is not proven.
 func (c *Client) GetVerifiedReceipt(ctx context.Context, transactionHash common.Hash) (*types.Receipt, error) {
-	proof, err := c.GetReceiptProof(ctx, transactionHash)
+	proof, err := c.callForProof(ctx, "pin_getReceiptProof", transactionHash[:])
 	if err != nil {
 		return nil, err
 	}
-	return c.verifier.VerifyReceipt(transactionHash, proof)
+	return c.verifyReceipt(ctx, c.verifier.trust.Load().network.Epoch(), transactionHash, proof)
 }
 
 // GetReceiptProof returns the unverified proof of a transaction's receipt, or ethereum.NotFound.
 // Anyone with the genesis file can check it offline with Verifier.VerifyReceipt.
 func (c *Client) GetReceiptProof(ctx context.Context, transactionHash common.Hash) ([]byte, error) {
-	return c.callForProof(ctx, "pin_getReceiptProof", transactionHash[:])
+	proof, err := c.callForProof(ctx, "pin_getReceiptProof", transactionHash[:])
+	if err != nil {
+		return nil, err
+	}
+	return c.addEpochEnds(ctx, proof)
 }
 
 // callMethod returns the result of a JSON-RPC method, or ethereum.NotFound if it is null.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -19,6 +20,8 @@ var (
 	// ErrInvalidProof means that the node is faulty or lies. The outcome of the transaction is
 	// unknown: ask another node.
 	ErrInvalidProof = errors.New("receipt proof failed verification")
+	// ErrRetiredEpoch wraps ErrInvalidProof. It means that only validators of an epoch that has ended certify a receipt.
+	ErrRetiredEpoch = fmt.Errorf("%w: its signers are retired", ErrInvalidProof)
 	// ErrSenderBacklog means that a MultiClient holds a transaction back, because the network has
 	// refused its sender for overload, or because 4,096 are unfinished.
 	ErrSenderBacklog = errors.New("the sender's earlier transactions wait for an overloaded network")

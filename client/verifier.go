@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"math/big"
+	"sync/atomic"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -12,12 +13,26 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
 )
 
-// Verifier checks receipt proofs against the validator set of a genesis file. It remembers recent
-// certified blocks, so all receipts of a block cost one pairing check, whichever nodes sent them.
+// Verifier checks receipt proofs against the validators of a genesis file, and those of the later
+// epochs that it has verified from them. It remembers recent certified blocks,
+// so all receipts of a block cost one pairing check, whichever nodes sent them.
 // It is safe for concurrent use.
 type Verifier struct {
 	network *protocol.Network
+	trust   atomic.Pointer[trustState]
+}
+
+// trustState is what a Verifier has derived from its genesis file or last checkpoint.
+type trustState struct {
+	// network is the first epoch whose signatures suffice for a receipt.
+	network *protocol.Network
 	proofs  *receiptproof.Verifier
+}
+
+func newVerifier(network *protocol.Network) *Verifier {
+	verifier := &Verifier{network: network}
+	verifier.trust.Store(&trustState{network, receiptproof.NewVerifier(network)})
+	return verifier
 }
 
 // LoadVerifier reads the genesis file at genesisPath, which must come from a trusted source.
@@ -26,7 +41,26 @@ func LoadVerifier(genesisPath string) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Verifier{network: network, proofs: receiptproof.NewVerifier(network.ValidatorSet, network.ChainID)}, nil
+	return newVerifier(network), nil
+}
+
+// CopyAtGenesis returns a verifier of the same genesis file that knows no later epoch.
+func (v *Verifier) CopyAtGenesis() *Verifier { return newVerifier(v.network.CopyGenesisEpoch()) }
+
+// TrustCheckpoint replaces the epochs that v knows with those of checkpoint, the content of a file from
+// `pinchain verify --export-checkpoint`. The keys of earlier epochs can then forge no receipt: a Client
+// checks an older receipt by the headers up to the end of its epoch, and VerifyReceipt refuses it.
+func (v *Verifier) TrustCheckpoint(checkpoint []byte) error {
+	network, err := v.network.DecodeTrustedCheckpoint(checkpoint)
+	if err == nil {
+		v.trust.Store(&trustState{network, receiptproof.NewVerifier(network)})
+	}
+	return err
+}
+
+// Epoch returns the latest epoch that v has verified. The network may be in a later one.
+func (v *Verifier) Epoch() uint32 {
+	return uint32(v.trust.Load().network.Epochs.Latest().Load().Epoch())
 }
 
 // GenesisHash returns the hash that identifies the network.
@@ -51,7 +85,15 @@ func (v *Verifier) ExternalParams() *chaincfg.Params { return v.network.External
 // header; Bloom from the logs. Log.Index, the position of a log in its block, cannot be proven
 // without every earlier receipt, and is always zero.
 func (v *Verifier) VerifyReceipt(transactionHash common.Hash, proof []byte) (*types.Receipt, error) {
-	receipt, err := v.proofs.VerifyReceipt(transactionHash, proof)
+	decoded, err := receiptproof.Decode(proof)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
+	}
+	trust := v.trust.Load()
+	if decoded.Epoch < trust.network.Epoch() {
+		return nil, fmt.Errorf("%w: their epoch is %d, and that of the checkpoint is %d", ErrRetiredEpoch, decoded.Epoch, trust.network.Epoch())
+	}
+	receipt, err := trust.proofs.VerifyProof(transactionHash, decoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}

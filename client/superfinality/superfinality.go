@@ -41,7 +41,8 @@ var ErrInvalidProof = errors.New("superfinality proof failed verification")
 //	| format version, 1 byte | RLP of Proof |
 type Proof struct {
 	TransactionHash common.Hash
-	// ReceiptProof is the result of pin_getReceiptProof.
+	// ReceiptProof is the result of client.Client.GetReceiptProof. Its epoch ends also lead to the signers of
+	// the anchor, because the last block of each epoch is anchored.
 	ReceiptProof []byte
 	// LocalHeaders runs from the child of the transaction's block to the anchored block.
 	LocalHeaders []*types.Header
@@ -74,8 +75,7 @@ type Result struct {
 
 // Verifier checks proofs against a genesis file. It is safe for concurrent use.
 type Verifier struct {
-	network  *protocol.Network
-	receipts *receiptproof.Verifier
+	network *protocol.Network
 }
 
 // LoadVerifier reads the genesis file at genesisPath, which must come from a trusted source.
@@ -84,7 +84,7 @@ func LoadVerifier(genesisPath string) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Verifier{network: network, receipts: receiptproof.NewVerifier(network.ValidatorSet, network.ChainID)}, nil
+	return &Verifier{network: network}, nil
 }
 
 // VerifyProof checks the result of Proof.Encode.
@@ -107,7 +107,8 @@ func (v *Verifier) verifyEncoding(encoding []byte) (*Result, error) {
 	if err := rlp.DecodeBytes(encoding[1:], &proof); err != nil {
 		return nil, err
 	}
-	receipt, err := v.receipts.VerifyReceipt(proof.TransactionHash, proof.ReceiptProof)
+	network := v.network.CopyGenesisEpoch() // One proof must not affect the verdict on another.
+	receipt, err := receiptproof.NewVerifier(network).VerifyReceipt(proof.TransactionHash, proof.ReceiptProof)
 	if err != nil {
 		return nil, fmt.Errorf("receipt: %w", err)
 	}
@@ -118,7 +119,7 @@ func (v *Verifier) verifyEncoding(encoding []byte) (*Result, error) {
 		}
 		anchored = protocol.Checkpoint{Height: anchored.Height + 1, BlockHash: header.Hash()}
 	}
-	txid, err := v.verifyAnchor(&proof, anchored)
+	txid, err := verifyAnchor(network, &proof, anchored)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +140,7 @@ func (v *Verifier) verifyEncoding(encoding []byte) (*Result, error) {
 
 // verifyAnchor returns the txid of the anchor. Its script makes the transaction longer than an
 // inner Merkle node.
-func (v *Verifier) verifyAnchor(proof *Proof, expected protocol.Checkpoint) (txid chainhash.Hash, err error) {
+func verifyAnchor(network *protocol.Network, proof *Proof, expected protocol.Checkpoint) (txid chainhash.Hash, err error) {
 	var transaction wire.MsgTx
 	if err := transaction.DeserializeNoWitness(bytes.NewReader(proof.AnchorTransaction)); err != nil {
 		return txid, fmt.Errorf("decode the anchor transaction: %w", err)
@@ -147,11 +148,11 @@ func (v *Verifier) verifyAnchor(proof *Proof, expected protocol.Checkpoint) (txi
 	if int(proof.AnchorVout) >= len(transaction.TxOut) {
 		return txid, fmt.Errorf("the anchor transaction has no output %d", proof.AnchorVout)
 	}
-	certified, isAnchor := anchorscript.NewCodec(v.network).DecodeScript(transaction.TxOut[proof.AnchorVout].PkScript)
-	if !isAnchor || certified.Checkpoint != expected {
+	certified, isAnchor := anchorscript.NewCodec(network).DecodeScript(transaction.TxOut[proof.AnchorVout].PkScript)
+	if !isAnchor || certified.Height != expected.Height || certified.BlockHash != expected.BlockHash {
 		return txid, fmt.Errorf("output %d of the anchor transaction does not anchor block %d (%s)", proof.AnchorVout, expected.Height, expected.BlockHash)
 	}
-	if !anchorscript.IsCertified(v.network, certified) {
+	if !certified.IsCertifiedBy(network.Epochs.GetByHeight(expected.Height)) {
 		return txid, errors.New("the anchor has no valid quorum certificate")
 	}
 	return transaction.TxHash(), nil

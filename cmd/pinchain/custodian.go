@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,7 @@ func init() { subcommands = append(subcommands, newCustodianCommand()) }
 type custodianFlags struct {
 	endpointFlags
 	deploymentPath, metricsAddress string
+	trustedBlock                   string
 	keyPaths, signerFlags          []string
 	config                         custodian.Config
 }
@@ -65,6 +67,7 @@ func newCustodianCommand() *cobra.Command {
 	flags.StringVar(&f.metricsAddress, "metrics-address", "127.0.0.1:0", "host:port that serves /healthz and /metrics; port 0 selects a free one, which is logged")
 	flags.StringVar(&f.config.AccountsPath, "accounts", "", "file of the accounts whose deposits are claimed, one on each line (default: the devnet's, or none with --deployment)")
 	flags.StringVar(&f.config.Directory, "data-dir", "", "directory of the state file (default: DIR/custodian)")
+	flags.StringVar(&f.trustedBlock, "trusted-block", "", "HEIGHT:HASH of a recent block from a node that you trust; replaces the headers below it if every node has pruned them")
 	flags.Int64Var(&f.config.Fees.MinFeeRate, "min-fee-rate", f.config.Fees.MinFeeRate, "first fee of a payment, in satoshis per virtual byte")
 	flags.Int64Var(&f.config.Fees.MaxFee, "max-fee", f.config.Fees.MaxFee, "highest fee of a payment, in satoshis")
 	return command
@@ -84,7 +87,7 @@ func (f *custodianFlags) completeConfig() (err error) {
 	if config.Deployment, err = lend.LoadDeployment(f.deploymentPath); err != nil {
 		return fmt.Errorf("read the deployment record (see --deployment): %w", err)
 	}
-	if err := f.loadSigners(); err != nil {
+	if err := cmp.Or(f.loadSigners(), f.parseTrustedBlock()); err != nil {
 		return err
 	}
 	config.Network, err = protocol.LoadNetwork(f.getGenesisPath())
@@ -99,11 +102,31 @@ func (f *custodianFlags) connectNodes() (*client.MultiClient, error) {
 	}
 	urls := f.config.RPCURLs
 	nodes, err := client.NewMultiClient(urls, verifier, 1)
+	// Each node's old receipts have their own verifier, so that one node's forged epochs cannot affect another's.
+	verifierByURL := make(map[string]*client.Verifier)
+	for _, url := range urls {
+		verifierByURL[url] = verifier.CopyAtGenesis()
+	}
+	f.config.TrustCheckpoint = verifier.TrustCheckpoint
 	f.config.Dial = func(ctx context.Context, url string) (custodian.Node, error) {
-		connection, err := client.DialWithVerifier(ctx, url, verifier)
+		connection, err := client.DialWithVerifier(ctx, url, verifierByURL[url])
 		return &routedNode{connection, nodes, slices.Index(urls, url)}, err
 	}
 	return nodes, err
+}
+
+func (f *custodianFlags) parseTrustedBlock() error {
+	if f.trustedBlock == "" {
+		return nil
+	}
+	heightText, hashText, _ := strings.Cut(f.trustedBlock, ":")
+	height, heightErr := strconv.ParseUint(strings.TrimSpace(heightText), 10, 64)
+	hash, hashErr := lend.ParseHash(hashText)
+	if err := cmp.Or(heightErr, hashErr); err != nil {
+		return fmt.Errorf("--trusted-block is %q, expected HEIGHT:HASH: %w", f.trustedBlock, err)
+	}
+	f.config.TrustedBlock = protocol.Checkpoint{Height: protocol.Height(height), BlockHash: hash}
+	return nil
 }
 
 func (f *custodianFlags) loadSigners() error {

@@ -24,8 +24,8 @@ func init() { subcommands = append(subcommands, newVerifyCommand()) }
 // verifySession is the state of one `pinchain verify` invocation.
 type verifySession struct {
 	endpointFlags
-	rpcURL, exportPath string
-	headerURLs         []string
+	rpcURL, exportPath, checkpointPath string
+	headerURLs                         []string
 
 	// These are set before a check runs.
 	output io.Writer
@@ -65,6 +65,7 @@ earliest deep one wins. The exit status is 0 only if the node's history agrees w
 		online.Flags().StringVar(&s.rpcURL, "rpc", "", "RPC URL of the node to check (default: the devnet's first validator)")
 		online.Flags().StringSliceVar(&s.headerURLs, "header-rpc", nil, "RPC URL of a node that serves pruned headers, or those of another history; repeatable")
 	}
+	command.Flags().StringVar(&s.checkpointPath, "export-checkpoint", "", "file to which the current epoch is written, as a trusted checkpoint for the Go client")
 	transaction.Flags().StringVar(&s.exportPath, "export", "", "file to which the proof is written")
 	command.AddCommand(transaction, &cobra.Command{
 		Use:   "proof FILE",
@@ -105,7 +106,7 @@ func (s *verifySession) runCheck(command *cobra.Command, check func(context.Cont
 	if s.prover, err = verify.ScanAnchors(ctx, network, chain); err != nil {
 		return err
 	}
-	fmt.Fprintf(s.output, "Found %d certified anchors up to external block %s.\n", len(s.prover.Pending), s.prover.Tip.Ref())
+	fmt.Fprintf(s.output, "Found %d anchors up to external block %s.\n", len(s.prover.Pending), s.prover.Tip.Ref())
 	s.resolveErr = s.prover.ResolveAnchors(ctx, sources...)
 	for _, conflict := range s.prover.Conflicts {
 		fmt.Fprintf(s.output, "WARNING: a quorum certified a second history: %s loses to an earlier anchor.\n", conflict)
@@ -127,7 +128,11 @@ func (s *verifySession) checkHistory(ctx context.Context) error {
 	superfinal, _ := s.prover.GetSuperfinalAnchor()
 	fmt.Fprintf(s.output, "The node's history up to block %d agrees with the external chain.\nThe superfinal height is %d, by %s.\n",
 		head.Number, superfinal.Height, superfinal)
-	return nil
+	fmt.Fprintf(s.output, "The anchors establish epoch %d.\n", len(s.prover.EpochEnds))
+	if s.checkpointPath == "" {
+		return nil
+	}
+	return configfile.Write(s.checkpointPath, s.prover.EncodeCheckpoint(), 0o644)
 }
 
 // checkTransaction succeeds despite an unresolved anchor, if an earlier one covers the transaction.

@@ -21,8 +21,8 @@ const (
 
 	// MaxProofHeaders bounds PinProof.Headers, and so the depth of one reorg.
 	MaxProofHeaders = 32768
-	// MaxAnchorScriptBytes bounds AnchorClaim.Script. It fits a bitmap of quorum.MaxValidators.
-	MaxAnchorScriptBytes = 256
+	// MaxAnchorScriptBytes bounds AnchorClaim.Script. It fits an end anchor of quorum.MaxValidators.
+	MaxAnchorScriptBytes = 261
 )
 
 // Height is the height of a local block. The genesis block has height 0.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -16,9 +17,10 @@ import (
 // maxCachedPages bounds Verifier.ancestorHashes at 4 million hashes.
 const maxCachedPages = 4096
 
-// HeaderSource is the part of *client.Client that supplies local headers. It is not trusted.
+// HeaderSource is the part of *client.Client that supplies local headers and epoch proofs. It is not trusted.
 type HeaderSource interface {
 	GetHeaders(ctx context.Context, firstHeight, count uint64) ([]*types.Header, error)
+	GetEpochProofs(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error)
 }
 
 // GetReceiptBlock returns the block that holds receipt.

@@ -25,7 +25,7 @@ type Prover struct {
 
 // ScanAnchors collects the anchors from the genesis pin to the tip of chain. It resolves none.
 func ScanAnchors(ctx context.Context, network *protocol.Network, chain *follower.Follower) (*Prover, error) {
-	verifier := New(network, &State{})
+	verifier := New(network)
 	tip, err := chain.Scan(ctx, new(follower.NewCursor(network.External.Pin())), verifier)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,9 @@
 // is accepted. A later one is accepted if its block and the highest accepted block are on one
 // chain, and is a conflict otherwise. A verdict rests on hash-linked headers alone, so a lying node
 // can delay it but cannot change it.
+//
+// An accepted end anchor replaces the validator set. From then on, an anchor of the retired keys
+// above that block is a conflict, and needs no headers.
 package verify
 
 import (
@@ -12,30 +15,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // ErrContradiction means that a node's history lacks a block that an anchor establishes.
 var ErrContradiction = errors.New("the node's history contradicts the external chain")
 
-// Anchor is an external output that carries a checkpoint with a valid quorum certificate.
+// Anchor is an external output that carries a checkpoint with a quorum certificate.
 type Anchor struct {
 	protocol.Checkpoint
+	Epoch          quorum.Epoch
 	Outpoint       wire.OutPoint
 	ExternalHeight external.Height
+	// Unverified is the certificate of a pending anchor whose epoch is not known yet. Otherwise it is nil.
+	Unverified *quorum.Certificate
 }
+
+// AnchoredEnd is an end anchor with the RLP of its protocol.EpochEnd.
+type AnchoredEnd struct {
+	Anchor
+	Proof []byte
+}
+
+func (a Anchor) isEnd() bool { return a.ChangeHash != common.Hash{} }
 
 func (a Anchor) String() string {
 	return fmt.Sprintf("the anchor of block %d at external height %d (%s)", a.Height, a.ExternalHeight, a.Outpoint)
@@ -50,51 +64,61 @@ type State struct {
 	Conflicts []Anchor
 	// Pending holds the anchors that are not resolved yet.
 	Pending []Anchor
+	// EpochEnds is indexed by epoch.
+	EpochEnds []AnchoredEnd
 }
 
 // Verifier is a follower.Scanner that collects and resolves anchors. It is not safe for concurrent use.
 type Verifier struct {
 	*State
+	// TrustedBlock, unless zero, is a block that the operator knows to be in the true history. No anchor
+	// below it is accepted, so no header below it is needed.
+	TrustedBlock protocol.Checkpoint
+
 	network *protocol.Network
-	codec   anchorscript.Codec
+	// epochs has epoch 0, and the epoch that each of EpochEnds starts.
+	epochs []*protocol.Network
+	codec  anchorscript.Codec
 	// ancestorHashes maps a block to the hashes of its nearest ancestors, parent first. It lets a
 	// long walk resume after a failure.
 	ancestorHashes lru.BasicLRU[protocol.Checkpoint, []common.Hash]
 }
 
-// New returns a Verifier that continues from state, and updates it.
-func New(network *protocol.Network, state *State) *Verifier {
-	return &Verifier{
-		State: state, network: network, codec: anchorscript.NewCodec(network),
+// New returns a Verifier at the genesis of network.
+func New(network *protocol.Network) *Verifier {
+	v, _ := Resume(network, &State{}) // Only a stored epoch end can fail.
+	return v
+}
+
+// Resume returns a Verifier that continues from state, and updates it.
+func Resume(network *protocol.Network, state *State) (*Verifier, error) {
+	v := &Verifier{
+		State: state, network: network, epochs: []*protocol.Network{network}, codec: anchorscript.NewCodec(network),
 		ancestorHashes: lru.NewBasicLRU[protocol.Checkpoint, []common.Hash](maxCachedPages),
 	}
+	for _, end := range state.EpochEnds {
+		if err := v.appendEpoch(end); err != nil {
+			return nil, err
+		}
+	}
+	return v, nil
 }
 
 // ConnectBlock implements follower.Scanner. Each output with the network's tag costs one pairing.
 func (v *Verifier) ConnectBlock(height external.Height, block *btcutil.Block) {
 	v.TipHeight = height
-	type candidate struct {
-		Anchor
-		isCertified bool
-	}
-	var candidates []*candidate
-	var checks errgroup.Group
-	checks.SetLimit(runtime.GOMAXPROCS(0))
+	firstIndex := len(v.Pending)
 	for _, transaction := range block.Transactions() {
 		for vout, output := range transaction.MsgTx().TxOut {
-			if certified, isAnchor := v.codec.DecodeScript(output.PkScript); isAnchor {
-				next := &candidate{Anchor: Anchor{certified.Checkpoint, wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}, height}}
-				candidates = append(candidates, next)
-				checks.Go(func() error { next.isCertified = anchorscript.IsCertified(v.network, certified); return nil })
+			if decoded, isAnchor := v.codec.DecodeScript(output.PkScript); isAnchor {
+				outpoint := wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}
+				v.Pending = append(v.Pending, Anchor{decoded.Checkpoint, decoded.Epoch, outpoint, height, new(decoded.Certificate)})
 			}
 		}
 	}
-	_ = checks.Wait()
-	for _, next := range candidates {
-		if next.isCertified {
-			v.Pending = append(v.Pending, next.Anchor)
-		}
-	}
+	// A miner may put an end anchor after an anchor of the next epoch.
+	slices.SortStableFunc(v.Pending[firstIndex:], func(a, b Anchor) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	v.checkCertificates(firstIndex)
 }
 
 // DisconnectBlocks implements follower.Scanner.
@@ -103,6 +127,8 @@ func (v *Verifier) DisconnectBlocks(forkHeight external.Height) {
 	for _, anchors := range []*[]Anchor{&v.Accepted, &v.Conflicts, &v.Pending} {
 		*anchors = slices.DeleteFunc(*anchors, func(a Anchor) bool { return a.ExternalHeight > forkHeight })
 	}
+	v.EpochEnds = slices.DeleteFunc(v.EpochEnds, func(end AnchoredEnd) bool { return end.ExternalHeight > forkHeight })
+	v.epochs = v.epochs[:len(v.EpochEnds)+1]
 }
 
 func (v *Verifier) isDeep(a Anchor) bool {
@@ -124,25 +150,62 @@ func (v *Verifier) ResolveAnchors(ctx context.Context, sources ...HeaderSource) 
 }
 
 func (v *Verifier) resolveAnchor(ctx context.Context, source HeaderSource, next Anchor) error {
-	if len(v.Accepted) == 0 {
-		v.Accepted = append(v.Accepted, next)
-		return nil
-	}
-	higher, lower := next, v.Accepted[len(v.Accepted)-1]
+	hasEnded := next.Epoch < v.getEpoch().Epoch()
 	covering, isCovered := v.findCoveringAnchor(next.Height)
-	if isCovered {
-		higher, lower = covering, next
-	}
-	hash, err := v.findAncestorHash(ctx, source, higher.Checkpoint, lower.Height)
 	switch {
-	case err != nil:
-		return fmt.Errorf("%w; see %s", err, higher)
-	case hash != lower.BlockHash:
+	case next.Unverified != nil:
+		return nil // Its epoch has not begun at this point of the external chain.
+	case hasEnded && anchorscript.ContradictsEnd(next.Checkpoint, v.epochs[next.Epoch+1]), !hasEnded && isCovered && next.isEnd():
 		v.Conflicts = append(v.Conflicts, next)
-	case !isCovered:
+		return nil
+	case isCovered:
+		isLinked, err := v.areLinked(ctx, source, next.Checkpoint, covering)
+		if client.IsPruned(err) {
+			return nil // It cannot win, and anyone can publish an old anchor again.
+		}
+		if err == nil && !isLinked {
+			v.Conflicts = append(v.Conflicts, next)
+		}
+		return err
+	case hasEnded:
+		return nil // Its end anchor is below TrustedBlock.
+	default:
+		return v.resolveHigherAnchor(ctx, source, next)
+	}
+}
+
+// resolveHigherAnchor resolves an anchor of the current epoch that is above every accepted one.
+func (v *Verifier) resolveHigherAnchor(ctx context.Context, source HeaderSource, next Anchor) error {
+	base, precedesTrusted := v.TrustedBlock, next.Height < v.TrustedBlock.Height
+	if count := len(v.Accepted); count > 0 && v.Accepted[count-1].Height >= base.Height {
+		base = v.Accepted[count-1].Checkpoint
+	}
+	if base != (protocol.Checkpoint{}) && !precedesTrusted {
+		if isLinked, err := v.areLinked(ctx, source, base, next); err != nil {
+			return err
+		} else if !isLinked {
+			v.Conflicts = append(v.Conflicts, next)
+			return nil
+		}
+	}
+	if next.isEnd() {
+		if err := v.endEpoch(ctx, source, next); err != nil {
+			return err
+		}
+	}
+	if !precedesTrusted {
 		v.Accepted = append(v.Accepted, next)
 	}
 	return nil
+}
+
+// areLinked reports whether lower is the block of higher or one of its ancestors.
+func (v *Verifier) areLinked(ctx context.Context, source HeaderSource, lower protocol.Checkpoint, higher Anchor) (bool, error) {
+	hash, err := v.findAncestorHash(ctx, source, higher.Checkpoint, lower.Height)
+	if err != nil {
+		return false, fmt.Errorf("%w; see %s", err, higher)
+	}
+	return hash == lower.BlockHash, nil
 }
 
 // PruneAnchors keeps only the last accepted anchor in each past interval of intervalBlocks external
@@ -165,6 +228,17 @@ func (v *Verifier) findCoveringAnchor(height protocol.Height) (Anchor, bool) {
 		return Anchor{}, false
 	}
 	return v.Accepted[index], true
+}
+
+// FindFirstAnchor returns the earliest accepted or pending certified anchor at or above height.
+func (v *Verifier) FindFirstAnchor(height protocol.Height) (Anchor, bool) {
+	if covering, isCovered := v.findCoveringAnchor(height); isCovered {
+		return covering, true
+	}
+	if index := slices.IndexFunc(v.Pending, func(a Anchor) bool { return a.Height >= height && a.Unverified == nil }); index >= 0 {
+		return v.Pending[index], true
+	}
+	return Anchor{}, false
 }
 
 // GetSuperfinalAnchor returns the highest accepted anchor that is deep, or false if there is none.
@@ -208,6 +282,9 @@ func (v *Verifier) CheckHead(ctx context.Context, source HeaderSource, head prot
 	hash, err := v.findAncestorHash(ctx, source, head, superfinal.Height)
 	if err == nil {
 		err = compareHashes(superfinal.Height, hash, superfinal.BlockHash)
+	}
+	if err == nil && superfinal.isEnd() {
+		err = v.checkSuccession(ctx, source, head, superfinal)
 	}
 	if err != nil {
 		return fmt.Errorf("%w; see %s", err, superfinal)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +46,10 @@ func (h history) getBlock(height int) protocol.Checkpoint {
 
 func (h history) GetHeaders(_ context.Context, firstHeight, count uint64) ([]*types.Header, error) {
 	return h[h.getIndex(int(firstHeight)):h.getIndex(int(firstHeight+count))], nil
+}
+
+func (history) GetEpochProofs(context.Context, uint64, uint64) ([]hexutil.Bytes, error) {
+	return nil, nil
 }
 
 type fixture struct {
@@ -154,7 +159,7 @@ func TestUncertifiedDuplicateAndStaleAnchorsHaveNoEffect(t *testing.T) {
 func TestAnchorCountsOnlyWhileItIsDeep(t *testing.T) {
 	f, honest := newFixture(t), newHistory(10)
 	chain := followertest.StartFollower(t, f.External, f.Tip)
-	verifier, cursor := verify.New(f.Network, &verify.State{}), follower.NewCursor(f.Tip.Ref)
+	verifier, cursor := verify.New(f.Network), follower.NewCursor(f.Tip.Ref)
 	checkBlock := func() error {
 		chain.SetTip(f.Tip)
 		_, err := chain.Scan(t.Context(), &cursor, verifier)

@@ -8,7 +8,7 @@
 //   - Payouts are verified in index order with no gaps, and each stays open for as long as the
 //     scanned chain has no spend of its output.
 //   - The state file is a cache. If it is lost, all but the fee levels is recomputed from the external
-//     chain and the contract's latest state, which a pruned node has too.
+//     chain and the nodes. Only Config.TrustedBlock, never a node's claim, replaces pruned headers.
 package custodian
 
 import (
@@ -73,6 +73,10 @@ type Config struct {
 	RPCURLs []string
 	Dial    func(ctx context.Context, url string) (Node, error)
 	Chain   *follower.Follower
+	// TrustedBlock is that of verify.Verifier.
+	TrustedBlock protocol.Checkpoint
+	// TrustCheckpoint is client.Verifier.TrustCheckpoint of the verifier that all nodes share for sent transactions.
+	TrustCheckpoint func([]byte) error
 	// AccountsPath is the file of registered accounts. Empty registers none.
 	AccountsPath string
 	// Directory holds the state file.
@@ -98,6 +102,8 @@ type custodian struct {
 	watchedOutputs map[external.OutputID]bool
 	// searchedBlockCounts holds the progress of provePayout.
 	searchedBlockCounts map[external.OutputID]external.Height
+	// trustedCheckpoint is the last argument of TrustCheckpoint.
+	trustedCheckpoint []byte
 	// hasUnsavedFees means that a payment was sent since the last save.
 	hasUnsavedFees bool
 
@@ -121,7 +127,6 @@ type nodeProgress struct {
 	// waitHeights holds the external height since which each open payout waits.
 	waitHeights map[external.OutputID]external.Height
 
-	prunedAnchor   failureMarker[verify.Anchor]
 	unprovenPayout failureMarker[int]
 	unprovenPage   failureMarker[protocol.Checkpoint]
 }
@@ -185,7 +190,13 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	if c.state, err = loadState(config); err != nil {
 		return nil, err
 	}
-	c.verifier = verify.New(c.Network, &c.state.Anchors)
+	if c.verifier, err = verify.Resume(c.Network, &c.state.Anchors); err != nil {
+		return nil, err
+	}
+	c.verifier.TrustedBlock = c.TrustedBlock
+	if pages := c.state.RecordedPages; len(pages) > 0 && pages[0].Block.Height < c.TrustedBlock.Height {
+		c.state.RecordedPages = nil
+	}
 	c.publishStatus()
 	return c, c.reloadAccounts()
 }

@@ -72,7 +72,7 @@ func newVersionFixture(t *testing.T, deploy lendtest.Deployer) *fixture {
 		Network: f.Network, Deployment: deployment, Key: key, RPCURLs: []string{"honest"},
 		Dial:         func(_ context.Context, url string) (Node, error) { return f.nodeByURL[url], nil },
 		AccountsPath: filepath.Join(t.TempDir(), "accounts.txt"), Directory: t.TempDir(),
-		Fees: DefaultFeePolicy(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		TrustCheckpoint: f.Verifier().TrustCheckpoint, Fees: DefaultFeePolicy(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	f.writeAccounts(f.borrower.Address().Hex())
 	f.restartCustodian()

@@ -1,6 +1,7 @@
 package custodian
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -53,17 +54,15 @@ func (c *custodian) listNewPayouts(ctx context.Context, s session) (views []cont
 	}
 }
 
-// resolveAnchors skips the headers between two anchors if no node retains them.
 func (c *custodian) resolveAnchors(ctx context.Context, s session) error {
 	knownCount := len(c.verifier.Conflicts)
 	err := c.verifier.ResolveAnchors(ctx, s.node)
-	if client.IsPruned(err) && s.prunedAnchor.recordFailure(c.verifier.Pending[0]) {
-		skippedCount := 0
-		for ; client.IsPruned(err); skippedCount++ {
-			c.verifier.SkipAnchor()
-			err = c.verifier.ResolveAnchors(ctx, s.node)
-		}
-		c.Logger.Info("resolved anchors by their certificates alone, because their headers are pruned", "anchor_count", skippedCount)
+	if client.IsPruned(err) {
+		err = fmt.Errorf("%w; add such a node with --rpc, or name a recent block with --trusted-block", err)
+	}
+	if checkpoint := c.verifier.EncodeCheckpoint(); !bytes.Equal(checkpoint, c.trustedCheckpoint) {
+		c.trustedCheckpoint, err = checkpoint, errors.Join(err, c.TrustCheckpoint(checkpoint))
+		c.Logger.Info("the deep anchors establish the epoch", "epoch", len(c.verifier.EpochEnds))
 	}
 	for _, conflict := range c.verifier.Conflicts[knownCount:] {
 		c.Logger.Error("a quorum certified a second history; the earlier anchor wins", "conflict", conflict)
@@ -77,12 +76,14 @@ func (c *custodian) resolveAnchors(ctx context.Context, s session) error {
 func (c *custodian) verifyPayouts(ctx context.Context, s session) error {
 	firstIndex := len(c.state.Payouts)
 	superfinal, _ := c.verifier.GetSuperfinalAnchor()
+	// The receipts below the trusted block may be pruned, so they are recorded again without waiting for an anchor.
+	provableHeight := max(superfinal.Height, c.TrustedBlock.Height)
 	if err := c.acceptRecordedPayouts(ctx, s, superfinal.Height); err != nil {
 		return err
 	}
 	for index := len(c.state.Payouts); index-firstIndex < len(s.newPayouts); index++ {
 		localHeight := s.newPayouts[index-firstIndex].LocalHeight
-		if localHeight > uint64(superfinal.Height) {
+		if localHeight > uint64(provableHeight) {
 			break
 		}
 		order, receipt, err := s.lend.GetVerifiedPayout(ctx, uint64(index), localHeight)

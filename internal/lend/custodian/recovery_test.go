@@ -2,6 +2,7 @@ package custodian
 
 import (
 	"context"
+	"math/big"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -9,12 +10,16 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 // recordPayouts runs the rounds in which the custodian gives up on old headers and receipts.
@@ -28,13 +33,15 @@ func (f *fixture) recordPayouts() {
 	require.Equal(f.t, height, f.GetHeadPayload().Height, "the payouts are recorded once")
 }
 
-// anchorAfterPruning makes the head superfinal with an anchor whose link to the last one is pruned.
-func (f *fixture) anchorAfterPruning() {
-	f.AnchorHead()
-	require.Empty(f.t, f.runRounds(), "every node is first asked for the headers")
+// trustHead restarts the custodian with the head as its trusted block.
+func (f *fixture) trustHead() {
+	head := f.Chain.Head().Load()
+	f.config.TrustedBlock = protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()}
+	require.NoError(f.t, f.custodian.state.save(f.config.Directory))
+	f.restartCustodian()
 }
 
-func TestCustodianWithOnlyItsKeyPaysThroughAPrunedNode(t *testing.T) {
+func TestCustodianWithItsKeyAndATrustedBlockPaysThroughAPrunedNode(t *testing.T) {
 	runOnEachVersion(t, func(_ *testing.T, f *fixture) {
 		_, paid := f.releaseDeposit()
 		f.AnchorHead()
@@ -43,8 +50,9 @@ func TestCustodianWithOnlyItsKeyPaysThroughAPrunedNode(t *testing.T) {
 		f.AnchorHead()
 		f.PruneHistory()
 		f.replaceDisk()
+		f.trustHead()
 		f.recordPayouts()
-		f.anchorAfterPruning()
+		f.AnchorHead()
 		f.MineBlocks(1, f.requireRelease(unpaid, firstFee))
 
 		_, later := f.releaseDeposit()
@@ -58,6 +66,7 @@ func TestSkippedAnchorLetsNoLyingNodeCauseAnEarlyPayment(t *testing.T) {
 	f.AnchorHead()
 	f.AnchorHead()
 	f.PruneHistory()
+	f.trustHead()
 	_, outpoint := f.releaseDeposit()
 	f.useNodes(lyingNode{editPayout: func(view *contracts.PayoutView) {
 		view.Status, view.LocalHeight = uint8(lend.PayoutPayable), 1
@@ -73,7 +82,6 @@ func TestSkippedAnchorLetsNoLyingNodeCauseAnEarlyPayment(t *testing.T) {
 	}
 	require.Len(t, f.custodian.verifier.Pending, 1)
 	require.Empty(t, f.chain.TakeTransactions())
-	require.Empty(t, f.runRounds(), "every node is first asked for the headers")
 	f.requireRelease(outpoint, firstFee)
 }
 
@@ -94,10 +102,11 @@ func TestPayoutsAreRecordedAgainIfTheirRecordIsPruned(t *testing.T) {
 	for range 2 {
 		f.AnchorHead()
 		f.PruneHistory()
+		f.trustHead()
 		f.recordPayouts()
 		f.MineBlocks(1)
 	}
-	f.anchorAfterPruning()
+	f.AnchorHead()
 	require.Len(t, f.runRounds(), payoutCount)
 }
 
@@ -196,4 +205,32 @@ func TestFeeOfAStuckPayoutKeepsRisingAcrossKills(t *testing.T) {
 			f.MineBlocks(1)
 		}
 	}
+}
+
+// secondHistoryNode serves a history whose fork point it calls pruned.
+type secondHistoryNode struct{ lyingNode }
+
+func (secondHistoryNode) GetHeaders(context.Context, uint64, uint64) ([]*types.Header, error) {
+	return nil, prunedError{}
+}
+
+type prunedError struct{}
+
+func (prunedError) Error() string  { return "pruned" }
+func (prunedError) ErrorCode() int { return pinapi.CodeHistoryPruned }
+
+func TestClaimOfPruningCausesNoPaymentForASecondHistory(t *testing.T) {
+	f := newFixture(t)
+	f.releaseDeposit()
+	f.AnchorHead()
+	forged := protocol.Checkpoint{Height: f.GetHeadPayload().Height + 100, BlockHash: common.MaxHash}
+	script := anchorscript.NewCodec(f.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: forged, Certificate: f.SignCertificate(forged.Statement(), len(f.Signers))})
+	f.MineBlocks(lend.MinConfirmations, f.External.NewPayment(f.Pin, wire.NewTxOut(0, script)))
+	f.nodeByURL["honest"] = secondHistoryNode{lyingNode{Node: f.Node, editReceipt: func(receipt *types.Receipt) {
+		receipt.BlockNumber, receipt.BlockHash = big.NewInt(int64(forged.Height)), forged.BlockHash
+	}}}
+	for range 4 {
+		require.Empty(t, f.runRounds())
+	}
+	require.True(t, client.IsPruned(f.custodian.status.failures["resolve anchors"].lastErr))
 }

@@ -123,8 +123,9 @@ func TestMigrationIsSentUnchangedUntilMinedAndItsSuccessorIsPaid(t *testing.T) {
 
 	f.PruneHistory()
 	f.replaceDisk()
+	f.trustHead()
 	f.recordPayouts()
-	f.anchorAfterPruning()
+	f.AnchorHead()
 	fork, migration := f.Pin, f.requirePayment(outpoint, expectedOutput)
 	successor := wire.OutPoint{Hash: migration.TxHash()}
 	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(successor), payeeScript))

@@ -133,3 +133,8 @@ func convertToRPCError(err error) error {
 	}
 	return err
 }
+
+// GetEpochProofs is client.Client.GetEpochProofs. The node stays in epoch 0.
+func (*Node) GetEpochProofs(context.Context, uint64, uint64) ([]hexutil.Bytes, error) {
+	return nil, nil
+}

@@ -46,7 +46,7 @@ func newScanner(ctx context.Context, config Config, book *lend.Book) (*scanner, 
 	}
 	s := &scanner{
 		credits: make(map[wire.OutPoint]contracts.DepositView), isSuccessor: make(map[wire.OutPoint]bool), accountByScript: make(map[string]common.Address),
-		outputs: make(map[wire.OutPoint]*output), anchors: verify.New(config.Network, &verify.State{}),
+		outputs: make(map[wire.OutPoint]*output), anchors: verify.New(config.Network),
 	}
 	addAccount := func(account common.Address, deposits ...contracts.DepositView) {
 		for _, scheme := range schemes {

@@ -9,6 +9,7 @@
 //   - Accepted anchors that are still on the pinned chain are in ascending local height. Their
 //     external heights may be in any order.
 //   - A conflicting checkpoint is recorded once, however many outputs carry it.
+//   - An accepted anchor on the pinned chain follows the end anchors of all earlier epochs.
 package anchor
 
 import (
@@ -20,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // EventKind is the name of an anchor event in IExternalChain.
@@ -42,6 +44,7 @@ type Event struct {
 
 // BlockContext is the executing local block, as the superfinality rule sees it.
 type BlockContext struct {
+	// Network is the epoch of the block. Later epochs must not affect the result.
 	Network *protocol.Network
 	Height  protocol.Height
 	Storage Storage
@@ -60,10 +63,14 @@ func ApplyClaim(block BlockContext, claim *protocol.AnchorClaim) ([]Event, error
 		return nil, nil
 	}
 	certified, isAnchor := anchorscript.NewCodec(block.Network).DecodeScript(claim.Script)
-	if !isAnchor {
+	if !isAnchor || certified.Epoch > block.Network.Epoch() {
 		return nil, nil
 	}
-	kind, isNew := block.classifyCheckpoint(certified.Checkpoint)
+	signers, next, err := block.getEpochs(certified.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	kind, isNew := block.classifyAnchor(certified, next)
 	if !isNew {
 		return nil, nil
 	}
@@ -74,7 +81,7 @@ func ApplyClaim(block BlockContext, claim *protocol.AnchorClaim) ([]Event, error
 	if output.Confirmations < block.Network.External.ConfirmationDepth || output.ScriptHash != sha256.Sum256(claim.Script) {
 		return nil, nil
 	}
-	if !anchorscript.IsCertified(block.Network, certified) {
+	if kind == EventAccepted && !GetFrontier(block.Storage).IsRaisedBy(certified, output.Height) || !certified.IsCertifiedBy(signers) {
 		return nil, nil
 	}
 
@@ -92,14 +99,33 @@ func ApplyClaim(block BlockContext, claim *protocol.AnchorClaim) ([]Event, error
 	return []Event{{Kind: kind, Record: record}}, nil
 }
 
-// classifyCheckpoint returns the event that a valid anchor of checkpoint causes, and false if
+// getEpochs returns epoch and its successor, which is nil for the epoch of the block.
+func (b BlockContext) getEpochs(epoch quorum.Epoch) (signers, next *protocol.Network, err error) {
+	if epoch == b.Network.Epoch() {
+		return b.Network, nil, nil
+	}
+	if signers, err = b.Network.Epochs.Get(epoch); err != nil || epoch+1 == b.Network.Epoch() {
+		return signers, b.Network, err
+	}
+	next, err = b.Network.Epochs.Get(epoch + 1)
+	return signers, next, err
+}
+
+// classifyAnchor returns the event that claimed causes if it is valid, and false if it is ignored or
 // the state already reflects it.
 //
 // A checkpoint at or above the executing height conflicts: those blocks commit to a pin above the
 // anchor, so the anchor cannot contain their hashes. A checkpoint whose block hash has left the
 // state is accepted on its certificate alone.
-func (b BlockContext) classifyCheckpoint(checkpoint protocol.Checkpoint) (EventKind, bool) {
-	if checkpoint.Height < b.Height {
+func (b BlockContext) classifyAnchor(claimed anchorscript.Anchor, next *protocol.Network) (EventKind, bool) {
+	checkpoint, contradictsEpoch := claimed.Checkpoint, claimed.IsEnd()
+	if next != nil {
+		if IsRetired(checkpoint, next, GetSuperfinalHeight(b.Storage)) {
+			return EventConflict, false
+		}
+		contradictsEpoch = anchorscript.ContradictsEnd(checkpoint, next)
+	}
+	if checkpoint.Height < b.Height && !contradictsEpoch {
 		if hash, isKnown := b.GetBlockHash(checkpoint.Height); !isKnown || hash == checkpoint.BlockHash {
 			return EventAccepted, checkpoint.Height > GetAnchoredHeight(b.Storage)
 		}
@@ -111,6 +137,10 @@ func acceptAnchor(storage Storage, record Record) {
 	acceptedList.appendRecord(storage, record)
 	storeUint64(storage, deriveKey(anchoredHeightName), uint64(record.Height))
 	storeUint64(storage, deriveKey(superfinalHeightName), uint64(max(record.Height, GetSuperfinalHeight(storage))))
+	if epoch := getAnchoredEpoch(storage); record.ChangeHash != (common.Hash{}) {
+		storeUint64(storage, deriveEpochEndKey(epoch), uint64(record.ExternalHeight))
+		storeUint64(storage, deriveKey(anchoredEpochName), uint64(epoch+1))
+	}
 }
 
 func recordConflict(storage Storage, record Record) {
@@ -137,6 +167,9 @@ func ApplyReorg(storage Storage, forkHeight external.Height) []Event {
 		if anchoredHeight > 0 && record.PinHeight <= forkHeight {
 			break
 		}
+	}
+	for frontier := GetFrontier(storage); frontier.EpochExternalHeight > forkHeight; frontier = GetFrontier(storage) {
+		storeUint64(storage, deriveKey(anchoredEpochName), uint64(frontier.Epoch-1))
 	}
 	if len(events) > 0 {
 		storeUint64(storage, deriveKey(anchoredHeightName), uint64(anchoredHeight))

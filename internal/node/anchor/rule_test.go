@@ -36,7 +36,7 @@ func newRuleHarness(t require.TestingT, fixture *anchortest.Fixture) *ruleHarnes
 
 func (h *ruleHarness) newBlockContext() anchor.BlockContext {
 	return anchor.BlockContext{
-		Network: h.Network, Height: executingHeight, Storage: h.storage, View: h.External.NewView(h.Tip),
+		Network: h.Network.Epochs.GetByHeight(executingHeight), Height: executingHeight, Storage: h.storage, View: h.External.NewView(h.Tip),
 		GetBlockHash: func(height protocol.Height) (common.Hash, bool) {
 			require.Less(h.t, height, protocol.Height(executingHeight))
 			return anchortest.ComputeBlockHash(height), height >= oldestKnownHeight

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // Reader reads the system account's storage. A key that was never stored holds zero.
@@ -28,12 +29,16 @@ type Storage interface {
 //	"accepted", "conflicts"                   the length of that record list
 //	"accepted", "conflicts" + index + word    a word of a record
 //	"conflict-marker" + height + block hash   1 if "conflicts" holds the checkpoint
+//	"anchored-epoch"                          Frontier.Epoch
+//	"epoch-end" + epoch                       the external height of its end anchor, below "anchored-epoch"
 const keyNamespace = "pinchain/anchor/v1/"
 
 const (
 	superfinalHeightName = "superfinal-height"
 	anchoredHeightName   = "anchored-height"
 	conflictMarkerName   = "conflict-marker"
+	anchoredEpochName    = "anchored-epoch"
+	epochEndName         = "epoch-end"
 
 	acceptedList recordList = "accepted"
 	conflictList recordList = "conflicts"
@@ -60,6 +65,15 @@ func GetAnchoredHeight(storage Reader) protocol.Height {
 	return protocol.Height(loadUint64(storage, deriveKey(anchoredHeightName)))
 }
 
+func getAnchoredEpoch(storage Reader) quorum.Epoch {
+	return quorum.Epoch(loadUint64(storage, deriveKey(anchoredEpochName)))
+}
+
+// GetEndAnchorHeight returns the external height of the accepted end anchor of epoch on the pinned chain, or false.
+func GetEndAnchorHeight(storage Reader, epoch quorum.Epoch) (external.Height, bool) {
+	return external.Height(loadUint64(storage, deriveEpochEndKey(epoch))), epoch < getAnchoredEpoch(storage)
+}
+
 // CountRecords returns the number of anchors ever accepted, including orphaned ones.
 func CountRecords(storage Reader) uint64 { return acceptedList.countRecords(storage) }
 
@@ -83,6 +97,10 @@ func deriveKey(name string, arguments ...byte) common.Hash {
 
 func deriveConflictMarkerKey(checkpoint protocol.Checkpoint) common.Hash {
 	return deriveKey(conflictMarkerName, checkpoint.Statement().Body...)
+}
+
+func deriveEpochEndKey(epoch quorum.Epoch) common.Hash {
+	return deriveKey(epochEndName, binary.BigEndian.AppendUint32(nil, uint32(epoch))...)
 }
 
 func loadUint64(storage Reader, key common.Hash) uint64 {

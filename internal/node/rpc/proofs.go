@@ -65,7 +65,8 @@ func (s *Server) buildBlockProof(height protocol.Height) (proof receiptproof.Blo
 	if certified.Height-height >= receiptproof.MaxHeaders {
 		return proof, errkind.Unavailablef("the nearest certificate for block %d is at height %d", height, certified.Height)
 	}
-	proof.Certificate = certified.Certificate
+	proof.Certificate, proof.ChangeHash = certified.Certificate, certified.ChangeHash
+	proof.Epoch = s.config.Network.Epochs.GetByHeight(certified.Height).Epoch()
 	for ; height <= certified.Height; height++ {
 		header, err := s.config.Chain.GetHeader(height)
 		if err != nil {

@@ -1,10 +1,14 @@
 // Package anchorscript encodes anchors: external OP_RETURN outputs that carry a checkpoint with a
 // quorum certificate.
+//
+// The anchor of an epoch's last block, its end anchor, also has the hash of the change. So the external chain
+// shows that an epoch has ended to anyone who knows only that epoch's validators.
 package anchorscript
 
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -15,71 +19,111 @@ import (
 )
 
 const (
-	scriptFormatVersion = 1
+	ordinaryVersion, endVersion = 1, 2
 
-	pushPrefixBytes = 3
 	networkTagBytes = 4
 	epochBytes      = 4
 	heightBytes     = 8
+	maxBitmapBytes  = quorum.MaxValidators / 8
 	signatureBytes  = len(quorum.CompressedSignature{})
-	// fixedDataBytes is the length of the pushed data without the signer bitmap. With a bitmap of
-	// 1 to 128 bytes, OP_PUSHDATA1 is always the minimal push.
+	// fixedDataBytes is the length of the pushed data without the change hash and the signer bitmap.
 	fixedDataBytes = networkTagBytes + 1 + epochBytes + heightBytes + common.HashLength + signatureBytes
 )
 
-// Codec encodes and decodes the anchor scripts of one network. Integers are big-endian, and the
-// network tag is the start of the genesis hash:
+// Anchor is the unverified content of a script.
+type Anchor struct {
+	// Epoch is that of the signers.
+	Epoch quorum.Epoch
+	protocol.CertifiedCheckpoint
+}
+
+// IsEnd reports whether a is an end anchor.
+func (a Anchor) IsEnd() bool { return a.ChangeHash != common.Hash{} }
+
+// IsCertifiedBy reports whether a quorum of epoch signed a, for a block that does not precede that epoch. It
+// costs at most one pairing check.
+func (a Anchor) IsCertifiedBy(epoch *protocol.Network) bool {
+	set := epoch.ValidatorSet
+	return a.Epoch == epoch.Epoch() && (a.Epoch == 0 || a.Height >= epoch.GetFirstHeight()) &&
+		set.VerifyCertificate(a.Statement(), a.Certificate, set.Quorum()) == nil
+}
+
+// ContradictsEnd reports whether the epoch that precedes next cannot contain checkpoint, whatever its block hash.
+func ContradictsEnd(checkpoint protocol.Checkpoint, next *protocol.Network) bool {
+	last := next.GetParentPayload()
+	if checkpoint.Height == last.Height {
+		return checkpoint.ChangeHash != last.GetChangeHash()
+	}
+	return checkpoint.Height > last.Height || checkpoint.ChangeHash != common.Hash{}
+}
+
+// Codec encodes the anchors of one epoch, and decodes those of every epoch of its network. Integers are
+// big-endian, and the network tag is the start of the genesis hash:
 //
-//	| OP_RETURN | OP_PUSHDATA1 | data length, 1 | network tag, 4 | version, 1 | epoch, 4 |
-//	| local height, 8 | block hash, 32 | signer bitmap, ceil(n/8) | aggregate signature, 48 |
+//	| OP_RETURN | minimal push prefix, 2 or 3 | network tag, 4 | version, 1 | epoch, 4 | local height, 8 |
+//	| block hash, 32 | change hash, 32, in version 2 | signer bitmap, ceil(n/8) | aggregate signature, 48 |
 type Codec struct {
-	// prefix runs through the epoch, and is the same in every script.
-	prefix      []byte
-	scriptBytes int
+	network *protocol.Network
 }
 
 // NewCodec returns the codec of network.
-func NewCodec(network *protocol.Network) Codec {
-	dataBytes := fixedDataBytes + network.ValidatorSet.BitmapBytes()
-	prefix := []byte{txscript.OP_RETURN, txscript.OP_PUSHDATA1, byte(dataBytes)}
-	prefix = append(prefix, network.GenesisHash[:networkTagBytes]...)
-	prefix = append(prefix, scriptFormatVersion)
-	prefix = binary.BigEndian.AppendUint32(prefix, uint32(network.ValidatorSet.Epoch()))
-	return Codec{prefix: prefix, scriptBytes: pushPrefixBytes + dataBytes}
-}
+func NewCodec(network *protocol.Network) Codec { return Codec{network} }
 
-// ScriptBytes returns the length of every anchor script of the network.
-func (c Codec) ScriptBytes() int { return c.scriptBytes }
+func appendPushPrefix(script []byte, dataBytes int) []byte {
+	if dataBytes <= math.MaxUint8 {
+		return append(script, txscript.OP_RETURN, txscript.OP_PUSHDATA1, byte(dataBytes))
+	}
+	return binary.LittleEndian.AppendUint16(append(script, txscript.OP_RETURN, txscript.OP_PUSHDATA2), uint16(dataBytes))
+}
 
 // EncodeScript returns the output script that anchors checkpoint.
 func (c Codec) EncodeScript(checkpoint protocol.CertifiedCheckpoint) []byte {
-	height := binary.BigEndian.AppendUint64(nil, uint64(checkpoint.Height))
-	certificate := checkpoint.Certificate
-	return slices.Concat(c.prefix, height, checkpoint.BlockHash[:], certificate.Signers, certificate.Signature[:])
-}
-
-// DecodeScript returns the checkpoint in script without verifying its certificate. It returns
-// false, without allocating, unless script has the length, network tag, version and epoch of c.
-func (c Codec) DecodeScript(script []byte) (protocol.CertifiedCheckpoint, bool) {
-	if len(script) != c.scriptBytes || !bytes.HasPrefix(script, c.prefix) {
-		return protocol.CertifiedCheckpoint{}, false
+	version := byte(ordinaryVersion)
+	if checkpoint.ChangeHash != (common.Hash{}) {
+		version = endVersion
 	}
-	fields := script[len(c.prefix):]
-	bitmapOffset, signatureOffset := heightBytes+common.HashLength, len(fields)-signatureBytes
-	return protocol.CertifiedCheckpoint{
-		Checkpoint: protocol.Checkpoint{
-			Height:    protocol.Height(binary.BigEndian.Uint64(fields)),
-			BlockHash: common.Hash(fields[heightBytes:bitmapOffset]),
-		},
-		Certificate: quorum.Certificate{
-			Signers:   bytes.Clone(fields[bitmapOffset:signatureOffset]),
-			Signature: quorum.CompressedSignature(fields[signatureOffset:]),
-		},
-	}, true
+	data := slices.Concat(
+		c.network.GenesisHash[:networkTagBytes], binary.BigEndian.AppendUint32([]byte{version}, uint32(c.network.Epoch())),
+		checkpoint.Statement().Body, checkpoint.Certificate.Signers, checkpoint.Certificate.Signature[:],
+	)
+	return append(appendPushPrefix(nil, len(data)), data...)
 }
 
-// IsCertified reports whether a quorum signed checkpoint. It costs at most one pairing check.
-func IsCertified(network *protocol.Network, checkpoint protocol.CertifiedCheckpoint) bool {
-	set := network.ValidatorSet
-	return set.VerifyCertificate(checkpoint.Statement(), checkpoint.Certificate, set.Quorum()) == nil
+// cutPushPrefix returns nil unless script is one OP_RETURN with a minimal push.
+func cutPushPrefix(script []byte) []byte {
+	var buffer [4]byte
+	for _, prefixBytes := range [...]int{3, 4} {
+		if len(script) > prefixBytes && bytes.Equal(script[:prefixBytes], appendPushPrefix(buffer[:0], len(script)-prefixBytes)) {
+			return script[prefixBytes:]
+		}
+	}
+	return nil
+}
+
+// DecodeScript returns false, without allocating, unless script is a well-formed anchor with the network tag of c.
+func (c Codec) DecodeScript(script []byte) (Anchor, bool) {
+	data := cutPushPrefix(script)
+	if len(data) <= fixedDataBytes || !bytes.HasPrefix(data, c.network.GenesisHash[:networkTagBytes]) {
+		return Anchor{}, false
+	}
+	data = data[networkTagBytes:]
+	takeBytes := func(count int) (field []byte) {
+		field, data = data[:count], data[count:]
+		return field
+	}
+	var anchor Anchor
+	version := takeBytes(1)[0]
+	anchor.Epoch = quorum.Epoch(binary.BigEndian.Uint32(takeBytes(epochBytes)))
+	anchor.Height = protocol.Height(binary.BigEndian.Uint64(takeBytes(heightBytes)))
+	anchor.BlockHash = common.Hash(takeBytes(common.HashLength))
+	if version == endVersion {
+		anchor.ChangeHash = common.Hash(takeBytes(common.HashLength))
+	}
+	bitmapBytes := len(data) - signatureBytes
+	if version != ordinaryVersion && !anchor.IsEnd() || bitmapBytes < 1 || bitmapBytes > maxBitmapBytes {
+		return Anchor{}, false
+	}
+	anchor.Certificate.Signers = bytes.Clone(takeBytes(bitmapBytes))
+	anchor.Certificate.Signature = quorum.CompressedSignature(data)
+	return anchor, true
 }

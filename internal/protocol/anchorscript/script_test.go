@@ -30,11 +30,26 @@ func TestScriptLayoutFor150Validators(t *testing.T) {
 	require.Equal(t, expected, NewCodec(network).EncodeScript(checkpoint))
 	decoded, isAnchor := NewCodec(network).DecodeScript(expected)
 	require.True(t, isAnchor)
-	require.Equal(t, checkpoint, decoded)
+	require.Equal(t, checkpoint, decoded.CertifiedCheckpoint)
 }
 
-func TestLargestScriptFitsInClaim(t *testing.T) {
-	require.LessOrEqual(t, pushPrefixBytes+fixedDataBytes+quorum.MaxValidators/8, protocol.MaxAnchorScriptBytes)
+func TestScriptOfEveryEpochAndSetSizeIsDecodedByTheGenesisCodec(t *testing.T) {
+	genesis := protocoltest.NewFixture(t, 1)
+	next := genesis.EndEpoch(t, 5, protocoltest.DeriveKeys(1, 1)).Network
+	for bitmapBytes := 1; bitmapBytes <= maxBitmapBytes; bitmapBytes++ {
+		for _, changeHash := range []common.Hash{{}, {0xcc}} {
+			expected := Anchor{Epoch: 1}
+			expected.Checkpoint = protocol.Checkpoint{Height: 9, BlockHash: common.Hash{0xaa}, ChangeHash: changeHash}
+			expected.Certificate.Signers = slices.Repeat([]byte{0x3f}, bitmapBytes)
+			script := NewCodec(next).EncodeScript(expected.CertifiedCheckpoint)
+			require.LessOrEqual(t, len(script), protocol.MaxAnchorScriptBytes)
+			pushes, err := txscript.PushedData(script)
+			require.NoError(t, err)
+			require.Len(t, pushes, 1)
+			decoded, _ := NewCodec(genesis.Network).DecodeScript(script)
+			require.Equal(t, expected, decoded)
+		}
+	}
 }
 
 func encodeUnsignedScript(codec Codec) []byte {
@@ -45,7 +60,7 @@ func TestDecodeScriptRejectsOtherPrefixOrLength(t *testing.T) {
 	codec := NewCodec(protocoltest.NewFixture(t, 4).Network)
 	script := encodeUnsignedScript(codec)
 	malformed := [][]byte{nil, script[:len(script)-1], append(slices.Clone(script), 0)}
-	for offset := range codec.prefix {
+	for offset := range 3 + networkTagBytes + 1 { // through the version
 		mutated := slices.Clone(script)
 		mutated[offset]++
 		malformed = append(malformed, mutated)
@@ -61,9 +76,9 @@ func FuzzDecodeScript(f *testing.F) {
 	codec := NewCodec(network)
 	f.Add(encodeUnsignedScript(codec))
 	f.Fuzz(func(t *testing.T, script []byte) {
-		if checkpoint, isAnchor := codec.DecodeScript(script); isAnchor {
-			require.Equal(t, script, codec.EncodeScript(checkpoint))
-			require.False(t, IsCertified(network, checkpoint))
+		if checkpoint, isAnchor := codec.DecodeScript(script); isAnchor && checkpoint.Epoch == 0 {
+			require.Equal(t, script, codec.EncodeScript(checkpoint.CertifiedCheckpoint))
+			require.False(t, checkpoint.IsCertifiedBy(network))
 		}
 	})
 }

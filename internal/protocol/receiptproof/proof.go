@@ -1,8 +1,8 @@
 // Package receiptproof builds and verifies the proof that a transaction has a given receipt in a
 // finalized block.
 //
-// The chain of trust runs from the genesis validator set through a checkpoint certificate of f+1
-// signers, the parent hashes of a run of headers, and the first header's two trie roots, to the
+// The chain of trust runs from the genesis validator set through the end of each epoch, a checkpoint
+// certificate of f+1 signers, the parent hashes of a run of headers, and the first header's two trie roots, to the
 // transaction and its receipt at one index. The receipt travels only as a trie leaf, so a proof
 // holds no claim that the verifier could forget to check.
 package receiptproof
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -33,6 +34,9 @@ type BlockProof struct {
 	Certificate quorum.Certificate
 	// Headers holds the RLP of each header from the proven block to the certified block.
 	Headers [][]byte
+	// Epoch is that of the signers, and ChangeHash that of the certified checkpoint.
+	Epoch      quorum.Epoch `rlp:"optional"`
+	ChangeHash common.Hash  `rlp:"optional"`
 }
 
 // Proof is the decoded form of:
@@ -45,6 +49,9 @@ type Proof struct {
 	// Nodes holds the trie nodes on the paths to the transaction, to its receipt, and to the
 	// preceding receipt, whose cumulative gas determines the gas that the transaction used.
 	Nodes [][]byte
+	// EpochEnds is the RLP of the ends of all epochs below Epoch. A node omits it. It lets a verifier that
+	// has only the genesis file check the proof.
+	EpochEnds []byte `rlp:"optional"`
 }
 
 // Encode returns the wire format of p.
@@ -69,11 +76,11 @@ func Decode(encoding []byte) (*Proof, error) {
 }
 
 func (p *Proof) decodeFields(encoding []byte) error {
-	fields, err := splitList(encoding, "fields", 3, 3)
+	fields, err := splitList(encoding, "fields", 3, 4)
 	if err != nil {
 		return err
 	}
-	blockFields, err := splitList(fields[0], "block fields", 2, 2)
+	blockFields, err := splitList(fields[0], "block fields", 2, 4)
 	if err != nil {
 		return err
 	}
@@ -83,7 +90,18 @@ func (p *Proof) decodeFields(encoding []byte) error {
 	if p.Nodes, err = splitStrings(fields[2], "trie nodes", 0, maxNodes); err != nil {
 		return err
 	}
-	return errors.Join(rlp.DecodeBytes(blockFields[0], &p.Certificate), rlp.DecodeBytes(fields[1], &p.Index))
+	return errors.Join(
+		decodeField(blockFields, 0, &p.Certificate), decodeField(blockFields, 2, &p.Epoch), decodeField(blockFields, 3, &p.ChangeHash),
+		decodeField(fields, 1, &p.Index), decodeField(fields, 3, &p.EpochEnds),
+	)
+}
+
+// decodeField leaves value unchanged if fields has no item at index.
+func decodeField(fields [][]byte, index int, value any) error {
+	if index >= len(fields) {
+		return nil
+	}
+	return rlp.DecodeBytes(fields[index], value)
 }
 
 // splitList checks the length of a list before it allocates: a one-byte item takes 24 bytes.

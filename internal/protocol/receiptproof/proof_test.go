@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,7 @@ import (
 )
 
 func newVerifier(fixture *protocoltest.Fixture) *receiptproof.Verifier {
-	return receiptproof.NewVerifier(fixture.Network.ValidatorSet, fixture.Network.ChainID)
+	return receiptproof.NewVerifier(fixture.Network)
 }
 
 func TestEveryIndexVerifiesToItsReceipt(t *testing.T) {
@@ -54,20 +55,24 @@ func TestDecodeRefusesListsPastTheirLimits(t *testing.T) {
 	}
 }
 
-type countingSet struct {
-	*quorum.Set
+// countingScheme accepts every signature, after about the time of a pairing check.
+type countingScheme struct {
+	quorum.Scheme
 	pairingCount atomic.Int64
 }
 
-func (s *countingSet) VerifyCertificate(statement quorum.Statement, certificate quorum.Certificate, threshold int) error {
+func (s *countingScheme) Verify([]byte, quorum.CompressedSignature, []quorum.ValidatorIndex) bool {
 	s.pairingCount.Add(1)
-	return s.Set.VerifyCertificate(statement, certificate, threshold)
+	time.Sleep(2 * time.Millisecond)
+	return true
 }
 
 func TestConcurrentProofsWithDifferentCertificatesCostOnePairing(t *testing.T) {
 	fixture := protocoltest.NewFixture(t, 4)
-	set := &countingSet{Set: fixture.Network.ValidatorSet}
-	verifier := receiptproof.NewVerifier(set, fixture.Network.ChainID)
+	scheme, network := new(countingScheme), *fixture.Network
+	set, _ := quorum.NewSetWithScheme(4, scheme, nil)
+	network.ValidatorSet = set
+	verifier := receiptproof.NewVerifier(network.CopyGenesisEpoch())
 	block := prooftest.NewBlock(fixture.Network, 700)
 	start := make(chan struct{})
 	var group errgroup.Group
@@ -84,7 +89,7 @@ func TestConcurrentProofsWithDifferentCertificatesCostOnePairing(t *testing.T) {
 	}
 	close(start)
 	require.NoError(t, group.Wait())
-	require.EqualValues(t, 1, set.pairingCount.Load())
+	require.EqualValues(t, 1, scheme.pairingCount.Load())
 }
 
 // FuzzVerifyReceipt checks soundness: whatever the input, the only accepted receipt is the real one.

@@ -1,6 +1,7 @@
 package receiptproof
 
 import (
+	"errors"
 	"hash/maphash"
 	"math/big"
 	"sync"
@@ -18,18 +19,15 @@ import (
 // checkpointCacheLength bounds the checkpoints that a Verifier remembers: minutes of blocks.
 const checkpointCacheLength = 4096
 
-// ValidatorSet is the part of quorum.Set that a Verifier needs.
-type ValidatorSet interface {
-	WeakQuorum() int
-	VerifyCertificate(statement quorum.Statement, certificate quorum.Certificate, threshold int) error
-}
+// ErrUnknownEpoch means that a proof is signed in an epoch that the verifier has not reached.
+var ErrUnknownEpoch = errors.New("the proof needs an unknown epoch")
 
 // Verifier checks proofs, with one pairing check for each certified block. It is safe for
 // concurrent use.
 type Verifier struct {
-	validators ValidatorSet
-	signer     types.Signer
-	hashes     hashCache
+	epochs *protocol.Epochs
+	signer types.Signer
+	hashes hashCache
 
 	mutex       sync.Mutex
 	checkpoints lru.BasicLRU[protocol.Checkpoint, *checkpointState]
@@ -42,11 +40,12 @@ type checkpointState struct {
 	verifySlot, certified chan struct{}
 }
 
-// NewVerifier returns a verifier that trusts f+1 members of validators.
-func NewVerifier(validators ValidatorSet, chainID uint64) *Verifier {
+// NewVerifier returns a verifier that trusts f+1 validators of the epoch of each block. It reads and
+// extends network.Epochs.
+func NewVerifier(network *protocol.Network) *Verifier {
 	return &Verifier{
-		validators:  validators,
-		signer:      types.LatestSignerForChainID(new(big.Int).SetUint64(chainID)),
+		epochs:      network.Epochs,
+		signer:      types.LatestSignerForChainID(new(big.Int).SetUint64(network.ChainID)),
 		hashes:      hashCache{seed: maphash.MakeSeed()},
 		checkpoints: lru.NewBasicLRU[protocol.Checkpoint, *checkpointState](checkpointCacheLength),
 	}
@@ -58,6 +57,16 @@ func (v *Verifier) VerifyReceipt(transactionHash common.Hash, encoding []byte) (
 	proof, err := Decode(encoding)
 	if err != nil {
 		return nil, err
+	}
+	return v.VerifyProof(transactionHash, proof)
+}
+
+// VerifyProof is VerifyReceipt for a result of Decode.
+func (v *Verifier) VerifyProof(transactionHash common.Hash, proof *Proof) (*types.Receipt, error) {
+	if len(proof.EpochEnds) > 0 {
+		if err := v.epochs.AppendEncoded(proof.EpochEnds); err != nil {
+			return nil, err
+		}
 	}
 	// The header comes first, so that only authentic trie nodes are ever parsed.
 	header, blockHash, err := v.verifyHeaders(proof)
@@ -116,11 +125,20 @@ func (v *Verifier) verifyHeaders(proof *Proof) (first *types.Header, firstHash c
 		}
 		last = protocol.Checkpoint{Height: protocol.Height(header.Number.Uint64()), BlockHash: hash}
 	}
-	return first, firstHash, v.verifyCheckpoint(last, proof.Certificate)
+	// The epoch of a height changes when an end becomes known, so this precedes the cache.
+	if latest := v.epochs.Latest().Load().Epoch(); proof.Epoch > latest {
+		return nil, firstHash, errkind.Invalidf("%w: its epoch is %d, and the latest known one is %d", ErrUnknownEpoch, proof.Epoch, latest)
+	}
+	epoch := v.epochs.GetByHeight(last.Height)
+	if proof.Epoch != epoch.Epoch() {
+		return nil, firstHash, errkind.Invalidf("block %d is certified by epoch %d, expected epoch %d", last.Height, proof.Epoch, epoch.Epoch())
+	}
+	last.ChangeHash = proof.ChangeHash
+	return first, firstHash, v.verifyCheckpoint(epoch.ValidatorSet, last, proof.Certificate)
 }
 
 // verifyCheckpoint ignores certificate if an earlier one has proven checkpoint.
-func (v *Verifier) verifyCheckpoint(checkpoint protocol.Checkpoint, certificate quorum.Certificate) error {
+func (v *Verifier) verifyCheckpoint(validators *quorum.Set, checkpoint protocol.Checkpoint, certificate quorum.Certificate) error {
 	v.mutex.Lock()
 	state, exists := v.checkpoints.Get(checkpoint)
 	if !exists {
@@ -134,7 +152,7 @@ func (v *Verifier) verifyCheckpoint(checkpoint protocol.Checkpoint, certificate 
 		return nil
 	case state.verifySlot <- struct{}{}:
 	}
-	err := v.validators.VerifyCertificate(checkpoint.Statement(), certificate, v.validators.WeakQuorum())
+	err := validators.VerifyCertificate(checkpoint.Statement(), certificate, validators.WeakQuorum())
 	if err == nil {
 		close(state.certified) // The slot stays taken, so nothing closes it again.
 	} else {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
@@ -30,6 +31,8 @@ type Fixture struct {
 	*protocoltest.Fixture
 	Codec anchorscript.Codec
 
+	// epochs is indexed by epoch.
+	epochs           []*protocoltest.Fixture
 	signByCheckpoint sync.Map
 }
 
@@ -37,7 +40,7 @@ type Fixture struct {
 func NewFixture(t testing.TB, validatorCount int) *Fixture {
 	t.Helper()
 	fixture := protocoltest.NewFixture(t, validatorCount)
-	return &Fixture{Fixture: fixture, Codec: anchorscript.NewCodec(fixture.Network)}
+	return &Fixture{Fixture: fixture, Codec: anchorscript.NewCodec(fixture.Network), epochs: []*protocoltest.Fixture{fixture}}
 }
 
 // CertifyHeight returns the local block at height with a quorum certificate.
@@ -50,6 +53,24 @@ func (f *Fixture) CertifyConflict(height protocol.Height) protocol.CertifiedChec
 	return f.certifyCheckpoint(protocol.Checkpoint{Height: height, BlockHash: common.MaxHash})
 }
 
+// SignCheckpoint returns checkpoint with the certificate of a quorum of epoch.
+func (f *Fixture) SignCheckpoint(epoch quorum.Epoch, checkpoint protocol.Checkpoint) anchorscript.Anchor {
+	certificate := f.epochs[epoch].SignCertificate(checkpoint.Statement(), f.epochs[epoch].Network.ValidatorSet.Quorum())
+	return anchorscript.Anchor{Epoch: epoch, CertifiedCheckpoint: protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate}}
+}
+
+// AppendEpoch replaces all keys by validatorCount new ones after lastHeight, and returns the end anchor.
+func (f *Fixture) AppendEpoch(t testing.TB, lastHeight protocol.Height, validatorCount int) anchorscript.Anchor {
+	t.Helper()
+	ending := f.epochs[len(f.epochs)-1]
+	next := ending.EndEpoch(t, lastHeight, protocoltest.DeriveKeys(quorum.MaxValidators*len(f.epochs), validatorCount))
+	require.NoError(t, f.Network.Epochs.Append(next.Network.PreviousEnd, nil))
+	f.epochs = append(f.epochs, next)
+	checkpoint := next.Network.ParentCheckpoint.Checkpoint
+	checkpoint.BlockHash = ComputeBlockHash(lastHeight)
+	return f.SignCheckpoint(ending.Network.Epoch(), checkpoint)
+}
+
 // ForgeCheckpoint returns the local block at height with an invalid signature that is unique to nonce.
 func (f *Fixture) ForgeCheckpoint(height protocol.Height, nonce int) protocol.CertifiedCheckpoint {
 	checkpoint := f.CertifyHeight(height)
@@ -59,7 +80,7 @@ func (f *Fixture) ForgeCheckpoint(height protocol.Height, nonce int) protocol.Ce
 
 func (f *Fixture) certifyCheckpoint(checkpoint protocol.Checkpoint) protocol.CertifiedCheckpoint {
 	sign, _ := f.signByCheckpoint.LoadOrStore(checkpoint, sync.OnceValue(func() quorum.Certificate {
-		return f.SignCertificate(checkpoint.Statement(), f.Network.ValidatorSet.Quorum())
+		return f.SignCheckpoint(f.Network.Epochs.GetByHeight(checkpoint.Height).Epoch(), checkpoint).Certificate
 	}))
 	return protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: sign.(func() quorum.Certificate)()}
 }
@@ -106,8 +127,13 @@ func (c *Chain) ReplaceBlocks(depth int) {
 
 // NewAnchor returns a transaction with a unique txid that anchors checkpoint. Its input does not exist.
 func (c *Chain) NewAnchor(checkpoint protocol.CertifiedCheckpoint) *wire.MsgTx {
+	return c.NewEpochAnchor(c.Network.Epochs.GetByHeight(checkpoint.Height), checkpoint)
+}
+
+// NewEpochAnchor is NewAnchor for a checkpoint that epoch signed.
+func (c *Chain) NewEpochAnchor(epoch *protocol.Network, checkpoint protocol.CertifiedCheckpoint) *wire.MsgTx {
 	c.transactionCount++
-	return externaltest.NewTransaction([]wire.OutPoint{{Index: c.transactionCount}}, wire.NewTxOut(0, c.Codec.EncodeScript(checkpoint)))
+	return externaltest.NewTransaction([]wire.OutPoint{{Index: c.transactionCount}}, wire.NewTxOut(0, anchorscript.NewCodec(epoch).EncodeScript(checkpoint)))
 }
 
 // MineAnchors extends Tip by a block with an anchor for each of checkpoints, and returns their claims.
@@ -121,4 +147,12 @@ func (c *Chain) MineAnchors(checkpoints ...protocol.CertifiedCheckpoint) []*prot
 	}
 	c.MineBlock(transactions...)
 	return claims
+}
+
+// MineDeepAnchor extends Tip until anchor has the confirmation depth, and returns its claim.
+func (c *Chain) MineDeepAnchor(anchor anchorscript.Anchor) *protocol.AnchorClaim {
+	transaction := c.NewEpochAnchor(c.epochs[anchor.Epoch].Network, anchor.CertifiedCheckpoint)
+	c.MineBlock(transaction)
+	c.MineEmptyBlocks(int(c.Network.External.ConfirmationDepth) - 1)
+	return &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: transaction.TxOut[0].PkScript}
 }

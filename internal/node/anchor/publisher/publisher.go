@@ -216,8 +216,10 @@ func (p *Publisher) ObserveAnnouncement(from quorum.ValidatorIndex, announcement
 // Step decides what to do now. It publishes nothing until the scan has reached the tip.
 func (p *Publisher) Step(input Input) Effects {
 	var effects Effects
+	input.Checkpoint = p.selectCheckpoint(input)
 	isSigned := false
 	if p.scannedHash == p.tip.Hash {
+		p.wallet.anchorBytes = len(p.encodeScript(input.Checkpoint))
 		p.updateMarketFee(input)
 		if input.RingSeed != p.duty.ringSeed {
 			p.duty.shuffleRing(input.RingSeed)
@@ -239,6 +241,20 @@ func (p *Publisher) Step(input Input) Effects {
 		effects.Save, p.unsavedBlockCount = p.takeSnapshot(), 0
 	}
 	return effects
+}
+
+// selectCheckpoint returns the end of the oldest epoch without a mined end anchor, or else the newest checkpoint.
+func (p *Publisher) selectCheckpoint(input Input) protocol.CertifiedCheckpoint {
+	for _, epoch := range p.config.Network.Epochs.List()[1:] {
+		if epoch.ParentCheckpoint.Height > input.MinedHeight && input.Checkpoint.Height > 0 {
+			return epoch.ParentCheckpoint
+		}
+	}
+	return input.Checkpoint
+}
+
+func (p *Publisher) encodeScript(checkpoint protocol.CertifiedCheckpoint) []byte {
+	return anchorscript.NewCodec(p.config.Network.Epochs.GetByHeight(checkpoint.Height)).EncodeScript(checkpoint)
 }
 
 // isReplacementDue reports whether the pending anchor is replaced outside this validator's turn.
@@ -266,7 +282,7 @@ func (p *Publisher) signAnchor(input Input) bool {
 		return false
 	}
 	*signedCount++
-	transaction := signTransaction(p.config.Key, coins, p.codec.EncodeScript(input.Checkpoint), fee)
+	transaction := signTransaction(p.config.Key, coins, p.encodeScript(input.Checkpoint), fee)
 	p.pending = &followedAnchor{transaction: transaction, fee: fee, sentHeight: p.tip.Height}
 	// The scan would miss the change if the block that holds it were pruned first.
 	change := wire.OutPoint{Hash: transaction.TxHash(), Index: changeVout}

@@ -38,7 +38,9 @@ type wallet struct {
 	script           []byte
 	codec            anchorscript.Codec
 	coinbaseMaturity uint32
-	coins            []coin
+	// anchorBytes is the length of the script that the next anchor has.
+	anchorBytes int
+	coins       []coin
 }
 
 // scanBlock adds the outputs of block that pay the wallet. For an anchor it also adds the inputs,
@@ -113,7 +115,7 @@ func (w *wallet) selectOldestCoin() (selected coin) {
 }
 
 func (w *wallet) countVirtualBytes(inputCount int) int64 {
-	return int64(overheadVirtualBytes + w.codec.ScriptBytes() + (inputCount-1)*inputVirtualBytes)
+	return int64(overheadVirtualBytes + w.anchorBytes + (inputCount-1)*inputVirtualBytes)
 }
 
 // scaleFee converts the fee of an anchor with one input to that of inputCount inputs at the same rate.

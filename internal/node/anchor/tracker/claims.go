@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -15,16 +16,16 @@ import (
 type Claims struct {
 	rules      protocol.ExternalRules
 	candidates []candidate
-	// executed is the last executed block, and anchoredHeight that of its state.
-	executed       protocol.PayloadHeader
-	anchoredHeight protocol.Height
+	// executed is the last executed block, and frontier that of its state.
+	executed protocol.PayloadHeader
+	frontier anchor.Frontier
 }
 
 // SnapshotClaims returns the current claims.
 func (t *Tracker) SnapshotClaims() Claims {
-	claims := Claims{rules: t.network.External, executed: t.executed, anchoredHeight: t.anchoredHeight}
+	claims := Claims{rules: t.network.External, executed: t.executed, frontier: t.frontier}
 	for _, c := range t.candidates {
-		if c.Height > t.anchoredHeight || c.relation == relationConflicts {
+		if t.frontier.IsRaisedBy(c.Anchor, c.block.Height()) || c.relation == relationConflicts {
 			claims.candidates = append(claims.candidates, c)
 		}
 	}

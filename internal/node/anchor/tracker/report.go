@@ -10,6 +10,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -36,7 +37,7 @@ func (c Claims) GetBacklog(tree *headertree.Tree) duty.Backlog {
 	}
 	return duty.Backlog{
 		SettledHeight: c.executed.Height, ReorgCount: c.executed.Pin.ReorgCount,
-		IncludedHeight: uint64(c.anchoredHeight), AvailableHeight: uint64(best.Height),
+		IncludedHeight: uint64(c.frontier.Height), AvailableHeight: uint64(best.Height),
 		IsIncludedIn: func(proposal *protocol.Payload) bool { return best.isClaimedBy(proposal.AnchorClaim) },
 		EncodeReport: func() []byte { return protocol.MustEncodeRLP(best.claim) },
 	}
@@ -45,16 +46,14 @@ func (c Claims) GetBacklog(tree *headertree.Tree) duty.Backlog {
 // ObserveReports adds the reported anchors that view, which answers at pin, confirms. A report costs a pairing
 // check only if its output exists and no candidate is as good, and a failed check silences its sender.
 func (t *Tracker) ObserveReports(reports []Report, pin *headertree.Node, view external.View) error {
-	decodeScript := func(report Report) protocol.CertifiedCheckpoint {
-		if certified, isAnchor := t.codec.DecodeScript(report.Claim.Script); isAnchor {
-			return certified
-		}
-		return protocol.CertifiedCheckpoint{}
+	decodeScript := func(report Report) anchorscript.Anchor {
+		decoded, _ := t.decodeScript(report.Claim.Script)
+		return decoded
 	}
 	slices.SortStableFunc(reports, func(a, b Report) int { return cmp.Compare(decodeScript(b).Height, decodeScript(a).Height) })
 	for _, report := range reports {
 		certified, sender := decodeScript(report), &t.announcers[report.From]
-		if certified.Height <= t.anchoredHeight || sender.isFaulty {
+		if certified.Height <= t.frontier.Height || sender.isFaulty {
 			continue
 		}
 		output, err := view.GetOutput(report.Claim.Outpoint)
@@ -63,6 +62,7 @@ func (t *Tracker) ObserveReports(reports []Report, pin *headertree.Node, view ex
 		}
 		isAsGood := func(c candidate) bool {
 			return c.Height >= certified.Height && c.block.Height() <= output.Height && pin.Contains(c.block) &&
+				(t.frontier.IsRaisedBy(c.Anchor, c.block.Height()) || !t.frontier.IsRaisedBy(certified, output.Height)) &&
 				pin.Height()-c.block.Height() < external.Height(t.network.External.SpentWindow)
 		}
 		if output.ScriptHash != sha256.Sum256(report.Claim.Script) || output.Height <= t.GetRetentionFloor() || slices.ContainsFunc(t.candidates, isAsGood) {

@@ -32,7 +32,7 @@ type announcer struct {
 
 // taggedOutput is an output that decodes as an anchor, and is not verified.
 type taggedOutput struct {
-	protocol.CertifiedCheckpoint
+	anchorscript.Anchor
 	transaction *wire.MsgTx
 	vout        uint32
 	script      []byte
@@ -96,7 +96,7 @@ func (t *Tracker) listTaggedOutputs(block *wire.MsgBlock) []taggedOutput {
 	isListed := make(map[string]bool)
 	for _, transaction := range block.Transactions {
 		for vout, output := range transaction.TxOut {
-			if checkpoint, isAnchor := t.codec.DecodeScript(output.PkScript); isAnchor && !isListed[string(output.PkScript)] {
+			if checkpoint, isAnchor := t.decodeScript(output.PkScript); isAnchor && !isListed[string(output.PkScript)] {
 				isListed[string(output.PkScript)] = true
 				outputs = append(outputs, taggedOutput{checkpoint, transaction, uint32(vout), output.PkScript})
 			}
@@ -112,7 +112,7 @@ func (t *Tracker) selectUnannounced(outputs []taggedOutput) ([]taggedOutput, err
 	var advancing, others []taggedOutput
 	var executed protocol.Checkpoint
 	for _, output := range outputs {
-		isUnanchored := output.Height > t.anchoredHeight && output.Height <= t.executed.Height
+		isUnanchored := output.Height > t.frontier.Height && output.Height <= t.executed.Height
 		if isUnanchored && output.Height != executed.Height {
 			hash, _, err := t.history.GetBlockHash(output.Height)
 			if err != nil {
@@ -121,7 +121,7 @@ func (t *Tracker) selectUnannounced(outputs []taggedOutput) ([]taggedOutput, err
 			executed = protocol.Checkpoint{Height: output.Height, BlockHash: hash}
 		}
 		class := &others
-		if isUnanchored && output.Checkpoint == executed {
+		if isUnanchored && output.BlockHash == executed.BlockHash {
 			class = &advancing
 		}
 		if len(*class) < maxUnannouncedVerifications {
@@ -132,24 +132,24 @@ func (t *Tracker) selectUnannounced(outputs []taggedOutput) ([]taggedOutput, err
 }
 
 func (t *Tracker) verifyOutput(node *headertree.Node, output taggedOutput, announcers []*announcer) error {
-	return t.verifyClaim(node, output.CertifiedCheckpoint, protocol.AnchorClaim{
+	return t.verifyClaim(node, output.Anchor, protocol.AnchorClaim{
 		Outpoint: wire.OutPoint{Hash: output.transaction.TxHash(), Index: output.vout},
 		Script:   bytes.Clone(output.script), // the original shares its buffer with other scripts
 	}, announcers)
 }
 
 // verifyClaim makes claim a candidate if the certificate of its script is valid, and marks announcers as faulty otherwise.
-func (t *Tracker) verifyClaim(node *headertree.Node, certified protocol.CertifiedCheckpoint, claim protocol.AnchorClaim, announcers []*announcer) error {
-	if !anchorscript.IsCertified(t.network, certified) {
+func (t *Tracker) verifyClaim(node *headertree.Node, certified anchorscript.Anchor, claim protocol.AnchorClaim, announcers []*announcer) error {
+	if !certified.IsCertifiedBy(t.getEpoch(certified.Epoch)) {
 		for _, faulty := range announcers {
 			*faulty = announcer{isFaulty: true}
 		}
 		return nil
 	}
-	relation, err := t.compareWithHistory(certified.Checkpoint)
+	relation, err := t.compareWithHistory(certified)
 	if err != nil {
 		return err
 	}
-	t.candidates = append(t.candidates, candidate{Checkpoint: certified.Checkpoint, claim: claim, block: node, relation: relation})
+	t.candidates = append(t.candidates, candidate{Anchor: certified, claim: claim, block: node, relation: relation})
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // retentionBlocks is the number of external blocks for which a candidate is kept after it became
@@ -43,7 +44,7 @@ const (
 
 // candidate is a certified anchor in an external block of any branch.
 type candidate struct {
-	protocol.Checkpoint
+	anchorscript.Anchor
 	claim    protocol.AnchorClaim
 	block    *headertree.Node
 	relation relation
@@ -60,8 +61,8 @@ type Tracker struct {
 	candidates []candidate
 
 	// These describe the last executed block.
-	executed       protocol.PayloadHeader
-	anchoredHeight protocol.Height
+	executed protocol.PayloadHeader
+	frontier anchor.Frontier
 	// recordHeight is the external height of the last accepted anchor, or that of the genesis pin.
 	recordHeight external.Height
 }
@@ -80,15 +81,18 @@ func New(network *protocol.Network, history History) *Tracker {
 
 // ObserveState updates the tracker to the last executed block, whose system storage is storage.
 func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reader) error {
-	anchoredHeight := anchor.GetAnchoredHeight(storage)
-	if anchoredHeight != t.anchoredHeight {
+	frontier, superfinalHeight := anchor.GetFrontier(storage), anchor.GetSuperfinalHeight(storage)
+	if frontier != t.frontier {
 		if count := anchor.CountRecords(storage); count > 0 {
 			t.recordHeight = anchor.GetRecord(storage, count-1).ExternalHeight
 		}
 	}
-	t.executed, t.anchoredHeight = head, anchoredHeight
+	t.executed, t.frontier = head, frontier
 	floor := t.GetRetentionFloor()
 	t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool {
+		if next := t.getEpoch(c.Epoch + 1); next != nil && anchor.IsRetired(c.Checkpoint, next, superfinalHeight) {
+			return true
+		}
 		// During a catch-up thousands of candidates are above the pin; they cost no storage read.
 		mayBeRecorded := c.relation != relationMatches && c.block.Height() <= t.executed.Pin.Height
 		return c.block.Height() <= floor || mayBeRecorded && anchor.HasConflict(storage, c.Checkpoint)
@@ -98,7 +102,7 @@ func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reade
 			continue
 		}
 		var err error
-		if t.candidates[index].relation, err = t.compareWithHistory(c.Checkpoint); err != nil {
+		if t.candidates[index].relation, err = t.compareWithHistory(c.Anchor); err != nil {
 			return err
 		}
 	}
@@ -119,17 +123,43 @@ type MinedAnchor struct {
 // FindLatestAnchor returns the anchor of the highest local height of this node's history, at any
 // depth, in the chain that ends at tip. For blocks that are not retained it relies on the executed state.
 func (t *Tracker) FindLatestAnchor(tip *headertree.Node) MinedAnchor {
-	latest := MinedAnchor{t.anchoredHeight, min(t.recordHeight, tip.Height())}
-	for _, c := range slices.Backward(t.candidates) {
-		if c.Height > latest.Height && c.relation == relationMatches && tip.Contains(c.block) {
-			latest = MinedAnchor{c.Height, c.block.Height()}
+	frontier, externalHeight := t.frontier, min(t.recordHeight, tip.Height())
+	// Each pass finds the highest anchor of one epoch.
+	for epoch := frontier.Epoch; epoch <= frontier.Epoch; epoch++ {
+		for _, c := range slices.Backward(t.candidates) {
+			if frontier.IsRaisedBy(c.Anchor, c.block.Height()) && c.relation == relationMatches && tip.Contains(c.block) {
+				frontier, externalHeight = frontier.RaiseTo(c.Anchor, c.block.Height()), c.block.Height()
+			}
 		}
 	}
-	return latest
+	return MinedAnchor{frontier.Height, externalHeight}
 }
 
-func (t *Tracker) compareWithHistory(checkpoint protocol.Checkpoint) (relation, error) {
-	if checkpoint.Height > t.executed.Height {
+// getEpoch returns nil for an epoch that this node does not know yet.
+func (t *Tracker) getEpoch(epoch quorum.Epoch) *protocol.Network {
+	if epoch == t.network.Epoch() {
+		return t.network
+	}
+	if known := t.network.Epochs.List(); uint64(epoch) < uint64(len(known)) {
+		return known[epoch]
+	}
+	return nil
+}
+
+// decodeScript also returns false for an anchor whose epoch is unknown.
+func (t *Tracker) decodeScript(script []byte) (anchorscript.Anchor, bool) {
+	if decoded, isAnchor := t.codec.DecodeScript(script); isAnchor && t.getEpoch(decoded.Epoch) != nil {
+		return decoded, true
+	}
+	return anchorscript.Anchor{}, false
+}
+
+func (t *Tracker) compareWithHistory(checkpoint anchorscript.Anchor) (relation, error) {
+	next := t.getEpoch(checkpoint.Epoch + 1)
+	if next != nil && anchorscript.ContradictsEnd(checkpoint.Checkpoint, next) {
+		return relationConflicts, nil
+	}
+	if checkpoint.Height > t.executed.Height || next == nil && checkpoint.IsEnd() {
 		return relationUnknown, nil
 	}
 	hash, isKnown, err := t.history.GetBlockHash(checkpoint.Height)

@@ -43,7 +43,7 @@ func (h *harness) executeUpTo(height protocol.Height) {
 
 func (h *harness) executeClaim(claim *protocol.AnchorClaim) {
 	events, err := anchor.ApplyClaim(anchor.BlockContext{
-		Network: h.Network, Height: h.parent.Height + 1, Storage: h.storage, View: h.External.NewView(h.Tip),
+		Network: h.Network.Epochs.GetByHeight(h.parent.Height + 1), Height: h.parent.Height + 1, Storage: h.storage, View: h.External.NewView(h.Tip),
 		GetBlockHash: func(height protocol.Height) (common.Hash, bool) { return anchortest.ComputeBlockHash(height), true },
 	}, claim)
 	require.NoError(h.t, err)

@@ -109,7 +109,7 @@ func (b *Block) NewProver(t testing.TB) *receiptproof.Prover {
 // ProveBlock returns a proof of b with an f+1 certificate that is descendantCount blocks above it.
 func (b *Block) ProveBlock(fixture *protocoltest.Fixture, descendantCount int) receiptproof.BlockProof {
 	headers := b.BuildHeaders(descendantCount)
-	proof := receiptproof.BlockProof{Certificate: SignHeader(fixture, headers[descendantCount], fixture.Network.ValidatorSet.WeakQuorum())}
+	proof := receiptproof.BlockProof{Epoch: fixture.Network.Epoch(), Certificate: SignHeader(fixture, headers[descendantCount], fixture.Network.ValidatorSet.WeakQuorum())}
 	for _, header := range headers {
 		proof.Headers = append(proof.Headers, protocol.MustEncodeRLP(header))
 	}

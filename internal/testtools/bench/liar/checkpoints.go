@@ -109,7 +109,7 @@ func findUncertifiedAnchor(parts node.Parts, pin external.BlockRef) *protocol.An
 	codec := anchorscript.NewCodec(parts.Network)
 	for _, transaction := range block.Transactions {
 		for vout, output := range transaction.TxOut {
-			if certified, isAnchor := codec.DecodeScript(output.PkScript); isAnchor && !anchorscript.IsCertified(parts.Network, certified) {
+			if certified, isAnchor := codec.DecodeScript(output.PkScript); isAnchor && !certified.IsCertifiedBy(parts.Network.Epochs.GetByHeight(certified.Height)) {
 				return &protocol.AnchorClaim{Outpoint: wire.OutPoint{Hash: transaction.TxHash(), Index: uint32(vout)}, Script: output.PkScript}
 			}
 		}

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
+)
+
+// epochNode serves one receipt proof, the headers above its block, and the ends of epochs.
+type epochNode struct {
+	proof   []byte
+	headers []*types.Header
+	epochs  []*protocoltest.Fixture
+}
+
+func (n epochNode) GetReceiptProof(common.Hash) []byte               { return n.proof }
+func (n epochNode) SendRawTransactionWithProof(hexutil.Bytes) []byte { return n.proof }
+
+func (n epochNode) GetHeaders(_, _ uint64) []hexutil.Bytes {
+	encodings := []hexutil.Bytes{}
+	for _, header := range n.headers {
+		encodings = append(encodings, protocol.MustEncodeRLP(header))
+	}
+	return encodings
+}
+
+func (n epochNode) GetEpochProofs(firstEpoch, _ int) []hexutil.Bytes {
+	if firstEpoch >= len(n.epochs) {
+		return []hexutil.Bytes{}
+	}
+	return []hexutil.Bytes{protocol.MustEncodeRLP(n.epochs[firstEpoch].Network.PreviousEnd)}
+}
+
+func (n epochNode) dialClient(t *testing.T, verifier *Verifier) *Client {
+	server := rpc.NewServer()
+	require.NoError(t, server.RegisterName("pin", n))
+	connection := NewClient(rpc.DialInProc(server), verifier)
+	t.Cleanup(connection.Close)
+	return connection
+}
+
+// proveBlock returns a block at height with one transaction, and the proof of its receipt by signers.
+func proveBlock(t testing.TB, signers *protocoltest.Fixture, height int64) (*prooftest.Block, []byte) {
+	block := prooftest.NewBlock(signers.Network, 1)
+	block.Header.Number.SetInt64(height)
+	block.Seal()
+	return block, block.NewProver(t).ProveReceipt(block.ProveBlock(signers, 0), 0)
+}
+
+func TestClientFollowsChangesAndExportsProofsThatVerifyOffline(t *testing.T) {
+	genesis := protocoltest.NewFixture(t, 4)
+	first := genesis.EndEpoch(t, 10, protocoltest.DeriveKeys(10, 10))
+	second := first.EndEpoch(t, 20, protocoltest.DeriveKeys(20, 1))
+	block, proof := proveBlock(t, second, 25)
+	hash, verifier := block.Transactions[0].Hash(), newVerifier(genesis.Network)
+
+	for _, ends := range [][]*protocoltest.Fixture{nil, {second}, {first, first}} {
+		_, err := epochNode{proof: proof, epochs: ends}.dialClient(t, verifier).GetVerifiedReceipt(t.Context(), hash)
+		require.ErrorIs(t, err, ErrInvalidProof)
+	}
+	honest := epochNode{proof: proof, epochs: []*protocoltest.Fixture{first, second}}.dialClient(t, verifier)
+	receipt, err := honest.SendTransactionVerified(t.Context(), block.Transactions[0])
+	require.NoError(t, err)
+	require.Equal(t, block.Header.Hash(), receipt.BlockHash)
+	require.EqualValues(t, 2, verifier.Epoch())
+
+	exported, err := honest.GetReceiptProof(t.Context(), hash)
+	require.NoError(t, err)
+	_, err = verifier.CopyAtGenesis().VerifyReceipt(hash, exported)
+	require.NoError(t, err)
+	for height, isValid := range map[int64]bool{10: false, 11: true, 20: true, 21: false} {
+		_, proof := proveBlock(t, first, height)
+		_, err := verifier.VerifyReceipt(hash, proof)
+		require.Equal(t, isValid, err == nil, "height %d: %v", height, err)
+	}
+}
+
+func TestRetiredKeysForgeNoReceiptForAClientWithACheckpoint(t *testing.T) {
+	genesis := protocoltest.NewFixture(t, 4)
+	block, proof := proveBlock(t, genesis, 7)
+	keys, headers := protocoltest.DeriveKeys(10, 4), block.BuildHeaders(3)
+	last := genesis.Network.GenesisPayload().NewLastChild(1, genesis.SignChange(keys))
+	last.Height = 10
+	headers[3].MixDigest = last.Seal().Hash
+	next, err := genesis.Network.VerifyEnd(genesis.SignEnd(last.Seal(), headers[3]))
+	require.NoError(t, err)
+	transaction, verifier := block.Transactions[0], newVerifier(genesis.Network)
+
+	forgedEpoch := genesis.EndEpoch(t, 10, protocoltest.DeriveKeys(20, 1))
+	_, forkedProof := proveBlock(t, forgedEpoch, 15)
+	forkedNode := epochNode{proof: forkedProof, epochs: []*protocoltest.Fixture{forgedEpoch}}
+	_, err = forkedNode.dialClient(t, verifier).GetVerifiedReceipt(t.Context(), transaction.Hash())
+	require.NoError(t, err, "the genesis file alone cannot show which change is true")
+
+	require.NoError(t, verifier.TrustCheckpoint(protocol.EncodeTrustedCheckpoint([]*protocol.Network{genesis.Network, next})))
+	_, hidingProof := proveBlock(t, genesis, 15)
+	_, backdatedProof := proveBlock(t, genesis, 8)
+	for _, node := range []epochNode{forkedNode, {proof: hidingProof}, {proof: backdatedProof}, {proof: backdatedProof, headers: headers[2:]}} {
+		connection := node.dialClient(t, verifier)
+		_, err = connection.SendTransactionVerified(t.Context(), transaction)
+		require.ErrorIs(t, err, ErrInvalidProof)
+		_, err = connection.GetVerifiedReceipt(t.Context(), transaction.Hash())
+		require.ErrorIs(t, err, ErrInvalidProof)
+		_, err = verifier.VerifyReceipt(transaction.Hash(), node.proof)
+		require.ErrorIs(t, err, ErrInvalidProof)
+	}
+	_, err = epochNode{proof: proof, headers: headers[1:]}.dialClient(t, verifier).GetVerifiedReceipt(t.Context(), transaction.Hash())
+	require.NoError(t, err, "an old receipt verifies by its headers")
+}
+
+func FuzzTrustCheckpoint(f *testing.F) {
+	genesis := protocoltest.NewFixture(f, 1)
+	next := genesis.EndEpoch(f, 10, protocoltest.DeriveKeys(1, 1)).Network
+	f.Add(protocol.EncodeTrustedCheckpoint([]*protocol.Network{genesis.Network, next}))
+	f.Fuzz(func(t *testing.T, checkpoint []byte) {
+		if verifier := newVerifier(genesis.Network); verifier.TrustCheckpoint(checkpoint) == nil && verifier.Epoch() > 0 {
+			require.Equal(t, next.ParentCheckpoint, verifier.trust.Load().network.ParentCheckpoint)
+		}
+	})
+}
