@@ -38,7 +38,7 @@ func (n *lenderNetwork) reorganizeOutput(outpoint string, flags ...string) {
 	n.runSimulator(append([]string{"reorg", fmt.Sprint(tipHeight - height + 1)}, flags...)...)
 }
 
-func TestCustodianWithOnlyItsKeyPaysTheReleasedContractThroughAPrunedNode(t *testing.T) {
+func TestCustodianWithItsKeyAndATrustedBlockPaysTheReleasedContractThroughAPrunedNode(t *testing.T) {
 	n := startLenderNetwork(t, func(config *node.Config) {
 		config.Consensus.BlockInterval.Duration, config.Sync.RetainedBlocks = 20*time.Millisecond, 512
 	})
@@ -53,9 +53,13 @@ func TestCustodianWithOnlyItsKeyPaysTheReleasedContractThroughAPrunedNode(t *tes
 	require.Regexp(t, released+` .* OVERDUE\n`, report)
 	require.Regexp(t, `not checked: +deposits to unregistered accounts`, report)
 
-	_, readLog := n.startCustodian()
+	custodian, readLog := n.startCustodian()
 	waitForText(t, "overdue payouts: 1 unpaid", newPageReader(t, readLog, "/healthz"))
 	require.Contains(t, newPageReader(t, readLog, "/metrics")(), "\npinchain_custodian_overdue_payouts 1\n")
+	waitForText(t, "--trusted-block", readLog)
+	custodian.Kill()
+	head := n.waitForLaggedPin(n.validator)
+	n.startCustodian("--trusted-block", fmt.Sprintf("%d:%s", head.CertifiedHeight, head.CertifiedHash))
 	n.mineUntilText("payout 0: paid", n.listPayouts)
 
 	require.Contains(t, n.runFailingLend("price", "5"), "PriceChangeTooLarge")
