@@ -62,7 +62,7 @@ func ApplyPayload(network *protocol.Network, stateDB vm.StateDB, view external.V
 		logs = appendAnchorLogs(logs, anchor.ApplyReorg(records, reorg.ForkHeight))
 	}
 	events, err := anchor.ApplyClaim(anchor.BlockContext{
-		Network: network,
+		Network: network.Epochs.GetByHeight(payload.Height),
 		Height:  payload.Height,
 		Storage: records,
 		View:    view,
