@@ -51,8 +51,7 @@ func TestTxidThatDiffersInItsLastByteIsNotFound(t *testing.T) {
 	altered.Hash[0] ^= 1 // the last byte in display order
 	f.requireRevert("OutputNotFound")(f.claimDeposit(f.borrower, altered))
 	f.requireSuccess(f.claimDeposit(f.borrower, outpoint))
-	_, err := f.borrower.GetDeposit(t.Context(), altered)
-	require.ErrorContains(t, err, "was never credited")
+	f.requireRevert("UnknownDeposit")(f.borrower.GetDeposit(t.Context(), altered))
 }
 
 func TestCoinbaseDepositNeedsOneHundredConfirmations(t *testing.T) {
@@ -63,6 +62,7 @@ func TestCoinbaseDepositNeedsOneHundredConfirmations(t *testing.T) {
 	outpoint := externaltest.GetOutpoint(block.Transactions[0], 0)
 	f.MineBranch(block, 98)
 	_, err := f.claimDeposit(f.borrower, outpoint)
+	f.requireRevert("InsufficientConfirmations")(nil, err)
 	require.ErrorContains(t, err, "99 of 100")
 	f.MineBlocks(1)
 	f.requireSuccess(f.claimDeposit(f.borrower, outpoint))

@@ -67,6 +67,7 @@ func TestStalePinRefusesClaimsLoansAndReleases(t *testing.T) {
 
 	// The estimate succeeds at an age of 30 s, and the transaction executes at 31 s.
 	_, err := f.borrowTokens(10)
+	f.requireRevert("StalePin")(nil, err)
 	require.ErrorContains(t, err, "failed in block")
 	require.ErrorContains(t, err, "StalePin: the pin last moved 31 s ago, and the limit is 30 s")
 	f.requireRevert("StalePin")(f.claimDeposit(f.borrower, unclaimed.getOutpoint(0)))

@@ -47,6 +47,7 @@ func TestEachRolePermitsOnlyItsOperations(t *testing.T) {
 					f.requireSuccess(send())
 				} else {
 					_, err := send()
+					f.requireRevert("AccessControlUnauthorizedAccount")(nil, err)
 					require.ErrorContains(t, err, "does not have the "+requiredRole.String()+" role")
 				}
 			}

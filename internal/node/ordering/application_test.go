@@ -156,5 +156,7 @@ func TestDeliveryVerifiesThePinOfAPayloadWithoutAnOwnVote(t *testing.T) {
 	application, services := newApplication(t, 0)
 	services.pinErr = errkind.ErrInvalid
 	payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1).Seal()
-	require.ErrorContains(t, application.DeliverPayload(t.Context(), payload.Encoding), "verify the pin of payload 1")
+	err := application.DeliverPayload(t.Context(), payload.Encoding)
+	require.ErrorIs(t, err, errkind.ErrInvalid)
+	require.ErrorContains(t, err, "verify the pin of payload 1")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -47,6 +48,7 @@ func TestFollowerReachesOnlyOpenServicesAtALimitedRate(t *testing.T) {
 	_, err = closed.Request(ctx, 1, nil)
 	require.ErrorContains(t, err, "unknown service")
 	_, err = openOnUpstream.Request(ctx, followerConfig.Self, nil)
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
 	require.ErrorContains(t, err, "unknown service")
 	startTime := time.Now()
 	for range 7 {

@@ -300,11 +300,14 @@ func TestAbandonedRequestsAreBoundedAndOpenOnesEndWithTheLink(t *testing.T) {
 		require.ErrorIs(t, receiveValue(t, result), context.Canceled)
 	}
 	_, err := services[0].Request(t.Context(), 2, nil)
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
 	require.ErrorContains(t, err, "validator 2 is busy")
 
 	result := startRequest(t.Context(), 1)
 	cluster.StopMesh(1)
-	require.ErrorContains(t, receiveValue(t, result), "link closed")
+	err = receiveValue(t, result)
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
+	require.ErrorContains(t, err, "link closed")
 }
 
 func TestReconnectsOfOnePeerAreRateLimited(t *testing.T) {

@@ -185,13 +185,17 @@ func TestWithheldCertificateExpires(t *testing.T) {
 	require.NoError(t, c.verifyPayload(withheld), "one slot later")
 	require.Equal(t, withheld.Pin, c.proposePayload(0, time.Second).Pin)
 	c.finalized = parent.NewChild(parent.Timestamp + 20_000).Seal()
-	require.ErrorContains(t, c.verifyPayload(withheld), "pin certificate has slot", "two slots later")
+	err := c.verifyPayload(withheld)
+	require.ErrorIs(t, err, errkind.ErrInvalid)
+	require.ErrorContains(t, err, "pin certificate has slot", "two slots later")
 	require.Nil(t, c.proposePayload(0, time.Second).PinProof)
 
 	c.finalized = parent
 	c.setTips(0, c.mineBlocks(tip.Ancestor(16), 5))
 	require.EqualValues(t, 1, c.finalizeBlock(0).ReorgCount)
-	require.ErrorContains(t, c.verifyPayload(withheld), "aggregate signature", "after a branch switch")
+	err = c.verifyPayload(withheld)
+	require.ErrorIs(t, err, errkind.ErrInvalid)
+	require.ErrorContains(t, err, "aggregate signature", "after a branch switch")
 }
 
 func TestAddVoteSignalsOnceAtWeakQuorum(t *testing.T) {

@@ -67,7 +67,9 @@ func TestVerifyCertificateRejectsBadBitmaps(t *testing.T) {
 		"does not match t": {0b1111},
 	} {
 		certificate.Signers = bitmap
-		require.ErrorContains(t, fixture.Network.ValidatorSet.VerifyCertificate(statement, certificate, 3), expectedError)
+		err := fixture.Network.ValidatorSet.VerifyCertificate(statement, certificate, 3)
+		require.ErrorIs(t, err, errkind.ErrInvalid)
+		require.ErrorContains(t, err, expectedError)
 	}
 }
 

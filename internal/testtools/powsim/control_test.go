@@ -54,7 +54,9 @@ func TestControlAPIRefusesBrowsersAndBadInput(t *testing.T) {
 
 func TestControlAddressMustBeLoopback(t *testing.T) {
 	manifest := clusterManifest{FormatVersion: clusterFormatVersion, PeerAddresses: []string{"127.0.0.1:1"}, ControlAddresses: []string{":2"}}
-	require.ErrorContains(t, manifest.validate(), "expected a loopback IP address")
+	err := manifest.validate()
+	require.ErrorIs(t, err, errkind.ErrInvalid)
+	require.ErrorContains(t, err, "expected a loopback IP address")
 }
 
 func TestMiningResumesWhenLockHolderDisconnects(t *testing.T) {

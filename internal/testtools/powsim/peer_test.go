@@ -106,6 +106,7 @@ func TestSplitShowsReorgToOneGroup(t *testing.T) {
 	require.Equal(t, commonTip.Hash, cluster.connectObserver("validator-3", 2).queryTip())
 	require.Equal(t, minorityTip.Hash, minority.queryTip())
 	_, err = cluster.Reorg(cluster.ctx, ReorgRequest{Depth: 1})
+	require.ErrorIs(t, err, errkind.ErrInvalid)
 	require.ErrorContains(t, err, "heal it first")
 
 	healedTip, err := cluster.Heal(cluster.ctx)

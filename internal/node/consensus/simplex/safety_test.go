@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum/quorumtest"
 )
@@ -151,6 +152,7 @@ func TestFetchedBlockIsCheckedAgainstItsCertificate(t *testing.T) {
 	require.Empty(t, h.listDelivered())
 	require.Empty(t, h.machine.blocks)
 	_, err := h.decoder.DecodeMessage(EncodeMessage(&Block{certified.Header, other.Payload}))
+	require.ErrorIs(t, err, errkind.ErrInvalid)
 	require.ErrorContains(t, err, "payload has root")
 }
 

@@ -73,6 +73,7 @@ func TestFollowerAcceptsOnlyAFinalizedSegmentAtTheNextHeight(t *testing.T) {
 	require.ErrorIs(t, err, errkind.ErrInvalid)
 	segment.Finalization.Votes = h.buildSegment(2).Finalization.Votes
 	_, err = follower.decodeSegment(EncodeMessage(segment), 1)
+	require.ErrorIs(t, err, errkind.ErrInvalid)
 	require.ErrorContains(t, err, "aggregate signature does not match")
 }
 

@@ -88,7 +88,7 @@ func TestFailedDiskReadIsReportedAndNotCached(t *testing.T) {
 	database := initial.openDatabase(t, newConfig(errorfs.Wrap(vfs.NewMem(), failures)))
 	defer database.Close()
 	failures.On()
-	require.ErrorContains(t, initial.compareSnapshot(database.GetHead()), errorfs.ErrInjected.Error())
+	require.ErrorAs(t, initial.compareSnapshot(database.GetHead()), new(errorfs.LabelledError))
 	failures.Off()
 	require.NoError(t, initial.compareSnapshot(database.GetHead()))
 }

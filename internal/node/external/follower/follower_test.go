@@ -76,6 +76,7 @@ func TestScanResumesFromACursorThatThePeersHaveForgotten(t *testing.T) {
 	fork := orphan.Parent.Parent
 	restarted := followertest.StartFollower(t, c.chain, fork)
 	_, err := restarted.Scan(t.Context(), &c.cursor, c)
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
 	require.ErrorContains(t, err, "at height 33, expected at least 35")
 	tip := c.chain.MineEmptyBlocks(fork, 3)
 	restarted.SetTip(tip)

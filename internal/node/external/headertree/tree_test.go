@@ -118,5 +118,9 @@ func TestRetargetRejectsUnadjustedDifficulty(t *testing.T) {
 		tip = chain.MineCustomBlock(tip, func(block *wire.MsgBlock) { block.Header.Timestamp = tip.Header.Timestamp.Add(time.Second) })
 	}
 	_, err = headertree.New(params).AddHeaders(tip.ListHeadersAbove(0))
-	require.ErrorContains(t, err, "at height 8: block difficulty")
+	require.ErrorIs(t, err, errkind.ErrInvalid)
+	var violation blockchain.RuleError
+	require.ErrorAs(t, err, &violation)
+	require.Equal(t, blockchain.ErrUnexpectedDifficulty, violation.ErrorCode)
+	require.ErrorContains(t, err, "at height 8")
 }

@@ -32,6 +32,7 @@ func TestVerifyRawBlockRejectsOtherBodies(t *testing.T) {
 		"64-byte transaction":      {innerNodeSized},
 	} {
 		err := VerifyRawBlock(block.Ref.Hash, externaltest.EncodeBlock(&wire.MsgBlock{Header: block.Header, Transactions: transactions}))
+		require.ErrorIs(t, err, errkind.ErrInvalid)
 		require.ErrorContains(t, err, expectedError)
 	}
 }

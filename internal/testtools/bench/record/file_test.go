@@ -11,6 +11,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 func writeFile(t testing.TB, entries ...Entry) string {
@@ -46,7 +48,9 @@ func TestScanRejectsEveryTruncation(t *testing.T) {
 }
 
 func TestScanRejectsAnotherFormatVersion(t *testing.T) {
-	require.ErrorContains(t, scanFrames(bytes.NewBufferString("pinbench record, format 0\n"), nil), "format 0")
+	err := scanFrames(bytes.NewBufferString("pinbench record, format 0\n"), nil)
+	require.ErrorIs(t, err, errkind.ErrInvalid)
+	require.ErrorContains(t, err, "format 0")
 }
 
 func TestCloseReportsFailedWrite(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/powsim/traffic"
 )
 
@@ -33,6 +34,7 @@ func newFundedLedger(t *testing.T, script []byte) (*Ledger, wire.OutPoint) {
 
 	ledger.SetTip(99, time.Time{}, nil)
 	_, err := ledger.Pay(payments)
+	require.ErrorIs(t, err, errkind.ErrInvalid)
 	require.ErrorContains(t, err, "the faucet holds 0 satoshis", "the coinbase is immature")
 
 	ledger.SetTip(tipHeight-1, time.Time{}, nil)
@@ -89,7 +91,7 @@ func TestSubmitVerifiesSignatureAndAcceptsLargeDataOutput(t *testing.T) {
 
 	altered := message.Copy()
 	altered.TxOut[0].Value--
-	require.ErrorContains(t, ledger.Submit(btcutil.NewTx(altered)), "script of input 0 failed")
+	requireRejection(t, ledger.Submit(btcutil.NewTx(altered)), wire.RejectInvalid, "script of input 0 failed")
 	require.NoError(t, ledger.Submit(btcutil.NewTx(message)))
 	require.NoError(t, ledger.Submit(btcutil.NewTx(message)))
 	require.Equal(t, 1, ledger.CountPending())
@@ -102,11 +104,11 @@ func TestReplacementPaysForAllThatItEvicts(t *testing.T) {
 	require.NoError(t, ledger.Submit(parent))
 	require.NoError(t, ledger.Submit(child))
 
-	require.ErrorContains(t, ledger.Submit(newSpend(outpoint, walletValue-999)), "fee rate")
-	require.ErrorContains(t, ledger.Submit(newSpend(outpoint, walletValue-3001)), "expected at least 3098")
+	requireRejection(t, ledger.Submit(newSpend(outpoint, walletValue-999)), wire.RejectInsufficientFee, "fee rate")
+	requireRejection(t, ledger.Submit(newSpend(outpoint, walletValue-3001)), wire.RejectInsufficientFee, "expected at least 3098")
 	dependent := newSpend(outpoint, 1)
 	dependent.MsgTx().AddTxIn(wire.NewTxIn(&wire.OutPoint{Hash: *child.Hash()}, nil, walletTag.BuildWitness()))
-	require.ErrorContains(t, ledger.Submit(dependent), "that it replaces")
+	requireRejection(t, ledger.Submit(dependent), wire.RejectInvalid, "that it replaces")
 
 	replacement := newSpend(outpoint, walletValue-3098)
 	require.NoError(t, ledger.Submit(replacement))
@@ -131,4 +133,12 @@ func TestMempoolFollowsReorgs(t *testing.T) {
 	require.NoError(t, ledger.ConnectBlock(tipHeight+1, []*btcutil.Tx{newSpend(outpoint, 1)}))
 	ledger.SetTip(tipHeight+1, time.Time{}, nil)
 	require.Zero(t, ledger.CountPending(), "a confirmed conflict evicts the parent and its child")
+}
+
+func requireRejection(t *testing.T, err error, expectedCode wire.RejectCode, expectedReason string) {
+	t.Helper()
+	var rejection *Rejection
+	require.ErrorAs(t, err, &rejection)
+	require.Equal(t, expectedCode, rejection.Code)
+	require.Contains(t, rejection.Reason, expectedReason)
 }

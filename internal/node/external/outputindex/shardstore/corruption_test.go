@@ -80,7 +80,9 @@ func TestTruncationOfAMappedTableIsNeitherAnAnswerNorMerged(t *testing.T) {
 	require.NoError(t, os.Truncate(path, 1000))
 	requireNoWrongAnswer(t, store, expected)
 	require.NoError(t, os.Truncate(path, 0))
-	require.ErrorContains(t, store.Compact(1, isNeverObsolete), "memory fault")
+	err := store.Compact(1, isNeverObsolete)
+	require.ErrorIs(t, err, errkind.ErrCorrupt)
+	require.ErrorContains(t, err, "memory fault")
 }
 
 func TestOpenDiscardsAStoreWithADamagedFile(t *testing.T) {
