@@ -17,13 +17,26 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
-	seedCount   = flag.Uint64("seeds", 200, "number of seeds of TestRandomFaults")
-	isTracing   = flag.Bool("effects", false, "print every effect and fault of TestRandomFaults")
+	firstSeed   = flag.Uint64("seed", 1, "first seed of TestRandomFaults and TestRandomEpochs")
+	seedCount   = flag.Uint64("seeds", 200, "number of seeds of TestRandomFaults and TestRandomEpochs")
+	isTracing   = flag.Bool("effects", false, "print every effect and fault of TestRandomFaults and TestRandomEpochs")
 	stopPattern = flag.String("stop-at", "^$", "skip the remaining seeds after a failure that matches this pattern")
 )
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runSeeds(t, simulation.RunSeed) }
+
+func TestRandomEpochs(t *testing.T) {
+	var endCount atomic.Int64
+	t.Cleanup(func() { t.Logf("%d epochs ended", endCount.Load()) })
+	runSeeds(t, func(seed uint64, trace io.Writer) error {
+		count, err := simulation.RunEpochSeed(seed, trace)
+		endCount.Add(int64(count))
+		return err
+	})
+}
+
+func runSeeds(t *testing.T, runSeed func(seed uint64, trace io.Writer) error) {
+	testName := t.Name()
 	var trace io.Writer
 	if *isTracing {
 		trace = os.Stdout
@@ -35,11 +48,11 @@ func TestRandomFaults(t *testing.T) {
 			if isStopped.Load() {
 				t.Skip("another seed has failed")
 			}
-			err := simulation.RunSeed(seed, trace)
+			err := runSeed(seed, trace)
 			if err != nil && regexp.MustCompile(*stopPattern).MatchString(err.Error()) {
 				isStopped.Store(true)
 			}
-			require.NoError(t, err, "replay: go test ./test/consensus -run TestRandomFaults -seed %d -seeds 1 -effects", seed)
+			require.NoError(t, err, "replay: go test ./test/consensus -run %s -seed %d -seeds 1 -effects", testName, seed)
 		})
 	}
 }

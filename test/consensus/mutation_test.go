@@ -55,7 +55,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		expectedViolation string
 	}{
 		"quorum of 99 of 150": {
-			mutation{"protocol/quorum/set.go", "Quorum() int { return (s.Size()", "Quorum() int { if s.Size() == 150 { return 99 }; return (s.Size()"},
+			mutation{"protocol/quorum/set.go", "ComputeQuorum(size int) int { ", "ComputeQuorum(size int) int { if size == 150 { return 99 }; "},
 			`with 99 votes, expected at least 100`,
 		},
 		"finalize after nullify": {
@@ -99,12 +99,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			`signed conflicting votes`,
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			// Any change of the message flow redraws the faults, so rare bugs need more than the default seeds. Only one
-			// of the slow runs of 150 validators is included.
-			output, err := runMutated(t, test.mutation, "-run", "TestRandomFaults", "-stop-at", test.expectedViolation, "-seeds", "999", "-skip", "TestRandomFaults/^[1-9][05]0$")
-			require.Error(t, err, output)
-			require.Regexp(t, "safety violation .*"+test.expectedViolation, output)
-		})
+		t.Run(name, func(t *testing.T) { requireViolation(t, test.mutation, "TestRandomFaults", test.expectedViolation) })
 	}
+}
+
+// requireViolation runs more than the default seeds, because any change of the message flow redraws the faults. Only
+// one of the slow runs of 150 validators is included.
+func requireViolation(t *testing.T, m mutation, testName, expectedViolation string) {
+	t.Helper()
+	output, err := runMutated(t, m, "-run", testName, "-stop-at", expectedViolation, "-seeds", "999", "-skip", testName+"/^[1-9][05]0$")
+	require.Error(t, err, output)
+	require.Regexp(t, "safety violation .*"+expectedViolation, output)
 }

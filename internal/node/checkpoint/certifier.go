@@ -89,6 +89,9 @@ func (c *Certifier) listLevels() [2]*certificateLevel { return [2]*certificateLe
 // Certified returns the highest checkpoint with f+1 votes that match this node's result.
 func (c *Certifier) Certified() protocol.CertifiedCheckpoint { return c.weak.matched }
 
+// QuorumCertified is Certified with q votes.
+func (c *Certifier) QuorumCertified() protocol.CertifiedCheckpoint { return c.full.matched }
+
 // CastVote sends and counts this validator's vote.
 func (c *Certifier) CastVote(now time.Duration, vote Vote) error {
 	c.now = now

@@ -117,10 +117,14 @@ func (p *changePool) admitValidators(validators []protocol.NamedValidator) {
 	p.config.Mesh.SetGuests(p.guestKeys)
 }
 
-// GetBacklog implements duty.Source. Any change settles the duty, because only one can end the epoch.
+// GetBacklog implements duty.Source.
 func (p *changePool) GetBacklog() duty.Backlog {
-	pending, finalized := p.pending.Load(), p.config.Finalized.Load()
-	if pending == nil || p.config.Network.IsEndedBy(finalized) {
+	return BuildBacklog(p.config.Network, p.pending.Load(), p.config.Finalized.Load())
+}
+
+// BuildBacklog returns the leader's duty for pending, which may be nil. Any change settles it, because only one can end the epoch.
+func BuildBacklog(network *protocol.Network, pending *protocol.SignedChange, finalized *protocol.SealedPayload) duty.Backlog {
+	if pending == nil || network.IsEndedBy(finalized) {
 		return duty.Backlog{}
 	}
 	return duty.Backlog{

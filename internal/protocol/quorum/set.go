@@ -75,14 +75,20 @@ func (s *Set) Epoch() Epoch { return s.epoch }
 func (s *Set) Hash() [32]byte { return s.hash }
 
 // MaxFaulty returns f, the number of faulty validators that the set tolerates.
-func (s *Set) MaxFaulty() int { return (s.Size() - 1) / 3 }
+func (s *Set) MaxFaulty() int { return ComputeMaxFaulty(s.Size()) }
+
+// ComputeMaxFaulty returns Set.MaxFaulty for a set of size validators.
+func ComputeMaxFaulty(size int) int { return (size - 1) / 3 }
 
 // WeakQuorum returns f+1: any group of this size contains an honest validator.
 func (s *Set) WeakQuorum() int { return s.MaxFaulty() + 1 }
 
 // Quorum returns q: any two groups of this size share an honest validator.
 // It equals 2f+1 only when n = 3f+1.
-func (s *Set) Quorum() int { return (s.Size()+s.MaxFaulty())/2 + 1 }
+func (s *Set) Quorum() int { return ComputeQuorum(s.Size()) }
+
+// ComputeQuorum returns Set.Quorum for a set of size validators.
+func ComputeQuorum(size int) int { return (size+ComputeMaxFaulty(size))/2 + 1 }
 
 // encodeMessage returns the signed bytes:
 //

@@ -30,6 +30,12 @@ func newPayloadRegistry(network *protocol.Network) payloadRegistry {
 	}
 }
 
+func (r payloadRegistry) addPayload(payload *protocol.SealedPayload) {
+	if r.byHash[payload.Hash] == nil {
+		r.byEncoding[string(payload.Encoding)], r.byHash[payload.Hash] = payload, payload
+	}
+}
+
 // findPayload returns nil for an encoding that buildPayload did not produce.
 func (r payloadRegistry) findPayload(encoding []byte) *protocol.SealedPayload {
 	return r.byEncoding[string(encoding)]
@@ -38,14 +44,19 @@ func (r payloadRegistry) findPayload(encoding []byte) *protocol.SealedPayload {
 // application holds the payload rules, the pool and the pin and checkpoint machines of a process. Execution
 // takes time and follows nonces and work. The hash of a block is that of its payload.
 type application struct {
-	ordering  *ordering.Application
-	pool      *mempool.Machine
-	chain     *mempooltest.Chain
-	attester  *pin.Attester
-	duties    *duty.Tracker
-	certifier *checkpoint.Certifier
+	ordering      *ordering.Application
+	pool          *mempool.Machine
+	chain         *mempooltest.Chain
+	attester      *pin.Attester
+	duties        *duty.Tracker
+	certifier     *checkpoint.Certifier
+	pendingChange *protocol.SignedChange
+	// retiredAttester is the attester that a Byzantine validator keeps from its previous epoch.
+	retiredAttester *pin.Attester
 	// executedAt holds the time at which the execution of each started payload ends.
 	executedAt map[common.Hash]time.Duration
+	// executionIdleAt keeps the results in order if a payload starts before its parent.
+	executionIdleAt time.Duration
 	// receiptHeight is the certified height up to which receipts are issued.
 	receiptHeight protocol.Height
 	pending       []*transaction
@@ -55,25 +66,34 @@ type application struct {
 }
 
 func (p *process) startApplication() {
-	getBlockHash := func(height protocol.Height) (common.Hash, error) { return p.host.disk.payloads[height-1].Hash, nil }
+	getBlockHash := func(height protocol.Height) (common.Hash, error) {
+		return buildCheckpoint(p.host.disk.payloads[height-1]).BlockHash, nil
+	}
 	p.application = application{
 		chain:      p.ledger.NewChain(),
-		attester:   pin.NewAttester(p.network, p.signers[p.host.index], p.external.tree),
+		attester:   pin.NewAttester(p.network, p.signers[p.self], p.external.tree),
 		certifier:  p.newCertifier(getBlockHash),
 		executedAt: make(map[common.Hash]time.Duration),
 	}
 	p.executeUpTo(p.host.disk.getHeight())
+	if last := p.getLastDelivered(); p.network.IsEndedBy(last) {
+		p.runAfter(0, func(p *process) { p.finishExecution(last) })
+	}
 	p.pool = p.newPool()
 	p.duties = p.newDutyTracker()
 	adapter := services{p, p.pool}
 	p.ordering = &ordering.Application{
 		Network: p.network, Log: adapter, Pins: adapter, Anchors: adapter, Mempool: adapter, Executor: adapter, ObserveProposal: p.duties.ObserveProposal,
-		Now: func() time.Time { return p.getMonotonicTime().Add(p.host.clockOffset) },
+		GetPendingChange: p.selectChange,
+		Now:              func() time.Time { return p.getMonotonicTime().Add(p.host.clockOffset) },
 	}
 	p.schedulePoolTick(0)
 }
 
 func (p *process) buildPayload(parentEncoding []byte) []byte {
+	if encoding := p.buildSecondChange(parentEncoding); encoding != nil {
+		return encoding
+	}
 	encoding, err := p.ordering.BuildPayload(context.Background(), parentEncoding)
 	p.recordViolation(p.host, err)
 	return encoding
@@ -90,21 +110,30 @@ func (p *process) verifyPayload(parentEncoding, encoding []byte) error {
 }
 
 func (p *process) deliverPayload(encoding []byte) error {
-	payload := p.payloads.findPayload(encoding)
-	if err := p.checker.checkDelivery(p.now, p.getLastDelivered(), payload); err != nil {
+	parent, payload, chainLength := p.getLastDelivered(), p.payloads.findPayload(encoding), len(p.history.chain)
+	if err := p.checker.checkDelivery(p.now, parent, payload); err != nil {
 		return err
 	}
-	if err := p.ordering.DeliverPayload(context.Background(), encoding); err != nil {
+	if err := p.ordering.DeliverPayload(context.Background(), encoding); err != nil || payload == parent {
 		return err
+	}
+	if payload.Change != nil && len(p.history.chain) > chainLength {
+		p.scheduleBoundaryFault()
 	}
 	p.attestPins()
 	p.startExecution(payload)
-	p.runAfter(max(p.executedAt[payload.Hash]-p.now, 0), func(p *process) {
-		p.executeUpTo(payload.Height)
-		p.schedulePoolTick(0)
-		p.voteForCheckpoint(payload)
-	})
+	p.executionIdleAt = max(p.executionIdleAt, p.executedAt[payload.Hash], p.now)
+	p.runAfter(p.executionIdleAt-p.now, func(p *process) { p.finishExecution(payload) })
 	return nil
+}
+
+func (p *process) finishExecution(payload *protocol.SealedPayload) {
+	if p.host.disk.gapEnd > 0 || payload.Height < p.network.GetFirstHeight() {
+		return
+	}
+	p.executeUpTo(payload.Height)
+	p.schedulePoolTick(0)
+	p.voteForCheckpoint(payload)
 }
 
 func (p *process) executeUpTo(height protocol.Height) {
@@ -138,11 +167,12 @@ func (p *process) getExecutionTime(payload *protocol.SealedPayload) time.Duratio
 
 func (p *process) voteForCheckpoint(executed *protocol.SealedPayload) {
 	p.recordViolation(p.host, p.certifier.SetExecutedHeight(executed.Height))
-	vote := checkpoint.Vote{Checkpoint: protocol.Checkpoint{Height: executed.Height, BlockHash: executed.Hash}}
+	vote := checkpoint.Vote{Checkpoint: buildCheckpoint(executed)}
 	if p.host.lie == Equivocate {
 		vote.Checkpoint.BlockHash[0]++
 	}
-	vote.Signature = p.signers[p.host.index].Sign(vote.Checkpoint.Statement())
+	vote.Signature = p.signers[p.self].Sign(vote.Checkpoint.Statement())
 	p.recordViolation(p.host, p.certifier.CastVote(p.now, vote))
 	p.issueReceipts()
+	p.assembleEnd()
 }

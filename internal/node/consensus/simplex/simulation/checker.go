@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -52,25 +54,35 @@ type finalizedPayload struct {
 	deliveredAt time.Duration
 }
 
-// checker holds the global history against which each effect is checked.
+// history is what the checkers of all epochs share.
+type history struct {
+	// chain holds the delivered payloads from height 1 on.
+	chain []finalizedPayload
+}
+
+// checker holds the global record of one epoch, against which each effect is checked.
 type checker struct {
+	*history
 	set        *quorum.Set
 	quorumSize int
 	// ballots and voteCounts cover every vote that was durable or sent.
 	ballots    []*ballotSet
 	voteCounts map[simplex.Ballot]int
 	// certified holds the ballots with quorumSize votes.
-	certified *ballotSet
-	headers   map[simplex.BlockRef]simplex.Header
-	// chain holds the delivered payloads from height 1 on.
-	chain []finalizedPayload
+	certified       *ballotSet
+	headers         map[simplex.BlockRef]simplex.Header
+	lastCertificate *simplex.Certificate
+	attesters       map[protocol.PinAttestation]map[quorum.ValidatorIndex]bool
+	// isApproved is keyed by the hashes of the changes that a quorum of operators signed.
+	isApproved map[common.Hash]bool
 	// hasEvidence holds the validators against which evidence was reported.
 	hasEvidence map[quorum.ValidatorIndex]bool
 }
 
-func newChecker(set *quorum.Set) *checker {
+func newChecker(set *quorum.Set, shared *history) *checker {
 	validatorCount := set.Size()
 	c := &checker{
+		history: shared, attesters: make(map[protocol.PinAttestation]map[quorum.ValidatorIndex]bool), isApproved: make(map[common.Hash]bool),
 		set: set, voteCounts: make(map[simplex.Ballot]int),
 		certified: newBallotSet(), headers: make(map[simplex.BlockRef]simplex.Header),
 		hasEvidence: make(map[quorum.ValidatorIndex]bool),
@@ -149,6 +161,7 @@ func (c *checker) checkCertificate(certificate *simplex.Certificate) error {
 	if count := min(signerCount, c.voteCounts[certificate.Ballot]); count < c.quorumSize {
 		return fmt.Errorf("accepted certificate (%s) with %d votes, expected at least %d", formatBallot(certificate.Ballot), count, c.quorumSize)
 	}
+	c.lastCertificate = certificate
 	return nil
 }
 
@@ -259,6 +272,9 @@ func (c *checker) findMissingAncestry(h *host, header simplex.Header) string {
 
 // checkDelivery checks that all validators deliver one chain, in which the pin never moves backward.
 func (c *checker) checkDelivery(now time.Duration, parent, payload *protocol.SealedPayload) error {
+	if c.isLastPayload(parent) {
+		return checkDescendant(parent, payload)
+	}
 	if payload == nil || payload.ParentHash != parent.Hash {
 		return fmt.Errorf("delivered a payload that is not a child of payload %d", parent.Height)
 	}
@@ -271,5 +287,5 @@ func (c *checker) checkDelivery(now time.Duration, parent, payload *protocol.Sea
 	if expected := c.chain[payload.Height-1].Hash; payload.Hash != expected {
 		return fmt.Errorf("delivered payload %s at height %d, expected %s", payload.Hash, payload.Height, expected)
 	}
-	return nil
+	return c.checkAuthorization(parent, payload)
 }

@@ -10,7 +10,7 @@ import (
 
 func (p *process) newCertifier(getBlockHash func(protocol.Height) (common.Hash, error)) *checkpoint.Certifier {
 	return checkpoint.NewCertifier(checkpoint.CertifierConfig{
-		Set: p.network.ValidatorSet, Self: p.host.index, GetBlockHash: getBlockHash, GetTopology: p.getTopology, Send: p.sendCheckpointMessage,
+		Set: p.network.ValidatorSet, Self: p.self, GetBlockHash: getBlockHash, GetTopology: p.getTopology, Send: p.sendCheckpointMessage,
 		Broadcast: func(message checkpoint.Message) { p.sendCheckpointMessage(message, allPeers) },
 	})
 }
@@ -21,8 +21,9 @@ func (p *process) sendCheckpointMessage(message checkpoint.Message, recipients .
 	}
 	for _, to := range recipients {
 		p.transmit(p.host, to, 0, func(peer *process) {
-			p.recordViolation(peer.host, peer.certifier.AddMessage(peer.now, p.host.index, message))
+			p.recordViolation(peer.host, peer.certifier.AddMessage(peer.now, p.self, message))
 			peer.issueReceipts()
+			peer.assembleEnd()
 		})
 	}
 }

@@ -54,7 +54,7 @@ func (s *Simulation) mineExternalBlock() {
 		c.tips[1] = c.tips[0]
 	}
 	for _, h := range s.hosts {
-		if h.process != nil {
+		if h.process != nil && h.process.isValidator() {
 			h.process.runAfter(0, (*process).attestPins)
 		}
 	}

@@ -33,15 +33,15 @@ func RunSeed(seed uint64, trace io.Writer) error {
 	case seed%2 == 0:
 		validatorCount, duration = []int{4, 7}[seed/2%2], 40*time.Second
 	}
-	return newRandomized(seed, validatorCount, trace).runFaults(duration)
+	return New(drawConfig(seed, validatorCount, trace)).runFaults(duration)
 }
 
-// newRandomized returns a simulation whose environment is drawn from seed.
-func newRandomized(seed uint64, validatorCount int, trace io.Writer) *Simulation {
+// drawConfig returns an environment that is drawn from seed.
+func drawConfig(seed uint64, validatorCount int, trace io.Writer) Config {
 	const ms = time.Millisecond
 	random := rand.New(rand.NewPCG(seed, 2))
 	regionCount, regionDelay := 1+random.IntN(3), drawElement(random, 5*ms, 20*ms, 75*ms, 250*ms)
-	return New(Config{
+	return Config{
 		Seed: seed, ValidatorCount: validatorCount, Trace: trace,
 		Settings: leadership.Settings{
 			BlockInterval: drawElement(random, 100*ms, 200*ms, 400*ms),
@@ -57,7 +57,7 @@ func newRandomized(seed uint64, validatorCount int, trace io.Writer) *Simulation
 		},
 		Jitter: drawElement(random, 0, 5*ms, 50*ms), TransactionBytesPerSecond: drawElement(random, 0, 200_000),
 		SyncTime: drawElement(random, ms, 20*ms), PayloadTime: drawElement(random, ms, 20*ms), ExecutionTimePerByte: 200 * time.Nanosecond,
-	})
+	}
 }
 
 // runFaults injects random faults for duration. It then heals one quorum and requires it to make
@@ -65,15 +65,8 @@ func newRandomized(seed uint64, validatorCount int, trace io.Writer) *Simulation
 // Liars and validators that lose their disk are at most f together; all other faults are unbounded.
 func (s *Simulation) runFaults(duration time.Duration) error {
 	set := s.network.ValidatorSet
-	shuffled := slices.Clone(s.hosts)
-	s.random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	liarCount := drawElement(s.random, 0, s.random.IntN(set.MaxFaulty()+1), set.MaxFaulty())
-	drawLie := func() Lie { return 1 + Lie(s.random.IntN(int(lieCount)-1)) }
-	lies := []Lie{drawLie(), drawLie(), drawLie()}
-	for _, h := range shuffled[:liarCount] {
-		s.SetLie(h.index, drawElement(s.random, lies...))
-	}
-	for end := s.now + duration; s.now < end; s.injectFault(shuffled[liarCount:set.MaxFaulty()]) {
+	shuffled, liarCount := s.assignFaults(s.hosts)
+	for end := s.now + duration; s.now < end; s.injectFault() {
 		if err := s.RunFor(s.drawDuration(2 * duration / faultsPerRun)); err != nil {
 			return err
 		}
@@ -87,12 +80,33 @@ func (s *Simulation) runFaults(duration time.Duration) error {
 	return nil
 }
 
+// assignFaults returns hosts in random order. The first f are faulty, and the first liarCount of those are Byzantine.
+func (s *Simulation) assignFaults(hosts []*host) (shuffled []*host, liarCount int) {
+	shuffled, faultyCount := s.shuffleHosts(hosts), quorum.ComputeMaxFaulty(len(hosts))
+	liarCount = drawElement(s.random, 0, s.random.IntN(faultyCount+1), faultyCount)
+	drawLie := func() Lie { return 1 + Lie(s.random.IntN(int(lieCount)-1)) }
+	lies := []Lie{drawLie(), drawLie(), drawLie()}
+	for index, h := range shuffled[:faultyCount] {
+		if h.isFaulty = true; index < liarCount {
+			s.SetLie(h.key, drawElement(s.random, lies...))
+		}
+	}
+	s.diskLosers = append(s.diskLosers, shuffled[liarCount:faultyCount]...)
+	return shuffled, liarCount
+}
+
+func (s *Simulation) shuffleHosts(hosts []*host) []*host {
+	shuffled := slices.Clone(hosts)
+	s.random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	return shuffled
+}
+
 func (s *Simulation) listHosts(isSelected func(*host) bool) []*host {
 	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return !isSelected(h) })
 }
 
-// injectFault applies one kind of fault to a random group. Only diskLosers may lose their disk.
-func (s *Simulation) injectFault(diskLosers []*host) {
+// injectFault applies one kind of fault to a random group.
+func (s *Simulation) injectFault() {
 	percent := drawElement(s.random, 10, 25, 25, 50, 100)
 	group := s.listHosts(func(*host) bool { return s.random.IntN(100) < percent })
 	applyToGroup := func(apply func(*host)) func() {
@@ -114,12 +128,12 @@ func (s *Simulation) injectFault(diskLosers []*host) {
 		applyToGroup(func(h *host) { h.clockOffset = drawElement(s.random, -time.Minute, time.Minute) }),
 		applyToGroup(func(h *host) { h.extraSyncTime, h.backup = limit/10, h.disk.clone() }),
 		applyToGroup(func(h *host) {
-			if slices.Contains(diskLosers, h) {
+			if slices.Contains(s.diskLosers, h) {
 				s.replaceDisk(h, drawElement(s.random, newDisk(), h.backup.clone()), s.drawDuration(limit))
 			}
 		}),
 		func() { // The view of the lost votes is still open after so short a downtime.
-			for _, h := range diskLosers {
+			for _, h := range s.diskLosers {
 				s.replaceDisk(h, newDisk(), 0)
 			}
 		},
@@ -169,12 +183,12 @@ func (s *Simulation) restartHost(h *host, downtime time.Duration) {
 }
 
 func (s *Simulation) replaceDisk(h *host, replacement *disk, downtime time.Duration) {
-	s.writeTrace("validator %d loses its disk", h.index)
+	s.writeTrace("%s loses its disk", h)
 	h.disk, h.hasLostDisk = replacement, true
 	s.restartHost(h, downtime)
 }
 
-// requireProgress heals hosts, and waits until each has certified new blocks with a new pin.
+// requireProgress heals hosts, and waits until each validator among them has certified new blocks with a new pin, after any signed change.
 // In half of the runs all other hosts are cut off from them.
 func (s *Simulation) requireProgress(hosts []*host) error {
 	s.external.isSplit = false
@@ -182,7 +196,7 @@ func (s *Simulation) requireProgress(hosts []*host) error {
 		s.partitionHosts(hosts)
 	}
 	for _, h := range hosts {
-		s.writeTrace("validator %d is healed", h.index)
+		s.writeTrace("%s is healed", h)
 		h.isHealed, h.extraSyncTime, h.clockOffset = true, 0, 0
 		s.startHost(h)
 	}
@@ -190,17 +204,29 @@ func (s *Simulation) requireProgress(hosts []*host) error {
 	if chain := s.checker.chain; len(chain) > 0 {
 		start = chain[len(chain)-1].SealedPayload
 	}
-	return s.runUntil(livenessTimeout, func() error { return checkProgress(hosts, start) })
+	return s.runUntil(livenessTimeout, func() error { return s.getLatestEpoch().checkProgress(hosts, start) })
 }
 
-func checkProgress(hosts []*host, start *protocol.SealedPayload) error {
+func (e *epoch) checkProgress(hosts []*host, start *protocol.SealedPayload) error {
+	if len(e.changes) > 0 {
+		return fmt.Errorf("epoch %d has not ended", e.network.Epoch())
+	}
+	if parent := e.network.GetParentPayload(); parent.Height > start.Height {
+		start = parent
+	}
 	for _, h := range hosts {
+		if !slices.Contains(e.keys, h.key) {
+			continue
+		}
+		if h.process.epoch != e {
+			return fmt.Errorf("%s has not entered epoch %d", h, e.network.Epoch())
+		}
 		if height := h.process.certifier.Certified().Height; height < start.Height+requiredBlocks {
-			return fmt.Errorf("validator %d has delivered height %d and certified height %d, expected %d",
-				h.index, h.disk.getHeight(), height, start.Height+requiredBlocks)
+			return fmt.Errorf("%s has delivered height %d and certified height %d, expected %d",
+				h, h.disk.getHeight(), height, start.Height+requiredBlocks)
 		}
 		if h.process.getLastDelivered().Pin.Height <= start.Pin.Height {
-			return fmt.Errorf("the pin of validator %d has not moved from height %d", h.index, start.Pin.Height)
+			return fmt.Errorf("the pin of %s has not moved from height %d", h, start.Pin.Height)
 		}
 	}
 	return nil

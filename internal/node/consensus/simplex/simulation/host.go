@@ -10,8 +10,10 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// host is a machine that runs a validator. Twins are two hosts with one index.
+// host is a machine that runs a node. Twins are two hosts with one key.
 type host struct {
+	key keyID
+	// index is the validator index in the epoch of the latest process.
 	index quorum.ValidatorIndex
 	// process is nil while the host is down.
 	process      *process
@@ -22,6 +24,8 @@ type host struct {
 	// pinLie is 0 for a validator that treats pins honestly.
 	pinLie PinLie
 
+	// isFaulty marks a host that is Byzantine or may lose its disk.
+	isFaulty bool
 	// side selects the host's part of a partition, and branch its tip of the external chain.
 	side, branch int
 	// isHealed exempts the host from all faults.
@@ -38,10 +42,13 @@ type host struct {
 // mayEquivocate reports whether conflicting votes of h are within the protocol's assumptions.
 func (h *host) mayEquivocate() bool { return h.lie != NoLie || h.isVoteLossExposed }
 
-// process is one run of a validator, from its start to its crash. It stands in for simplex.Engine.
+// process is one run of a validator, from its start to its crash or the end of its epoch. It stands in for simplex.Engine.
 type process struct {
 	*Simulation
-	host    *host
+	*epoch
+	host *host
+	// self outlasts host.index, which changes while messages of the process are in flight.
+	self    quorum.ValidatorIndex
 	machine *simplex.Machine
 	application
 	leaders     simplex.ReportLeaders
@@ -52,10 +59,15 @@ type process struct {
 	recovery *simplex.ReportRecovery
 	// tickAt is the time of the earliest queued tick, if it is in the future.
 	tickAt, deliveryIdleAt time.Duration
+
+	// firstUnstartedEpoch, unless 0, had not started at the host's last restart. isOpenAt holds the claims that establish it.
+	firstUnstartedEpoch quorum.Epoch
+	isOpenAt            map[quorum.ValidatorIndex]bool
+	isLeaving           bool
 }
 
-func (s *Simulation) addHost(index quorum.ValidatorIndex) *host {
-	h := &host{index: index, disk: newDisk(), backup: newDisk()}
+func (s *Simulation) addHost(key keyID) *host {
+	h := &host{key: key, disk: newDisk(), backup: newDisk()}
 	s.hosts = append(s.hosts, h)
 	s.startHost(h)
 	return h
@@ -63,20 +75,31 @@ func (s *Simulation) addHost(index quorum.ValidatorIndex) *host {
 
 // startHost does nothing if h is running.
 func (s *Simulation) startHost(h *host) {
-	if h.process != nil {
+	if h.process == nil {
+		s.startProcess(h, 0)
+	}
+}
+
+func (s *Simulation) startProcess(h *host, firstUnstartedEpoch quorum.Epoch) {
+	p := &process{Simulation: s, epoch: s.epochs[h.disk.epoch], host: h, firstUnstartedEpoch: firstUnstartedEpoch, isOpenAt: make(map[quorum.ValidatorIndex]bool)}
+	p.self = p.findIndex(h.key)
+	h.process, h.index = p, p.self
+	s.writeTrace("%s starts at height %d", h, h.disk.getHeight())
+	if s.config.MaxValidatorCount > 0 {
+		p.runAfter(0, (*process).exchangeHistory)
+		p.runAfter(0, (*process).confirmEpochIsOpen)
+	}
+	if !p.isValidator() {
 		return
 	}
-	s.writeTrace("validator %d starts at height %d", h.index, h.disk.getHeight())
-	p := &process{
-		Simulation: s, host: h, locator: collectors.NewLocator(s.network.ValidatorSet, h.index, s.now), topology: collectors.NewTopology(len(s.signers)),
-	}
-	p.machine = simplex.NewMachine(simplex.MachineConfig{
-		Network: s.network, Signer: s.signers[h.index], Codec: s.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / s.config.PayloadScale,
-		GetTopology: p.getTopology,
-		Seed:        s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: h.disk.getHeight(),
-	}, s.now)
-	h.process = p
+	p.locator, p.topology = collectors.NewLocator(p.network.ValidatorSet, h.index, s.now), collectors.NewTopology(len(p.signers))
 	p.startApplication()
+	deliveredHeight, _ := p.ordering.LastDelivered()
+	p.machine = simplex.NewMachine(simplex.MachineConfig{
+		Network: p.network, Signer: p.signers[h.index], Codec: p.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / s.config.PayloadScale,
+		GetTopology: p.getTopology, HasCompleteLog: firstUnstartedEpoch > 0,
+		Seed: s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: deliveredHeight,
+	}, s.now)
 	p.stepAfter(0, simplex.Tick{})
 	p.runAfter(0, (*process).tickCertifier)
 	p.runAfter(0, (*process).sendProbes)
@@ -88,9 +111,9 @@ func (p *process) getTopology() collectors.Topology { return p.topology }
 func (p *process) sendProbes() {
 	p.locator.SendProbes(p.now, func(to quorum.ValidatorIndex, probe collectors.Probe) {
 		if p.host.lie == SilentCollector { // It joins another group in the eyes of each peer.
-			probe.Group = min(drawElement(p.random, p.topology.Groups...)[0], p.host.index)
+			probe.Group = min(drawElement(p.random, p.topology.Groups...)[0], p.self)
 		}
-		p.transmit(p.host, to, 0, func(peer *process) { peer.locator.AddProbe(peer.now, p.host.index, probe) })
+		p.transmit(p.host, to, 0, func(peer *process) { peer.locator.AddProbe(peer.now, p.self, probe) })
 	})
 	p.topology = p.locator.BuildTopology(p.now)
 	p.runAfter(collectors.ProbeInterval, (*process).sendProbes)
@@ -108,9 +131,13 @@ func (s *Simulation) shuffleRecords(records []simplex.Record) []simplex.Record {
 
 // connectHost reports new links between h and every running peer.
 func (s *Simulation) connectHost(h *host) {
+	index := h.index
+	if !h.process.isValidator() {
+		return
+	}
 	s.transmit(h, allPeers, 0, func(peer *process) {
-		peer.stepMachine(simplex.Connected{Peer: h.index})
-		s.transmit(peer.host, h.index, 0, func(p *process) { p.stepMachine(simplex.Connected{Peer: peer.host.index}) })
+		peer.stepMachine(simplex.Connected{Peer: index})
+		s.transmit(peer.host, index, 0, func(p *process) { p.stepMachine(simplex.Connected{Peer: peer.self}) })
 	})
 }
 
@@ -128,7 +155,7 @@ func (s *Simulation) GetLeaders() (latest simplex.ReportLeaders) {
 }
 
 func (s *Simulation) crashHost(h *host) {
-	s.writeTrace("validator %d crashes", h.index)
+	s.writeTrace("%s crashes", h)
 	h.process = nil
 }
 
@@ -143,7 +170,7 @@ func (p *process) stepAfter(delay time.Duration, event simplex.Event) {
 func (p *process) stepMachine(event simplex.Event) {
 	for _, effect := range p.machine.Step(p.now, event) {
 		if p.config.Trace != nil {
-			p.writeTrace("validator %d: %s", p.host.index, formatEffect(effect))
+			p.writeTrace("%s: %s", p.host, formatEffect(effect))
 		}
 		p.recordViolation(p.host, p.checker.checkEffect(p.host, effect))
 		p.performEffect(effect)
@@ -216,12 +243,12 @@ func (p *process) deliverSegment(segment *simplex.Segment) {
 func (p *process) serveSegment(to quorum.ValidatorIndex, request *simplex.SegmentRequest) {
 	remainingBytes := 2 << 20 / p.config.PayloadScale
 	readPayload := func(height protocol.Height) ([]byte, error) {
-		if remainingBytes <= 0 || height > p.host.disk.getHeight() {
+		if remainingBytes <= 0 {
 			return nil, errkind.ErrUnavailable
 		}
-		encoding := p.host.disk.payloads[height-1].Encoding
+		encoding, err := p.ordering.ReadPayload(height)
 		remainingBytes -= len(encoding)
-		return encoding, nil
+		return encoding, err
 	}
 	archive := simplex.Archive{ReadEntry: p.host.disk.readArchiveEntry, ReadPayload: readPayload}
 	if segment, err := archive.ReadSegment(request); err == nil {

@@ -94,10 +94,10 @@ func (p *process) proposePayload(request simplex.BuildPayload) {
 
 // sendFalseProposal reports whether the lie replaces the machine's proposal.
 func (p *process) sendFalseProposal(request simplex.BuildPayload, payload []byte) bool {
-	header := simplex.Header{View: request.View, Parent: request.Parent, Leader: p.host.index, Seed: p.checker.headers[request.Parent].Seed}
+	header := simplex.Header{View: request.View, Parent: request.Parent, Leader: p.self, Seed: p.checker.headers[request.Parent].Seed}
 	renewsSeed := request.View == simplex.GetFirstView(request.View.Term())+simplex.SeedRenewalPosition
 	if renewsSeed {
-		header.Seed = leadership.SignSeed(p.signers[p.host.index], request.View.Term())
+		header.Seed = leadership.SignSeed(p.signers[p.self], request.View.Term())
 	}
 	switch p.host.lie {
 	case ProposeTwice:
@@ -215,7 +215,7 @@ func (p *process) signHeader(header simplex.Header) simplex.SignedHeader {
 
 func (p *process) signBallot(ballot simplex.Ballot) *simplex.Vote {
 	p.recordViolation(p.host, p.checker.checkVote(p.host, ballot))
-	return &simplex.Vote{Ballot: ballot, Signature: p.signers[p.host.index].Sign(ballot.Statement())}
+	return &simplex.Vote{Ballot: ballot, Signature: p.signers[p.self].Sign(ballot.Statement())}
 }
 
 // falsifyMessage returns message, or a modified copy.
@@ -256,7 +256,7 @@ func (p *process) falsifyUpdate(update *simplex.Update) {
 					p.signBallot(simplex.NewNullifyBallot(vote.View, vote.View.Term()+1)), p.signBallot(simplex.Ballot{Kind: simplex.Finalize, BlockRef: vote.BlockRef}))
 			}
 		}
-	case p.host.index%2 == 0:
+	case p.self%2 == 0:
 		for _, vote := range update.Votes {
 			binary.BigEndian.PutUint64(vote.Signature[:], p.random.Uint64())
 		}

@@ -26,25 +26,31 @@ type linkFaults struct {
 	isCut [2][2]bool
 }
 
-// transmit schedules receive on the addressed processes. Only bulkBytes occupy the sender's uplink,
-// because votes have a lane of their own.
+// transmit schedules receive on the addressed validators that run in the sender's epoch.
 func (s *Simulation) transmit(from *host, to quorum.ValidatorIndex, bulkBytes int, receive func(*process)) {
 	for _, target := range s.hosts {
-		if (to != allPeers && target.index != to) || target.index == from.index || target.process == nil || from.isWithholdingFrom(target) {
-			continue
+		if (to == allPeers || target.index == to) && target.process != nil && target.disk.epoch == from.disk.epoch && target.process.isValidator() {
+			s.transmitToHost(from, target, bulkBytes, receive)
 		}
-		sentAt := s.now
-		if bulkBytes > 0 {
-			from.uplinkIdleAt = max(from.uplinkIdleAt, s.now) + time.Duration(bulkBytes)*byteTime
-			sentAt = from.uplinkIdleAt
-		}
-		copyCount, jitter := 1, s.config.Jitter
-		if !from.isHealed || !target.isHealed {
-			copyCount, jitter = s.drawCopyCount(from, target), jitter+s.links.extraJitter
-		}
-		for range copyCount {
-			s.queue.pushTask(sentAt+s.config.GetDelay(from.index, target.index)+s.drawDuration(jitter), target.process, receive)
-		}
+	}
+}
+
+// transmitToHost lets only bulkBytes occupy the sender's uplink, because votes have a lane of their own.
+func (s *Simulation) transmitToHost(from, target *host, bulkBytes int, receive func(*process)) {
+	if target.key == from.key || target.process == nil || from.isWithholdingFrom(target) {
+		return
+	}
+	sentAt := s.now
+	if bulkBytes > 0 {
+		from.uplinkIdleAt = max(from.uplinkIdleAt, s.now) + time.Duration(bulkBytes)*byteTime
+		sentAt = from.uplinkIdleAt
+	}
+	copyCount, jitter := 1, s.config.Jitter
+	if !from.isHealed || !target.isHealed {
+		copyCount, jitter = s.drawCopyCount(from, target), jitter+s.links.extraJitter
+	}
+	for range copyCount {
+		s.queue.pushTask(sentAt+s.config.GetDelay(from.key, target.key)+s.drawDuration(jitter), target.process, receive)
 	}
 }
 
@@ -62,33 +68,34 @@ func (s *Simulation) drawCopyCount(from, to *host) int {
 // sendMessage passes message through the production codec, once for all its recipients.
 func (s *Simulation) sendMessage(from *host, message simplex.Message, recipients ...quorum.ValidatorIndex) {
 	encoding := simplex.EncodeMessage(message)
-	decoded, err := s.decoder.DecodeMessage(encoding)
+	sender := from.process
+	decoded, err := sender.decoder.DecodeMessage(encoding)
 	if err != nil {
 		if from.lie == NoLie {
 			s.recordViolation(from, fmt.Errorf("sent a malformed %T: %w", message, err))
 		}
 		return
 	}
-	bulkBytes := s.config.PayloadScale * s.countPayloadBytes(message)
+	bulkBytes := s.config.PayloadScale * sender.countPayloadBytes(message)
 	if bulkBytes > 0 {
 		bulkBytes += len(encoding)
 	}
 	var event simplex.Event = simplex.Received{From: from.index, Message: decoded}
 	receive := func(p *process) { p.stepMachine(event) }
 	if request, isRequest := decoded.(*simplex.SegmentRequest); isRequest {
-		receive = func(p *process) { p.serveSegment(from.index, request) }
+		receive = func(p *process) { p.serveSegment(sender.self, request) }
 	}
 	for _, to := range recipients {
 		s.transmit(from, to, bulkBytes, receive)
 	}
 }
 
-func (s *Simulation) countPayloadBytes(message simplex.Message) (byteCount int) {
+func (e *epoch) countPayloadBytes(message simplex.Message) (byteCount int) {
 	switch message := message.(type) {
 	case *simplex.Proposal:
 		return len(message.Payload)
 	case *simplex.ProposalShard:
-		return int(message.Header.Payload.PayloadBytes)/s.network.ValidatorSet.WeakQuorum() + 1
+		return int(message.Header.Payload.PayloadBytes)/e.network.ValidatorSet.WeakQuorum() + 1
 	case *simplex.Block:
 		return len(message.Payload)
 	case *simplex.Segment:

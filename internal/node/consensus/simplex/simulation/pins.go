@@ -86,7 +86,8 @@ func (emptySource) GetBacklog() duty.Backlog { return duty.Backlog{} }
 
 func (p *process) newDutyTracker() *duty.Tracker {
 	return duty.NewTracker(duty.Config{
-		Self: p.host.index, Pins: pinSource{p}, Anchors: emptySource{}, GetTransactionWait: p.pool.GetInclusionWait, NextLeaders: p.listNextLeaders,
+		Self: p.self, Pins: pinSource{p}, Anchors: emptySource{}, Changes: changeSource{p},
+		GetTransactionWait: p.pool.GetInclusionWait, NextLeaders: p.listNextLeaders,
 	})
 }
 
@@ -94,7 +95,7 @@ func (p *process) findOldestDuty() consensus.Duty {
 	oldest := p.duties.FindOldestDuty(p.now)
 	if p.host.isDutyLiar() && len(p.leaders.Leaders) > 0 {
 		oldest.Wait = time.Hour
-		if p.hosts[p.leaders.Leaders[0]].isDutyLiar() {
+		if p.hosts[p.keys[p.leaders.Leaders[0]]].isDutyLiar() {
 			oldest.Wait = 0
 		}
 	}
@@ -104,6 +105,11 @@ func (p *process) findOldestDuty() consensus.Duty {
 func (h *host) isDutyLiar() bool { return h.poolLiar != nil || h.pinLie != 0 }
 
 func (p *process) selectPin(parent protocol.PayloadHeader) (protocol.Pin, *protocol.PinProof) {
+	if p.retiredAttester != nil {
+		if pin, proof := p.retiredAttester.SelectPin(parent, p.external.getTip(p.host.branch)); proof != nil {
+			return pin, proof
+		}
+	}
 	if p.host.pinLie == FreezePin || p.host.pinLie == FreezePinSilently {
 		return parent.Pin, nil
 	}
@@ -112,15 +118,18 @@ func (p *process) selectPin(parent protocol.PayloadHeader) (protocol.Pin, *proto
 
 func (p *process) attestPins() {
 	votes := p.attester.Attest(p.getLastDelivered().PayloadHeader, p.external.getTip(p.host.branch))
+	for _, vote := range votes {
+		p.checker.recordAttestation(p.self, vote.Attestation)
+	}
 	if len(votes) == 0 || p.host.pinLie == FreezePinSilently {
 		return
 	}
 	p.transmit(p.host, allPeers, 0, func(peer *process) {
-		if p.host.pinLie == HideAttestations && slices.Contains(p.listNextLeaders(1), peer.host.index) {
+		if p.host.pinLie == HideAttestations && slices.Contains(p.listNextLeaders(1), peer.self) {
 			return
 		}
 		for _, vote := range votes {
-			peer.attester.AddVote(p.host.index, vote)
+			peer.attester.AddVote(p.self, vote)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -28,6 +29,9 @@ func (s services) Append(payload *protocol.SealedPayload) error {
 }
 
 func (s services) GetPayload(height protocol.Height) (*protocol.SealedPayload, error) {
+	if height > s.host.disk.getHeight() {
+		return nil, errkind.ErrUnavailable
+	}
 	return s.host.disk.payloads[height-1], nil
 }
 
@@ -59,8 +63,6 @@ func (s services) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 
 // Speculate registers a payload that this process has built.
 func (s services) Speculate(payload *protocol.SealedPayload) {
-	if s.payloads.byHash[payload.Hash] == nil {
-		s.payloads.byEncoding[string(payload.Encoding)], s.payloads.byHash[payload.Hash] = payload, payload
-	}
+	s.payloads.addPayload(payload)
 	s.startExecution(s.payloads.byHash[payload.Hash])
 }

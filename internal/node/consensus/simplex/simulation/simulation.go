@@ -12,9 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
-	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -28,6 +26,8 @@ const genesisTimestamp = 1_700_000_000_000
 type Config struct {
 	Seed           uint64
 	ValidatorCount int
+	// A change selects up to MaxValidatorCount of the validators and of FollowerCount other hosts. Zero disables changes.
+	MaxValidatorCount, FollowerCount int
 	leadership.Settings
 	MaxDirectBytes int
 
@@ -49,23 +49,24 @@ type Config struct {
 
 // Simulation is one run.
 type Simulation struct {
-	config  Config
-	random  *rand.Rand
-	network *protocol.Network
-	signers []*quorum.Signer
-	decoder *simplex.Decoder
-	codec   *dispersal.Codec
+	config Config
+	random *rand.Rand
+	// epoch is epochs[0]. In a process, its own epoch shadows it.
+	*epoch
+	epochs []*epoch
 
 	now   time.Duration
 	queue taskQueue
-	// hosts is indexed by validator. Twins follow.
-	hosts    []*host
-	links    linkFaults
-	external *externalChain
-	payloads payloadRegistry
-	checker  *checker
-	workload workload
-	ledger   *mempooltest.Ledger
+	// hosts is indexed by key. Twins follow.
+	hosts             []*host
+	diskLosers        []*host
+	links             linkFaults
+	external          *externalChain
+	payloads          payloadRegistry
+	history           history
+	workload          workload
+	ledger            *mempooltest.Ledger
+	hasBoundaryFaults bool
 	// violation is the first failed check.
 	violation error
 }
@@ -73,15 +74,19 @@ type Simulation struct {
 // New returns a simulation whose validators start at time 0 with empty disks.
 func New(config Config) *Simulation {
 	config.PayloadScale = cmp.Or(config.PayloadScale, defaultPayloadScale)
-	set, signers := quorumtest.NewSet(config.ValidatorCount)
-	s := &Simulation{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), signers: signers, external: newExternalChain()}
+	set, _ := quorumtest.NewSet(config.ValidatorCount)
+	s := &Simulation{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), external: newExternalChain()}
 	genesis := protocol.NewGenesis(1, genesisTimestamp, external.Regtest, s.external.tree.Genesis().Ref(), nil)
-	s.network = &protocol.Network{Genesis: *genesis, GenesisHash: [32]byte{byte(config.Seed), byte(config.Seed >> 8)}, ValidatorSet: set}
-	s.decoder, s.codec = simplex.NewDecoder(s.network), dispersal.NewCodec(set)
-	s.payloads, s.checker = newPayloadRegistry(s.network), newChecker(set)
+	network := &protocol.Network{Genesis: *genesis, GenesisHash: [32]byte{byte(config.Seed), byte(config.Seed >> 8)}, ValidatorSet: set}
+	var keys []keyID
+	for key := range keyID(config.ValidatorCount + config.FollowerCount) {
+		keys = append(keys, key)
+	}
+	s.epoch = s.addEpoch(network.CopyGenesisEpoch(), keys[:config.ValidatorCount])
+	s.payloads = newPayloadRegistry(s.network)
 	s.ledger, s.workload.nonces = mempooltest.NewLedger(s.network), make(map[uint64]uint64)
-	for index := range signers {
-		s.addHost(quorum.ValidatorIndex(index))
+	for _, key := range keys {
+		s.addHost(key)
 	}
 	s.mineExternalBlocks()
 	return s
@@ -132,7 +137,7 @@ func (s *Simulation) scheduleAfter(delay time.Duration, run func()) {
 
 func (s *Simulation) recordViolation(h *host, err error) {
 	if err != nil && s.violation == nil {
-		s.violation = fmt.Errorf("safety violation by validator %d at %s: %w", h.index, s.now, err)
+		s.violation = fmt.Errorf("safety violation by %s at %s: %w", h, s.now, err)
 	}
 }
 
