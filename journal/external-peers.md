@@ -47,3 +47,8 @@ a block for a chain without more work, which the fork choice never does.
 
 Core's minimum chain work would need an update with each release, and says nothing about a node that is months behind. A tip that is over 24 hours old is Core's and btcd's own test.
 It cannot apply to regtest, where the sign is a height in the handshake without any header. A regtest peer that is partly synced and answers is not detected.
+
+## Testing the public networks without connecting to them
+
+The node runs no scripts, so a private branch from signet's genesis block needs only proof of work: about 5 million hashes, or one second, for each block. The test has the nonces of 100 blocks, so that a coinbase
+is mature, and mines the rest. A testnet4 block needs 2^32 hashes even at the lowest difficulty. Four were mined once; their timestamps are old, so that test also covers a stale peer.
