@@ -87,8 +87,11 @@ func (c *wordCache) lockShard(key *wordKey) *cacheShard {
 func (c *wordCache) readWord(key *wordKey, height protocol.Height, value *common.Hash) bool {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	if key.getKind() == kindStorage {
+	if kind := key.getKind(); kind == kindStorage {
 		shard.words.prefetchEntries(key.hash, readaheadSlotCount)
+	} else if kind == kindNonce { // The sender's code and balance are read next.
+		shard.words.prefetchEntries(key.hash-uint32(kindNonce-kindCode), 1)
+		shard.words.prefetchEntries(key.hash-uint32(kindNonce-kindBalance), 1)
 	}
 	return shard.readEntry(shard.words.findIndex(key), height, value)
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
+// maxRetainedCodes bounds the contracts whose code an Overlay keeps for its next transaction.
+const maxRetainedCodes = 8
+
 // Overlay is the private, mutable state of one transaction. It implements vm.StateDB under the Osaka
 // rules. A failed read yields a zero value, so the caller must call CheckReads before it uses any
 // result. It is not safe for concurrent use.
@@ -67,7 +70,9 @@ func (o *Overlay) CheckReads() error { return o.readErr }
 // Reset discards the transaction, so that o can run another.
 func (o *Overlay) Reset() {
 	o.words.removeAll()
-	clear(o.codeByHash)
+	if len(o.codeByHash) > maxRetainedCodes {
+		clear(o.codeByHash)
+	}
 	o.journal, o.revisions, o.slotRanges, o.monitor = o.journal[:0], o.revisions[:0], o.slotRanges[:0], nil
 	o.logs, o.refund, o.precompiles, o.hasSelfDestruct, o.isStorageReplaced = nil, 0, nil, false, nil
 }

@@ -83,10 +83,10 @@ func (k *wordKey) setFields(kind wordKind, address *common.Address, slot *common
 }
 
 // updateHash gives consecutive slots consecutive hashes, so that the elements of a Solidity array
-// or struct share cache lines.
+// or struct share cache lines. The fields of one account have nearby hashes too.
 func (k *wordKey) updateHash() {
 	const lastIndex = storageKeyBytes - 1
-	k.hash = uint32(maphash.Bytes(hashSeed, k.encoding[:lastIndex])) + uint32(k.encoding[lastIndex])
+	k.hash = uint32(maphash.Bytes(hashSeed, k.encoding[1:lastIndex])) + uint32(k.encoding[lastIndex]) + uint32(k.getKind())
 }
 
 func (k *wordKey) getKind() wordKind { return wordKind(k.encoding[0]) }

@@ -14,6 +14,8 @@ import (
 type Snapshot struct {
 	database *Database
 	head     headRecord
+	// changeCount is the number of words that the block wrote, if this process executed it.
+	changeCount int
 	// source changes once, when the state has been persisted.
 	source atomic.Pointer[snapshotSource]
 }

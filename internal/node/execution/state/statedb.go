@@ -185,7 +185,12 @@ func (o *Overlay) AddressInAccessList(address common.Address) bool {
 		o.loadField(kindWarmAddress, &address)
 		o.lastWarmIndex = o.lastIndex
 	}
-	return o.words.entries[o.lastWarmIndex].value.isMarked || slices.Contains(o.precompiles, address)
+	return o.words.entries[o.lastWarmIndex].value.isMarked || o.isPrecompile(&address)
+}
+
+// isPrecompile relies on the zeros with which the address of each standard precompile starts.
+func (o *Overlay) isPrecompile(address *common.Address) bool {
+	return [8]byte(address[:]) == [8]byte{} && slices.Contains(o.precompiles, *address)
 }
 
 // SlotInAccessList implements vm.StateDB.

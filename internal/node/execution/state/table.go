@@ -1,6 +1,10 @@
 package state
 
-import "github.com/pinchain/pinchain/internal/platform/prefetch"
+import (
+	"math/bits"
+
+	"github.com/pinchain/pinchain/internal/platform/prefetch"
+)
 
 // minBucketCount covers the 256 consecutive hashes that keys can be chosen to have.
 const minBucketCount = 256
@@ -77,6 +81,11 @@ func (t *table[V]) insertKey(key *wordKey) *V {
 	t.entries[index].key = *key
 	t.linkEntry(index)
 	return &t.entries[index].value
+}
+
+// reserveEntries allocates an empty table for entryCount entries.
+func (t *table[V]) reserveEntries(entryCount int) {
+	t.buckets, t.entries = make([]uint32, max(minBucketCount, 2<<bits.Len(uint(entryCount)))), make([]entry[V], 0, entryCount)
 }
 
 // replaceKey gives the entry at index to a key that is absent, and returns its stale value.

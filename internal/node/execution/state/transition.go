@@ -64,6 +64,7 @@ type Transition struct {
 // BeginTransition starts a child of s.
 func (s *Snapshot) BeginTransition() *Transition {
 	layer := newLayer()
+	layer.changes.reserveEntries(s.changeCount + s.changeCount/8)
 	reader := s.newReader(layer)
 	return &Transition{parent: s, layer: layer, reader: reader, senderOverlay: reader.newOverlay()}
 }
@@ -124,5 +125,7 @@ func (t *Transition) Commit() *Snapshot {
 		})
 	}
 	head := &headRecord{Height: t.parent.Height() + 1, Sum: *sum.waitForResult()}
-	return t.parent.database.newSnapshot(head, snapshotSource{layer: t.layer, parent: t.parent})
+	snapshot := t.parent.database.newSnapshot(head, snapshotSource{layer: t.layer, parent: t.parent})
+	snapshot.changeCount = len(entries)
+	return snapshot
 }
