@@ -10,34 +10,19 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
-	"encoding/binary"
 )
 
-const (
-	// Size is the length of a Sum in bytes.
-	Size = 2048
-	// highBits selects the top bit of each of the four lanes in a uint64.
-	highBits = 0x8000_8000_8000_8000
-)
+// Size is the length of a Sum in bytes.
+const Size = 2048
 
 // Sum is the hash of a set, or the difference between two such hashes. Zero is the empty set.
 type Sum [Size]byte
 
 // Add adds other to s in each lane.
-func (s *Sum) Add(other *Sum) {
-	for offset := 0; offset <= Size-8; offset += 8 {
-		left, right := binary.LittleEndian.Uint64(s[offset:offset+8]), binary.LittleEndian.Uint64(other[offset:offset+8])
-		binary.LittleEndian.PutUint64(s[offset:offset+8], (left&^highBits+right&^highBits)^((left^right)&highBits))
-	}
-}
+func (s *Sum) Add(other *Sum) { addLanes(s, other) }
 
 // Subtract subtracts other from s in each lane.
-func (s *Sum) Subtract(other *Sum) {
-	for offset := 0; offset <= Size-8; offset += 8 {
-		left, right := binary.LittleEndian.Uint64(s[offset:offset+8]), binary.LittleEndian.Uint64(other[offset:offset+8])
-		binary.LittleEndian.PutUint64(s[offset:offset+8], ((left|highBits)-right&^highBits)^(^(left^right)&highBits))
-	}
-}
+func (s *Sum) Subtract(other *Sum) { subtractLanes(s, other) }
 
 // ComputeDigest returns the SHA-256 of s.
 func (s *Sum) ComputeDigest() [sha256.Size]byte { return sha256.Sum256(s[:]) }
