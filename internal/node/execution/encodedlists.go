@@ -22,6 +22,7 @@ func (l encodedTransactions) EncodeIndex(index int, buffer *bytes.Buffer) { buff
 type encodedReceipts struct {
 	transactions types.Transactions
 	receipts     [][]byte
+	blooms       chainstore.BloomHasher
 	// err is the first failure of EncodeIndex.
 	err error
 }
@@ -34,7 +35,7 @@ func (l *encodedReceipts) EncodeIndex(index int, buffer *bytes.Buffer) {
 	fields, _, listErr := rlp.SplitList(l.receipts[index])
 	_, afterStatus, statusErr := rlp.SplitString(fields)
 	_, logs, gasErr := rlp.SplitString(afterStatus)
-	bloom, bloomErr := chainstore.ComputeBloom(logs)
+	bloom, bloomErr := l.blooms.ComputeBloom(logs)
 	l.err = cmp.Or(l.err, listErr, statusErr, gasErr, bloomErr)
 	if transactionType := l.transactions[index].Type(); transactionType != types.LegacyTxType {
 		buffer.WriteByte(transactionType)

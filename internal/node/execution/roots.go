@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/protocol/listtrie"
 )
 
@@ -23,6 +24,7 @@ type bodyPrefix struct {
 type bodyHasher struct {
 	prefixes                     chan bodyPrefix
 	transactionTrie, receiptTrie *listtrie.Builder
+	blooms                       chainstore.BloomHasher
 	// waitUntilDone ends the input. It may be called repeatedly.
 	waitUntilDone func()
 }
@@ -51,11 +53,24 @@ func (h *bodyHasher) hashPrefixes(header *types.Header, signer types.Signer) {
 		for ; position.TxIndex < uint(len(prefix.receipts)); position.TxIndex++ {
 			receipt := prefix.receipts[position.TxIndex]
 			position.Tx, position.GasUsed = prefix.transactions[position.TxIndex], receipt.GasUsed
-			receipt.DeriveFields(signer, position)
+			h.completeReceipt(receipt, signer, position)
 			position.LogIndex += uint(len(receipt.Logs))
 			h.transactionTrie.AddNextElement(transactions)
 			h.receiptTrie.AddNextElement(receipts)
 		}
+	}
+}
+
+// completeReceipt equals Receipt.DeriveFields, which would hash every address and topic of the logs.
+func (h *bodyHasher) completeReceipt(receipt *types.Receipt, signer types.Signer, position types.DeriveReceiptContext) {
+	logs := receipt.Logs
+	receipt.Logs = nil
+	receipt.DeriveFields(signer, position)
+	receipt.Logs = logs
+	for index, log := range logs {
+		log.BlockNumber, log.BlockTimestamp = position.BlockNumber, position.BlockTime
+		log.TxHash, log.TxIndex, log.Index = receipt.TxHash, position.TxIndex, position.LogIndex+uint(index)
+		h.blooms.AddLog(&receipt.Bloom, log)
 	}
 }
 

@@ -2,12 +2,10 @@ package chainstore
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 )
 
@@ -91,31 +89,14 @@ func (s *receiptScanner) scanLog() bool {
 }
 
 // ComputeBloom returns the Bloom filter of an untrusted RLP list of logs, in constant memory.
-func ComputeBloom(logs []byte) (bloom types.Bloom, err error) {
-	var (
-		scanner receiptScanner
-		// Bloom.Add takes a hasher from a sync.Pool, which need not keep it.
-		hasher = crypto.NewKeccakState()
-		digest [6]byte
-	)
-	addKey := func(key []byte) {
-		hasher.Reset()
-		_, _ = hasher.Write(key) // Neither call fails.
-		_, _ = hasher.Read(digest[:])
-		for offset := 0; offset < len(digest); offset += 2 {
-			bitIndex := binary.BigEndian.Uint16(digest[offset:]) % types.BloomBitLength
-			bloom[types.BloomByteLength-1-bitIndex/8] |= 1 << (bitIndex % 8)
-		}
-	}
+func (h *BloomHasher) ComputeBloom(logs []byte) (bloom types.Bloom, err error) {
+	var scanner receiptScanner
 	for scanner.logs = scanner.takeContent(&logs); scanner.scanLog(); {
 		// Without this, one byte of input could cost a hash.
 		if minBytes := common.AddressLength + len(scanner.logKeys.Topics)*common.HashLength; len(scanner.log) < minBytes {
 			return bloom, fmt.Errorf("log has %d bytes, expected at least %d", len(scanner.log), minBytes)
 		}
-		addKey(scanner.logKeys.Address[:])
-		for index := range scanner.logKeys.Topics {
-			addKey(scanner.logKeys.Topics[index][:])
-		}
+		h.AddLog(&bloom, &scanner.logKeys)
 	}
 	return bloom, scanner.err
 }
