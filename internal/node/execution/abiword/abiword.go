@@ -27,7 +27,11 @@ func ToUint64(word [Size]byte) uint64 {
 
 // Join returns the encoding of a static tuple of words.
 func Join(words ...[Size]byte) []byte {
-	encoding := make([]byte, 0, len(words)*Size)
+	return AppendWords(make([]byte, 0, len(words)*Size), words...)
+}
+
+// AppendWords appends words to encoding.
+func AppendWords(encoding []byte, words ...[Size]byte) []byte {
 	for index := range words {
 		encoding = append(encoding, words[index][:]...)
 	}

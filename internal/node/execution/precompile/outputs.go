@@ -22,7 +22,7 @@ func (c *Contract) getOutput(arguments []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encodeOutput(&output), nil
+	return c.encodeOutput(&output), nil
 }
 
 func (c *Contract) getOutputByID(id []byte) ([]byte, error) {
@@ -30,7 +30,7 @@ func (c *Contract) getOutputByID(id []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encodeOutput(&outputs[0]), nil
+	return c.encodeOutput(&outputs[0]), nil
 }
 
 func (c *Contract) isUnspent(id []byte) ([]byte, error) {
@@ -38,7 +38,7 @@ func (c *Contract) isUnspent(id []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return abiword.Join(abiword.FromBool(outputs[0].Status == external.StatusUnspent)), nil
+	return c.encodeTuple(abiword.FromBool(outputs[0].Status == external.StatusUnspent)), nil
 }
 
 func (c *Contract) getConfirmations(txid []byte) ([]byte, error) {
@@ -46,7 +46,7 @@ func (c *Contract) getConfirmations(txid []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return abiword.Join(abiword.FromUint(confirmations), abiword.FromBool(confirmations > 0)), nil
+	return c.encodeTuple(abiword.FromUint(confirmations), abiword.FromBool(confirmations > 0)), nil
 }
 
 func (c *Contract) getOutputBatch(outpoints []byte) ([]byte, error) {
@@ -130,8 +130,8 @@ func (c *Contract) prepareOutputs(lookupCount int) []external.Output {
 }
 
 // encodeOutput returns output as IExternalChain.Output.
-func encodeOutput(output *external.Output) []byte {
-	return abiword.Join(
+func (c *Contract) encodeOutput(output *external.Output) []byte {
+	return c.encodeTuple(
 		output.ID,
 		abiword.FromUint(output.Status),
 		abiword.FromUint(output.Value),

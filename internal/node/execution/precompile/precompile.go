@@ -6,6 +6,7 @@
 package precompile
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/node/execution/abiword"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/external"
 )
@@ -42,13 +44,16 @@ type Contract struct {
 	records system.Records
 	slots   slotReader
 
-	digest     hash.Hash
-	hasCalls   bool
-	queryCount uint64
-	failure    error
+	digest hash.Hash
+	// digestInput buffers the short writes to digest.
+	digestInput *bufio.Writer
+	hasCalls    bool
+	queryCount  uint64
+	failure     error
 
 	// Scratch buffers, reused between calls.
 	digestPrefix [9]byte
+	staticResult []byte
 	storedIDs    []common.Hash
 	ids          []external.OutputID
 	outpoints    []wire.OutPoint
@@ -59,6 +64,7 @@ type Contract struct {
 // caller keeps ownership of view.
 func Install(evm *vm.EVM, view external.View, records system.Records) *Contract {
 	contract := &Contract{evm: evm, view: view, records: records, slots: newSlotReader(evm.StateDB), digest: sha256.New()}
+	contract.digestInput = bufio.NewWriter(contract.digest)
 	contract.Precompiles = vm.ActivePrecompiledContracts(evm.GetRules())
 	contract.Precompiles[system.Address] = contract
 	contract.Precompiles[pointEvaluationAddress] = pointEvaluation{contract.Precompiles[pointEvaluationAddress]}
@@ -95,7 +101,7 @@ func CountItems(input []byte) int {
 	return 0
 }
 
-// Run implements vm.PrecompiledContract.
+// Run implements vm.PrecompiledContract. The result is valid until the next call, which also replaces the EVM's return data.
 func (c *Contract) Run(input []byte) ([]byte, error) {
 	query, isValid := parseQuery(input)
 	if !isValid {
@@ -118,6 +124,12 @@ func (c *Contract) Run(input []byte) ([]byte, error) {
 	return output, err
 }
 
+// encodeTuple is abiword.Join with the result in a buffer of c.
+func (c *Contract) encodeTuple(words ...[abiword.Size]byte) []byte {
+	c.staticResult = abiword.AppendWords(c.staticResult[:0], words...)
+	return c.staticResult
+}
+
 // updateDigest appends one query to the digest. Lengths are 4 bytes big-endian:
 //
 //	| input length | output length | reverted, 1 | input | output |
@@ -128,9 +140,9 @@ func (c *Contract) updateDigest(input, output []byte, isReverted bool) {
 	if isReverted {
 		c.digestPrefix[8] = 1
 	}
-	c.digest.Write(c.digestPrefix[:])
-	c.digest.Write(input)
-	c.digest.Write(output)
+	for _, part := range [...][]byte{c.digestPrefix[:], input, output} {
+		_, _ = c.digestInput.Write(part) // A hash does not fail.
+	}
 }
 
 // Summary describes the calls of one transaction, whether or not the calling frames reverted.
@@ -145,6 +157,7 @@ type Summary struct {
 func (c *Contract) TakeSummary() Summary {
 	summary := Summary{LookupCount: c.queryCount}
 	if c.hasCalls {
+		_ = c.digestInput.Flush()
 		summary.Digest = c.digest.Sum(nil)
 		c.digest.Reset()
 	}

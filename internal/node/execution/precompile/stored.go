@@ -78,7 +78,7 @@ func (c *Contract) sumStoredSpendable(arguments []byte) ([]byte, error) {
 			excludedMask[index/64] |= 1 << (index % 64)
 		}
 	}
-	return abiword.Join(value.Bytes32(), excludedMask.Bytes32()), nil
+	return c.encodeTuple(value.Bytes32(), excludedMask.Bytes32()), nil
 }
 
 func isSpendable(output *external.Output, minConfirmations uint32) bool {
