@@ -137,7 +137,6 @@ func listOpcodeWorkloads() []workload {
 		newLoop("BLOCKHASH/parent", 64, code().Push(1).Op(vm.NUMBER, vm.SUB, vm.BLOCKHASH, vm.POP)),
 		newLoop("JUMP/next", 64, code().Push(3).Op(vm.PC, vm.ADD, vm.JUMP, vm.JUMPDEST)),
 		newLoop("JUMPI/next", 64, code().Op(vm.GAS).Push(3).Op(vm.PC, vm.ADD, vm.JUMPI, vm.JUMPDEST)),
-		newLoop("KECCAK256/distinct", 16, code().Push(32).Op(vm.PUSH0, vm.KECCAK256, vm.PUSH0, vm.MSTORE)),
 		newLoop("SLOAD/cold", 16, pushUniqueWord(code()).Op(vm.SLOAD, vm.POP)),
 		newLoop("SLOAD/warm", 16, code().Op(vm.PUSH0, vm.SLOAD, vm.POP, vm.ADDRESS, vm.SLOAD, vm.POP)),
 		newLoop("SSTORE/new", 4, pushUniqueWord(code().Op(vm.PREVRANDAO)).Op(vm.SSTORE)),

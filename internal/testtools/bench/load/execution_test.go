@@ -149,6 +149,7 @@ func BenchmarkExecuteMission(b *testing.B) {
 	mission, err := scenario.ReadFile("../../../../scenarios/mission.toml", scenario.Overrides{})
 	require.NoError(b, err)
 	mission.Dataset.UnspentOutputCount, mission.Dataset.WatchlistCount, mission.Duration.Duration = 4_000_000, 20_000, time.Hour
+	mission.Phases = nil
 	data, err := dataset.Open(b.Context(), cmp.Or(*datasetDirectory, b.TempDir()), dataset.Config{Dataset: mission.Dataset, ValidatorCount: 1}, logger, func(*dataset.Dataset) {})
 	require.NoError(b, err)
 	network, err := protocol.LoadNetwork(data.Directory().GenesisPath())
