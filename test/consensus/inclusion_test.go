@@ -34,6 +34,7 @@ func measureInclusion(t *testing.T, s *simulation.Simulation, name string, durat
 	m := measureWindow(t, s, name, duration)
 	t.Logf("  max %d ms, priority p99 %d ms, %d receipts, %d refused, %d late, %d term changes",
 		m.MaxLatency.Milliseconds(), m.PriorityP99.Milliseconds(), m.ReceiptCount, m.RefusedCount, m.LateCount, m.TermChangeCount)
+	t.Logf("  each second: leader %+v, successor %+v, voter %+v", m.LeaderCost, m.SuccessorCost, m.VoterCost)
 	return m
 }
 
@@ -62,16 +63,47 @@ func TestLeadersThatMistreatTransactionsAreReplaced(t *testing.T) {
 	}
 }
 
+// delayingLies has the lies with which a leader keeps its term, up to some delay above firstDelay.
+var delayingLies = map[string]struct {
+	lie        simulation.PoolLie
+	firstDelay time.Duration
+}{
+	"delay":  {simulation.DelayTransactions, 500 * time.Millisecond},
+	"relays": {simulation.DelayRelays, 300 * time.Millisecond},
+	"few":    {simulation.ServeFewValidators, 300 * time.Millisecond},
+}
+
 func TestLeaderThatKeepsItsTermDelaysReceiptsByLessThanTheTarget(t *testing.T) {
-	for delay := 900 * time.Millisecond; ; delay += 100 * time.Millisecond {
-		s := startLoadedRegions(t, smallValidatorCount)
-		setPoolLies(s, 1, simulation.DelayTransactions, delay)
-		m := measureInclusion(t, s, delay.String(), 3*time.Second)
-		if m.TermChangeCount > 0 {
-			return
+	for name, lie := range delayingLies {
+		// At the higher rate validators execute for 55% of the time, as four-core VMs do at the mission's rate.
+		for _, rate := range []int{missionRate, 4400} {
+			t.Run(fmt.Sprint(name, " ", rate), func(t *testing.T) {
+				t.Parallel()
+				for delay := lie.firstDelay; ; delay += 100 * time.Millisecond {
+					s := startLoadedRegions(t, smallValidatorCount)
+					s.SetTransactionRate(rate)
+					setPoolLies(s, 1, lie.lie, delay)
+					m := measureInclusion(t, s, delay.String(), 4*time.Second)
+					require.Zero(t, m.RefusedCount)
+					if m.TermChangeCount > 0 {
+						require.Greater(t, delay, lie.firstDelay)
+						return
+					}
+					require.Less(t, m.P99, 1500*time.Millisecond)
+				}
+			})
 		}
-		require.Less(t, m.P99, 1500*time.Millisecond)
 	}
+}
+
+func TestDelayingLeaderCostsEachValidatorLittle(t *testing.T) {
+	s := startLoadedRegions(t, validatorCount)
+	setPoolLies(s, 1, simulation.ServeFewValidators, 300*time.Millisecond)
+	m := measureInclusion(t, s, "onset", 3*time.Second)
+	require.Zero(t, m.RefusedCount+m.TermChangeCount)
+	require.Less(t, m.P99, 1500*time.Millisecond)
+	require.Less(t, m.VoterCost.MessageCount, 400)
+	require.Less(t, m.VoterCost.RecoveryCount, missionRate/4)
 }
 
 func TestEntryValidatorsCannotFrameAnHonestLeader(t *testing.T) {
@@ -109,14 +141,10 @@ func TestMeasureInclusion(t *testing.T) {
 	} {
 		faults[name] = func(s *simulation.Simulation) { setPoolLies(s, 2, lie, 0) }
 	}
-	for _, delay := range []time.Duration{900, 1000, 1100, 1200} {
-		faults[fmt.Sprintf("delay %d", delay)] = func(s *simulation.Simulation) {
-			setPoolLies(s, 1, simulation.DelayTransactions, delay*time.Millisecond)
-		}
-	}
-	for _, delay := range []time.Duration{100, 300} {
-		faults[fmt.Sprintf("request %d", delay)] = func(s *simulation.Simulation) {
-			setPoolLies(s, 1, simulation.RequestEveryBatch, delay*time.Millisecond)
+	for name, lie := range delayingLies {
+		for step := range time.Duration(3) {
+			delay := lie.firstDelay + step*100*time.Millisecond
+			faults[fmt.Sprint(name, " ", delay)] = func(s *simulation.Simulation) { setPoolLies(s, 1, lie.lie, delay) }
 		}
 	}
 	for name, injectFault := range faults {

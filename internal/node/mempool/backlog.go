@@ -12,8 +12,8 @@ const (
 	// A congestion lasts for congestionHoldTime after full blocks have kept a submission waiting for congestionWait.
 	congestionWait     = maxQueueDelay / 2
 	congestionHoldTime = 2 * maxQueueDelay
-	// slowLeaderWait replaces congestionWait while blocks are not full. It outlasts a leader that censors this node.
-	slowLeaderWait = 3 * maxQueueDelay
+	// slowLeaderWait replaces congestionWait while blocks are not full. It outlasts two leaders that censor this node.
+	slowLeaderWait = 5 * maxQueueDelay
 	// assumedBlockInterval is the wait for the next proposal that the durations above allow for.
 	assumedBlockInterval = 100 * time.Millisecond
 	// nearTipDivisor gives the lowest tip that is near another.
@@ -85,7 +85,7 @@ func (b *backlog) sumDurationAhead(candidate rank) time.Duration {
 // checkBacklog is the admission rule: the submissions that go before candidate, by rank or in the arrival share, must fit
 // in maxQueueDelay. In a congestion other nodes have a backlog too, so this one expects only its clients' recent throughput.
 func (m *Machine) checkBacklog(candidate rank) error {
-	arrivalLimit := maxQueueDelay / arrivalShareDivisor / time.Duration(m.config.Network.ValidatorSet.Size())
+	arrivalLimit := maxQueueDelay / arrivalShareDivisor / time.Duration(m.countValidators())
 	limit := maxQueueDelay + m.getExtraInterval()
 	if m.isCongested(m.config.Now()) {
 		limit = max(m.capacity.computeLocalThroughput(limit), arrivalLimit)

@@ -13,6 +13,11 @@ const (
 	// usageWindow is the time over which the use of the network's capacity is measured. It exceeds the inclusion
 	// deadline, so a leader cannot make a light load look like saturation by ordering it in bursts.
 	usageWindow = time.Second
+	// The network counts as idle, busy and saturated at these shares of the window. A busy one may be limited by its
+	// leader, which is the most loaded machine.
+	idlePercent      = 25
+	busyPercent      = 67
+	saturatedPercent = 90
 	// fullBlockPercent is the share of the block interval from which a block counts as full.
 	fullBlockPercent = 70
 	// blockOverhead is the execution time of a block that its transactions do not explain.
@@ -77,7 +82,7 @@ type capacityModel struct {
 
 func newCapacityModel(config Config) *capacityModel {
 	return &capacityModel{
-		rules: protocol.GetCurrentRules(), limits: config.Network.Limits, blockInterval: config.BlockInterval,
+		rules: protocol.GetCurrentRules(), blockInterval: config.BlockInterval,
 		window: max(usageWindow, 2*config.BlockInterval), slowdownPercent: 100,
 	}
 }
@@ -128,14 +133,13 @@ func (c *capacityModel) updateSlowdown() {
 	c.slowdownPercent = max(int64(100*measuredTime/accrualTime), 100)
 }
 
-// computeSparePercent rates the capacity that executed, paid work with at least tip has left in the window. It is 100
-// up to a third of the window, 0 at two thirds, and -100 when that work fills it.
-func (c *capacityModel) computeSparePercent(tip int64) int64 {
+// computeUsedPercent returns the share of the window that executed, paid work with at least tip has used.
+func (c *capacityModel) computeUsedPercent(tip int64) int64 {
 	var used time.Duration
 	for index := range c.blocks {
 		used += c.blocks[index].getDuration(tip)
 	}
-	return min(max(200-int64(300*used/c.window), -100), 100)
+	return int64(100 * used / c.window)
 }
 
 // isOccupied reports whether now is within the duration of a block that paid work with at least tip has filled.
@@ -148,11 +152,6 @@ func (c *capacityModel) isOccupied(tip int64, now time.Time) bool {
 		}
 	}
 	return false
-}
-
-// hasExecutedSince reports whether a block with paid work was executed after start.
-func (c *capacityModel) hasExecutedSince(start time.Time) bool {
-	return len(c.blocks) > 0 && c.blocks[len(c.blocks)-1].executedAt.After(start)
 }
 
 // computeLocalThroughput returns how much of period the transactions of this node's clients use, at their rate in the window.

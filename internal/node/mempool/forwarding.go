@@ -16,7 +16,9 @@ const (
 	minBatchInterval     = 5 * time.Millisecond
 	// backlogMessageRate applies when a delay of the batch matters less than the CPU time of the leader.
 	backlogMessageRate = maxLeaderMessageRate / 6
-	// retryInterval separates the retries of a submission that no payload holds, and its late batches.
+	// backlogWait exceeds any delay with which a leader keeps its term, so that such a leader cannot lower the throughput.
+	backlogWait = 1500 * time.Millisecond
+	// retryInterval separates the retries of a submission that no payload holds, and those of a relay.
 	retryInterval = time.Second
 	// handoverTime is how long a new leader needs until its first full block is executed, which excuses its backlog.
 	handoverTime = 500 * time.Millisecond
@@ -36,7 +38,7 @@ type forwarder struct {
 	// recipients starts with the leader.
 	recipients                 []*recipient
 	retriedAt, leaderChangedAt time.Time
-	// isBacklogged is set while a submission has waited for congestionWait.
+	// isBacklogged is set in a congestion, and while a submission has waited for backlogWait.
 	isBacklogged bool
 	// While isWindowFull, a new submission waits for the next sweep to rank it.
 	isWindowFull bool
@@ -44,13 +46,12 @@ type forwarder struct {
 
 // updateWindow limits what a backlogged node forwards to twice maxQueueDelay of its share of the blocks. The leader is
 // the busiest machine, and its cost of a proposal grows with its pool, so the rest of a backlog stays at the entry nodes.
-// A smaller window would let a leader that delays within the inclusion deadline lower the throughput.
 func (m *Machine) updateWindow(now time.Time) {
 	f := &m.forwarder
-	f.isBacklogged = slices.ContainsFunc(m.backlog.swept, func(queued rankedEntry) bool {
-		return m.computeQueueTime(now, queued.entry) >= congestionWait
+	f.isBacklogged = m.isCongested(now) || slices.ContainsFunc(m.backlog.swept, func(queued rankedEntry) bool {
+		return m.computeQueueTime(now, queued.entry) >= backlogWait
 	})
-	equalShare := maxQueueDelay / time.Duration(m.config.Network.ValidatorSet.Size())
+	equalShare := maxQueueDelay / time.Duration(m.countValidators())
 	window := 2 * max(m.capacity.computeLocalThroughput(maxQueueDelay), equalShare)
 	f.isWindowFull = f.isBacklogged && m.backlog.total.all > window
 	for index, queued := range m.backlog.swept {
@@ -83,13 +84,7 @@ func (m *Machine) updateLeaders(now time.Time, leaders []quorum.ValidatorIndex) 
 	}
 	isNewLeader := len(leaders) > 0 && !f.isLeader(leaders[0])
 	if isNewLeader {
-		f.leaderChangedAt = now
-		m.resetWaits()
-		for e := range m.table.iterateEntries() {
-			if e.wasDeferred = false; e.orderedHeight > m.payloads.finalizedHeight {
-				e.orderedHeight = 0
-			}
-		}
+		m.resetWaits(now)
 	}
 	previous, unordered := f.recipients, m.listUnordered(now, 0)
 	f.recipients = nil
@@ -102,6 +97,25 @@ func (m *Machine) updateLeaders(now time.Time, leaders []quorum.ValidatorIndex) 
 	}
 }
 
+// resetWaits gives a new leader the whole deadline.
+func (m *Machine) resetWaits(now time.Time) {
+	m.forwarder.leaderChangedAt, m.overrunCount = now, 0
+	m.inclusionWait.Store(0)
+	clear(m.reports)
+	for e := range m.table.iterateEntries() {
+		if e.wasDeferred = false; e.orderedHeight > m.payloads.finalizedHeight {
+			e.orderedHeight = 0
+		}
+		if e.submission != nil {
+			e.submission.wait, e.submission.declaredLateAt = 0, time.Time{}
+		}
+		if e.late != nil {
+			e.refundRelay(now)
+			*e.late = lateState{declaredAt: e.late.declaredAt}
+		}
+	}
+}
+
 // listUnordered returns the submissions of at least minAge that no payload holds, as far as a leader has room for them.
 func (m *Machine) listUnordered(now time.Time, minAge time.Duration) (unordered []*entry) {
 	for e := range m.table.iterateEntries() {
@@ -111,7 +125,7 @@ func (m *Machine) listUnordered(now time.Time, minAge time.Duration) (unordered 
 		}
 	}
 	sortByRank(unordered)
-	remainingWeight := computeForwardedLimit(m.config.Network.ValidatorSet.Size())
+	remainingWeight := computeForwardedLimit(m.countValidators())
 	for index, e := range unordered {
 		if remainingWeight -= computeWeight(e.Raw); remainingWeight < 0 {
 			return unordered[:index]
@@ -121,9 +135,9 @@ func (m *Machine) listUnordered(now time.Time, minAge time.Duration) (unordered 
 }
 
 // retrySubmissions repairs lost batches and evictions, and renews the lifetime of the recipients' copies.
-func (m *Machine) retrySubmissions(now time.Time) {
+func (m *Machine) retrySubmissions(now time.Time, minAge time.Duration) {
 	m.forwarder.retriedAt = now
-	for _, e := range m.listUnordered(now, retryInterval/2) {
+	for _, e := range m.listUnordered(now, minAge) {
 		if !e.submission.isHeldBack {
 			m.forwarder.queueEntry(e)
 		}
@@ -136,7 +150,7 @@ func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
 	if m.forwarder.isBacklogged {
 		messageRate = backlogMessageRate
 	}
-	interval := max(time.Duration(m.config.Network.ValidatorSet.Size())*time.Second/messageRate, minBatchInterval)
+	interval := max(time.Duration(m.countValidators())*time.Second/messageRate, minBatchInterval)
 	for index, r := range m.forwarder.recipients {
 		if index > 0 {
 			interval = max(interval, m.config.BlockInterval) // The successor cannot propose any sooner.
@@ -162,7 +176,7 @@ func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
 			}
 		}
 		r.queue = held
-		m.sendItems(r.index, KindForwarded, items)
+		m.sendItems(KindForwarded, items, r.index)
 	}
 	return deadline
 }

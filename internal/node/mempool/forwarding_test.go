@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -100,4 +101,36 @@ func TestRetriesBehindAGapStopUntilTheSenderAdvances(t *testing.T) {
 	n.submitTransaction(2, mempooltest.Transaction{Nonce: 0})
 	n.runFor(2 * retryInterval)
 	require.Contains(t, n.listHolders(gapped), n.leaders[0])
+}
+
+func TestSubmissionSurvivesAChangeOfEpoch(t *testing.T) {
+	node := newTestNode(t)
+	var leaders watch.Value[[]quorum.ValidatorIndex]
+	leaders.Store([]quorum.ValidatorIndex{0})
+	pools, raw := startPools(t, node, &leaders), node.signTransfer(0, 0)
+	submission, err := pools[1].SubmitTracked(raw)
+	require.NoError(t, err)
+	pools[1].ObservePayload(node.NewPayload(node.GetHeadPayload(), nil, raw).Seal())
+
+	next := p2ptest.NewCluster(t, node.Fixture)
+	slices.Reverse(pools)
+	for index, pool := range pools {
+		pool.EnterEpoch(node.Network, quorum.ValidatorIndex(index), next.Meshes[index])
+	}
+	next.Start()
+	require.Eventually(t, func() bool { return pools[0].GetPendingTransaction(submission.Hash()) != nil }, testTimeout, time.Millisecond)
+	node.ExecuteBlock(nil, raw)
+	<-submission.Done()
+	require.NoError(t, submission.Err())
+}
+
+func TestNewLinkToTheLeaderRepeatsLostBatches(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	n.isDropped = func(testMessage) bool { return true }
+	raw := n.submitTransaction(3, mempooltest.Transaction{})
+	n.runFor(2 * linkDelay)
+	n.isDropped = nil
+	n.nodes[3].ObserveConnection(0)
+	n.runFor(2 * linkDelay)
+	require.Contains(t, n.listHolders(raw), n.leaders[0])
 }

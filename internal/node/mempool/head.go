@@ -128,6 +128,7 @@ func (m *Machine) applyBlock(block *execution.Block) {
 			if executed.submission != nil {
 				executed.submission.location = &execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
 			}
+			executed.refundRelay(now)
 			t.removeEntry(executed, nil)
 		}
 		t.advanceNonce(a, transaction.Nonce()+1)
@@ -137,9 +138,6 @@ func (m *Machine) applyBlock(block *execution.Block) {
 		if e := t.entryByHash[skipped.Hash]; e != nil && skipped.IsDeferred {
 			e.wasDeferred = true
 		} else if e != nil {
-			if e.late != nil {
-				m.late.invalidateBatches()
-			}
 			e.account.isStale = true
 			t.removeEntry(e, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
 		}

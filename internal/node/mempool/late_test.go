@@ -57,9 +57,9 @@ func TestOnlyPaidWorkThatIsNotOutbidExcusesALeader(t *testing.T) {
 	}
 }
 
-func TestLeaderThatRequestsEveryBatchCannotCensor(t *testing.T) {
+func TestLeaderThatIgnoresEveryMessageCannotCensor(t *testing.T) {
 	n := newTestNetwork(t, 7)
-	n.isDropped = func(message testMessage) bool { return message.to == 0 && message.getKind() != KindReport }
+	n.isDropped = func(message testMessage) bool { return message.to == 0 }
 	n.submitTransaction(6, mempooltest.Transaction{})
 	n.runFor(1400 * time.Millisecond)
 	require.Greater(t, slices.Min(n.maxWaits[1:]), inclusionDeadline)
@@ -72,7 +72,7 @@ func TestBackloggedNodeForwardsAWindowAndDeclaresItLate(t *testing.T) {
 	var transactions [][]byte
 	for nonce := range uint64(60) {
 		if nonce <= 2 { // Nonce 0 is executed, which gives the estimate, and nonce 1 starts the backlog.
-			n.runFor(congestionWait + sweepInterval)
+			n.runFor(backlogWait + sweepInterval)
 		}
 		if nonce == 1 {
 			n.editProposal = func([][]byte) [][]byte { return nil }
@@ -118,7 +118,7 @@ func (n *testNetwork) declareLate(recipients []quorum.ValidatorIndex, specs ...m
 
 func (n *testNetwork) sendLateBatch(from int, recipients []quorum.ValidatorIndex, transactions [][]byte) {
 	for _, to := range recipients {
-		n.nodes[from].sendItems(to, KindLate, transactions)
+		n.nodes[from].sendItems(KindLate, transactions, to)
 	}
 }
 
@@ -148,8 +148,8 @@ func TestByzantineEntryNodeCannotFrameAnHonestLeader(t *testing.T) {
 		"predecessor withheld from the leader": func(n *testNetwork) {
 			n.declareLate(all, transaction{Nonce: 1})
 			for _, voter := range voters {
-				n.nodes[6].sendItems(voter, KindForwarded, [][]byte{n.ledger.NewTransaction(transaction{})})
-				n.nodes[6].sendItems(voter, KindRelayed, [][]byte{n.ledger.NewTransaction(transaction{})})
+				n.nodes[6].sendItems(KindForwarded, [][]byte{n.ledger.NewTransaction(transaction{})}, voter)
+				n.nodes[6].sendItems(KindRelayed, [][]byte{n.ledger.NewTransaction(transaction{})}, voter)
 			}
 		},
 		"gapped and underpriced": func(n *testNetwork) { n.declareLate(all, transaction{Nonce: 1}, transaction{Sender: 1, FeeCap: 1}) },
@@ -189,7 +189,7 @@ func TestByzantineEntryNodeCannotFrameAnHonestLeader(t *testing.T) {
 			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
 			for _, node := range n.nodes {
 				require.Empty(t, node.table.accounts)
-				require.Empty(t, node.late.batches)
+				require.Empty(t, node.witness.queue)
 			}
 		})
 	}
@@ -221,4 +221,42 @@ func TestLeaderThatOutrunsExecutionIsLate(t *testing.T) {
 	n.runFor(25 * time.Second)
 	require.True(t, n.isExecuted(raw))
 	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
+func TestByzantineValidatorsAndOneOtherCannotImposeTheirWait(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	for reporter, expected := range []time.Duration{0, 0, 0, time.Hour} {
+		n.nodes[3+reporter].reportWait(n.now, time.Hour)
+		n.runFor(linkDelay + sweepInterval)
+		require.Equal(t, expected, n.nodes[1].GetInclusionWait())
+	}
+	n.runFor(reportLifetime)
+	require.Zero(t, n.nodes[1].GetInclusionWait())
+}
+
+func TestExhaustedRelayBudgetHidesNoCensorship(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	for _, node := range n.nodes {
+		node.witness.shared.SetBurst(0)
+	}
+	n.editProposal = func([][]byte) [][]byte { return nil }
+	n.submitTransaction(6, mempooltest.Transaction{DataBytes: 100 << 10, GasLimit: 2_000_000})
+	n.runFor(1400 * time.Millisecond)
+	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
+}
+
+func TestWitnessRelaysABoundedWeightOfUnpaidTransactions(t *testing.T) {
+	n := newTestNetwork(t, 150)
+	relayedCount := 0
+	n.isDropped = func(message testMessage) bool {
+		if kind, items, _ := DecodeMessage(message.encoding); kind == KindRelayed {
+			relayedCount += len(items)
+		}
+		return false
+	}
+	for range 10 {
+		n.declareLate(listValidators(1, 2), n.repeatWithNewSenders(mempooltest.Transaction{Nonce: 1}, 200)...)
+		n.runFor(blockInterval)
+	}
+	require.InDelta(t, computeSharedBurst(150), relayedCount, 40)
 }

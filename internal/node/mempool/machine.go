@@ -1,5 +1,5 @@
 // Package mempool carries transactions from the validator that accepts them, the entry node, to the
-// leader, and measures how long the leader lets them wait. Only late transactions reach every validator.
+// leader, and measures how long the leader lets them wait. Late transactions also reach other validators, the witnesses.
 //
 // Machine has all the logic, and is deterministic if one goroutine drives it. Pool connects it to a node.
 //
@@ -14,6 +14,8 @@ import (
 	"errors"
 	"log/slog"
 	"math/big"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,6 +86,8 @@ type Environment struct {
 	Send func(channel p2p.ChannelID, to quorum.ValidatorIndex, message []byte)
 	// RequestTick asks for a call of Machine.Tick. It must not block.
 	RequestTick func()
+	// Random draws the witnesses. Other nodes must not know its seed.
+	Random *rand.Rand
 }
 
 // Machine is one node's transaction pool. It starts no goroutine, and is safe for concurrent use.
@@ -93,8 +97,8 @@ type Machine struct {
 	chainConfig *params.ChainConfig
 	signer      types.Signer
 
-	hasLeaderChanged atomic.Bool
-	lateCount        atomic.Uint64
+	hasLeaderChanged, hasLeaderConnected atomic.Bool
+	lateCount                            atomic.Uint64
 	// inclusionWait and competingTip are results of the last sweep.
 	inclusionWait atomic.Int64
 	competingTip  atomic.Pointer[big.Int]
@@ -114,8 +118,11 @@ type Machine struct {
 	lastRefusal                  refusal
 	congestedAt, catchingUpUntil time.Time
 	forwarder                    forwarder
-	late                         *lateTracker
-	sweptAt                      time.Time
+	late                         lateSender
+	witness                      witness
+	// reports is indexed by validator.
+	reports []waitReport
+	sweptAt time.Time
 	// overrunCount counts the leader's proposals beyond toleratedProposalLead. Each adds a block interval to the
 	// inclusion wait, because the execution lag that they cause stops all other waits.
 	overrunCount int
@@ -125,18 +132,36 @@ type Machine struct {
 
 // NewMachine returns an empty pool.
 func NewMachine(config Config, environment Environment) *Machine {
-	chainConfig, validatorCount := execution.NewChainConfig(config.Network), config.Network.ValidatorSet.Size()
-	return &Machine{
+	chainConfig := execution.NewChainConfig(config.Network)
+	m := &Machine{
 		config:      config,
 		environment: environment,
 		chainConfig: chainConfig,
 		signer:      types.LatestSigner(chainConfig),
 		table:       newTable(),
-		quotas:      newQuotas(validatorCount),
+		quotas:      &quotas{local: quota{limit: maxOriginWeight}},
 		estimator:   newEstimator(),
 		capacity:    newCapacityModel(config),
-		late:        newLateTracker(validatorCount, config.Self),
 	}
+	m.EnterEpoch(config.Network, config.Self)
+	return m
+}
+
+// EnterEpoch replaces Config.Network and Config.Self. It drops the peers' transactions and the unfinalized
+// proposals, and keeps the submissions, which go to the new leader. It must not overlap with ReceiveMessage.
+func (m *Machine) EnterEpoch(network *protocol.Network, self quorum.ValidatorIndex) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, e := range slices.Collect(m.table.iterateEntries()) {
+		if e.late = nil; e.submission == nil {
+			m.table.removeEntry(e, nil)
+		}
+	}
+	m.payloads.payloads = slices.DeleteFunc(m.payloads.payloads, func(tracked *trackedPayload) bool { return tracked.finalizedAt.IsZero() })
+	m.config.Network, m.config.Self, m.capacity.limits = network, self, network.Limits
+	m.quotas.peers, m.reports = newPeerQuotas(m.countValidators()), make([]waitReport, m.countValidators())
+	m.witness, m.forwarder.recipients = newWitness(network.ValidatorSet), nil
+	m.resetWaits(m.config.Now())
 }
 
 // Tick follows the chain and sends what is due. It returns the latest time for its next call. Call it
@@ -149,19 +174,18 @@ func (m *Machine) Tick() (deadline time.Time, err error) {
 	leaders := m.config.NextLeaders(leaderFanout)
 
 	var staleSenders []common.Address
-	var lateBatches [][]byte
 	m.mutex.Lock()
 	now := m.config.Now()
 	m.updateLeaders(now, leaders)
-	if !now.Before(m.getSweepTime()) {
-		staleSenders, lateBatches = m.sweepEntries(now)
+	if m.hasLeaderConnected.Swap(false) {
+		m.retrySubmissions(now, 0)
 	}
-	deadline = m.sendQueued(now, m.getSweepTime())
+	if !now.Before(m.getSweepTime()) {
+		staleSenders = m.sweepEntries(now)
+	}
+	deadline = m.relayQueued(now, m.sendQueued(now, m.getSweepTime()))
 	m.mutex.Unlock()
 
-	for _, message := range lateBatches {
-		m.broadcastLateBatch(message)
-	}
 	if len(staleSenders) == 0 {
 		return deadline, nil
 	}
@@ -177,6 +201,14 @@ func (m *Machine) ObserveLeaderChange() {
 	m.environment.RequestTick()
 }
 
+// ObserveConnection records a new link to peer, before which messages were lost. It does not block.
+func (m *Machine) ObserveConnection(peer quorum.ValidatorIndex) {
+	if slices.Contains(m.config.NextLeaders(leaderFanout), peer) {
+		m.hasLeaderConnected.Store(true)
+		m.environment.RequestTick()
+	}
+}
+
 // GetInclusionWait returns the longest time that the current leader has left a late transaction
 // unexecuted without an excuse, or 0. It does not block.
 func (m *Machine) GetInclusionWait() time.Duration {
@@ -186,8 +218,8 @@ func (m *Machine) GetInclusionWait() time.Duration {
 	return time.Duration(m.inclusionWait.Load())
 }
 
-// CountLateBroadcasts returns how often this node has sent a transaction to all validators as late.
-func (m *Machine) CountLateBroadcasts() uint64 { return m.lateCount.Load() }
+// CountLateTransactions returns how often this node has sent a transaction to witnesses.
+func (m *Machine) CountLateTransactions() uint64 { return m.lateCount.Load() }
 
 // GetCompetingTip returns the highest effective tip of a submission that waits because
 // blocks are full, or nil. The caller must not modify it.
@@ -216,5 +248,14 @@ func (m *Machine) GetPendingTransaction(hash common.Hash) *execution.Transaction
 }
 
 func (m *Machine) isValidator(index quorum.ValidatorIndex) bool {
-	return int(index) < m.config.Network.ValidatorSet.Size()
+	return int(index) < m.countValidators()
+}
+
+func (m *Machine) countValidators() int { return m.config.Network.ValidatorSet.Size() }
+
+func (m *Machine) listValidators() (validators []quorum.ValidatorIndex) {
+	for index := range quorum.ValidatorIndex(m.countValidators()) {
+		validators = append(validators, index)
+	}
+	return validators
 }

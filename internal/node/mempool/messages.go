@@ -1,8 +1,6 @@
 package mempool
 
 import (
-	"crypto/sha256"
-
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/node/p2p"
@@ -14,16 +12,13 @@ import (
 // MessageKind is the first byte of a message. An RLP list of strings, its items, follows.
 type MessageKind byte
 
-// The kinds of messages.
+// An entry node sends KindForwarded to the leader and KindLate to witnesses. A witness sends KindRelayed to the leader.
+// Their items are transactions. KindWaitReport goes to all validators.
 const (
-	// The items of a batch are transactions. An entry node sends KindForwarded to the leader and KindLate to every
-	// validator. A voter sends KindRelayed to a leader that lacks a late batch.
 	KindForwarded MessageKind = iota + 1
 	KindLate
 	KindRelayed
-	// The other items are digests of late batches. A voter sends KindReport, and the leader answers with those that it lacks.
-	KindReport
-	KindRequest
+	KindWaitReport
 )
 
 const (
@@ -32,24 +27,15 @@ const (
 	maxBatchBytes  = maxTransactionBytes
 	maxBatchWeight = maxMessageItems + maxBatchBytes/weightUnitBytes
 
-	maxRLPPrefixBytes     = 4
-	maxFramingBytes       = 1 + (1+maxMessageItems)*maxRLPPrefixBytes
-	maxBatchMessageBytes  = maxFramingBytes + maxBatchBytes
-	maxDigestMessageBytes = maxFramingBytes + maxMessageItems*sha256.Size
+	maxRLPPrefixBytes    = 4
+	maxFramingBytes      = 1 + (1+maxMessageItems)*maxRLPPrefixBytes
+	maxBatchMessageBytes = maxFramingBytes + maxBatchBytes
 )
 
-// batchDigest is the SHA-256 of a KindLate message.
-type batchDigest [sha256.Size]byte
-
-func (k MessageKind) hasDigests() bool { return k >= KindReport }
-
-// getChannel gives separate queues: a late transaction must not wait behind a forwarded backlog, nor a digest for sender recovery.
+// getChannel gives separate queues, because a late transaction must not wait behind a forwarded backlog.
 func (k MessageKind) getChannel() p2p.ChannelID {
-	switch {
-	case k == KindForwarded:
+	if k == KindForwarded {
 		return p2p.ChannelTransactions
-	case k.hasDigests():
-		return p2p.ChannelLateDigests
 	}
 	return p2p.ChannelLateTransactions
 }
@@ -68,8 +54,8 @@ func EncodeMessages(kind MessageKind, items [][]byte) (messages [][]byte) {
 
 // DecodeMessage returns slices of message.
 func DecodeMessage(message []byte) (kind MessageKind, items [][]byte, err error) {
-	if len(message) == 0 || MessageKind(message[0]) < KindForwarded || MessageKind(message[0]) > KindRequest {
-		return 0, nil, errkind.Invalidf("message does not start with a kind in %d..%d", KindForwarded, KindRequest)
+	if len(message) == 0 || MessageKind(message[0]) < KindForwarded || MessageKind(message[0]) > KindWaitReport {
+		return 0, nil, errkind.Invalidf("message does not start with a kind in %d..%d", KindForwarded, KindWaitReport)
 	}
 	kind = MessageKind(message[0])
 	content, trailing, err := rlp.SplitList(message[1:])
@@ -83,18 +69,18 @@ func DecodeMessage(message []byte) (kind MessageKind, items [][]byte, err error)
 			return 0, nil, errkind.Invalidf("item %d of a message: %w", len(items), err)
 		case len(items) == maxMessageItems:
 			return 0, nil, errkind.Invalidf("message has more than %d items", maxMessageItems)
-		case kind.hasDigests() && len(item) != sha256.Size:
-			return 0, nil, errkind.Invalidf("digest %d has %d bytes, expected %d", len(items), len(item), sha256.Size)
 		}
 		items = append(items, item)
 	}
 	return kind, items, nil
 }
 
-func (m *Machine) sendItems(to quorum.ValidatorIndex, kind MessageKind, items [][]byte) {
-	if to != m.config.Self {
-		for _, message := range EncodeMessages(kind, items) {
-			m.environment.Send(kind.getChannel(), to, message)
+func (m *Machine) sendItems(kind MessageKind, items [][]byte, recipients ...quorum.ValidatorIndex) {
+	for _, message := range EncodeMessages(kind, items) {
+		for _, to := range recipients {
+			if to != m.config.Self {
+				m.environment.Send(kind.getChannel(), to, message)
+			}
 		}
 	}
 }

@@ -36,6 +36,7 @@ func TestBatchesRoundTripWithinTheMessageLimit(t *testing.T) {
 func FuzzReceiveMessage(f *testing.F) {
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP([][]byte{make([]byte, 32), make([]byte, 32)}))
 	f.Add(protocol.MustEncodeRLP(slices.Repeat([][]byte{make([]byte, 32)}, maxMessageItems)))
+	f.Add(protocol.MustEncodeRLP([][]byte{make([]byte, reportBytes)}))
 	// These lists expand the most when they are decoded.
 	for _, data := range []types.TxData{
 		&types.DynamicFeeTx{AccessList: make(types.AccessList, 5000)}, &types.SetCodeTx{AuthList: make([]types.SetCodeAuthorization, 4000)},
@@ -49,7 +50,7 @@ func FuzzReceiveMessage(f *testing.F) {
 		n := newTestNetwork(t, 4)
 		machine := n.nodes[0].Machine
 		machine.environment.DecodeReceived = execution.NewTransactionCache(n.network).Decode
-		for kind := range KindRequest + 2 {
+		for kind := range KindWaitReport + 2 {
 			message := append([]byte{byte(kind)}, list...)
 			_ = limit.Check(t, len(message), func() error { return machine.ReceiveMessage(1, message) })
 			if _, items, err := DecodeMessage(message); err == nil {

@@ -66,7 +66,7 @@ func TestNeitherHighLoadNorAStallNorBlockedTransactionsCauseRefusals(t *testing.
 	n.runClients(3*time.Second, client)
 	require.Zero(t, client.refusedCount)
 	for _, node := range n.nodes {
-		require.Zero(t, node.CountLateBroadcasts())
+		require.Zero(t, node.CountLateTransactions())
 	}
 
 	client.countPerStep = 3

@@ -3,6 +3,9 @@ package mempool
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -16,40 +19,54 @@ import (
 type Pool struct {
 	*Machine
 	tickRequests chan struct{}
+	// epochMutex keeps a change of channels from overlapping with their handlers.
+	epochMutex sync.RWMutex
+	channels   atomic.Pointer[map[p2p.ChannelID]*p2p.Channel]
 }
 
 // New returns an empty pool. It opens channels, so it must precede mesh.Run.
 func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache) *Pool {
 	pool := &Pool{tickRequests: make(chan struct{}, 1)}
-	channels := make(map[p2p.ChannelID]*p2p.Channel)
 	submitted := &recoveryQueue{decode: limitCores(transactions.Decode), getTime: config.Now, countByTip: make(map[int64]int)}
 	pool.Machine = NewMachine(config, Environment{
 		Chain:           chain,
 		GetState:        func(height protocol.Height) (State, error) { return chain.GetState(height) },
 		DecodeSubmitted: submitted.decodeSubmission,
 		DecodeReceived:  limitCores(transactions.Decode),
-		Send:            func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) { channels[id].Send(to, message) },
-		RequestTick:     pool.requestTick,
+		Send: func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
+			(*pool.channels.Load())[id].Send(to, message)
+		},
+		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		RequestTick: pool.requestTick,
 	})
-	for id, maxBytes := range map[p2p.ChannelID]int{
-		p2p.ChannelTransactions: maxBatchMessageBytes, p2p.ChannelLateTransactions: maxBatchMessageBytes, p2p.ChannelLateDigests: maxDigestMessageBytes,
-	} {
-		var maxDelay time.Duration
-		if id == p2p.ChannelLateTransactions {
-			maxDelay = config.BlockInterval // A batch shares the packet of the next shard.
-		}
+	pool.EnterEpoch(config.Network, config.Self, mesh)
+	return pool
+}
+
+// EnterEpoch is Machine.EnterEpoch for a running pool, which then ignores its previous mesh. It must precede mesh.Run.
+func (p *Pool) EnterEpoch(network *protocol.Network, self quorum.ValidatorIndex, mesh *p2p.Mesh) {
+	channels := make(map[p2p.ChannelID]*p2p.Channel)
+	for _, id := range []p2p.ChannelID{p2p.ChannelTransactions, p2p.ChannelLateTransactions} {
 		channels[id] = mesh.OpenChannel(p2p.ChannelConfig{
-			ID: id, MaxMessageBytes: maxBytes, Bulk: true, MaxDelay: maxDelay, IsOpenToFollowers: id == p2p.ChannelTransactions,
+			ID: id, MaxMessageBytes: maxBatchMessageBytes, Bulk: true, IsOpenToFollowers: id == p2p.ChannelTransactions,
 			Handle: func(from quorum.ValidatorIndex, message []byte) {
-				if err := pool.ReceiveMessage(from, message); errors.Is(err, errkind.ErrInvalid) {
+				p.epochMutex.RLock()
+				defer p.epochMutex.RUnlock()
+				if p.channels.Load() != &channels {
+					return
+				}
+				if err := p.ReceiveMessage(from, message); errors.Is(err, errkind.ErrInvalid) {
 					channels[id].ReportInvalid(from, err)
 				} else if err != nil {
-					config.Logger.Debug("refused a peer's transactions", "peer", from, "first_error", err)
+					p.config.Logger.Debug("refused a peer's transactions", "peer", from, "first_error", err)
 				}
 			},
 		})
 	}
-	return pool
+	p.epochMutex.Lock()
+	defer p.epochMutex.Unlock()
+	p.channels.Store(&channels)
+	p.Machine.EnterEpoch(network, self)
 }
 
 func (p *Pool) requestTick() {

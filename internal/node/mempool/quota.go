@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"slices"
 )
 
 // The weight of a transaction is its size in started KiB. It stands for memory, traffic and sender recovery.
@@ -50,17 +51,12 @@ type quotas struct {
 	hasEvictionOrder bool
 }
 
-func newQuotas(validatorCount int) *quotas {
-	q := &quotas{local: quota{limit: maxOriginWeight}, peers: make([]peerQuotas, validatorCount)}
-	for index := range q.peers {
-		q.peers[index] = peerQuotas{
-			forwarded: quota{limit: computeForwardedLimit(validatorCount)},
-			late:      quota{limit: 2 * max(lateWeightPerSecond/validatorCount, maxBatchWeight)},
-			// An honest voter never exceeds it, so the leader has room for all that it relays.
-			relayed: quota{limit: relayWeightPerSecond/validatorCount*int(peerLifetime.Seconds()+1) + 2*maxBatchWeight},
-		}
-	}
-	return q
+func newPeerQuotas(validatorCount int) []peerQuotas {
+	return slices.Repeat([]peerQuotas{{
+		forwarded: quota{limit: computeForwardedLimit(validatorCount)},
+		late:      quota{limit: 2 * computeSharedBurst(validatorCount)},
+		relayed:   quota{limit: computeRelayedLimit(validatorCount)},
+	}}, validatorCount)
 }
 
 func computeForwardedLimit(validatorCount int) int {

@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 
-	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -37,15 +36,12 @@ func (m *Machine) ReceiveMessage(from quorum.ValidatorIndex, message []byte) err
 	case KindForwarded:
 		return m.admitBatch(items, &quotas.forwarded, nil)
 	case KindLate:
-		return m.receiveLateBatch(from, message, items)
-	case KindRelayed:
-		return m.admitBatch(items, &quotas.relayed, func(e *entry) { m.markRelayed(e, from) })
-	case KindReport:
-		m.answerReport(from, items)
-	case KindRequest:
-		m.suspendBatches(from, items)
+		return m.receiveLateBatch(from, items)
+	case KindWaitReport:
+		return m.receiveReport(from, items)
+	default:
+		return m.admitBatch(items, &quotas.relayed, m.markRelayed)
 	}
-	return nil
 }
 
 // submitBatch makes this validator the entry node of a follower's transactions, under the rules for clients.
@@ -61,6 +57,9 @@ func (m *Machine) submitBatch(items [][]byte) (firstErr error) {
 // transaction, which no honest peer sends. If markLate is not nil, it gets each pooled entry under the mutex.
 func (m *Machine) admitBatch(items [][]byte, charged *quota, markLate func(*entry)) (firstErr error) {
 	for chunk := range slices.Chunk(items, chunkSize) {
+		if chunk = m.renewPooled(chunk, charged, markLate); len(chunk) == 0 {
+			continue
+		}
 		candidates, addresses, err := m.decodeChunk(chunk)
 		if err != nil {
 			return err
@@ -79,24 +78,28 @@ func (m *Machine) admitBatch(items [][]byte, charged *quota, markLate func(*entr
 	return firstErr
 }
 
-// decodeChunk recovers only the senders of transactions that the pool lacks.
+// renewPooled handles the executable transactions that the pool holds, which need no validation or state read, and returns the others.
+func (m *Machine) renewPooled(chunk [][]byte, charged *quota, markLate func(*entry)) (unknown [][]byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(chunk, func(raw []byte) bool {
+		e := m.table.findEncoding(raw)
+		isRenewed := e != nil && e.rank.tip != blockedTip
+		if isRenewed {
+			m.renewEntry(e, charged, markLate)
+		}
+		return isRenewed
+	})
+}
+
 func (m *Machine) decodeChunk(chunk [][]byte) (candidates []*entry, addresses []common.Address, err error) {
 	if _, err := m.syncHead(); err != nil {
 		return nil, nil, err
 	}
-	var transactions [chunkSize]*execution.Transaction
-	m.mutex.Lock()
-	for index, raw := range chunk {
-		if known := m.table.findEncoding(raw); known != nil {
-			transactions[index] = known.Transaction
-		}
-	}
-	m.mutex.Unlock()
-	for index, transaction := range transactions[:len(chunk)] {
-		if transaction == nil {
-			if transaction, err = m.environment.DecodeReceived(chunk[index]); err != nil {
-				return nil, nil, err
-			}
+	for _, raw := range chunk {
+		transaction, err := m.environment.DecodeReceived(raw)
+		if err != nil {
+			return nil, nil, err
 		}
 		candidate, err := m.newCandidate(transaction)
 		if err != nil {
@@ -107,31 +110,33 @@ func (m *Machine) decodeChunk(chunk [][]byte) (candidates []*entry, addresses []
 	return candidates, addresses, nil
 }
 
-// admitReceived adds candidate, or renews the entry that equals it. An entry that becomes late cannot be
-// evicted, so it moves to the quota of the peer that says so.
+// admitReceived adds candidate, or renews the entry that equals it.
 func (m *Machine) admitReceived(candidate *entry, sender senderState, charged *quota, markLate func(*entry)) error {
 	if err := checkSender(candidate, sender); err != nil {
 		return err
 	}
-	e, now := m.table.entryByHash[candidate.Hash()], m.config.Now()
-	switch {
-	case e == nil:
+	e := m.table.entryByHash[candidate.Hash()]
+	if e == nil {
 		e, candidate.rank = candidate, m.rankCandidate(candidate, sender)
 		if err := m.reserveCapacity(charged, e); err != nil {
 			return err
 		}
-		m.table.addEntry(e, sender, charged, now)
-	case markLate != nil && e.late == nil && e.submission == nil:
+		m.table.addEntry(e, sender, charged, m.config.Now())
+	}
+	m.renewEntry(e, charged, markLate)
+	return nil
+}
+
+// renewEntry moves an entry that becomes late to the quota of the peer that says so, because it cannot be evicted.
+func (m *Machine) renewEntry(e *entry, charged *quota, markLate func(*entry)) {
+	if markLate != nil && e.late == nil && e.submission == nil && e.quota != charged {
 		if !charged.hasCapacity(e) {
-			return errPoolFull
+			return
 		}
 		e.setQuota(charged)
 	}
-	if expiresAt := now.Add(peerLifetime); (e.quota == charged || markLate != nil) && expiresAt.After(e.expiresAt) {
-		e.expiresAt = expiresAt
-	}
+	e.expiresAt = selectLater(e.expiresAt, m.config.Now().Add(peerLifetime))
 	if markLate != nil {
 		markLate(e)
 	}
-	return nil
 }

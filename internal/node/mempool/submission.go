@@ -29,9 +29,9 @@ type Submission struct {
 	location *execution.TransactionLocation
 
 	admittedAt, forwardedAt time.Time
-	// wait is the time for which the current leader has had no excuse. broadcastAt is the time of the last late batch.
-	wait        time.Duration
-	broadcastAt time.Time
+	// wait is the time for which the current leader has had no excuse. declaredLateAt is the time of the last late batch.
+	wait           time.Duration
+	declaredLateAt time.Time
 	// isHeldBack is set while the submission is outside the forwarding window.
 	isHeldBack bool
 }

@@ -30,17 +30,16 @@ type sweep struct {
 	start, end time.Time
 	isRetryDue bool
 
-	ranked, queued, dueForBroadcast []rankedEntry
-	suspendedRuns                   [][]*entry
-	staleAccounts                   []*account
-	longestWait                     time.Duration
+	// queued has the submissions that follow the ordered ones, and waiting those that count against the leader.
+	ranked, queued, waiting []rankedEntry
+	staleAccounts           []*account
+	longestWait             time.Duration
 	// highestWaitingTip covers the submissions that full blocks delay.
 	highestWaitingTip int64
 }
 
-// sweepEntries expires and ranks the entries and advances their waits. It returns what needs no mutex: the
-// senders whose state must be read again, and the late batches to broadcast.
-func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address, lateBatches [][]byte) {
+// sweepEntries expires and ranks the entries and advances their waits. It returns the senders whose state must be read again.
+func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address) {
 	// The clock stands at the finalization of the first unexecuted block, which may hold any entry.
 	s := &sweep{Machine: m, now: now, end: m.payloads.getExecutedUntil(now, m.config.BlockInterval+maxFinalizationDelay), highestWaitingTip: blockedTip}
 	s.end = selectLater(s.end, m.judgedUntil)
@@ -61,15 +60,15 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address, la
 	}
 	m.backlog = newBacklog(s.queued)
 	m.updateWindow(now)
-	m.inclusionWait.Store(int64(max(s.longestWait, time.Duration(m.overrunCount)*m.config.BlockInterval)))
+	m.reportWait(now, s.longestWait)
+	m.inclusionWait.Store(int64(max(s.longestWait, m.computeAdoptedWait(now), time.Duration(m.overrunCount)*m.config.BlockInterval)))
 	m.competingTip.Store(s.getCompetingTip())
 
-	m.relayEntries(now, s.suspendedRuns)
-	m.reportBatches(now)
+	m.sendLateBatches(now, s.waiting)
 	if s.isRetryDue {
-		m.retrySubmissions(now)
+		m.retrySubmissions(now, retryInterval/2)
 	}
-	return s.listStaleSenders(), m.buildLateBatches(now, s.dueForBroadcast)
+	return s.listStaleSenders()
 }
 
 func selectLater(a, b time.Time) time.Time {
@@ -123,21 +122,32 @@ func (s *sweep) rankAccount(a *account) {
 	}
 }
 
-// detectCongestion takes a queued submission. Blocks are also full after an outage, for about as long as it lasted.
-// Blocks that are not full but keep a backlog waiting come from a leader that is slower than this node.
+// detectCongestion takes a queued submission. A leader can delay it for almost maxQueueDelay at any load, so a shorter wait
+// starts a congestion only in a saturated network. Blocks are also full after an outage, for about as long as it lasted.
 func (s *sweep) detectCongestion(e *entry) {
-	switch age, tip := s.computeQueueTime(s.now, e), e.rank.tip; {
-	case age < congestionWait || tip <= s.highestWaitingTip:
-	case s.capacity.computeSparePercent(tip) > 0 && !s.capacity.isOccupied(tip, s.end):
-		switch {
-		case age < maxQueueDelay:
-		case s.isCongested(s.now) || (age >= slowLeaderWait && s.now.After(s.catchingUpUntil)):
-			s.congestedAt = s.now
-		case !s.capacity.hasExecutedSince(s.now.Add(-congestionWait)):
-			s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(min(age, peerLifetime)))
+	age, tip := s.computeQueueTime(s.now, e), e.rank.tip
+	if age < congestionWait || tip <= s.highestWaitingTip && s.congestedAt.Equal(s.now) {
+		return
+	}
+	threshold := slowLeaderWait
+	switch usedPercent := s.capacity.computeUsedPercent(tip); {
+	case usedPercent < idlePercent && age >= maxQueueDelay && !s.isCongested(s.now):
+		s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(min(2*age, slowLeaderWait)))
+		return
+	case s.now.Before(s.catchingUpUntil):
+		return
+	case usedPercent >= busyPercent || s.capacity.isOccupied(tip, s.end):
+		s.highestWaitingTip = max(s.highestWaitingTip, tip)
+		if s.isCongested(s.now) || s.capacity.computeUsedPercent(0) >= saturatedPercent {
+			threshold = congestionWait
+		} else if usedPercent >= busyPercent {
+			threshold = maxQueueDelay
 		}
-	case s.now.After(s.catchingUpUntil):
-		s.highestWaitingTip, s.congestedAt = tip, s.now
+	case s.isCongested(s.now):
+		threshold = maxQueueDelay
+	}
+	if age >= threshold {
+		s.congestedAt = s.now
 	}
 }
 
@@ -148,71 +158,6 @@ func (s *sweep) getCompetingTip() *big.Int {
 	return big.NewInt(s.highestWaitingTip)
 }
 
-// advanceWait adds the time after since, as far as paid work with at least tip does not excuse it. Full blocks shorten the wait.
-func (s *sweep) advanceWait(wait time.Duration, since time.Time, tip int64) time.Duration {
-	elapsed := max(s.end.Sub(selectLater(s.start, since)), 0)
-	sparePercent := s.capacity.computeSparePercent(tip)
-	if sparePercent > 0 && s.capacity.isOccupied(tip, s.end) {
-		return wait
-	}
-	return max(wait+elapsed*time.Duration(sparePercent)/100, 0)
-}
-
-// advanceSubmissionWaits finds the late submissions. Voters cannot judge one without its predecessors, so those join it.
-func (s *sweep) advanceSubmissionWaits(a *account) {
-	if !slices.ContainsFunc(a.entries, func(e *entry) bool { return e.submission != nil }) {
-		return
-	}
-	dueCount := len(s.dueForBroadcast)
-	for e, tip := range a.iterateExecutable(a.nonce, s.head.Load().nextBaseFee, func(e *entry) bool { return e.submission != nil || e.late != nil }) {
-		if e.submission == nil {
-			continue
-		}
-		if !s.isOrdered(e) && e.submission.isHeldBack {
-			break
-		}
-		e.submission.wait = s.advanceWait(e.submission.wait, selectLater(e.submission.admittedAt, s.forwarder.leaderChangedAt.Add(handoverTime)), tip)
-		if s.now.Sub(e.submission.broadcastAt) >= retryInterval {
-			s.dueForBroadcast = append(s.dueForBroadcast, rankedEntry{entry: e, rank: rank{tip, time.Duration(e.nonce - a.nonce), e.sequence}})
-			if s.isLate(e) {
-				dueCount = len(s.dueForBroadcast)
-			}
-		}
-	}
-	s.dueForBroadcast = s.dueForBroadcast[:dueCount]
-}
-
-// advanceLateWaits counts an entry only if its predecessors are counted too, and no longer than those. The wait of
-// a blocked entry restarts.
-func (s *sweep) advanceLateWaits(a *account) {
-	if !slices.ContainsFunc(a.entries, func(e *entry) bool { return e.late != nil }) {
-		return
-	}
-	var suspended []*entry
-	var previous *lateState
-	for e, tip := range a.iterateExecutable(a.nonce, s.head.Load().nextBaseFee, func(e *entry) bool { return e.late != nil && s.now.Before(e.late.watchedUntil) }) {
-		state := e.late
-		// A relay includes the later nonces. A proposal proves that the leader has e.
-		state.isSuspended = (state.isSuspended || len(suspended) > 0) && !s.isOrdered(e)
-		if state.executableAt = s.now; state.isSuspended {
-			suspended = append(suspended, e)
-		} else if len(suspended) == 0 {
-			if state.wait = s.advanceWait(state.wait, state.watchedSince, tip); previous != nil {
-				state.wait = min(state.wait, previous.wait)
-			}
-			s.longestWait, previous = max(s.longestWait, state.wait), state
-		}
-	}
-	for _, e := range a.entries {
-		if e.late != nil && !e.late.executableAt.Equal(s.now) {
-			e.late.wait = 0
-		}
-	}
-	if len(suspended) > 0 {
-		s.suspendedRuns = append(s.suspendedRuns, suspended)
-	}
-}
-
 // needsStateRead covers the changes that blocks do not show: a new balance, or a nonce that an authorization has advanced.
 func (s *sweep) needsStateRead(a *account) bool {
 	if a.readHeight == s.payloads.executedHeight {
@@ -220,7 +165,10 @@ func (s *sweep) needsStateRead(a *account) bool {
 	}
 	hasLeadingGap := a.entries[0].nonce > a.nonce
 	return a.isStale || slices.ContainsFunc(a.entries, func(e *entry) bool {
-		return e.isOverdue() || (e.rank.tip == blockedTip && ((e.late != nil && !hasLeadingGap) || (e.submission != nil && s.isRetryDue)))
+		if e.rank.tip == blockedTip {
+			return (e.late != nil && !hasLeadingGap) || (e.submission != nil && s.isRetryDue)
+		}
+		return s.needsProposal(e) && (e.isOverdue() || (e.submission != nil && s.computeLateness(e) >= overdueWait))
 	})
 }
 

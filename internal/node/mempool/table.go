@@ -163,6 +163,8 @@ func (t *table) advanceNonce(a *account, nonce uint64) {
 		t.removeEntry(e, fmt.Errorf("%w: another transaction used nonce %d", core.ErrNonceTooLow, e.nonce))
 	}
 	if len(conflicting) > 0 {
-		a.resetLateWaits() // The leader may hold other variants, which the sender can afford only one at a time.
+		for _, e := range a.entries {
+			e.resetWaits() // The leader may hold other variants, which the sender can afford only one at a time.
+		}
 	}
 }

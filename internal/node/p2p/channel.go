@@ -29,7 +29,6 @@ const (
 	ChannelHeightProbe           ChannelID = 10
 	ChannelCheckpointSignature   ChannelID = 11
 	ChannelPruneLimit            ChannelID = 12
-	ChannelLateDigests           ChannelID = 13
 	ChannelExternalTip           ChannelID = 14
 	ChannelClock                 ChannelID = 15
 	ChannelConsensusVote         ChannelID = 16

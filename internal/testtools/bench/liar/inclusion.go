@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// deadlineMargin covers the execution of a block, and the voters that got a late batch before the leader.
-	deadlineMargin = 100 * time.Millisecond
+	// deadlineMargin covers the execution of a block, and the round trip between a witness and the leader.
+	deadlineMargin = 150 * time.Millisecond
 	// localDelay is the time from the first chance to propose a transaction until its entry node would declare it late.
 	localDelay      = 350 * time.Millisecond
 	maxReleaseTimes = 1 << 16
@@ -64,33 +64,32 @@ func (t *termTarget[T]) selectTarget(l *liar, candidate T) T {
 	return t.target
 }
 
-// installCensoredEntry ignores all transactions from the first peer that sends one in a term.
+// installCensoredEntry omits all transactions from the first peer that forwards one in a term, although witnesses relay them.
 func installCensoredEntry(l *liar, told *counter) {
 	var censored termTarget[quorum.ValidatorIndex]
-	for _, channel := range batchChannels {
-		l.addLeaderFilter(channel, func(from quorum.ValidatorIndex, _ []byte, handle func()) {
-			if from == censored.selectTarget(l, from) {
-				told.countLie()
-			} else {
-				handle()
-			}
-		})
-	}
-	l.addLeaderFilter(p2p.ChannelLateDigests, dropMessage) // The pool would request the batches from the voters.
+	omitted := lru.NewCache[string, struct{}](maxReleaseTimes)
+	l.addLeaderFilter(p2p.ChannelTransactions, func(from quorum.ValidatorIndex, message []byte, handle func()) {
+		if from != censored.selectTarget(l, from) {
+			handle()
+			return
+		}
+		_, items, _ := mempool.DecodeMessage(message)
+		for _, raw := range items {
+			omitted.Add(string(raw), struct{}{})
+		}
+		told.countLie()
+	})
+	l.proposer.addValidEdit(func(p *proposal) {
+		p.Transactions = slices.DeleteFunc(p.Transactions, func(raw []byte) bool { return omitted.Contains(string(raw)) })
+	})
 }
 
-// installDelayedTransactions ignores a peer's transaction until that peer declares it late, and then delays it.
-func installDelayedTransactions(l *liar, told *counter) {
-	l.addLeaderFilter(p2p.ChannelLateDigests, dropMessage)
-	l.delayBatches(mempool.KindLate, told)
-}
+// installFalseRequests is installDelayedTransactions, because a leader that ignores an entry node thereby requests relays.
+var installFalseRequests = installDelayedTransactions
 
-// installFalseRequests also ignores late batches, so that the pool requests them, and delays the voters' relays.
-func installFalseRequests(l *liar, told *counter) { l.delayBatches(mempool.KindRelayed, told) }
-
-// delayBatches makes a leader accept only batches of acceptedKind. It holds each for the inclusion deadline,
+// installDelayedTransactions makes a leader accept only the relays of witnesses. It holds each for the inclusion deadline,
 // less the time that it needs to propose and finalize a block.
-func (l *liar) delayBatches(acceptedKind mempool.MessageKind, told *counter) {
+func installDelayedTransactions(l *liar, told *counter) {
 	var finalizationLatency atomic.Int64
 	l.proposer.addDeliveryObserver(func(payload *protocol.SealedPayload) {
 		sample := min(time.Since(time.UnixMilli(int64(payload.Timestamp))), leadership.InclusionDeadline)
@@ -115,7 +114,7 @@ func (l *liar) delayBatches(acceptedKind mempool.MessageKind, told *counter) {
 	l.addLeaderFilter(p2p.ChannelTransactions, dropMessage)
 	l.addLeaderFilter(p2p.ChannelLateTransactions, func(_ quorum.ValidatorIndex, message []byte, handle func()) {
 		kind, items, _ := mempool.DecodeMessage(message)
-		if kind != acceptedKind {
+		if kind != mempool.KindRelayed {
 			return
 		}
 		releaseBatch := func() {

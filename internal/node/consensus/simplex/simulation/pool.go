@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -20,19 +22,21 @@ func (p *process) newPool() *mempool.Machine {
 		GetNetworkHeight: func() protocol.Height { return p.receiptHeight },
 	}, mempool.Environment{
 		Chain: p.chain, GetState: func(height protocol.Height) (mempool.State, error) { return p.chain.GetState(height), nil },
-		DecodeSubmitted: p.ledger.DecodeSubmitted, DecodeReceived: p.ledger.Decode,
+		DecodeSubmitted: p.ledger.DecodeSubmitted, Random: rand.New(rand.NewPCG(p.config.Seed, uint64(p.host.index))),
+		DecodeReceived: func(raw []byte) (*execution.Transaction, error) {
+			p.workload.getCost(p.host).RecoveryCount++
+			return p.ledger.Decode(raw)
+		},
 		Send:        func(_ p2p.ChannelID, to quorum.ValidatorIndex, message []byte) { p.sendPoolMessage(to, message) },
 		RequestTick: func() { p.schedulePoolTick(0) },
 	})
 }
 
 func (p *process) sendPoolMessage(to quorum.ValidatorIndex, message []byte) {
-	byteCount := len(message)
-	if mempool.MessageKind(message[0]) < mempool.KindReport {
-		byteCount *= p.config.PayloadScale
-	}
-	p.transmit(p.host, to, byteCount, func(peer *process) {
-		if !peer.host.poolLiar.interceptMessage(peer.now, message) {
+	p.workload.getCost(p.host).addMessage(len(message) * p.config.PayloadScale)
+	p.transmit(p.host, to, len(message)*p.config.PayloadScale, func(peer *process) {
+		p.workload.getCost(peer.host).addMessage(len(message) * p.config.PayloadScale)
+		if !peer.interceptPoolMessage(p.host, message) {
 			_ = peer.pool.ReceiveMessage(p.host.index, message) // A node only logs a refusal.
 		}
 	})

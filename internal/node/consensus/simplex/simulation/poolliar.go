@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -19,8 +20,11 @@ type PoolLie int
 const (
 	// DelayTransactions proposes each transaction at a given delay after its submission.
 	DelayTransactions PoolLie = iota
-	// RequestEveryBatch claims to lack each late batch, and proposes a transaction at the delay after a voter relays it.
-	RequestEveryBatch
+	// DelayRelays proposes a transaction at the delay after a witness first relays it.
+	DelayRelays
+	// ServeFewValidators is DelayRelays for only as many honest witnesses as the leader needs to keep its term. It does
+	// not delay their own submissions.
+	ServeFewValidators
 	// CensorSender omits the transactions of censoredSender.
 	CensorSender
 	// CensorEntry omits the transactions of one entry validator.
@@ -47,6 +51,7 @@ type poolLiar struct {
 	// relayedAt is keyed by a transaction's encoding.
 	relayedAt  map[string]time.Duration
 	isProposed map[*transaction]bool
+	served     []*host
 }
 
 // SetPoolLie makes a running validator lie from now on. Only the lies that name it use delay.
@@ -58,18 +63,30 @@ func (s *Simulation) SetPoolLie(index quorum.ValidatorIndex, lie PoolLie, delay 
 	}
 }
 
-// interceptMessage reports whether the liar, which may be nil, hides message from its pool.
-func (l *poolLiar) interceptMessage(now time.Duration, message []byte) bool {
-	if l == nil || l.lie != RequestEveryBatch {
-		return false
+// interceptPoolMessage reports whether a Byzantine validator hides message from its pool.
+func (p *process) interceptPoolMessage(from *host, message []byte) bool {
+	liar := p.host.poolLiar
+	if liar == nil || mempool.MessageKind(message[0]) != mempool.KindRelayed {
+		return liar != nil && mempool.MessageKind(message[0]) == mempool.KindLate
 	}
-	kind, items, _ := mempool.DecodeMessage(message)
+	_, items, _ := mempool.DecodeMessage(message)
 	for _, raw := range items {
-		if kind == mempool.KindRelayed && l.relayedAt[string(raw)] == 0 {
-			l.relayedAt[string(raw)] = now
+		if (liar.lie == DelayRelays || p.isServed(from)) && liar.relayedAt[string(raw)] == 0 {
+			liar.relayedAt[string(raw)] = p.now
 		}
 	}
-	return kind == mempool.KindLate
+	return true
+}
+
+// isServed reports whether h is one of the honest validators whose reports the leader must avoid.
+func (p *process) isServed(h *host) bool {
+	liar := p.host.poolLiar
+	if liar.served == nil {
+		honest := p.listHosts(func(h *host) bool { return h.poolLiar == nil })
+		p.random.Shuffle(len(honest), reflect.Swapper(honest))
+		liar.served = honest[mempool.CountRequiredReports(p.network.ValidatorSet)-1:]
+	}
+	return liar.lie == ServeFewValidators && slices.Contains(liar.served, h)
 }
 
 func (p *process) selectFalseTransactions() (selected [][]byte) {
@@ -99,9 +116,9 @@ func (p *process) isWithheld(next *transaction) bool {
 	switch liar := p.host.poolLiar; liar.lie {
 	case DelayTransactions:
 		return p.now < next.submittedAt+liar.delay
-	case RequestEveryBatch:
+	case DelayRelays, ServeFewValidators:
 		relayedAt, isRelayed := liar.relayedAt[string(next.raw)]
-		return !isRelayed || p.now < relayedAt+liar.delay
+		return (!isRelayed || p.now < relayedAt+liar.delay) && !p.isServed(next.entry.host)
 	case CensorSender:
 		return next.Sender == censoredSender
 	case CensorEntry:

@@ -42,6 +42,37 @@ type workload struct {
 	newSenderCount uint64
 	// submitted has the accepted transactions of the current window.
 	submitted []*transaction
+	costs     map[*host]*PoolCost
+}
+
+// PoolCost counts the messages that a validator's pool sends and receives, and its recoveries of peers' transactions.
+type PoolCost struct{ MessageCount, ByteCount, RecoveryCount int }
+
+func (c *PoolCost) addMessage(byteCount int) {
+	c.MessageCount++
+	c.ByteCount += byteCount
+}
+
+func (w *workload) getCost(h *host) *PoolCost {
+	if w.costs == nil {
+		w.costs = make(map[*host]*PoolCost)
+	}
+	if w.costs[h] == nil {
+		w.costs[h] = &PoolCost{}
+	}
+	return w.costs[h]
+}
+
+// computeMaxCost returns the highest of each count among hosts, for one second of duration.
+func (w *workload) computeMaxCost(hosts []*host, duration time.Duration) (highest PoolCost) {
+	computeRate := func(count int) int { return int(float64(count) / duration.Seconds()) }
+	for _, h := range hosts {
+		cost := w.getCost(h)
+		highest.MessageCount = max(highest.MessageCount, computeRate(cost.MessageCount))
+		highest.ByteCount = max(highest.ByteCount, computeRate(cost.ByteCount))
+		highest.RecoveryCount = max(highest.RecoveryCount, computeRate(cost.RecoveryCount))
+	}
+	return highest
 }
 
 func (w *workload) allocateSender() uint64 {
@@ -59,8 +90,10 @@ func computeWork(duration time.Duration) protocol.Work {
 type Measurement struct {
 	P50, P99, PriorityP99, MaxLatency, MaxBlockGap time.Duration
 	BlockCount, TermChangeCount                    int
-	// ReceiptCount covers only the window's duration. LateCount is the number of transactions broadcast as late.
+	// ReceiptCount covers only the window's duration. LateCount is the number of transactions sent to witnesses.
 	ReceiptCount, RefusedCount, LateCount int
+	// The costs are per second. VoterCost covers the honest validators other than the first leader and its successor.
+	LeaderCost, SuccessorCost, VoterCost PoolCost
 }
 
 // SetTransactionRate changes Config.TransactionsPerSecond.
@@ -70,8 +103,9 @@ func (s *Simulation) SetTransactionRate(perSecond int) { s.config.TransactionsPe
 // their receipts. Block gaps include the one that is open at the start.
 func (s *Simulation) MeasureWindow(duration time.Duration) (result Measurement, err error) {
 	entries := s.listHosts(func(h *host) bool { return h.process != nil && h.lie == NoLie && h.poolLiar == nil })
-	s.workload.submitted = nil
-	startHeight, startTerm, startLateCount := len(s.checker.chain), s.GetLeaders().Term, countLateBroadcasts(entries)
+	leaders := s.GetLeaders().Leaders
+	s.workload.submitted, s.workload.costs = nil, nil
+	startHeight, startTerm, startLateCount := len(s.checker.chain), s.GetLeaders().Term, countLateTransactions(entries)
 	interval := time.Second / time.Duration(cmp.Or(s.config.TransactionsPerSecond, defaultTransactionsPerSecond))
 	for index := range duration / interval {
 		if err := s.submitTransaction(entries, index%priorityInterval == 0); errors.Is(err, mempool.ErrOverloaded) {
@@ -84,21 +118,26 @@ func (s *Simulation) MeasureWindow(duration time.Duration) (result Measurement, 
 		}
 	}
 	result.BlockCount, result.ReceiptCount = len(s.checker.chain)-startHeight, len(s.workload.submitted)-s.workload.countPending()
+	for role, cost := range []*PoolCost{&result.VoterCost, &result.LeaderCost, &result.SuccessorCost} {
+		*cost = s.workload.computeMaxCost(s.listHosts(func(h *host) bool {
+			return slices.Index(leaders[:min(len(leaders), 2)], h.index)+1 == role && (role > 0 || h.poolLiar == nil)
+		}), duration)
+	}
 	if err := s.runUntil(livenessTimeout, s.workload.checkDrained); err != nil {
 		return result, err
 	}
 	for index := max(startHeight, 1); index < len(s.checker.chain); index++ {
 		result.MaxBlockGap = max(result.MaxBlockGap, s.checker.chain[index].deliveredAt-s.checker.chain[index-1].deliveredAt)
 	}
-	result.TermChangeCount, result.LateCount = int(s.GetLeaders().Term-startTerm), countLateBroadcasts(entries)-startLateCount
+	result.TermChangeCount, result.LateCount = int(s.GetLeaders().Term-startTerm), countLateTransactions(entries)-startLateCount
 	result.P50, result.P99, result.MaxLatency = s.workload.computePercentiles(0)
 	_, result.PriorityP99, _ = s.workload.computePercentiles(ordinaryTip + 1)
 	return result, nil
 }
 
-func countLateBroadcasts(hosts []*host) (count int) {
+func countLateTransactions(hosts []*host) (count int) {
 	for _, h := range hosts {
-		count += int(h.process.pool.CountLateBroadcasts())
+		count += int(h.process.pool.CountLateTransactions())
 	}
 	return count
 }
