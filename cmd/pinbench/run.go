@@ -44,6 +44,7 @@ func newPrepareCommand() *cobra.Command {
 			return bench.Prepare(c.Context(), s, c.options, !isDatasetOnly)
 		})
 	c.Flags().BoolVar(&isDatasetOnly, "dataset-only", false, "omit the validator data, on a host that runs no validator")
+	c.Flags().IntSliceVar(&c.options.HostedValidators, "validator-index", nil, "omit the data that only other validators need: their disk from before dataset.absence_blocks")
 	cobra.CheckErr(c.MarkFlagRequired("dir"))
 	return c.Command
 }

@@ -98,6 +98,13 @@ func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {
 	runScenario(t, "catchup", 7, assignments...)
 }
 
+func TestScenarioAbsenceEndsByEachRoute(t *testing.T) {
+	const rejoin = `{kind="rejoin", disk="before_absence", route="%s", group="%[1]s", at="%s", duration="2s", min={missed_block_count=100, refused_query_count=1}}`
+	runScenario(t, "absence", 4, "dataset={absence_blocks=100}", "load.queries.per_transaction=21", "warm_up=1s", "duration=30s", `window=[{name="all"}]`,
+		"groups={replay={count=1}, snapshot={from=1, count=1}}",
+		"fault=["+fmt.Sprintf(rejoin, "replay", "1s")+","+fmt.Sprintf(rejoin, "snapshot", "18s")+"]")
+}
+
 func TestScenarioCustodyPaysOnceAndKeepsProofsThroughNewDisks(t *testing.T) {
 	runScenario(t, "custody", 4)
 }

@@ -41,6 +41,8 @@ type host struct {
 	schedule *fault.Schedule
 	injector *fault.Injector
 	verifier *client.Verifier
+	// absenceTemplate is nil unless needsAbsenceTemplate.
+	absenceTemplate *template.Template
 	// datasetComplete is closed once all of dataset may be read.
 	datasetComplete chan struct{}
 
@@ -145,7 +147,7 @@ func (h *host) forEachValidator(ctx context.Context, action func(context.Context
 }
 
 func (h *host) startFromTemplate(_ context.Context, validator *supervisor.Validator) error {
-	if err := h.template.CopyTo(validator.Config); err != nil {
+	if err := h.copyTemplates(validator); err != nil {
 		return err
 	}
 	return validator.Start()

@@ -23,7 +23,6 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/bench/report"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
-	"github.com/pinchain/pinchain/internal/testtools/bench/template"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
@@ -38,6 +37,8 @@ type Options struct {
 	// Directory holds the dataset, and under it the templates and runs by name.
 	Directory             string
 	TemplateName, RunName string
+	// HostedValidators, unless nil, limits the templates to those that these validators need.
+	HostedValidators []int
 	// CoresPerValidator, unless 0, gives each local validator its own cores.
 	CoresPerValidator int
 	// KeepData keeps the chain data and the record of a local run that has passed.
@@ -100,11 +101,4 @@ func (h *host) planRun() (err error) {
 	}
 	h.Logger.Info("the dataset is ready", "genesis", h.verifier.GenesisHash())
 	return nil
-}
-
-func (h *host) openTemplate(ctx context.Context) (err error) {
-	h.template, err = template.Open(ctx, template.Config{
-		Dataset: h.dataset, DatasetComplete: h.datasetComplete, Name: h.TemplateName, Node: h.Node, SimulatorExecutable: h.SimulatorExecutable, Logger: h.Logger,
-	})
-	return err
 }

@@ -99,6 +99,9 @@ func newRoleHost(ctx context.Context, s *scenario.Scenario, options Options, rol
 		return nil, err
 	}
 	options.RunName += "-" + r.role.Name
+	if options.HostedValidators = []int{}; r.role.Kind == hosts.Validator {
+		options.HostedValidators = []int{r.role.Index}
+	}
 	if r.host, err = prepareHost(ctx, s, options, false); err != nil {
 		return nil, err
 	}
@@ -194,11 +197,11 @@ func (r *roleHost) initializeValidator(validator *supervisor.Validator) error {
 	if err := os.RemoveAll(validator.Config.DataDirectory); err != nil {
 		return err
 	}
-	if err := r.template.CopyTo(validator.Config); err != nil {
+	if err := r.copyTemplates(validator); err != nil {
 		return err
 	}
 	if r.DiscardDataset {
-		if err := errors.Join(r.template.Remove(), os.RemoveAll(r.dataset.Directory().HistoryDirectory())); err != nil {
+		if err := errors.Join(r.removeTemplates(), os.RemoveAll(r.dataset.Directory().HistoryDirectory())); err != nil {
 			return err
 		}
 	}

@@ -24,10 +24,11 @@ const backgroundDirectoryName = "background"
 // archive holds the history and every later block that a node has seen, on all branches.
 // A header is in tree only once its block is durable. Reads are safe beside one writer.
 type archive struct {
-	params *chaincfg.Params
-	tree   *headertree.Tree
+	params  *chaincfg.Params
+	tree    *headertree.Tree
+	history HistoryBlocks
 	// live holds only the prefix of each block.
-	history, live *blockfile.File
+	live *blockfile.File
 	// backgroundDirectory is shared by the nodes. The miner of a block writes one file, named by the hash:
 	//
 	//	| CRC-32 of the rest, 4 bytes little-endian | packed background transactions |
@@ -36,15 +37,17 @@ type archive struct {
 
 func (a *archive) selectFile(hash chainhash.Hash) *blockfile.File {
 	if _, found := a.history.GetIndex(hash); found {
-		return a.history
+		return a.history.File
 	}
 	return a.live
 }
 
 func (a *archive) readBlock(hash chainhash.Hash) (blockfile.Record, error) {
-	file := a.selectFile(hash)
-	record, err := file.ReadBlock(hash)
-	if err != nil || file == a.history {
+	if a.selectFile(hash) != a.live {
+		return a.history.ReadBlock(hash)
+	}
+	record, err := a.live.ReadBlock(hash)
+	if err != nil {
 		return record, err
 	}
 	path := filepath.Join(a.backgroundDirectory, hash.String())

@@ -40,12 +40,16 @@ type chain struct {
 }
 
 // openChain resumes at the first stored block with the most work.
-func openChain(historyDirectory, directory, backgroundDirectory string, seed uint64) (*chain, error) {
-	history, err := openHistory(historyDirectory)
+func openChain(manifest clusterManifest, directory, backgroundDirectory string, seed uint64) (*chain, error) {
+	history, err := openHistory(manifest.HistoryDirectory)
 	if err != nil {
 		return nil, err
 	}
-	live, best, err := loadBlockFile(blockfile.Open, filepath.Join(directory, blockFileName), history.tree, history.tip)
+	if err := checkRange("omitted block count", manifest.OmittedBlockCount, 0, int(history.tip.Height())); err != nil {
+		return nil, errors.Join(err, history.blocks.Close())
+	}
+	historyTip := history.tip.Ancestor(history.tip.Height() - external.Height(manifest.OmittedBlockCount))
+	live, best, err := loadBlockFile(blockfile.Open, filepath.Join(directory, blockFileName), history.tree, historyTip)
 	if err != nil {
 		return nil, errors.Join(err, history.blocks.Close())
 	}

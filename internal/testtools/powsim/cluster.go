@@ -32,6 +32,8 @@ type ClusterConfig struct {
 	Directory string
 	// HistoryDirectory holds the result of BuildHistory. The cluster only reads it.
 	HistoryDirectory string
+	// OmittedBlockCount is the number of blocks at the end of the history that the nodes do not announce.
+	OmittedBlockCount int
 	// NodeCount is also the most groups in a split. 0 selects the count of the previous start, or 3.
 	NodeCount int
 	Seed      uint64
@@ -42,13 +44,14 @@ type ClusterConfig struct {
 
 // clusterManifest is written at each start, for the nodes and for OpenController.
 type clusterManifest struct {
-	FormatVersion    int            `json:"format_version"`
-	HistoryDirectory string         `json:"history_directory"`
-	HistoryTipHash   chainhash.Hash `json:"history_tip_hash"`
-	Seed             uint64         `json:"seed"`
-	Settings         Settings       `json:"settings"`
-	PeerAddresses    []string       `json:"peer_addresses"`
-	ControlAddresses []string       `json:"control_addresses"`
+	FormatVersion     int            `json:"format_version"`
+	HistoryDirectory  string         `json:"history_directory"`
+	HistoryTipHash    chainhash.Hash `json:"history_tip_hash"`
+	OmittedBlockCount int            `json:"omitted_block_count,omitempty"`
+	Seed              uint64         `json:"seed"`
+	Settings          Settings       `json:"settings"`
+	PeerAddresses     []string       `json:"peer_addresses"`
+	ControlAddresses  []string       `json:"control_addresses"`
 }
 
 // Cluster is a set of running node processes.
@@ -145,13 +148,14 @@ func writeClusterManifest(config ClusterConfig) (clusterManifest, error) {
 	}
 	copy(addresses[:nodeCount], config.PeerAddresses)
 	manifest := clusterManifest{
-		FormatVersion:    clusterFormatVersion,
-		HistoryDirectory: historyDirectory,
-		HistoryTipHash:   history.TipHash,
-		Seed:             config.Seed,
-		Settings:         config.Settings,
-		PeerAddresses:    addresses[:nodeCount:nodeCount],
-		ControlAddresses: addresses[nodeCount:],
+		FormatVersion:     clusterFormatVersion,
+		HistoryDirectory:  historyDirectory,
+		HistoryTipHash:    history.TipHash,
+		OmittedBlockCount: config.OmittedBlockCount,
+		Seed:              config.Seed,
+		Settings:          config.Settings,
+		PeerAddresses:     addresses[:nodeCount:nodeCount],
+		ControlAddresses:  addresses[nodeCount:],
 	}
 	return manifest, configfile.WriteJSON(filepath.Join(config.Directory, clusterManifestName), manifest, 0o644)
 }

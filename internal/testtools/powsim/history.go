@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -17,11 +18,13 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/powsim/blockfile"
+	"github.com/pinchain/pinchain/internal/testtools/powsim/traffic"
 )
 
 const (
-	// historyFormatVersion covers the manifest and the payment file.
-	historyFormatVersion = 1
+	// historyFormatVersion covers the manifest, the payment file and the content of the blocks.
+	// Version 1 differs only in that its background transactions are not packed.
+	historyFormatVersion = 2
 	// The manifest is written last: a directory without one holds no history.
 	historyManifestName = "history.json"
 	// The payment file is a []PaymentOutpoint in little-endian encoding/binary format.
@@ -84,11 +87,26 @@ func LoadHistory(directory string) (*History, error) {
 	return &History{stored.Network, stored.UnspentOutputCount, payments, stored.tip}, nil
 }
 
+// HistoryBlocks is the block file of a history.
+type HistoryBlocks struct {
+	*blockfile.File
+	isPacked bool
+}
+
+// ReadBlock returns the block of hash in Bitcoin's format, with witnesses.
+func (b HistoryBlocks) ReadBlock(hash chainhash.Hash) (blockfile.Record, error) {
+	record, err := b.File.ReadBlock(hash)
+	if err == nil && b.isPacked {
+		record.Raw = traffic.AppendUnpacked(slices.Clip(record.Raw[:record.PrefixLength]), record.Raw[record.PrefixLength:])
+	}
+	return record, err
+}
+
 // OpenHistoryBlocks opens the blocks of the history in directory for reading.
-func OpenHistoryBlocks(directory string) (*blockfile.File, error) {
+func OpenHistoryBlocks(directory string) (HistoryBlocks, error) {
 	stored, err := openHistory(directory)
 	if err != nil {
-		return nil, err
+		return HistoryBlocks{}, err
 	}
 	return stored.blocks, nil
 }
@@ -99,8 +117,8 @@ func readHistoryManifest(directory string) (historyManifest, error) {
 	if err := configfile.ReadJSON(path, &manifest); err != nil {
 		return manifest, fmt.Errorf("no history found in %q: %w", directory, err)
 	}
-	if manifest.FormatVersion != historyFormatVersion {
-		return manifest, fmt.Errorf("%s: format_version is %d, expected %d", path, manifest.FormatVersion, historyFormatVersion)
+	if manifest.FormatVersion < 1 || manifest.FormatVersion > historyFormatVersion {
+		return manifest, fmt.Errorf("%s: format_version is %d, expected 1..%d", path, manifest.FormatVersion, historyFormatVersion)
 	}
 	return manifest, nil
 }
@@ -109,7 +127,7 @@ func readHistoryManifest(directory string) (historyManifest, error) {
 type storedHistory struct {
 	historyManifest
 	params *chaincfg.Params
-	blocks *blockfile.File
+	blocks HistoryBlocks
 	tree   *headertree.Tree
 	tip    *headertree.Node
 }
@@ -133,7 +151,7 @@ func openHistory(directory string) (*storedHistory, error) {
 		defer blocks.Close()
 		return nil, errkind.Corruptf("%s ends at block %s, expected %s", path, tip.Hash(), manifest.TipHash)
 	}
-	return &storedHistory{manifest, params, blocks, tree, tip}, nil
+	return &storedHistory{manifest, params, HistoryBlocks{blocks, manifest.FormatVersion > 1}, tree, tip}, nil
 }
 
 // loadBlockFile opens path and adds its headers to tree. It returns the first block with the most

@@ -31,6 +31,9 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/powsim/traffic"
 )
 
+// MaxSteadyBlockCount bounds HistoryConfig.SteadyBlockCount.
+const MaxSteadyBlockCount = 100_000
+
 const (
 	maxUnspentOutputCount  = 400_000_000
 	maxHistoryPaymentCount = 2_000_000
@@ -64,12 +67,14 @@ type HistoryConfig struct {
 	EndTime time.Time
 	// Payments are further outputs, each with at least 12 confirmations at the tip.
 	Payments []wire.TxOut
+	// SteadyBlockCount is the number of full blocks at the end. They keep the size of the background set.
+	SteadyBlockCount int
 }
 
 // BuildHistory writes the history of config to directory, which must not hold one yet.
 //
-// The chain has four parts: empty blocks whose rewards fund the rest, blocks that grow the
-// background set, blocks of payments, and empty blocks that confirm the payments.
+// The chain has five parts: empty blocks whose rewards fund the rest, blocks that grow the
+// background set, blocks of payments, empty blocks that confirm the payments, and steady blocks.
 func BuildHistory(ctx context.Context, directory string, config HistoryConfig) (*History, error) {
 	builder, err := newHistoryBuilder(config)
 	if err != nil {
@@ -106,6 +111,8 @@ type historyBuilder struct {
 	seeder        *traffic.Seeder
 	paymentBlocks map[external.Height]ledger.Selection
 	tipHeight     external.Height
+	// steady is nil without steady blocks.
+	steady *traffic.Sequence
 }
 
 func newHistoryBuilder(config HistoryConfig) (*historyBuilder, error) {
@@ -125,6 +132,7 @@ func newHistoryBuilder(config HistoryConfig) (*historyBuilder, error) {
 	paymentValue, err := ledger.SumPayments(config.Payments)
 	if err := cmp.Or(err,
 		checkRange("unspent output count", config.UnspentOutputCount, 0, maxUnspentOutputCount),
+		checkRange("steady block count", config.SteadyBlockCount, 0, MaxSteadyBlockCount),
 		checkRange("payment count", len(config.Payments), 0, maxHistoryPaymentCount),
 		checkRange("total payment value in satoshis", paymentValue, 0, maxPaymentValue),
 	); err != nil {
@@ -159,6 +167,9 @@ func (b *historyBuilder) assembleFundingBlocks() {
 		}
 	}
 	b.seeder = traffic.NewSeeder(roots, b.config.UnspentOutputCount, rand.New(rand.NewPCG(b.config.Seed, 0)))
+	if b.config.SteadyBlockCount > 0 {
+		b.steady = traffic.NewSequence(rand.New(rand.NewPCG(b.config.Seed, 1)), mining.MaxTransactionWeight)
+	}
 }
 
 // planPayments builds the payment transactions first, because the timestamps of all blocks depend
@@ -192,7 +203,7 @@ func (b *historyBuilder) planPayments(ctx context.Context) error {
 			}
 		}
 	}
-	b.tipHeight = height + paymentConfirmations
+	b.tipHeight = height + paymentConfirmations + external.Height(b.config.SteadyBlockCount)
 	return ctx.Err()
 }
 
@@ -234,12 +245,23 @@ func (b *historyBuilder) prepareBlock(height external.Height) func() *mining.Blo
 	if int(height) <= len(b.fundingBlocks) {
 		return func() *mining.Block { return b.fundingBlocks[height-1] }
 	}
-	batch, payments := b.seeder.BuildBatch(height), b.paymentBlocks[height]
+	batch, payments := b.buildBatch(height), b.paymentBlocks[height]
 	b.history.UnspentOutputCount += batch.Growth
 	for _, transaction := range payments.Transactions {
 		b.history.UnspentOutputCount += len(transaction.MsgTx().TxOut) - len(transaction.MsgTx().TxIn)
 	}
 	return func() *mining.Block { return mining.Assemble(b.params, newTemplate(height, payments, batch)) }
+}
+
+func (b *historyBuilder) buildBatch(height external.Height) traffic.Batch {
+	if int(b.tipHeight-height) < b.config.SteadyBlockCount {
+		return b.steady.BuildBatch(height)
+	}
+	batch := b.seeder.BuildBatch(height)
+	if b.steady != nil {
+		b.steady.AddBatch(height, &batch)
+	}
+	return batch
 }
 
 func (b *historyBuilder) appendBlocks(file *blockfile.File, results <-chan chan *mining.Block) error {
@@ -253,6 +275,7 @@ func (b *historyBuilder) appendBlocks(file *blockfile.File, results <-chan chan 
 		if err != nil {
 			return err
 		}
+		record.Raw = append(record.Raw[:record.PrefixLength], traffic.Encoding(record.Raw[record.PrefixLength:]).Pack()...)
 		if err := file.Append(record); err != nil {
 			return err
 		}

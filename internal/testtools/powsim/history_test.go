@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io/fs"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,7 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/testtools/powsim/blockfile"
+	"github.com/pinchain/pinchain/internal/testtools/powsim/traffic"
 )
 
 func TestHistoryIsDeterminedByItsConfig(t *testing.T) {
@@ -82,6 +86,56 @@ func TestHistoryHoldsTheRequestedOutputs(t *testing.T) {
 		require.Equal(t, heights[payment.Outpoint.Hash], payment.Height)
 		require.GreaterOrEqual(t, history.Tip().CountConfirmations(payment.Height), uint32(12))
 	}
+}
+
+func TestSteadyBlocksAreFullAndValidAndCanBeOmitted(t *testing.T) {
+	t.Parallel()
+	config := HistoryConfig{UnspentOutputCount: 13_000}
+	seeded, err := BuildHistory(t.Context(), t.TempDir(), config)
+	require.NoError(t, err)
+	config.SteadyBlockCount = 3
+	cluster := startTestCluster(t, config)
+	require.Equal(t, seeded.Tip().Height+3, cluster.history.Tip().Height)
+	require.Equal(t, seeded.UnspentOutputCount+3, cluster.history.UnspentOutputCount, "only the rewards are added")
+	block := exchangeMessage[*wire.MsgBlock](cluster.connectObserver("a", 0), newGetData(wire.InvTypeBlock, cluster.history.Tip().Hash))
+	require.Len(t, block.Transactions, 1+traffic.MaxTransactionsPerBlock)
+
+	restartCluster := func(omittedCount int) {
+		cluster.Stop()
+		cluster.config.OmittedBlockCount = omittedCount
+		cluster.startProcesses()
+	}
+	restartCluster(3)
+	require.Equal(t, cluster.history.BlockAt(seeded.Tip().Height).Hash, cluster.connectObserver("a", 0).queryTip())
+	restartCluster(0)
+	newFullNode(cluster).syncTo(cluster.mineBlocks(1))
+}
+
+func TestHistoryOfFormatVersion1IsRead(t *testing.T) {
+	t.Parallel()
+	packedDirectory, directory := t.TempDir(), t.TempDir()
+	history, err := BuildHistory(t.Context(), packedDirectory, HistoryConfig{UnspentOutputCount: 100})
+	require.NoError(t, err)
+	readRecords := func(directory string) (records []blockfile.Record) {
+		blocks, err := OpenHistoryBlocks(directory)
+		require.NoError(t, err)
+		defer blocks.Close()
+		for height := range history.Tip().Height {
+			record, err := blocks.ReadBlock(history.BlockAt(height + 1).Hash)
+			require.NoError(t, err)
+			records = append(records, record)
+		}
+		return records
+	}
+	file, _, err := blockfile.Open(filepath.Join(directory, blockFileName))
+	require.NoError(t, err)
+	for _, record := range readRecords(packedDirectory) {
+		require.NoError(t, file.Append(record))
+	}
+	require.NoError(t, file.Close())
+	manifest := historyManifest{FormatVersion: 1, Network: history.Network, TipHash: history.Tip().Hash}
+	require.NoError(t, configfile.WriteJSON(filepath.Join(directory, historyManifestName), manifest, 0o644))
+	require.Equal(t, readRecords(packedDirectory), readRecords(directory))
 }
 
 func TestInterruptedHistoryBuildCanBeRepeated(t *testing.T) {

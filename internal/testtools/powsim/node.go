@@ -69,7 +69,7 @@ func RunNode(ctx context.Context, directory string, index int, logger *slog.Logg
 	if err := os.MkdirAll(backgroundDirectory, 0o750); err != nil {
 		return err
 	}
-	chain, err := openChain(manifest.HistoryDirectory, nodeDirectory, backgroundDirectory, random.Uint64())
+	chain, err := openChain(manifest, nodeDirectory, backgroundDirectory, random.Uint64())
 	if err != nil {
 		return err
 	}

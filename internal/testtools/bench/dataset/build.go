@@ -18,6 +18,7 @@ import (
 	"github.com/pinchain/pinchain/contracts/queryprobe"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -56,6 +57,7 @@ func (d *Dataset) buildFiles(ctx context.Context, logger *slog.Logger, onHistory
 		ValidatorCount: d.Config.ValidatorCount,
 		History: powsim.HistoryConfig{
 			Network: d.Config.Network, Seed: d.Config.Seed, UnspentOutputCount: d.Config.UnspentOutputCount, EndTime: genesisTime, Payments: payments,
+			SteadyBlockCount: d.Config.AbsenceBlockCount,
 		},
 		EditGenesis: func(genesis *protocol.Genesis, history *powsim.History) error {
 			d.HistoryTip, d.GenesisPinHeight, d.UnspentOutputCount = history.Tip(), genesis.External.PinHeight, history.UnspentOutputCount
@@ -63,7 +65,7 @@ func (d *Dataset) buildFiles(ctx context.Context, logger *slog.Logger, onHistory
 				deposits[index].Outpoint = history.PaymentOutpoints[index].Outpoint
 			}
 			genesis.Timestamp = protocol.Timestamp(genesisTime.UnixMilli())
-			if err := configfile.WriteJSON(d.GetEmptyGenesisPath(), genesis, 0o644); err != nil {
+			if err := d.writeEmptyGeneses(*genesis, history); err != nil {
 				return err
 			}
 			onHistoryReady(d)
@@ -83,6 +85,17 @@ func (d *Dataset) buildFiles(ctx context.Context, logger *slog.Logger, onHistory
 	}
 	return d.Deployment.Save(d.directory.LendPath())
 }
+
+func (d *Dataset) writeEmptyGeneses(genesis protocol.Genesis, history *powsim.History) error {
+	if err := configfile.WriteJSON(d.GetEmptyGenesisPath(), &genesis, 0o644); err != nil || d.Config.AbsenceBlockCount == 0 {
+		return err
+	}
+	genesis.External.SetPin(history.BlockAt(d.GenesisPinHeight - external.Height(d.Config.AbsenceBlockCount)))
+	return configfile.WriteJSON(d.GetAbsenceGenesisPath(), &genesis, 0o644)
+}
+
+// GetAbsenceGenesisPath is GetEmptyGenesisPath with a pin before the last Config.AbsenceBlockCount blocks.
+func (d *Dataset) GetAbsenceGenesisPath() string { return d.joinPath("absence-genesis.json") }
 
 // planDeposits sets Positions and Claimable. Their deposits are slices of the result.
 func (d *Dataset) planDeposits() ([]Deposit, error) {

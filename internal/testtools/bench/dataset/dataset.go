@@ -95,8 +95,8 @@ type Dataset struct {
 	HistoryTip         external.BlockRef
 	GenesisPinHeight   external.Height
 	UnspentOutputCount int
-	// UnspentSample and SpentSample are uniform samples of the outputs of the whole history, by
-	// their state at its tip. The former includes unspendable outputs.
+	// UnspentSample and SpentSample are uniform samples of the unspent outputs at the history's tip, and of those
+	// that its last sampleWindowBlocks blocks spend. The former includes unspendable outputs.
 	UnspentSample, SpentSample OutpointList
 
 	directory layout.Directory

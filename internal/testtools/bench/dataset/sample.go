@@ -22,7 +22,9 @@ const (
 	// maxSampleCount is the approximate limit of Dataset.UnspentSample. Its records lie on nearly every
 	// 4 KiB page of an index of 40 million outputs.
 	maxSampleCount = 4_000_000
-	outpointBytes  = chainhash.HashSize + 4
+	// sampleWindowBlocks bounds the memory of sampling. Dataset.SpentSample covers that many blocks at the tip.
+	sampleWindowBlocks = 4096
+	outpointBytes      = chainhash.HashSize + 4
 )
 
 // OutpointList is a sequence of outpoints, each a txid and a big-endian index. Gob decodes it at
@@ -51,31 +53,26 @@ func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) er
 	}
 	defer blocks.Close()
 	stride := uint64(history.UnspentOutputCount/maxSampleCount + 1)
-	blockCount := int(history.Tip().Height)
-	createdByBlock, spentByBlock := make([][]wire.OutPoint, blockCount), make([][]wire.OutPoint, blockCount)
-	if err := concurrency.RunParallel(ctx, blockCount, runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
-		stored, err := blocks.ReadBlock(history.BlockAt(external.Height(index + 1)).Hash)
-		if err != nil {
-			return err
-		}
-		raw, err := mining.RemoveWitnesses(stored.Raw)
-		if err != nil {
-			return err
-		}
-		block, err := rawblock.Parse(raw)
-		if err != nil {
-			return err
-		}
-		createdByBlock[index], spentByBlock[index] = sampleBlock(block, stride)
-		return nil
-	}); err != nil {
-		return err
-	}
+	var created []wire.OutPoint
 	isSpent := make(map[wire.OutPoint]bool)
-	for _, outpoint := range slices.Concat(spentByBlock...) {
-		isSpent[outpoint] = true
+	blockCount := int(history.Tip().Height)
+	for start, end := 0, (blockCount-1)%sampleWindowBlocks+1; start < blockCount; start, end = end, end+sampleWindowBlocks {
+		createdByBlock, spentByBlock := make([][]wire.OutPoint, end-start), make([][]wire.OutPoint, end-start)
+		if err := concurrency.RunParallel(ctx, end-start, runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
+			block, err := parseHistoryBlock(blocks, history.BlockAt(external.Height(start+index+1)).Hash)
+			if err == nil {
+				createdByBlock[index], spentByBlock[index] = sampleBlock(block, stride)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		created = append(slices.DeleteFunc(created, func(outpoint wire.OutPoint) bool { return isSpent[outpoint] }), slices.Concat(createdByBlock...)...)
+		clear(isSpent)
+		for _, outpoint := range slices.Concat(spentByBlock...) {
+			isSpent[outpoint] = true
+		}
 	}
-	created := slices.Concat(createdByBlock...)
 	for _, index := range rand.New(rand.NewPCG(d.Config.Seed, 1)).Perm(len(created)) {
 		if outpoint := created[index]; isSpent[outpoint] {
 			d.SpentSample.addOutpoint(outpoint)
@@ -84,6 +81,18 @@ func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) er
 		}
 	}
 	return nil
+}
+
+func parseHistoryBlock(blocks powsim.HistoryBlocks, hash chainhash.Hash) (*rawblock.Block, error) {
+	stored, err := blocks.ReadBlock(hash)
+	if err != nil {
+		return nil, err
+	}
+	raw, err := mining.RemoveWitnesses(stored.Raw)
+	if err != nil {
+		return nil, err
+	}
+	return rawblock.Parse(raw)
 }
 
 // sampleBlock returns about one in stride of the outputs that block creates, and of those that it spends.

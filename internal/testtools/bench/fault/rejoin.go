@@ -27,6 +27,8 @@ const (
 	diskEmpty        diskState = "empty"
 	diskOld          diskState = "old"
 	diskCorruptIndex diskState = "corrupt_index"
+	// diskBeforeAbsence has the genesis state, and lacks the last dataset.absence_blocks of the history.
+	diskBeforeAbsence diskState = "before_absence"
 )
 
 // rejoin kills a validator, starts it at the end, and observes it until it answers again. The validator
@@ -47,7 +49,7 @@ type rejoin struct {
 
 func (a *rejoin) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	a.Disk = cmp.Or(a.Disk, diskIntact)
-	if err := checkChoice("disk", a.Disk, diskIntact, diskEmpty, diskOld, diskCorruptIndex); err != nil {
+	if err := cmp.Or(checkChoice("disk", a.Disk, diskIntact, diskEmpty, diskOld, diskCorruptIndex, diskBeforeAbsence), a.checkAbsence(s, fault)); err != nil {
 		return err
 	}
 	fault.requireOfEachValidator(unreachableCount)
@@ -111,6 +113,9 @@ func (a *rejoin) stopValidator(ctx context.Context, run *faultRun, validator *su
 		err = run.restoreBackups(validator.ListStoreDirectories()...)
 	case diskCorruptIndex:
 		err = run.corruptIndex(validator)
+	case diskBeforeAbsence:
+		status.ObserverTip.Height -= uint32(run.Schedule.scenario.Dataset.AbsenceBlockCount)
+		err = run.restoreDiskBeforeAbsence(validator)
 	case diskIntact:
 	}
 	return status, err

@@ -71,6 +71,8 @@ type Dataset struct {
 	LiquidatableShare float64 `toml:"liquidatable_share"`
 	// WatchlistCount accounts have a list of outputs in PlainWatchlist.
 	WatchlistCount int `toml:"watchlists"`
+	// AbsenceBlockCount full blocks end the history. A validator can rejoin with its disk from before them.
+	AbsenceBlockCount int `toml:"absence_blocks"`
 }
 
 // External holds the simulator's settings at the start.

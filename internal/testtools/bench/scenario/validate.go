@@ -10,6 +10,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 const (
@@ -90,6 +91,7 @@ func (d Dataset) validate() error {
 		CheckRange("dataset.max_position_deposits", d.MaxPositionDeposits, 1, lend.MaxPositionDeposits),
 		CheckRange("dataset.deposits", d.DepositCount, minPositionCount*d.MaxPositionDeposits, maxDepositCount-1),
 		CheckRange("dataset.claimable_deposits", d.ClaimableDepositCount, 1, maxDepositCount-d.DepositCount),
+		CheckRange("dataset.absence_blocks", d.AbsenceBlockCount, 0, powsim.MaxSteadyBlockCount),
 		CheckRange("dataset.watchlists", d.WatchlistCount, 0, d.AccountCount),
 		CheckRange("dataset.liquidatable_share", d.LiquidatableShare, 0, 0.5),
 	)

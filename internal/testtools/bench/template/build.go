@@ -72,9 +72,14 @@ func (t *Template) buildFiles(ctx context.Context, config Config) error {
 // index does not depend on the accounts, so it need not wait for them.
 func indexHistory(ctx context.Context, config Config, directory layout.Directory) (*supervisor.Validator, error) {
 	data := config.Dataset
+	genesisPath, omittedCount := data.GetEmptyGenesisPath(), 0
+	if config.IsBeforeAbsence {
+		genesisPath, omittedCount = data.GetAbsenceGenesisPath(), data.Config.AbsenceBlockCount
+	}
+	tipHeight := uint32(data.HistoryTip.Height) - uint32(omittedCount)
 	simulator, err := powsim.StartCluster(ctx, powsim.ClusterConfig{
 		Executable: config.SimulatorExecutable, Directory: directory.SimulatorDirectory(), HistoryDirectory: data.Directory().HistoryDirectory(),
-		NodeCount: 1, Settings: powsim.Settings{MiningPaused: true},
+		OmittedBlockCount: omittedCount, NodeCount: 1, Settings: powsim.Settings{MiningPaused: true},
 	})
 	if err != nil {
 		return nil, err
@@ -85,16 +90,22 @@ func indexHistory(ctx context.Context, config Config, directory layout.Directory
 		return nil, err
 	}
 	validator := supervisor.NewValidator(config.Node, data, directory, topology, 0)
-	validator.Config.GenesisFile = data.GetEmptyGenesisPath()
+	validator.Config.GenesisFile = genesisPath
+	if config.Base != nil {
+		// The chain of Base belongs to the complete genesis.
+		if err := errors.Join(config.Base.CopyTo(validator.Config), os.RemoveAll(filepath.Join(validator.Config.DerivedDirectory, chainName))); err != nil {
+			return nil, err
+		}
+	}
 	progress := rate.Sometimes{Interval: progressInterval}
 	return validator, runUntilStatus(ctx, validator, func(status pinapi.NodeStatus) error {
-		if status.ObserverTip.Height == uint32(data.HistoryTip.Height) {
+		if status.ObserverTip.Height == tipHeight {
 			return nil
 		}
 		progress.Do(func() {
-			config.Logger.Info("indexing", "height", status.ObserverTip.Height, "tip", data.HistoryTip.Height)
+			config.Logger.Info("indexing", "height", status.ObserverTip.Height, "tip", tipHeight)
 		})
-		return fmt.Errorf("it has indexed height %d of %d", status.ObserverTip.Height, data.HistoryTip.Height)
+		return fmt.Errorf("it has indexed height %d of %d", status.ObserverTip.Height, tipHeight)
 	})
 }
 

@@ -50,6 +50,10 @@ type Config struct {
 	Node                supervisor.Program
 	SimulatorExecutable string
 	Logger              *slog.Logger
+	// IsBeforeAbsence omits the last Dataset.Config.AbsenceBlockCount external blocks.
+	IsBeforeAbsence bool
+	// Base, unless nil, is the template with IsBeforeAbsence. A build continues from its files.
+	Base *Template
 }
 
 // Open returns the template of config, after building it if there is none.
