@@ -25,7 +25,7 @@ const (
 
 var errChunkFull = errors.New("the chunk is full")
 
-// chunkSource reads the chunks of one snapshot. It is safe for concurrent use.
+// chunkSource reads the chunks of one snapshot. One of its fields is nil. It is safe for concurrent use.
 type chunkSource struct {
 	index *outputindex.Exporter
 	state *state.Export
@@ -62,8 +62,11 @@ func (s chunkSource) readChunk(position chunkPosition, buffer []byte) (chunk, ne
 }
 
 func (s chunkSource) releaseExports() error {
+	if s.state != nil {
+		return s.state.Close()
+	}
 	s.index.Release()
-	return s.state.Close()
+	return nil
 }
 
 func appendOutputRecord(chunk []byte, record *recordstore.Record) []byte {

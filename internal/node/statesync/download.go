@@ -22,20 +22,25 @@ const (
 	chunkRetryInterval = 200 * time.Millisecond
 )
 
-// download supplies the chunks of one snapshot. It keeps each in a file that is named by its hash, so
+// download supplies the chunks of one installation. It keeps each in a file that is named by its hash, so
 // that a restarted node fetches only the rest. The files are not synced, because every read verifies them.
 type download struct {
-	directory string
-	fetcher   *peerfetch.Fetcher
-	reporter  *reporter
+	*Syncer
 
 	mutex sync.Mutex
 	bytes progress
 	meter rateMeter
 }
 
+// chunkReader is the download of one snapshot.
+type chunkReader struct {
+	*download
+	directory string
+	fetcher   *peerfetch.Fetcher
+}
+
 func (s *Syncer) getChunkDirectory(id snapshotID) string {
-	return filepath.Join(s.config.Directory, id.ManifestHash.Hex())
+	return filepath.Join(s.config.Directory, id.Part.getKind().String(), fmt.Sprint(id.Height))
 }
 
 func (s *Syncer) hasChunks(id snapshotID) bool {
@@ -43,24 +48,26 @@ func (s *Syncer) hasChunks(id snapshotID) bool {
 	return err == nil
 }
 
-// openDownload deletes the chunks of any other snapshot.
-func (s *Syncer) openDownload(id snapshotID, byteCount uint64) (*download, error) {
-	isResumed := s.hasChunks(id)
+// openSnapshot deletes the chunks of any other snapshot of the same kind.
+func (d *download) openSnapshot(selected *selectedSnapshot) (*chunkReader, error) {
+	directory, isResumed := d.getChunkDirectory(selected.id), d.hasChunks(selected.id)
 	if !isResumed {
-		if err := os.RemoveAll(s.config.Directory); err != nil {
+		if err := os.RemoveAll(filepath.Dir(directory)); err != nil {
 			return nil, err
 		}
 	}
-	s.config.Logger.Info("downloading a snapshot", "height", id.Height, "executed_height", s.getExecutedHeight(), "bytes", byteCount, "resumed", isResumed)
-	opened := &download{
-		directory: s.getChunkDirectory(id), fetcher: peerfetch.New(s.config.Mesh, s.chunkService), reporter: &s.reporter, bytes: progress{total: byteCount},
+	d.config.Logger.Info("downloading a snapshot", "kind", selected.Part.getKind(), "height", selected.Height,
+		"executed_height", d.getExecutedHeight(), "bytes", selected.estimateSnapshotBytes(), "resumed", isResumed)
+	d.recordProgress(progress{total: selected.estimateSnapshotBytes()})
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
 	}
-	opened.recordProgress(0)
-	return opened, os.MkdirAll(opened.directory, 0o755)
+	// From here on consensus fetches only the payloads that follow the snapshot.
+	return &chunkReader{d, directory, peerfetch.New(d.config.Mesh, d.chunkService)}, d.config.Payloads.SkipTo(selected.payload)
 }
 
 // getChunk is safe for concurrent use.
-func (d *download) getChunk(ctx context.Context, ref chunkRef) ([]byte, error) {
+func (d *chunkReader) getChunk(ctx context.Context, ref chunkRef) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -74,11 +81,11 @@ func (d *download) getChunk(ctx context.Context, ref chunkRef) ([]byte, error) {
 			return nil, err
 		}
 	}
-	d.recordProgress(ref.ByteCount)
+	d.recordProgress(progress{done: ref.ByteCount})
 	return chunk, nil
 }
 
-func (d *download) fetchChunk(ctx context.Context, hash common.Hash) ([]byte, error) {
+func (d *chunkReader) fetchChunk(ctx context.Context, hash common.Hash) ([]byte, error) {
 	for startTime := time.Now(); ; {
 		chunk, err := fetchByHash(ctx, d.fetcher, hash)
 		if err == nil {
@@ -99,12 +106,10 @@ func fetchByHash(ctx context.Context, fetcher *peerfetch.Fetcher, hash common.Ha
 	})
 }
 
-func (d *download) recordProgress(byteCount uint64) {
+func (d *download) recordProgress(added progress) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.bytes.done += byteCount; d.bytes.countRemaining() > 0 {
-		d.reporter.reportStatus(d.bytes.buildStatus(pinapi.StageSnapshotDownload), d.meter.estimateDuration(time.Now(), d.bytes), true)
-	} else {
-		d.reporter.reportStatus(progress{total: 1}.buildStatus(pinapi.StageSnapshotInstall), unknownDuration, true)
-	}
+	d.bytes.done += added.done
+	d.bytes.total = max(d.bytes.total+added.total, d.bytes.done+1) // It is an estimate.
+	d.reporter.reportStatus(d.bytes.buildStatus(pinapi.StageSnapshotDownload), d.meter.estimateDuration(time.Now(), d.bytes), true)
 }

@@ -25,7 +25,8 @@ func FuzzMessageCost(f *testing.F) {
 		costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(historyRequest{kind, gaps.Range{Last: 3}}))
 	}
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP([]offer{{}}))
-	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(protocol.Height(snapshotInterval)))
+	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(offerRequest{statePart, snapshotInterval}))
+	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(offerRequest{2 * statePart, snapshotInterval}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		for _, serve := range []func(quorum.ValidatorIndex, []byte) ([]byte, error){s.serveHistory, s.serveOffers, s.serveChunk} {
 			_ = costtest.Check(t, len(message), func() error {

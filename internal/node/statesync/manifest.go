@@ -22,16 +22,54 @@ const (
 
 	maxRequestBytes = 32
 	maxOffersBytes  = 256 * maxHeldSnapshots
-	// maxChunkBytes also bounds a manifest, and so a snapshot to about 100 GB.
+	// maxChunkBytes also bounds a manifest, and so a part to about 100 GB.
 	maxChunkBytes = 4 << 20
 )
 
-// manifest describes the index and the state after one block. Its RLP is the same on every node.
+// part names a range of sections that has its own manifest. The first part of the index is downloaded
+// while the validators hash the next.
+type part uint8
+
+const (
+	indexPartCount       = 8
+	sectionsPerPart      = stateSection / indexPartCount
+	statePart       part = indexPartCount
+)
+
+// dataKind is the content of a snapshot: the index or the state.
+type dataKind int
+
+const (
+	indexData dataKind = iota
+	stateData
+	dataKindCount
+)
+
+func (k dataKind) String() string { return [...]string{"index", "state"}[k] }
+
+func (p part) getKind() dataKind { return dataKind(p / statePart) }
+
+// getSectionRange returns the first section of p, and the one after its last.
+func (p part) getSectionRange() (start, end int) {
+	start = int(p) * sectionsPerPart
+	return start, min(start+sectionsPerPart, stateSection+1)
+}
+
+// manifest describes one part of the data after one block. Its RLP is the same on every node.
 type manifest struct {
 	Height                 protocol.Height
+	Part                   part
 	BlockHash, PayloadHash common.Hash
-	// Sections has the chunks of each section in key order.
-	Sections [stateSection + 1][]chunkRef
+	// Sections has the chunks of each section of Part in key order.
+	Sections [][]chunkRef
+}
+
+// estimateSnapshotBytes extrapolates from m to all parts of its kind. Output ids are uniform.
+func (m *manifest) estimateSnapshotBytes() uint64 {
+	if m.Part == statePart {
+		return countBytes(m.Sections)
+	}
+	return indexPartCount * countBytes(m.Sections)
 }
 
 type chunkRef struct {
@@ -53,21 +91,27 @@ func countBytes(sections [][]chunkRef) (byteCount uint64) {
 // snapshotID is what a validator signs once it has built a manifest from its own data.
 type snapshotID struct {
 	Height       protocol.Height
+	Part         part
 	ManifestHash common.Hash
 }
 
 // Statement implements quorum.Subject. The domain has the version of the manifest and chunk encodings.
 //
-//	| height, 8 big-endian | manifest hash, 32 |
+//	| height, 8 big-endian | part, 1 | manifest hash, 32 |
 func (id snapshotID) Statement() quorum.Statement {
-	body := binary.BigEndian.AppendUint64(nil, uint64(id.Height))
-	return quorum.Statement{Domain: "pinchain/snapshot-1", Body: append(body, id.ManifestHash[:]...)}
+	body := append(binary.BigEndian.AppendUint64(nil, uint64(id.Height)), byte(id.Part))
+	return quorum.Statement{Domain: "pinchain/snapshot-2", Body: append(body, id.ManifestHash[:]...)}
 }
 
-// offer announces a snapshot that a validator holds. Until its manifest is built it has only a height.
-//
-// A request on p2p.ChannelSnapshotOffer is the RLP of a height to build, or of 0, and the reply is
-// that of all offers. A request on p2p.ChannelSnapshotChunk is the hash of a chunk or of a manifest.
+// offerRequest is a request on p2p.ChannelSnapshotOffer. The reply has an offer for each held snapshot with Part.
+// A request on p2p.ChannelSnapshotChunk is the hash of a chunk or of a manifest.
+type offerRequest struct {
+	Part part
+	// BuildHeight, unless 0, asks for a snapshot with Part at that height.
+	BuildHeight protocol.Height
+}
+
+// offer announces a part that a validator holds. Until its manifest is built it has no hash or signature.
 type offer struct {
 	ID        snapshotID
 	Signature quorum.Signature

@@ -13,9 +13,9 @@ import (
 // pollTimeout bounds one poll of the validators.
 const pollTimeout = 2 * time.Second
 
-// pollPeers sends the RLP of request to every connected validator, and yields their replies as they
+// pollPeers sends the RLP of its request to every connected validator, and yields their replies as they
 // arrive. It yields the zero Reply for a validator that fails.
-func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, request any) iter.Seq2[quorum.ValidatorIndex, Reply] {
+func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, getRequest func(quorum.ValidatorIndex) any) iter.Seq2[quorum.ValidatorIndex, Reply] {
 	type response struct {
 		peer  quorum.ValidatorIndex
 		reply Reply
@@ -28,7 +28,7 @@ func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, 
 		for _, peer := range peers {
 			go func() {
 				received := response{peer: peer}
-				encoding, err := service.Request(ctx, peer, protocol.MustEncodeRLP(request))
+				encoding, err := service.Request(ctx, peer, protocol.MustEncodeRLP(getRequest(peer)))
 				if err == nil {
 					received.reply, err = decodeMessage[Reply](encoding)
 				}

@@ -40,6 +40,8 @@ type routeSelector struct {
 	// status is that of replay, without its time left.
 	status         pinapi.SyncStatus
 	replayDuration time.Duration
+	// needsIndex is set if the index is too far behind to catch up during the download of the state.
+	needsIndex bool
 }
 
 // isBehind reports whether a snapshot height lies between this node and the network, however both are aligned.
@@ -57,6 +59,9 @@ func (r *routeSelector) observeReplay(now time.Time, observed replayProgress) {
 	}
 	r.residualLag = min(r.residualLag, observed.executed.countRemaining())
 	executing, indexing := r.executionMeter.estimateDuration(now, observed.executed), r.indexerMeter.estimateDuration(now, observed.indexed)
+	// The height of the index is 0 until an external peer has announced a chain.
+	r.needsIndex = observed.indexed.done == 0 ||
+		observed.indexed.countRemaining() > maxSteadyIndexLag && (indexing == unknownDuration || indexing > installDuration)
 	switch {
 	case observed.indexed.countRemaining() <= maxSteadyIndexLag || indexing == stalledDuration:
 		r.status, r.replayDuration = observed.executed.buildStatus(pinapi.StageExecuting), executing
@@ -75,6 +80,14 @@ func (r *routeSelector) prefersSnapshot(delay time.Duration) bool {
 	snapshotDuration := delay + installDuration + time.Duration(r.snapshotBytes)*(time.Second/snapshotBytesPerSecond)
 	isFaster := r.replayDuration > snapshotDuration && r.observed.executed.countRemaining()-r.residualLag >= snapshotInterval
 	return r.route == RouteSnapshot || r.observed.needsSkippedPayload || isFaster
+}
+
+// selectFirstPart returns the part with which a download starts.
+func (r *routeSelector) selectFirstPart() part {
+	if r.needsIndex {
+		return 0
+	}
+	return statePart
 }
 
 // recordInstallation makes the blocks that follow a snapshot a new decision, whatever route was configured.

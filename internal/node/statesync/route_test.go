@@ -40,6 +40,15 @@ func TestRouteSelection(t *testing.T) {
 	}
 }
 
+func TestIndexIsDownloadedOnlyIfIndexingTakesLong(t *testing.T) {
+	for externalLag, expected := range map[uint64]part{0: statePart, 500: statePart, 20_000: 0} {
+		var selector routeSelector
+		selector.observeReplay(time.Unix(0, 0), replayProgress{indexed: progress{500, 1000 + externalLag}})
+		selector.observeReplay(time.Unix(5, 0), replayProgress{indexed: progress{1000, 1000 + externalLag}})
+		require.Equal(t, expected, selector.selectFirstPart(), "external lag %d", externalLag)
+	}
+}
+
 func TestPauseDoesNotCountAsSlowReplay(t *testing.T) {
 	var selector routeSelector
 	selector.observeReplay(time.Unix(0, 0), replayProgress{executed: progress{1000, 1000}})

@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -22,12 +23,16 @@ import (
 const (
 	// searchTimeout is the time after which another height is requested.
 	searchTimeout = 2 * time.Minute
-	// maxSnapshotAge is the age above which executing the later blocks takes longer than
-	// building a new manifest.
-	maxSnapshotAge = 100 * time.Second
+	// builderTimeout is the time without a certified manifest after which every validator is asked to build it.
+	builderTimeout = 10 * time.Second
+	// manifestPollInterval is the period of the polls during a download.
+	manifestPollInterval = 250 * time.Millisecond
 )
 
-// selectedSnapshot is a verified manifest, with the payload and the block that it names.
+// maxSnapshotAges has the age above which applying the later blocks takes longer than building new manifests.
+var maxSnapshotAges = [dataKindCount]time.Duration{indexData: 100 * time.Second, stateData: 20 * time.Second}
+
+// selectedSnapshot is a verified manifest. That of a first part has its payload, and that of the state also its block.
 type selectedSnapshot struct {
 	manifest
 	id      snapshotID
@@ -35,13 +40,24 @@ type selectedSnapshot struct {
 	block   *execution.Block
 }
 
-// search is one attempt to obtain a certified manifest.
+// search is one attempt to obtain a certified manifest of part.
 type search struct {
-	deadline time.Time
-	// minHeight is the lowest acceptable snapshot, unless its download has begun.
-	minHeight protocol.Height
+	part      part
+	startTime time.Time
+	// heights bounds an acceptable snapshot. One below freshHeight is acceptable only if its download has begun.
+	heights     gaps.Range
+	freshHeight protocol.Height
 	// buildHeight is 0 in the first poll, which finds the snapshots that others have requested.
 	buildHeight protocol.Height
+}
+
+// newSearch returns a search for a recent snapshot at or above minHeight.
+func (s *Syncer) newSearch(needed part, minHeight protocol.Height) search {
+	networkHeight := s.config.Readiness.GetHeights().Network
+	maxLag := max(s.config.Readiness.CountBlocks(maxSnapshotAges[needed.getKind()]), snapshotInterval)
+	return search{
+		part: needed, startTime: time.Now(), heights: gaps.Range{First: minHeight, Last: math.MaxUint64}, freshHeight: networkHeight - min(networkHeight, maxLag),
+	}
 }
 
 // selectSnapshot reports the progress of replay, until a snapshot is faster and available.
@@ -60,7 +76,12 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 			s.reporter.reportStatus(s.selector.status, s.selector.replayDuration, s.selector.isBehind())
 			continue
 		}
-		selected, err := s.advanceSearch(ctx, &current)
+		if needed := s.selector.selectFirstPart(); needed != current.part || time.Since(current.startTime) > searchTimeout {
+			current = s.newSearch(needed, 0)
+		}
+		selected, err := s.advanceSearch(ctx, &current, func(signatures progress) {
+			s.reporter.reportStatus(signatures.buildStatus(pinapi.StageSnapshotManifest), unknownDuration, true)
+		})
 		if errors.Is(err, errkind.ErrUnavailable) {
 			s.config.Logger.Debug("no snapshot yet", "error", err)
 			continue
@@ -68,7 +89,9 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 		if err != nil {
 			return nil, err
 		}
-		if s.selector.snapshotBytes = countBytes(selected.Sections[:]); s.selector.prefersSnapshot(0) {
+		s.selector.snapshotBytes = selected.estimateSnapshotBytes()
+		s.selector.observeReplay(time.Now(), s.measureReplay()) // Only now are the headers sure to reach the snapshot's pin.
+		if s.selector.prefersSnapshot(0) && s.selector.selectFirstPart() == selected.Part {
 			return selected, nil
 		}
 	}
@@ -87,22 +110,50 @@ func (s *Syncer) measureReplay() replayProgress {
 }
 
 // advanceSearch polls the validators once. It returns errkind.ErrUnavailable until it has a snapshot.
-func (s *Syncer) advanceSearch(ctx context.Context, current *search) (*selectedSnapshot, error) {
+func (s *Syncer) advanceSearch(ctx context.Context, current *search, reportSignatures func(progress)) (*selectedSnapshot, error) {
 	networkHeight, threshold := s.config.Readiness.GetHeights().Network, s.config.Network.ValidatorSet.WeakQuorum()
-	if time.Now().After(current.deadline) {
-		maxLag := max(s.config.Readiness.CountBlocks(maxSnapshotAge), snapshotInterval)
-		*current = search{deadline: time.Now().Add(searchTimeout), minHeight: networkHeight - min(networkHeight, maxLag)}
-	}
 	result := s.pollOffers(ctx, *current)
-	signatures := progress{uint64(min(result.signatureCount, threshold-1)), uint64(threshold)}
-	s.reporter.reportStatus(signatures.buildStatus(pinapi.StageSnapshotManifest), unknownDuration, true)
+	reportSignatures(progress{uint64(min(result.signatureCount, threshold-1)), uint64(threshold)})
 	if result.certified != nil {
 		return s.fetchManifest(ctx, *result.certified)
 	}
-	if result.builderCount < threshold {
-		current.buildHeight = networkHeight - networkHeight%snapshotInterval
+	isRefused := current.buildHeight > 0 && result.builderCount < threshold
+	if isRefused && s.needsAllBuilders.Load() {
+		current.freshHeight = 0 // This node may have used its quota.
+	}
+	if isRefused || time.Since(current.startTime) > builderTimeout {
+		s.needsAllBuilders.Store(true)
+	}
+	if isFirstPoll := current.buildHeight == 0; result.builderCount < threshold {
+		current.buildHeight = min(networkHeight-networkHeight%snapshotInterval, current.heights.Last)
+		if isFirstPoll && current.buildHeight > 0 {
+			return s.advanceSearch(ctx, current, reportSignatures)
+		}
 	}
 	return nil, errkind.Unavailablef("%d validators hold the requested snapshot, and %d have signed one", result.builderCount, result.signatureCount)
+}
+
+// completeSearch returns errkind.ErrUnavailable after searchTimeout.
+func (s *Syncer) completeSearch(ctx context.Context, current search) (*selectedSnapshot, error) {
+	for {
+		selected, err := s.advanceSearch(ctx, &current, func(progress) {})
+		if !errors.Is(err, errkind.ErrUnavailable) || time.Since(current.startTime) > searchTimeout || !concurrency.Sleep(ctx, manifestPollInterval) {
+			return selected, err
+		}
+	}
+}
+
+// selectBuilders returns the validators to ask for a snapshot at height: a quarter more than must sign it,
+// unless those have failed. Nodes that catch up together select the same ones.
+func (s *Syncer) selectBuilders(height protocol.Height) []quorum.ValidatorIndex {
+	peers, threshold := s.config.Mesh.ListConnectedPeers(), s.config.Network.ValidatorSet.WeakQuorum()
+	count := threshold + (threshold+3)/4
+	if s.needsAllBuilders.Load() || len(peers) <= count {
+		return peers
+	}
+	slices.Sort(peers)
+	first, _ := slices.BinarySearch(peers, quorum.ValidatorIndex(int(height/snapshotInterval)*count%s.config.Network.ValidatorSet.Size()))
+	return slices.Concat(peers[first:], peers[:first])[:count]
 }
 
 type pollResult struct {
@@ -116,7 +167,14 @@ type pollResult struct {
 func (s *Syncer) pollOffers(ctx context.Context, current search) (result pollResult) {
 	set := s.config.Network.ValidatorSet
 	signatures := quorum.NewPool[snapshotID](set, maxHeldSnapshots)
-	for peer, offers := range pollPeers[[]offer](ctx, s, s.offerService, current.buildHeight) {
+	builders := s.selectBuilders(current.buildHeight)
+	getRequest := func(peer quorum.ValidatorIndex) any {
+		if slices.Contains(builders, peer) {
+			return offerRequest{current.part, current.buildHeight}
+		}
+		return offerRequest{Part: current.part}
+	}
+	for peer, offers := range pollPeers[[]offer](ctx, s, s.offerService, getRequest) {
 		if slices.ContainsFunc(offers, func(held offer) bool { return held.ID.Height == current.buildHeight }) {
 			result.builderCount++
 		}
@@ -137,8 +195,8 @@ func (s *Syncer) pollOffers(ctx context.Context, current search) (result pollRes
 }
 
 func (s *Syncer) isAcceptable(id snapshotID, current search) bool {
-	return id.ManifestHash != common.Hash{} && id.Height > s.getExecutedHeight() &&
-		(id.Height >= current.minHeight || s.hasChunks(id))
+	return id.ManifestHash != common.Hash{} && id.Part == current.part && id.Height > s.getExecutedHeight() &&
+		id.Height >= current.heights.First && id.Height <= current.heights.Last && (id.Height >= current.freshHeight || s.hasChunks(id))
 }
 
 // fetchManifest obtains all that an installation needs beside the chunks.
@@ -151,8 +209,11 @@ func (s *Syncer) fetchManifest(ctx context.Context, id snapshotID) (*selectedSna
 	if selected.manifest, err = decodeMessage[manifest](encoding); err != nil {
 		return nil, err
 	}
-	if selected.payload, err = s.fetchSkipTarget(ctx, id.Height, selected.PayloadHash); err != nil {
-		return nil, err
+	if id.Part > 0 && id.Part < statePart {
+		return selected, nil
+	}
+	if selected.payload, err = s.fetchSkipTarget(ctx, id.Height, selected.PayloadHash); err != nil || id.Part != statePart {
+		return selected, err
 	}
 	blocks, err := s.fetchBlocks(ctx, heights, selected.BlockHash, func(protocol.Height) (*protocol.SealedPayload, error) { return selected.payload, nil })
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -24,7 +25,7 @@ import (
 )
 
 const (
-	// A validator can cause buildBurst manifests at once, and then one for each buildInterval.
+	// A validator can cause buildBurst snapshots of each kind at once, and then one for each buildInterval.
 	buildBurst    = 2
 	buildInterval = 10 * time.Minute
 	// downloadQuota is how many times a validator can download one snapshot.
@@ -34,8 +35,8 @@ const (
 	// without a download, and in any case after maxSnapshotLifetime.
 	snapshotIdleTimeout = 5 * time.Minute
 	maxSnapshotLifetime = 15 * time.Minute
-	// maxHeldSnapshots exceeds the snapshot heights in one lifetime at a block interval of 100 ms.
-	maxHeldSnapshots = 96
+	// maxHeldSnapshots exceeds the snapshots of both kinds in one lifetime at a block interval of 100 ms.
+	maxHeldSnapshots = 192
 	// No snapshot is held while the disk has less than minFreeBytes. That exceeds what a disk of 2 GB/s
 	// takes in one expiryInterval, plus the index merges in progress.
 	minFreeBytes   = 1 << 30
@@ -51,23 +52,26 @@ type heldSnapshot struct {
 	sourceMutex sync.RWMutex
 	source      *chunkSource
 
-	manifest              manifest
-	offer                 offer
+	// first is the manifest of the first part, without its sections. It is constant.
+	first                 manifest
 	openTime, lastUseTime time.Time
-	// encodedManifest and positions are nil until the manifest is built.
-	encodedManifest []byte
-	positions       map[common.Hash]chunkPosition
-	servedCounts    map[quorum.ValidatorIndex]int
+	// The next three cover the parts that are built.
+	offers           map[part]offer
+	encodedManifests map[common.Hash][]byte
+	positions        map[common.Hash]chunkPosition
+	isBuilt          bool
+	servedCounts     map[quorum.ValidatorIndex]int
 }
 
-// server answers the requests of validators that catch up. It builds one manifest at a time, on one core.
+// server answers the requests of validators that catch up. It builds one snapshot of each kind at a time, each on one core.
 type server struct {
 	config                        Config
 	uploadLimiter, historyLimiter *rate.Limiter
 	// These two are indexed by peer.
-	buildLimiters, peerHistoryLimiters []*rate.Limiter
-	buildQueue                         chan *heldSnapshot
-	getDiskUsage                       func(directory string) (vfs.DiskUsage, error)
+	buildLimiters       [][dataKindCount]*rate.Limiter
+	peerHistoryLimiters []*rate.Limiter
+	buildQueues         [dataKindCount]chan *heldSnapshot
+	getDiskUsage        func(directory string) (vfs.DiskUsage, error)
 	// historyMutex makes one reply of history at a time wait for the shared limiters, and be read.
 	historyMutex sync.Mutex
 
@@ -82,19 +86,23 @@ func newServer(config Config) *server {
 		config:         config,
 		uploadLimiter:  rate.NewLimiter(bytesPerSecond, targetChunkBytes),
 		historyLimiter: rate.NewLimiter(bytesPerSecond/historyRateDivisor, targetChunkBytes),
-		buildQueue:     make(chan *heldSnapshot, maxHeldSnapshots),
+		buildQueues:    [...]chan *heldSnapshot{make(chan *heldSnapshot, maxHeldSnapshots), make(chan *heldSnapshot, maxHeldSnapshots)},
 		getDiskUsage:   vfs.Default.GetDiskUsage,
 	}
 	for range config.Network.ValidatorSet.Size() + p2p.MaxFollowers {
-		s.buildLimiters = append(s.buildLimiters, rate.NewLimiter(rate.Every(buildInterval), buildBurst))
+		s.buildLimiters = append(s.buildLimiters, [...]*rate.Limiter{newBuildLimiter(), newBuildLimiter()})
 		s.peerHistoryLimiters = append(s.peerHistoryLimiters, rate.NewLimiter(s.historyLimiter.Limit()/historyRateDivisor, 2*targetChunkBytes))
 	}
 	return s
 }
 
+func newBuildLimiter() *rate.Limiter { return rate.NewLimiter(rate.Every(buildInterval), buildBurst) }
+
 func (s *server) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return concurrency.ConsumeQueue(ctx, s.buildQueue, s.buildManifest) })
+	for _, queue := range s.buildQueues {
+		group.Go(func() error { return concurrency.ConsumeQueue(ctx, queue, s.buildManifests) })
+	}
 	group.Go(func() (err error) {
 		for err == nil && concurrency.Sleep(ctx, expiryInterval) {
 			err = s.expireSnapshots()
@@ -152,11 +160,11 @@ func (h *heldSnapshot) releaseSource() error {
 }
 
 func (h *heldSnapshot) hasQuota(peer quorum.ValidatorIndex) bool {
-	return h.servedCounts[peer] < downloadQuota*(len(h.positions)+1)
+	return h.servedCounts[peer] < downloadQuota*(len(h.positions)+indexPartCount)
 }
 
 func (h *heldSnapshot) isExpired() bool {
-	return h.positions != nil && (time.Since(h.lastUseTime) > snapshotIdleTimeout || time.Since(h.openTime) > maxSnapshotLifetime)
+	return h.isBuilt && (time.Since(h.lastUseTime) > snapshotIdleTimeout || time.Since(h.openTime) > maxSnapshotLifetime)
 }
 
 func (s *server) dropSnapshots(shouldDrop func(*heldSnapshot) bool) (err error) {
@@ -172,33 +180,37 @@ func (s *server) dropSnapshots(shouldDrop func(*heldSnapshot) bool) (err error) 
 	return err
 }
 
-func (s *server) serveOffers(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
-	height, err := decodeMessage[protocol.Height](request)
+func (s *server) serveOffers(from quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
+	request, err := decodeMessage[offerRequest](encoding)
 	if err != nil {
 		return nil, err
 	}
+	if request.Part > statePart {
+		return nil, errkind.Invalidf("part is %d, expected at most %d", request.Part, statePart)
+	}
+	kind, height := request.Part.getKind(), request.BuildHeight
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if height > 0 && !slices.ContainsFunc(s.snapshots, func(held *heldSnapshot) bool { return held.offer.ID.Height == height }) {
-		if err := s.openSnapshot(from, height); err != nil {
-			s.config.Logger.Debug("refused to build a snapshot", "peer", from, "height", height, "error", err)
+	if height > 0 && !slices.ContainsFunc(s.snapshots, func(held *heldSnapshot) bool { return held.first.Height == height && held.first.Part.getKind() == kind }) {
+		if err := s.openSnapshot(from, kind, height); err != nil {
+			s.config.Logger.Debug("refused to build a snapshot", "peer", from, "kind", kind, "height", height, "error", err)
 		}
 	}
 	var offers []offer
 	for _, held := range s.snapshots {
-		if held.hasQuota(from) {
-			offers = append(offers, held.offer)
+		if held.first.Part.getKind() == kind && held.hasQuota(from) {
+			offers = append(offers, cmp.Or(held.offers[request.Part], offer{ID: snapshotID{Height: held.first.Height, Part: request.Part}}))
 		}
 	}
 	return protocol.MustEncodeRLP(offers), nil
 }
 
-// openSnapshot retains the data at height, and queues the build of its manifest. The caller holds the mutex.
-func (s *server) openSnapshot(from quorum.ValidatorIndex, height protocol.Height) error {
+// openSnapshot retains the data at height, and queues the build of its manifests. The caller holds the mutex.
+func (s *server) openSnapshot(from quorum.ValidatorIndex, kind dataKind, height protocol.Height) error {
 	if height%snapshotInterval != 0 {
 		return errkind.Invalidf("height %d is not a multiple of %d", height, snapshotInterval)
 	}
-	if s.isStopped || max(len(s.snapshots), len(s.buildQueue)) == maxHeldSnapshots || s.buildLimiters[from].Tokens() < 1 {
+	if s.isStopped || max(len(s.snapshots), len(s.buildQueues[kind])) == maxHeldSnapshots || s.buildLimiters[from][kind].Tokens() < 1 {
 		return errkind.Unavailablef("the limit on snapshots is reached")
 	}
 	if err := s.checkFreeSpace(); err != nil {
@@ -208,55 +220,71 @@ func (s *server) openSnapshot(from quorum.ValidatorIndex, height protocol.Height
 	if err != nil {
 		return err
 	}
-	var source chunkSource
-	if source.index, err = s.config.Observer.ExportIndex(header.Payload.Pin.Hash); err != nil {
-		return err
-	}
-	if source.state, err = s.config.Chain.ExportState(context.Background(), height); err != nil {
-		source.index.Release()
-		return err
-	}
-	s.buildLimiters[from].Allow()
 	held := &heldSnapshot{
-		source: &source, manifest: manifest{Height: height, BlockHash: header.Hash(), PayloadHash: header.MixDigest},
-		offer: offer{ID: snapshotID{Height: height}}, openTime: time.Now(), servedCounts: make(map[quorum.ValidatorIndex]int),
+		source: new(chunkSource), first: manifest{Height: height, BlockHash: header.Hash(), PayloadHash: header.MixDigest}, openTime: time.Now(),
+		offers: make(map[part]offer), encodedManifests: make(map[common.Hash][]byte), positions: make(map[common.Hash]chunkPosition),
+		servedCounts: make(map[quorum.ValidatorIndex]int),
 	}
+	if kind == indexData {
+		held.source.index, err = s.config.Observer.ExportIndex(header.Payload.Pin.Hash)
+	} else {
+		held.first.Part = statePart
+		held.source.state, err = s.config.Chain.ExportState(context.Background(), height)
+	}
+	if err != nil {
+		return err
+	}
+	s.buildLimiters[from][kind].Allow()
 	s.snapshots = append(s.snapshots, held)
-	s.buildQueue <- held
-	s.config.Logger.Info("building a snapshot manifest", "height", height, "requested_by", from)
+	s.buildQueues[kind] <- held
+	s.config.Logger.Info("building a snapshot manifest", "kind", kind, "height", height, "requested_by", from)
 	return nil
 }
 
-func (s *server) buildManifest(ctx context.Context, held *heldSnapshot) error {
-	built, positions, startTime := held.manifest, make(map[common.Hash]chunkPosition), time.Now()
-	buffer := make([]byte, 0, 2*targetChunkBytes)
-	for position := (chunkPosition{}); position.section < len(built.Sections); {
-		chunk, nextKey, err := held.readChunk(position, buffer)
+// buildManifests offers each part of held as soon as it is hashed.
+func (s *server) buildManifests(ctx context.Context, held *heldSnapshot) error {
+	kind, startTime := held.first.Part.getKind(), time.Now()
+	for next := held.first; next.Part <= statePart && next.Part.getKind() == kind; next.Part++ {
 		// The installation of a snapshot on this node closes the exported state.
-		if errors.Is(err, errkind.ErrUnavailable) || errors.Is(err, execution.ErrStatePruned) {
+		if err := s.buildManifest(ctx, held, next); errors.Is(err, errkind.ErrUnavailable) || errors.Is(err, execution.ErrStatePruned) {
 			return s.dropSnapshots(func(other *heldSnapshot) bool { return other == held })
+		} else if err != nil {
+			return fmt.Errorf("build the %s manifest of block %d: %w", kind, next.Height, err)
 		}
+	}
+	s.config.Logger.Info("built a snapshot manifest", "kind", kind, "height", held.first.Height, "duration", time.Since(startTime).Round(time.Millisecond))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	held.isBuilt, held.lastUseTime = true, time.Now()
+	return nil
+}
+
+// buildManifest adds the sections to built, and offers it.
+func (s *server) buildManifest(ctx context.Context, held *heldSnapshot, built manifest) error {
+	start, end := built.Part.getSectionRange()
+	built.Sections = make([][]chunkRef, end-start)
+	positions, buffer := make(map[common.Hash]chunkPosition), make([]byte, 0, 2*targetChunkBytes)
+	for position := (chunkPosition{section: start}); position.section < end; {
+		chunk, nextKey, err := held.readChunk(position, buffer)
 		if err := errors.Join(err, ctx.Err()); err != nil {
-			return fmt.Errorf("build the manifest of block %d: %w", built.Height, err)
+			return err
 		}
 		if len(chunk) > 0 {
-			hash := hashChunk(chunk)
-			positions[hash] = position
-			built.Sections[position.section] = append(built.Sections[position.section], chunkRef{hash, uint64(len(chunk))})
+			hash, section := hashChunk(chunk), &built.Sections[position.section-start]
+			positions[hash], *section = position, append(*section, chunkRef{hash, uint64(len(chunk))})
 		}
 		if position.startKey = nextKey; nextKey == nil {
 			position.section++
 		}
 	}
 	encoding := protocol.MustEncodeRLP(&built)
-	id := snapshotID{built.Height, hashChunk(encoding)}
-	s.config.Logger.Info("built a snapshot manifest", "height", id.Height, "hash", id.ManifestHash,
-		"bytes", countBytes(built.Sections[:]), "duration", time.Since(startTime).Round(time.Millisecond))
+	id := snapshotID{built.Height, built.Part, hashChunk(encoding)}
+	signature := s.config.Signer.Sign(id.Statement())
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	held.manifest, held.encodedManifest, held.positions, held.lastUseTime = built, encoding, positions, time.Now()
-	held.offer = offer{id, s.config.Signer.Sign(id.Statement())}
+	held.offers[id.Part], held.encodedManifests[id.ManifestHash] = offer{id, signature}, encoding
+	maps.Copy(held.positions, positions)
 	return nil
 }
 
@@ -276,14 +304,14 @@ func (s *server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (rea
 	defer s.mutex.Unlock()
 	for _, held := range slices.Backward(s.snapshots) {
 		position, isChunk := held.positions[hash]
-		isManifest := held.positions != nil && hash == held.offer.ID.ManifestHash
+		encodedManifest, isManifest := held.encodedManifests[hash]
 		if !isChunk && !isManifest || !held.hasQuota(from) {
 			continue
 		}
 		held.servedCounts[from]++
 		held.lastUseTime = time.Now()
 		if isManifest {
-			return func() ([]byte, error) { return held.encodedManifest, nil }, nil
+			return func() ([]byte, error) { return encodedManifest, nil }, nil
 		}
 		return func() ([]byte, error) {
 			chunk, _, err := held.readChunk(position, make([]byte, 0, targetChunkBytes+outputRecordBytes))

@@ -22,8 +22,8 @@ func TestServerDropsAQueuedManifestWhoseStateWasReplaced(t *testing.T) {
 	}
 	installSnapshot()
 	s := h.joiner.server
-	requestBuild(t, s, 0, snapshotInterval)
-	require.Len(t, s.buildQueue, 1)
+	requestOffers(t, s, 0, offerRequest{statePart, snapshotInterval})
+	require.Len(t, s.buildQueues[stateData], 1)
 	h.extendSource(snapshotInterval)
 	installSnapshot()
 

@@ -111,7 +111,7 @@ func (s *Syncer) isNextPayloadPruned() bool {
 // have pruned. One that does not reply counts as keeping all.
 func (s *Syncer) pollPeerPruneLimit(ctx context.Context) (lowest protocol.Height) {
 	isFirst := true
-	for _, limit := range pollPeers[protocol.Height](ctx, s, s.pruneLimitService, struct{}{}) {
+	for _, limit := range pollPeers[protocol.Height](ctx, s, s.pruneLimitService, func(quorum.ValidatorIndex) any { return struct{}{} }) {
 		if isFirst || limit < lowest {
 			lowest, isFirst = limit, false
 		}

@@ -2,8 +2,9 @@
 // and maintains its local history. It also serves snapshots and history to other validators.
 //
 // Replay runs by default, and its speed is measured. When a snapshot would be faster, replay stops,
-// the payload log skips to the snapshot's height, and index and state are replaced in place. The
-// skipped payloads and blocks are then backfilled downward along their hash chains.
+// the payload log skips to the snapshot's height, and index and state are replaced in place. The state
+// comes from a later block than the index, because external blocks are cheaper to apply than local ones.
+// The skipped payloads and blocks are then backfilled downward along their hash chains.
 //
 // Invariants:
 //   - Nothing from a peer is used unless it matches a hash that f+1 validators signed, or that a
@@ -86,6 +87,8 @@ type Syncer struct {
 	installedHeight atomic.Uint64
 	// peerPruneLimit is the last result of pollPeerPruneLimit.
 	peerPruneLimit atomic.Uint64
+	// needsAllBuilders is set from a failure of the validators of selectBuilders until the next installation.
+	needsAllBuilders atomic.Bool
 	// hasInstalledChunks is set from an installation until config.Directory is deleted.
 	hasInstalledChunks bool
 

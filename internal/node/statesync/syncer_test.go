@@ -3,6 +3,8 @@ package statesync
 import (
 	"encoding/binary"
 	"flag"
+	"maps"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -11,8 +13,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -33,20 +38,92 @@ func addStorage(wordCount int) func(*protocol.Genesis) {
 }
 
 func requestBuild(t *testing.T, s *server, from quorum.ValidatorIndex, height protocol.Height) {
-	_, err := s.serveOffers(from, protocol.MustEncodeRLP(height))
-	require.NoError(t, err)
+	requestOffers(t, s, from, offerRequest{BuildHeight: height})
 }
 
-// waitForManifest requests the snapshot at snapshotInterval from a running syncer.
-func waitForManifest(t *testing.T, syncer *Syncer) (id snapshotID) {
-	requestBuild(t, syncer.server, 0, snapshotInterval)
-	require.Eventually(t, func() bool {
-		syncer.server.mutex.Lock()
-		defer syncer.server.mutex.Unlock()
-		id = syncer.server.snapshots[0].offer.ID
-		return id.ManifestHash != common.Hash{}
-	}, waitTimeout, 10*time.Millisecond)
-	return id
+func requestOffers(t *testing.T, s *server, from quorum.ValidatorIndex, request offerRequest) []offer {
+	reply, err := s.serveOffers(from, protocol.MustEncodeRLP(request))
+	require.NoError(t, err)
+	offers, err := decodeMessage[[]offer](reply)
+	require.NoError(t, err)
+	return offers
+}
+
+// waitForManifests requests every part at snapshotInterval from a running syncer.
+func waitForManifests(t *testing.T, syncer *Syncer) (ids [statePart + 1]snapshotID) {
+	for requested := range statePart + 1 {
+		require.Eventually(t, func() bool {
+			ids[requested] = requestOffers(t, syncer.server, 0, offerRequest{requested, snapshotInterval})[0].ID
+			return ids[requested].ManifestHash != common.Hash{}
+		}, waitTimeout, 10*time.Millisecond)
+	}
+	return ids
+}
+
+func listHeldKinds(s *server) (kinds []dataKind) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, held := range s.snapshots {
+		kinds = append(kinds, held.first.Part.getKind())
+	}
+	return kinds
+}
+
+func TestStateIsSelectedDuringTheDownloadOfTheIndex(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(snapshotInterval)
+	h.startSyncers(h.servers...)
+	h.joiner.selector.route = RouteSnapshot
+	selected, err := h.joiner.selectSnapshot(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, snapshotInterval, selected.Height)
+	h.extendSource(snapshotInterval)
+	require.NoError(t, h.joiner.installSnapshot(t.Context(), selected))
+	require.Equal(t, h.source.Chain.Head().Load().Hash(), h.joiner.config.Chain.Head().Load().Hash())
+}
+
+func TestStateSnapshotHashesAndImportsNoIndex(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(snapshotInterval)
+	h.startSyncers(h.servers...)
+	selected, err := h.joiner.completeSearch(t.Context(), h.joiner.newSearch(statePart, 0))
+	require.NoError(t, err)
+	require.NoError(t, h.joiner.installSnapshot(t.Context(), selected))
+	require.EqualValues(t, snapshotInterval, h.joiner.getExecutedHeight())
+	require.Zero(t, h.importedCount.Load())
+	for _, syncer := range h.servers {
+		require.NotContains(t, listHeldKinds(syncer.server), indexData)
+	}
+}
+
+func TestStaleStateIsAcceptedOnceTheBuildQuotaIsUsed(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource((buildBurst + 2) * snapshotInterval)
+	h.startSyncers(h.servers...)
+	for _, syncer := range h.servers {
+		for count := range protocol.Height(buildBurst) {
+			requestOffers(t, syncer.server, h.joiner.config.Signer.Index(), offerRequest{statePart, (count + 1) * snapshotInterval})
+		}
+	}
+	selected, err := h.joiner.completeSearch(t.Context(), h.joiner.newSearch(statePart, buildBurst*snapshotInterval))
+	require.NoError(t, err)
+	require.EqualValues(t, buildBurst*snapshotInterval, selected.Height)
+}
+
+func TestOnlyAFewMoreThanAWeakQuorumAreAskedToBuild(t *testing.T) {
+	t.Parallel()
+	fixture := protocoltest.NewFixture(t, 10)
+	cluster := p2ptest.NewCluster(t, fixture)
+	cluster.Start()
+	syncer := &Syncer{config: Config{Network: fixture.Network, Mesh: cluster.Meshes[0]}}
+	require.Eventually(t, func() bool { return len(cluster.Meshes[0].ListConnectedPeers()) == 9 }, waitTimeout, 10*time.Millisecond)
+	require.Equal(t, []quorum.ValidatorIndex{5, 6, 7, 8, 9}, syncer.selectBuilders(snapshotInterval))
+	require.Equal(t, []quorum.ValidatorIndex{1, 2, 3, 4, 5}, syncer.selectBuilders(2*snapshotInterval))
+	syncer.needsAllBuilders.Store(true)
+	require.Len(t, syncer.selectBuilders(snapshotInterval), 9)
 }
 
 func TestInstalledSnapshotHasTheSameManifest(t *testing.T) {
@@ -57,7 +134,7 @@ func TestInstalledSnapshotHasTheSameManifest(t *testing.T) {
 	h.startSyncers(append(h.servers, h.joiner)...)
 	h.waitForJoiner()
 	require.EqualValues(t, stateSection*recordsPerSection+extraRecordCount, h.importedCount.Load())
-	require.Equal(t, waitForManifest(t, h.servers[0]), waitForManifest(t, h.joiner))
+	require.Equal(t, waitForManifests(t, h.servers[0]), waitForManifests(t, h.joiner))
 }
 
 func TestReplayContinuesWhenAnInterruptedSnapshotIsGone(t *testing.T) {
@@ -74,22 +151,27 @@ func TestManifestNeedsValidSignaturesOfMoreThanTheFaultyValidators(t *testing.T)
 	t.Parallel()
 	h := newHarness(t, 1)
 	h.cluster.Start()
-	valid, other := snapshotID{2 * snapshotInterval, common.Hash{1}}, snapshotID{2 * snapshotInterval, common.Hash{2}}
+	valid, other := snapshotID{2 * snapshotInterval, 0, common.Hash{1}}, snapshotID{2 * snapshotInterval, 0, common.Hash{2}}
 	addOffer := func(index int, offered, signed snapshotID) {
 		s := h.servers[index].server
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.snapshots = append(s.snapshots, &heldSnapshot{offer: offer{offered, s.config.Signer.Sign(signed.Statement())}})
+		s.snapshots = append(s.snapshots, &heldSnapshot{offers: map[part]offer{0: {offered, s.config.Signer.Sign(signed.Statement())}}})
 	}
 	addOffer(0, valid, valid)
 	addOffer(0, valid, valid)
 	addOffer(1, valid, other)
 	addOffer(1, other, other)
-	require.Nil(t, h.joiner.pollOffers(t.Context(), search{}).certified)
+	require.Nil(t, h.joiner.pollOffers(t.Context(), h.joiner.newSearch(0, 0)).certified)
+	otherPart := snapshotID{valid.Height, 1, valid.ManifestHash}
+	for index := range h.servers {
+		addOffer(index, otherPart, otherPart)
+	}
+	require.Nil(t, h.joiner.pollOffers(t.Context(), h.joiner.newSearch(0, 0)).certified, "the manifest is of another part")
 	addOffer(2, valid, valid)
-	require.Nil(t, h.joiner.pollOffers(t.Context(), search{minHeight: valid.Height + 1}).certified, "the snapshot is stale")
+	require.Nil(t, h.joiner.pollOffers(t.Context(), search{heights: gaps.Range{Last: valid.Height}, freshHeight: valid.Height + 1}).certified, "the snapshot is stale")
 	require.Eventually(t, func() bool {
-		certified := h.joiner.pollOffers(t.Context(), search{}).certified
+		certified := h.joiner.pollOffers(t.Context(), h.joiner.newSearch(0, 0)).certified
 		return certified != nil && *certified == valid
 	}, waitTimeout, 10*time.Millisecond)
 }
@@ -103,14 +185,14 @@ func TestOneValidatorExhaustsOnlyItsOwnQuotas(t *testing.T) {
 	for height := range protocol.Height(8 * snapshotInterval) {
 		requestBuild(t, s, greedy, height)
 	}
-	require.Len(t, s.buildQueue, buildBurst)
+	require.Len(t, s.buildQueues[indexData], buildBurst)
 	requestBuild(t, s, honest, (buildBurst+1)*snapshotInterval)
-	require.Len(t, s.buildQueue, buildBurst+1)
+	require.Len(t, s.buildQueues[indexData], buildBurst+1)
 
-	held := <-s.buildQueue
-	require.NoError(t, s.buildManifest(t.Context(), held))
-	hash := held.manifest.Sections[0][0].Hash
-	for range downloadQuota * (len(held.positions) + 1) {
+	held := <-s.buildQueues[indexData]
+	require.NoError(t, s.buildManifests(t.Context(), held))
+	hash := slices.Collect(maps.Keys(held.positions))[0]
+	for range downloadQuota * (len(held.positions) + indexPartCount) {
 		chunk, err := s.serveChunk(greedy, hash[:])
 		require.NoError(t, err)
 		require.Equal(t, hash, hashChunk(chunk))
@@ -134,9 +216,9 @@ func TestNoSnapshotIsHeldOnAnAlmostFullDisk(t *testing.T) {
 	h.extendSource(2 * snapshotInterval)
 	requestBuild(t, s, 1, snapshotInterval)
 	requestBuild(t, s, 1, 2*snapshotInterval)
-	built, queued := <-s.buildQueue, <-s.buildQueue
-	require.NoError(t, s.buildManifest(t.Context(), built))
-	hash := built.manifest.Sections[0][0].Hash
+	built, queued := <-s.buildQueues[indexData], <-s.buildQueues[indexData]
+	require.NoError(t, s.buildManifests(t.Context(), built))
+	hash := slices.Collect(maps.Keys(built.positions))[0]
 	require.NoError(t, s.expireSnapshots())
 	readChunk, err := s.reserveChunk(1, hash)
 	require.NoError(t, err)
@@ -145,14 +227,14 @@ func TestNoSnapshotIsHeldOnAnAlmostFullDisk(t *testing.T) {
 	require.NoError(t, s.expireSnapshots())
 	_, err = readChunk()
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
-	require.NoError(t, s.buildManifest(t.Context(), queued))
-	require.Nil(t, queued.positions, "the build continued after the drop")
+	require.NoError(t, s.buildManifests(t.Context(), queued))
+	require.Empty(t, queued.positions, "the build continued after the drop")
 	requestBuild(t, s, 2, snapshotInterval)
 	require.Empty(t, s.snapshots)
 
 	freeBytes++
 	requestBuild(t, s, 2, snapshotInterval)
-	require.NoError(t, s.buildManifest(t.Context(), <-s.buildQueue))
+	require.NoError(t, s.buildManifests(t.Context(), <-s.buildQueues[indexData]))
 	chunk, err := s.serveChunk(2, hash[:])
 	require.NoError(t, err)
 	require.Equal(t, hash, hashChunk(chunk))
