@@ -16,6 +16,8 @@ import (
 
 const (
 	probeTimeout = 2 * time.Second
+	// lagPollInterval is the period at which a node that is in use is asked whether it lags.
+	lagPollInterval = 500 * time.Millisecond
 	// A suspended node gets no requests while another is available. Its suspension grows by
 	// suspensionFactor each time that it passes a probe and then delivers no receipt without a hedge.
 	minSuspension    = 500 * time.Millisecond
@@ -41,6 +43,8 @@ type endpoint struct {
 	suspension atomic.Int64
 	// receiptCount counts the receipts that needed no hedge.
 	receiptCount atomic.Uint64
+	// wasCalled is set by runCall, and cleared at each lagPollInterval.
+	wasCalled atomic.Bool
 	// isSuspected means that the last transaction seemed to execute only through a hedge.
 	isSuspected atomic.Bool
 
@@ -65,12 +69,34 @@ func (e *endpoint) maintainAvailability(ctx context.Context) {
 		}
 		receiptCount := e.receiptCount.Load()
 		e.isAvailable.Store(true)
-		_, _ = e.isAvailable.WaitUntil(ctx, func(isAvailable bool) bool { return !isAvailable }) // Sleep checks ctx.
+		e.waitForSuspension(ctx)
 		if delay = time.Duration(e.suspension.Load()); e.receiptCount.Load() == receiptCount {
 			delay = min(max(delay, suspensionFactor*previousDelay), maxSuspension)
 		}
 		previousDelay = delay
 	}
+}
+
+// waitForSuspension returns once e is suspended or ctx ends. It suspends a node that is in use and reports that it lags.
+func (e *endpoint) waitForSuspension(ctx context.Context) {
+	for isAvailable, changed := e.isAvailable.Watch(); isAvailable && ctx.Err() == nil; isAvailable, changed = e.isAvailable.Watch() {
+		select {
+		case <-time.After(lagPollInterval):
+			if e.wasCalled.Swap(false) && e.reportsLag(ctx) {
+				e.suspend(minSuspension)
+			}
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// reportsLag leaves a failure to the calls, which classify it. It requires a passed probe.
+func (e *endpoint) reportsLag(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	status, err := e.connections[0].Load().GetStatus(ctx)
+	return err == nil && status.Late
 }
 
 func (e *endpoint) probeStatus(ctx context.Context) (isReady bool) {
@@ -106,6 +132,7 @@ func (e *endpoint) getConnection(ctx context.Context, index int) (connection *Cl
 // runCall suspends e if the error of call shows it to be faulty. A timeout or an overload does not:
 // either is usually the same at every node.
 func (e *endpoint) runCall(ctx context.Context, call func(*Client) error) error {
+	e.wasCalled.Store(true)
 	connection, err := e.getConnection(ctx, rand.IntN(len(e.connections)))
 	if err == nil {
 		err = call(connection)

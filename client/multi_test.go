@@ -33,6 +33,20 @@ func TestRequestsAvoidASlowNodeAndReturnAfterItRecovers(t *testing.T) {
 	})
 }
 
+func TestNodeThatReportsLagIsAvoidedUntilItRecovers(t *testing.T) {
+	const seriesLength = 200
+	runSimulation(t, 3, 2*seriesLength, 2*seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		countSeriesRequests := func(behavior nodeBehavior) int {
+			network.nodes[0].behavior.Store(behavior)
+			network.sendSeries(seriesLength, preferNode(0))
+			counts, _ := network.takeRequestCounts()
+			return counts[0]
+		}
+		require.LessOrEqual(t, countSeriesRequests(nodeBehavior{reportsLag: true}), int(lagPollInterval/sendInterval)+1)
+		require.GreaterOrEqual(t, countSeriesRequests(nodeBehavior{}), seriesLength-int(minSuspension/sendInterval)-1)
+	})
+}
+
 func TestHotSenderUsesOneNodeAndLeavesAFaultyOne(t *testing.T) {
 	const seriesLength, hedgeDelay = 200, baseLatency + lagTolerance
 	for name, test := range map[string]struct {

@@ -47,6 +47,7 @@ type nodeBehavior struct {
 	// lag delays every receipt. A stalled node also forwards nothing.
 	lag                  time.Duration
 	isStalled, isForging bool
+	reportsLag           bool
 	// A dropping node forwards nothing, but delivers the receipt once another node has.
 	isDropping bool
 	// maxPendingCount, if positive, makes further requests fail as overloaded.
@@ -60,7 +61,9 @@ type simulatedNode struct {
 	requestCount, pendingCount atomic.Int64
 }
 
-func (n *simulatedNode) GetStatus() pinapi.NodeStatus { return pinapi.NodeStatus{} }
+func (n *simulatedNode) GetStatus() pinapi.NodeStatus {
+	return pinapi.NodeStatus{Late: n.behavior.Load().reportsLag}
+}
 
 func (n *simulatedNode) SendRawTransactionWithProof(raw hexutil.Bytes) ([]byte, error) {
 	n.requestCount.Add(1)

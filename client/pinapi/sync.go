@@ -15,7 +15,7 @@ const (
 	StateStalled NodeState = "stalled"
 	// StateBacklog means that the node keeps up with its peers, but that execution trails ordering.
 	StateBacklog NodeState = "backlog"
-	// StateLagging means that the node executes blocks after most validators, and refuses new transactions.
+	// StateLagging means that the node executes blocks after most validators, so its receipts are late.
 	StateLagging NodeState = "lagging"
 	// StateCurrent is the healthy state.
 	StateCurrent NodeState = "current"

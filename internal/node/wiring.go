@@ -178,7 +178,7 @@ func (v *validator) wireServices() (err error) {
 	listNextLeaders := func(count int) []quorum.ValidatorIndex { return v.engine.NextLeaders(count) }
 	v.pool = mempool.New(mempool.Config{
 		Network: v.network, Self: v.self, BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: time.Now, Logger: v.getLogger("mempool"),
-		NextLeaders: listNextLeaders, IsLagging: v.readiness.IsLagging,
+		NextLeaders:      listNextLeaders,
 		GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
 	}, v.mesh, v.chain, v.transactions)
 	getPublisherStatus, err := v.wireAnchoring()

@@ -41,7 +41,7 @@ func (n *testNode) newPool(self int, mesh *p2p.Mesh, listNextLeaders func(int) [
 	return New(Config{
 		Network: n.Network, Self: quorum.ValidatorIndex(self), BlockInterval: blockInterval, NextLeaders: listNextLeaders,
 		GetNetworkHeight: func() protocol.Height { return n.Chain.Head().Load().Height() },
-		IsLagging:        func() bool { return false }, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Now:              time.Now, Logger: slog.New(slog.DiscardHandler),
 	}, mesh, n.Chain, n.Config.Transactions)
 }
 

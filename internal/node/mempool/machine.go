@@ -66,8 +66,6 @@ type Config struct {
 	BlockInterval time.Duration
 	// NextLeaders returns the leader and then its successors, or the validators of a follower.
 	NextLeaders func(count int) []quorum.ValidatorIndex
-	// IsLagging reports whether this node executes blocks after most validators. It then refuses new submissions.
-	IsLagging func() bool
 	// GetNetworkHeight returns the height that f+1 validators have executed.
 	GetNetworkHeight func() protocol.Height
 	// Now is a monotonic clock.

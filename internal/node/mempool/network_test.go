@@ -92,7 +92,7 @@ func (n *testNetwork) newNode(self quorum.ValidatorIndex) *networkNode {
 	chain := n.ledger.NewChain()
 	return &networkNode{chain: chain, Machine: NewMachine(Config{
 		Network: n.network, Self: self, BlockInterval: blockInterval, Now: func() time.Time { return n.now }, Logger: slog.New(slog.DiscardHandler),
-		NextLeaders: func(count int) []quorum.ValidatorIndex { return n.leaders[:count] }, IsLagging: func() bool { return false },
+		NextLeaders:      func(count int) []quorum.ValidatorIndex { return n.leaders[:count] },
 		GetNetworkHeight: func() protocol.Height { return chain.Head().Load().Height() },
 	}, Environment{
 		Chain: chain, GetState: func(height protocol.Height) (State, error) { return chain.GetState(height), nil },

@@ -93,17 +93,6 @@ func TestSelectionRespectsCountAndByteLimits(t *testing.T) {
 	}
 }
 
-func TestLaggingNodeRefusesOnlyNewSubmissions(t *testing.T) {
-	node := newTestNode(t)
-	executed, pooled, refused := node.signTransfer(1, 0), node.signTransfer(2, 0), node.signTransfer(3, 0)
-	node.ExecuteBlock(nil, executed)
-	node.submitTransaction(pooled)
-	node.pool.config.IsLagging = func() bool { return true }
-	node.requireRefusal(refused, errLagging)
-	node.submitTransaction(pooled)
-	node.submitTransaction(executed)
-}
-
 func TestLongBacklogIsBoundedAndCountsAsOverload(t *testing.T) {
 	node := newTestNode(t)
 	first := node.finalizeChild(node.GetHeadPayload())

@@ -16,10 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
-var (
-	errExecutionBehind = fmt.Errorf("%w: execution is behind ordering", ErrOverloaded)
-	errLagging         = errkind.Unavailablef("this node executes blocks later than most validators: submit to another one")
-)
+var errExecutionBehind = fmt.Errorf("%w: execution is behind ordering", ErrOverloaded)
 
 // Submission reports the outcome of a transaction that this validator accepted from a client.
 type Submission struct {
@@ -80,7 +77,7 @@ func (m *Machine) SubmitTracked(raw []byte) (*Submission, error) {
 		return nil, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
 	}
 	submission, err := m.admitSubmission(raw)
-	isRetryable := errors.Is(err, ErrOverloaded) || errors.Is(err, errLagging)
+	isRetryable := errors.Is(err, ErrOverloaded)
 	if !errors.Is(err, core.ErrNonceTooLow) && !isRetryable {
 		return submission, err
 	}
@@ -127,14 +124,11 @@ func (m *Machine) checkLoad(raw []byte) (tip int64, err error) {
 	if err := unsigned.UnmarshalBinary(raw); err != nil {
 		return 0, errkind.Invalidf("decode transaction: %w", err)
 	}
-	isLagging := m.config.IsLagging()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	ranked := m.rankOffer(new(newOffer(&unsigned)))
 	switch {
 	case m.table.findEncoding(raw) != nil:
-	case isLagging:
-		err = errLagging
 	case m.isExecutionFarBehind():
 		err = errExecutionBehind
 	case ranked.tip >= 0: // Otherwise it is refused for its fee cap.

@@ -98,7 +98,6 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	node.pool = mempool.New(mempool.Config{
 		Network: node.Network, Self: 1, BlockInterval: 200 * time.Millisecond, Logger: logger,
 		GetNetworkHeight: func() protocol.Height { return math.MaxUint64 },
-		IsLagging:        node.IsLagging,
 		NextLeaders:      func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
 		Now:              sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
 	}, mesh, node.Chain, node.Config.Transactions)

@@ -82,6 +82,15 @@ func TestMissingCertificateIsRetryableAndNotCached(t *testing.T) {
 	mustSucceed(node.client.GetVerifiedReceipt(ctx, transaction.Hash()))(t)
 }
 
+func TestLaggingNodeAcceptsTransactions(t *testing.T) {
+	node := startNode(t)
+	node.isLate.Store(true)
+	require.True(t, mustSucceed(node.client.GetStatus(t.Context()))(t).Late)
+	transaction := node.signTransfer(0)
+	require.NoError(t, node.client.SendTransaction(t.Context(), transaction))
+	require.Len(t, node.commitBlock().Receipts, 1)
+}
+
 func TestMultiClientDoesNotMistakeAFailureAfterAcceptanceForARefusal(t *testing.T) {
 	node := startNode(t)
 	node.certificateError.Store(errkind.Unavailablef("no certificate"))
@@ -98,12 +107,12 @@ func TestMultiClientDoesNotMistakeAFailureAfterAcceptanceForARefusal(t *testing.
 			})
 		}
 		transaction := node.signTransfer(0)
-		node.isLate.Store(true)
+		node.currentError.Store(errkind.ErrUnavailable)
 		mayBeAccepted, err := startSend(transaction)()
 		require.True(t, client.IsSyncing(err), err)
 		require.False(t, mayBeAccepted, "the node refused the transaction")
 
-		node.isLate.Store(false)
+		node.currentError.Store(nil)
 		waitForFailure := startSend(transaction)
 		node.waitUntilPooled(transaction)
 		require.Len(t, node.commitBlock().Receipts, 1)

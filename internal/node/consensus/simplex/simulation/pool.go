@@ -18,7 +18,6 @@ func (p *process) newPool() *mempool.Machine {
 	return mempool.NewMachine(mempool.Config{
 		Network: p.network, Self: p.host.index, BlockInterval: p.config.BlockInterval, Now: p.getMonotonicTime, Logger: slog.New(slog.DiscardHandler),
 		NextLeaders:      p.listNextLeaders,
-		IsLagging:        func() bool { return false },
 		GetNetworkHeight: func() protocol.Height { return p.receiptHeight },
 	}, mempool.Environment{
 		Chain: p.chain, GetState: func(height protocol.Height) (mempool.State, error) { return p.chain.GetState(height), nil },
