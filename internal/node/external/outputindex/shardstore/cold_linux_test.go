@@ -21,6 +21,7 @@ var (
 	coldDirectory   = flag.String("cold.directory", "", "directory that keeps the store of BenchmarkCold between runs")
 	coldBaseRecords = flag.Int("cold.base", 16_000_000, "records in the bases of BenchmarkCold")
 	coldRunCount    = flag.Int("cold.runs", 64, "runs of BenchmarkCold")
+	coldFillsMemory = flag.Bool("cold.fill", false, "let BenchmarkCold allocate all available memory but half the size of its store; only for a dedicated machine")
 )
 
 const (
@@ -101,11 +102,16 @@ func BenchmarkCold(b *testing.B) {
 			b.ReportMetric((countDiskReadBytes(b)-startBytes)/1e6, "MB-read")
 		}
 	})
+	measureLookups := measureHalfCachedLookups
+	if *coldFillsMemory {
+		fillMemory(b, store)
+		measureLookups = measureSustainedLookups
+	}
 	for _, test := range []struct {
 		name                   string
 		workerCount, batchSize int
-	}{{"workers=1/batch=100", 1, 100}, {"workers=4/batch=100", 4, 100}, {"workers=1/batch=1", 1, 1}} {
-		b.Run(test.name, func(b *testing.B) { measureHalfCachedLookups(b, store, test.workerCount, test.batchSize) })
+	}{{"workers=1/batch=100", 1, 100}, {"workers=4/batch=100", 4, 100}, {"workers=4/batch=10", 4, 10}, {"workers=1/batch=1", 1, 1}} {
+		b.Run(test.name, func(b *testing.B) { measureLookups(b, store, test.workerCount, test.batchSize) })
 	}
 }
 
@@ -125,20 +131,48 @@ func measureHalfCachedLookups(b *testing.B, store *Store, workerCount, batchSize
 		}
 		store.directory.adviseReadahead(store.current.listTables(), 0)
 		b.StartTimer()
-		var workers errgroup.Group
-		for range workerCount {
-			workers.Go(func() (err error) {
-				ids := make([]external.OutputID, batchSize)
-				for foundCount := 0; foundCount < lookupCount/workerCount && err == nil; {
-					for index := range ids {
-						ids[index] = deriveColdID(rand.IntN(*coldBaseRecords), *coldBaseRecords, 0)
-					}
-					err = store.current.ReadOutputs(ids, func(int, []recordstore.Version) { foundCount++ })
-				}
-				return err
-			})
-		}
-		require.NoError(b, workers.Wait())
+		runColdLookups(b, store, lookupCount, workerCount, batchSize)
 	}
 	b.ReportMetric(lookupCount*float64(b.N)/b.Elapsed().Seconds(), "queries/s")
+}
+
+// fillMemory leaves the page cache half of the size of store.
+func fillMemory(b *testing.B, store *Store) {
+	byteCount := int(readAvailableMemory())
+	for _, member := range store.current.listTables() {
+		byteCount -= len(member.data) / 2
+	}
+	if byteCount > 0 {
+		allocated, err := unix.Mmap(-1, 0, byteCount, unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, unix.Munmap(allocated)) })
+	}
+	store.directory.adviseReadahead(store.current.listTables(), readAvailableMemory())
+	runColdLookups(b, store, *coldBaseRecords*recordBytes/os.Getpagesize(), 4, 100) // It fills the page cache.
+}
+
+// measureSustainedLookups includes the cost of reclaiming pages.
+func measureSustainedLookups(b *testing.B, store *Store, workerCount, batchSize int) {
+	lookupCount := 100_000 * workerCount
+	for b.Loop() {
+		runColdLookups(b, store, lookupCount, workerCount, batchSize)
+	}
+	b.ReportMetric(float64(lookupCount*b.N)/b.Elapsed().Seconds(), "queries/s")
+}
+
+func runColdLookups(b *testing.B, store *Store, lookupCount, workerCount, batchSize int) {
+	var workers errgroup.Group
+	for range workerCount {
+		workers.Go(func() (err error) {
+			ids := make([]external.OutputID, batchSize)
+			for foundCount := 0; foundCount < lookupCount/workerCount && err == nil; {
+				for index := range ids {
+					ids[index] = deriveColdID(rand.IntN(*coldBaseRecords), *coldBaseRecords, 0)
+				}
+				err = store.current.ReadOutputs(ids, func(int, []recordstore.Version) { foundCount++ })
+			}
+			return err
+		})
+	}
+	require.NoError(b, workers.Wait())
 }
