@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -161,6 +162,18 @@ func (r *queryRound) queryConfirmations(view external.View, index, _ int) (err e
 	return err
 }
 
+func (r *queryRound) queryConfirmationsBatch(view external.View, start, end int) error {
+	txids, counts := make([]chainhash.Hash, end-start), make([]uint32, end-start)
+	for index := range txids {
+		txids[index] = r.outpoints[start+index].Hash
+	}
+	err := view.GetConfirmationsBatch(txids, counts)
+	for index, count := range counts {
+		r.outputs[start+index].Confirmations = count
+	}
+	return err
+}
+
 func (c *comparison) measureQueries(distribution string, drawIndex func() int) {
 	runtime.GC()
 	round := &queryRound{make([]wire.OutPoint, queriesPerRound), make([]external.OutputID, queriesPerRound), make([]external.Output, queriesPerRound)}
@@ -171,6 +184,7 @@ func (c *comparison) measureQueries(distribution string, drawIndex func() int) {
 		{"GetOutput", 1, false, (*queryRound).queryOutput},
 		{"GetOutput absent", 1, true, (*queryRound).queryOutput},
 		{"GetConfirmations", 1, false, (*queryRound).queryConfirmations},
+		{"confirmations in batches of 32", 32, false, (*queryRound).queryConfirmationsBatch},
 		{"GetConfirmations absent", 1, true, (*queryRound).queryConfirmations},
 	} {
 		drawKeys := func() {

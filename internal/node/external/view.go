@@ -72,6 +72,8 @@ type View interface {
 	GetOutputsByID(ids []OutputID, outputs []Output) error
 	// GetConfirmations returns 0 if every output of the transaction is absent.
 	GetConfirmations(txid chainhash.Hash) (uint32, error)
+	// GetConfirmationsBatch stores the answer of GetConfirmations for txids[i] in counts[i]. The slices have equal length.
+	GetConfirmationsBatch(txids []chainhash.Hash, counts []uint32) error
 	// GetHeader returns the pinned chain's header at height, or false if height is above the pin.
 	GetHeader(height Height) (wire.BlockHeader, bool)
 	// ContainsBlock reports whether blockHash is the pin or one of its ancestors.

@@ -63,11 +63,12 @@ func (api pinAPI) GetOutputs(ctx context.Context, arguments outpointArguments, i
 // GetConfirmations implements pin_getConfirmations.
 func (api pinAPI) GetConfirmations(ctx context.Context, txids []common.Hash, id *pinapi.BlockID) (json.RawMessage, error) {
 	return api.server.serveQueries(ctx, len(txids), getOrZero(id), func(block protocol.PayloadHeader, view external.View) (result any, err error) {
-		confirmations := make([]uint32, len(txids))
+		hashes, confirmations := make([]chainhash.Hash, len(txids)), make([]uint32, len(txids))
 		for index, txid := range txids {
-			if confirmations[index], err = view.GetConfirmations(external.FromDisplayOrder(txid)); err != nil {
-				return nil, err
-			}
+			hashes[index] = external.FromDisplayOrder(txid)
+		}
+		if err := view.GetConfirmationsBatch(hashes, confirmations); err != nil {
+			return nil, err
 		}
 		return pinapi.ConfirmationsAtPin{LocalHeight: uint64(block.Height), Pin: convertPin(block.Pin), Confirmations: confirmations}, nil
 	})

@@ -138,6 +138,13 @@ func (v *naiveView) GetOutputsByID(ids []external.OutputID, outputs []external.O
 	return nil
 }
 
+func (v *naiveView) GetConfirmationsBatch(txids []chainhash.Hash, counts []uint32) (err error) {
+	for index := 0; index < len(txids) && err == nil; index++ {
+		counts[index], err = v.GetConfirmations(txids[index])
+	}
+	return err
+}
+
 func (v *naiveView) GetConfirmations(txid chainhash.Hash) (uint32, error) {
 	for _, output := range v.listOutputs(txid) {
 		if v.isVisible(output) {

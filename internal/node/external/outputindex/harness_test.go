@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
+	"slices"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -199,6 +202,7 @@ func listIDs(outpoints []wire.OutPoint) []external.OutputID {
 
 // answer holds the result of each kind of output query for one outpoint.
 type answer struct {
+	batchConfirmations        uint32
 	byOutpoint, inBatch, byID external.Output
 	confirmations             uint32
 }
@@ -209,13 +213,20 @@ const maxSingleQueries = 96
 // queryOutpoints queries all outpoints in one batch, and a sample that depends on the pin singly.
 func queryOutpoints(view external.View, outpoints []wire.OutPoint) ([]answer, error) {
 	outputs, batchOutputs := make([]external.Output, len(outpoints)), make([]external.Output, len(outpoints))
-	err := cmp.Or(view.GetOutputsByID(listIDs(outpoints), outputs), view.GetOutputs(outpoints, batchOutputs))
+	stride := len(outpoints)/maxSingleQueries + 1
+	var txids []chainhash.Hash
+	for index := 0; index < len(outpoints); index += stride {
+		txids = append(txids, outpoints[index].Hash)
+	}
+	counts := slices.Repeat([]uint32{math.MaxUint32}, len(txids))
+	err := cmp.Or(view.GetOutputsByID(listIDs(outpoints), outputs), view.GetOutputs(outpoints, batchOutputs), view.GetConfirmationsBatch(txids, counts))
 	if err != nil {
 		return nil, err
 	}
-	answers, stride := make([]answer, len(outpoints)), len(outpoints)/maxSingleQueries+1
+	answers := make([]answer, len(outpoints))
 	for index, outpoint := range outpoints {
 		answers[index].byID, answers[index].inBatch = outputs[index], batchOutputs[index]
+		answers[index].batchConfirmations = counts[index/stride]
 		if (index+int(view.Pin().Height))%stride != 0 {
 			continue
 		}

@@ -16,7 +16,7 @@ type lookup struct {
 	reader  *reader
 	records []recordstore.Record
 	probes  []filterProbe
-	// outpointIDs is the buffer of view.GetOutputs.
+	// outpointIDs is the buffer of view.GetOutputs and view.GetConfirmationsBatch.
 	outpointIDs []external.OutputID
 	// The buffers of readThroughCache.
 	cacheProbes []cacheProbe
@@ -122,14 +122,13 @@ func (l *lookup) storeBaseRecord(index int, versions []recordstore.Version) {
 }
 
 // findTransaction returns a record of a transaction that is visible in window if any output is.
-// It reads at most maxScannedOutputs outputs.
-func (l *lookup) findTransaction(prefix recordstore.TxidPrefix, window *spentWindow) (*recordstore.Record, error) {
+// It reads at most maxScannedOutputs outputs. summary is the record at summaryVout, which may be zero.
+func (l *lookup) findTransaction(prefix recordstore.TxidPrefix, summary *recordstore.Record, window *spentWindow) (*recordstore.Record, error) {
 	l.window, l.shadowedVouts, l.found = window, 0, recordstore.Record{}
 	ids := recordstore.NewPrefixRange(prefix[:])
 	// The summary comes first, because the outputs of a large transaction can be in every run.
-	records, err := l.readRecords([]external.OutputID{replaceVout(ids.First, summaryVout)})
-	if err != nil || records[0].HasSummary {
-		return &records[0], err
+	if summary.HasSummary {
+		return summary, nil
 	}
 	if l.inspectDeltas(&ids) {
 		if err := l.reader.base.ScanRange(ids, l.visitTransaction); err != nil {
@@ -137,7 +136,7 @@ func (l *lookup) findTransaction(prefix recordstore.TxidPrefix, window *spentWin
 		}
 	}
 	if l.found.HasSummary {
-		return &records[0], nil
+		return summary, nil
 	}
 	return &l.found, nil
 }

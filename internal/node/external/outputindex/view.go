@@ -70,14 +70,37 @@ func (v *view) GetOutputsByID(ids []external.OutputID, outputs []external.Output
 }
 
 func (v *view) GetConfirmations(txid chainhash.Hash) (uint32, error) {
+	var counts [1]uint32
+	err := v.GetConfirmationsBatch([]chainhash.Hash{txid}, counts[:])
+	return counts[0], err
+}
+
+func (v *view) GetConfirmationsBatch(txids []chainhash.Hash, counts []uint32) error {
 	query := v.reader.acquireLookup()
 	defer query.release()
-	word := external.ToDisplayOrder(txid)
-	record, err := query.findTransaction(recordstore.TxidPrefix(word[:]), &v.window)
-	if err != nil || record.TxidSuffix != getTxidSuffix(&txid) || v.window.getStatus(record) == external.StatusAbsent {
-		return 0, err
+	clear(counts)
+	for start := 0; start < len(txids); start += maxIDsPerRead {
+		chunk := txids[start:min(start+maxIDsPerRead, len(txids))]
+		query.outpointIDs = query.outpointIDs[:0]
+		for _, txid := range chunk {
+			query.outpointIDs = append(query.outpointIDs, external.NewOutputID(wire.OutPoint{Hash: txid, Index: summaryVout}))
+		}
+		// A summary is adjacent to the outputs of its transaction, so this batch also prefetches them.
+		summaries, err := query.readRecords(query.outpointIDs)
+		if err != nil {
+			return err
+		}
+		for index := range chunk {
+			record, err := query.findTransaction(recordstore.TxidPrefix(query.outpointIDs[index][:]), &summaries[index], &v.window)
+			if err != nil {
+				return err
+			}
+			if record.TxidSuffix == getTxidSuffix(&chunk[index]) && v.window.getStatus(record) != external.StatusAbsent {
+				counts[start+index] = v.window.pin.CountConfirmations(record.Height)
+			}
+		}
 	}
-	return v.window.pin.CountConfirmations(record.Height), nil
+	return nil
 }
 
 func (v *view) GetHeader(height external.Height) (wire.BlockHeader, bool) {
