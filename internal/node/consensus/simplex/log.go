@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxBufferedRecords is how many certificates wait for a vote or a block to share its fsync.
+	// maxBufferedRecords is how many certificates and blocks wait for a vote to share its fsync.
 	maxBufferedRecords = 64
 	// pruneStepViews is the least number of views in one range deletion.
 	pruneStepViews = 16
@@ -18,7 +18,6 @@ type logBatch struct {
 	votes   []*Vote
 	// proposal holds the messages of this validator's proposal, which contain its notarize vote.
 	proposal []Effect
-	hasBlock bool
 }
 
 // logBuffer groups the records that arise during one write into the next.
@@ -45,15 +44,14 @@ func (m *Machine) logBlock(ref BlockRef, block *Block) {
 	if m.blocks[ref] == nil {
 		m.blocks[ref] = block
 		m.log.next.records = append(m.log.next.records, Record{Block: block})
-		m.log.next.hasBlock = true
 		m.scheduleRules()
 	}
 }
 
-// flushLog starts the next write. A block is written at once, so that its fsync overlaps its verification.
+// flushLog starts the next write. A block waits for its vote, because verification is faster than a second fsync.
 func (m *Machine) flushLog() {
 	l := &m.log
-	if l.writing == nil && (len(l.next.votes) > 0 || l.next.hasBlock || len(l.next.records) >= maxBufferedRecords) {
+	if l.writing == nil && (len(l.next.votes) > 0 || len(l.next.records) >= maxBufferedRecords) {
 		if l.obsoleteBelow >= l.prunedBelow+pruneStepViews {
 			l.prunedBelow = l.obsoleteBelow
 		}
