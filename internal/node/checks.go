@@ -36,6 +36,7 @@ func (c Config) checkAddresses() error {
 		{"rpc.listen_address", []string{c.RPC.ListenAddress}},
 		{"validators.listen_address", []string{c.Validators.ListenAddress}},
 		{"an entry of validators.peer_addresses", c.Validators.PeerAddresses},
+		{"an entry of validators.seed_addresses", c.Validators.SeedAddresses},
 		{"an entry of external.peers", c.External.Peers},
 	} {
 		for _, address := range setting.addresses {

@@ -44,6 +44,7 @@ type Config struct {
 type PeerConfig struct {
 	ListenAddress string   `toml:"listen_address" comment:"The host:port on which this node accepts links from its peers."`
 	PeerAddresses []string `toml:"peer_addresses" comment:"One host:port for each validator, in genesis order. Empty reads peers.json beside the genesis file."`
+	SeedAddresses []string `toml:"seed_addresses" comment:"The host:port of any current validators, for a node that knows only validators that have left."`
 }
 
 // ConsensusConfig configures the consensus engine.

@@ -1,14 +1,14 @@
 package node
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
+	"net"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/epochs"
 )
 
 // FollowerConfig configures either end of the links between validators and followers. A follower is a
@@ -20,32 +20,47 @@ type FollowerConfig struct {
 
 func (c Config) isFollower() bool { return len(c.Follower.Upstream) > 0 }
 
-// loadFollowerIdentity creates the key file if there is none, and keeps only the upstream addresses.
-func (v *validator) loadFollowerIdentity() (err error) {
-	if v.keys, err = loadKeys(v.config.KeyFile, v.network.IsDevnet()); errors.Is(err, fs.ErrNotExist) {
-		v.keys, err = GenerateProductionKeyFile(v.config.KeyFile)
+// checkFollowerConfig applies to epoch 0 only, because a change may promote a follower or remove its upstream.
+func (v *validator) checkFollowerConfig() error {
+	if !v.config.isFollower() {
+		return nil
 	}
-	if err != nil {
-		return err
-	}
-	if signer, err := v.network.ValidatorSet.NewSigner(v.keys.BLS); err == nil {
+	keys, names := v.keyring.original, v.locator.Genesis.Names
+	if signer, err := v.network.ValidatorSet.NewSigner(keys.BLS); err == nil && len(v.network.Epochs.List()) == 1 {
 		return fmt.Errorf("follower.upstream is set, but %s is the key of validator %d: a follower needs its own key_file", v.config.KeyFile, signer.Index())
 	}
-	if err := v.loadPeers(); err != nil {
-		return err
-	}
-	if count := len(v.config.Validators.PeerAddresses); count != len(v.validatorNames) {
-		return fmt.Errorf("validators.peer_addresses has %d entries, expected %d", count, len(v.validatorNames))
-	}
-	addresses := make([]string, len(v.validatorNames))
 	for _, name := range v.config.Follower.Upstream {
-		index := slices.Index(v.validatorNames, name)
-		if index < 0 {
-			return fmt.Errorf("follower.upstream has %q, expected one of %q", name, v.validatorNames)
+		if !slices.Contains(names, name) && len(v.network.Epochs.List()) == 1 && len(v.config.Validators.SeedAddresses) == 0 {
+			return fmt.Errorf("follower.upstream has %q, expected one of %q; for a validator that joined later, add its address to validators.seed_addresses", name, names)
 		}
-		addresses[index] = v.config.Validators.PeerAddresses[index]
 	}
-	v.config.Validators.PeerAddresses, v.self = addresses, p2p.GetFollowerSelf(v.network)
-	v.logger.Info("each upstream validator must list this key in follower.allowed_keys", "identity_key", v.keys.Validator().IdentityKey)
+	v.logger.Info("each upstream validator must list this key in follower.allowed_keys", "identity_key", keys.Validator().IdentityKey)
 	return nil
+}
+
+// listUpstreamAddresses returns the p2p.Config.PeerAddresses of a follower. If roster has no upstream name, it dials every validator.
+func (c Config) listUpstreamAddresses(roster epochs.Roster) []string {
+	addresses := make([]string, len(roster.Addresses))
+	for index, name := range roster.Names {
+		if slices.Contains(c.Follower.Upstream, name) {
+			addresses[index] = roster.Addresses[index]
+		}
+	}
+	if cmp.Or(addresses...) == "" {
+		return roster.Addresses
+	}
+	return addresses
+}
+
+// getListenAddress is empty for a configured follower. Once promoted, that listens on the port in the change by default.
+func (v *validator) getListenAddress(e *epoch) string {
+	switch configured := v.config.Validators.ListenAddress; {
+	case !e.isFollower() && configured == "":
+		_, port, _ := net.SplitHostPort(e.roster.Addresses[e.self])
+		return ":" + port
+	case e.isFollower() && v.config.isFollower():
+		return ""
+	default:
+		return configured
+	}
 }

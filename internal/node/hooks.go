@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
@@ -26,11 +27,11 @@ import (
 // and the node binary sets none.
 type Hooks struct {
 	Mesh p2p.Hooks
-	// NewEngine replaces the function NewEngine. It runs before any service.
+	// NewEngine replaces the function NewEngine. It runs before the services of each epoch.
 	NewEngine func(Parts) (consensus.Engine, error)
 	// AnchorCheckpoints replaces the source of the checkpoints that the anchor publisher publishes.
 	AnchorCheckpoints *watch.Value[protocol.CertifiedCheckpoint]
-	// RunService runs beside the node's services. An error stops the node.
+	// RunService runs beside the services of each epoch. An error stops the node.
 	RunService func(context.Context, Parts) error
 }
 
@@ -46,12 +47,13 @@ type Parts struct {
 	Pool        *mempool.Pool
 	Chain       *execution.Chain
 	Checkpoints *checkpoint.Tracker
-	// Collectors is nil on a follower.
+	Changes     *epochs.Service
+	// Signer and Collectors are nil on a follower.
 	Collectors          *collectors.Service
 	FindOldestDuty      func() consensus.Duty
 	IsUnfitToLead       func() bool
 	ObserveLeaderChange func()
-	// Server is nil in Hooks.NewEngine.
+	// Server is nil in the first call of Hooks.NewEngine.
 	Server *rpc.Server
 	Logger *slog.Logger
 }
@@ -62,32 +64,26 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh,
 		Settings:    leadership.Settings{BlockInterval: parts.Config.Consensus.BlockInterval.Duration, TermDuration: parts.Config.Consensus.TermDuration.Duration},
 		GetTopology: parts.Collectors.GetTopology, FindOldestDuty: parts.FindOldestDuty, IsUnfitToLead: parts.IsUnfitToLead,
-		FS: vfs.Default, Directory: parts.Config.JoinDataDirectory("consensus"), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
+		FS: vfs.Default, Directory: parts.Config.getConsensusDirectory(parts.Network.Epoch()), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
 		Application: parts.Application, Hints: parts.Chain, ObserveLeaderChange: parts.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
 	}
-	if parts.Config.isFollower() {
+	if parts.Signer == nil {
 		return simplex.NewFollower(config), nil
 	}
+	config.HasCompleteLog = parts.Changes.HasCompleteLog()
 	return simplex.Open(config)
 }
 
-func (v *validator) getParts() Parts {
+func (v *validator) getParts(e *epoch) Parts {
 	start := time.Now()
 	return Parts{
-		Config: v.config, Network: v.network, Keys: v.keys, Signer: v.signer, Mesh: v.mesh, Observer: v.observer,
-		Application: v.application, Pool: v.pool, Chain: v.chain, Checkpoints: v.checkpoints, Server: v.server, Logger: v.logger,
-		Collectors: v.collectors, FindOldestDuty: func() consensus.Duty { return v.duties.FindOldestDuty(time.Since(start)) },
-		IsUnfitToLead: v.readiness.IsUnfitToLead,
+		Config: v.config, Network: e.network, Keys: e.keys, Signer: e.signer, Mesh: e.mesh, Observer: v.observer,
+		Application: e.application, Pool: v.pool, Chain: v.chain, Checkpoints: e.checkpoints, Server: v.server, Logger: v.logger,
+		Collectors: e.collectors, FindOldestDuty: func() consensus.Duty { return e.duties.FindOldestDuty(time.Since(start)) },
+		IsUnfitToLead: v.readiness.IsUnfitToLead, Changes: e.changes,
 		ObserveLeaderChange: func() {
 			v.pool.ObserveLeaderChange()
-			v.metrics.ObserveLeadership(v.engine.GetLeadership())
+			v.metrics.ObserveLeadership(e.engine.GetLeadership())
 		},
 	}
-}
-
-func (v *validator) runHookService(ctx context.Context) error {
-	if v.hooks.RunService == nil {
-		return nil
-	}
-	return v.hooks.RunService(ctx, v.getParts())
 }

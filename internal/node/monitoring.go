@@ -11,10 +11,10 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/node/dashboard"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/node/ordering"
-	"github.com/pinchain/pinchain/internal/node/peertips"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -23,12 +23,12 @@ import (
 func (v *validator) wireMonitoring() error {
 	connection := client.NewClient(v.server.DialInProcess(), nil)
 	v.openedStores = append(v.openedStores, clientCloser{connection})
-	tips := peertips.New(v.mesh, len(v.network.Validators), v.observer.Headers(), v.observer.Tip().Load)
 	v.pages.Handle("GET /", dashboard.NewHandler(dashboard.Config{
 		Network: v.network, Version: Version,
 		LendPath: filepath.Join(filepath.Dir(v.config.GenesisFile), protocol.LendFileName),
 		Client:   connection, Headers: v.observer.Headers(), ReadLatencies: v.metrics.ReadLatencies,
-		FetchPeerTips: tips.FetchTips, ListConnectedPeers: v.mesh.ListConnectedPeers,
+		FetchPeerTips:      func(ctx context.Context) []*headertree.Node { return v.getEpoch().tips.FetchTips(ctx) },
+		ListConnectedPeers: currentEpoch{getEpoch: v.getEpoch}.ListConnectedPeers,
 	}))
 	metricsPages := &v.pages
 	if v.config.MetricsAddress != "" {
@@ -51,7 +51,7 @@ func (v *validator) serveReadiness(writer http.ResponseWriter, _ *http.Request) 
 }
 
 func (v *validator) measureStages(ctx context.Context) error {
-	v.metrics.FollowBlocks(ctx, v.payloads.Last(), v.checkpoints.Certified())
+	v.metrics.FollowBlocks(ctx, v.payloads.Last(), v.getEpoch().checkpoints.Certified())
 	return nil
 }
 

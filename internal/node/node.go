@@ -65,7 +65,7 @@ func RunWithHooks(ctx context.Context, config Config, logger *slog.Logger, hooks
 func runValidator(ctx context.Context, config Config, logger *slog.Logger, hooks Hooks) (err error) {
 	v := &validator{config: config, logger: logger, hooks: hooks}
 	defer func() { err = errors.Join(err, v.closeStores()) }()
-	for _, step := range []func() error{v.loadIdentity, v.openStores, v.wireServices, v.wireMonitoring} {
+	for _, step := range []func() error{v.loadIdentity, v.openStores, v.enterLatestEpoch, v.wireServer, v.wireMonitoring} {
 		if err := step(); err != nil {
 			return err
 		}

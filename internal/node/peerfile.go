@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -59,21 +60,25 @@ func readPeerFile(path string, validators []protocol.Validator) ([]Peer, error) 
 	return peers, nil
 }
 
-// loadPeers sets the validators' names and, unless the configuration lists them, their addresses.
-func (v *validator) loadPeers() error {
-	if len(v.config.Validators.PeerAddresses) > 0 {
-		for index := range v.network.Validators {
-			v.validatorNames = append(v.validatorNames, protocol.FormatValidatorName(index))
+// loadLocator reads the genesis validators' names and, unless the configuration lists them, their addresses.
+func (c Config) loadLocator(network *protocol.Network) (locator epochs.Locator, err error) {
+	roster := &locator.Genesis
+	if count := len(c.Validators.PeerAddresses); count > 0 {
+		if count != len(network.Validators) {
+			return locator, fmt.Errorf("validators.peer_addresses has %d entries, expected %d", count, len(network.Validators))
 		}
-		return nil
+		for index := range network.Validators {
+			roster.Names = append(roster.Names, protocol.FormatValidatorName(index))
+		}
+		roster.Addresses, locator.OverridesChanges = c.Validators.PeerAddresses, true
+		return locator, nil
 	}
-	peers, err := readPeerFile(GetPeerFilePath(v.config.GenesisFile), v.network.Validators)
+	peers, err := readPeerFile(GetPeerFilePath(c.GenesisFile), network.Validators)
 	if err != nil {
-		return fmt.Errorf("validators.peer_addresses is empty, so the node needs the peer file of `pinchain genesis`: %w", err)
+		return locator, fmt.Errorf("validators.peer_addresses is empty, so the node needs the peer file of `pinchain genesis`: %w", err)
 	}
 	for _, peer := range peers {
-		v.validatorNames = append(v.validatorNames, peer.Name)
-		v.config.Validators.PeerAddresses = append(v.config.Validators.PeerAddresses, peer.Address)
+		roster.Names, roster.Addresses = append(roster.Names, peer.Name), append(roster.Addresses, peer.Address)
 	}
-	return nil
+	return locator, nil
 }

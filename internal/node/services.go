@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	_ "net/http/pprof" // Registers with http.DefaultServeMux, which only the profiler uses.
 	"time"
@@ -17,34 +16,35 @@ const (
 	httpReadTimeout     = 10 * time.Second
 )
 
-// runServices returns once every service has. The first failure stops the others.
+// serviceTable holds the Run function of each service by name.
+type serviceTable map[string]func(context.Context) error
+
 func (v *validator) runServices(ctx context.Context) error {
-	message, role := "validator started", slog.Any("index", v.self)
-	if v.config.isFollower() {
-		message, role = "follower started", slog.Any("upstream", v.config.Follower.Upstream)
+	message, e := "validator started", v.getEpoch()
+	if e.isFollower() {
+		message = "follower started"
 	}
-	v.logger.Info(message, "version", Version, role,
-		"genesis", v.network.GenesisHash, "rpc", v.server.Address())
-	services := map[string]func(context.Context) error{
-		"p2p":        v.mesh.Run,
-		"clock":      v.clock.Run,
-		"observer":   v.observer.Run,
-		"mempool":    v.pool.Run,
-		"consensus":  v.runConsensus,
-		"execution":  v.syncer.Run,
-		"checkpoint": v.checkpoints.Run,
-		"rpc":        v.server.Run,
-		"progress":   v.logProgress,
-		"resources":  v.monitorResources,
-		"views":      v.retainViews,
-		"stages":     v.measureStages,
-		"metrics":    newHTTPService(v.config.MetricsAddress, &v.metricsPages),
-		"profiler":   newHTTPService(v.config.ProfileAddress, http.DefaultServeMux),
-		"hook":       v.runHookService,
+	v.logger.Info(message, "version", Version, v.describeRole(e), "genesis", v.network.GenesisHash, "rpc", v.server.Address())
+	if e.isFollower() && !v.config.isFollower() {
+		v.logger.Warn("the validator key is not in the validator set: the node follows the validators that admit it, and votes once a network change adds it",
+			"key_file", v.config.KeyFile, "genesis_file", v.config.GenesisFile, "epoch", e.network.Epoch())
 	}
-	if !v.config.isFollower() {
-		services["pin"], services["anchor"], services["collectors"] = v.pins.Run, v.anchors.Run, v.collectors.Run
-	}
+	return serviceTable{
+		"epoch":     v.runEpochs,
+		"observer":  v.observer.Run,
+		"mempool":   v.pool.Run,
+		"rpc":       v.server.Run,
+		"progress":  v.logProgress,
+		"resources": v.monitorResources,
+		"views":     v.retainViews,
+		"stages":    v.measureStages,
+		"metrics":   newHTTPService(v.config.MetricsAddress, &v.metricsPages),
+		"profiler":  newHTTPService(v.config.ProfileAddress, http.DefaultServeMux),
+	}.run(ctx)
+}
+
+// run returns once every service has. The first failure stops the others.
+func (services serviceTable) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for name, run := range services {
 		group.Go(func() error {
@@ -59,8 +59,8 @@ func (v *validator) runServices(ctx context.Context) error {
 
 // runConsensus starts the engine once the observer has the headers of the genesis pin and of the
 // finalized pin, against which the next pin proof is verified.
-func (v *validator) runConsensus(ctx context.Context) error {
-	expected := v.network.External.Pin()
+func (v *validator) runConsensus(ctx context.Context, e *epoch) error {
+	expected := e.network.External.Pin()
 	if v.observer.Headers().Get(expected.Hash) == nil {
 		v.logger.Info("consensus starts once an external peer delivers the genesis pin", "pin", expected.String())
 	}
@@ -72,10 +72,13 @@ func (v *validator) runConsensus(ctx context.Context) error {
 		return fmt.Errorf("the genesis file gives its pin height %d and work %#x, but the external chain has height %d and work %#x",
 			expected.Height, expected.Work, actual.Height, actual.Work)
 	}
-	if err := v.pins.RestoreHeaders(ctx, v.payloads.GetPayload); err != nil {
+	if err := e.pins.RestoreHeaders(ctx, v.payloads.GetPayload); err != nil {
 		return fmt.Errorf("restore the headers of the finalized pin: %w", err)
 	}
-	return v.engine.Run(ctx)
+	if err := e.changes.WaitForDiscovery(ctx); err != nil {
+		return err
+	}
+	return e.engine.Run(ctx)
 }
 
 func (v *validator) logProgress(ctx context.Context) error {
@@ -87,9 +90,9 @@ func (v *validator) logProgress(ctx context.Context) error {
 		}
 		finalized, observed := v.payloads.Last().Load(), v.observer.GetStatus()
 		v.logger.Info("progress", "state", v.readiness.GetState(), "finalized", finalized.Height, "executed", v.chain.Head().Load().Height(),
-			"certified", v.checkpoints.Certified().Load().Height, "pin", finalized.Pin.Height,
+			"certified", v.getEpoch().checkpoints.Certified().Load().Height, "pin", finalized.Pin.Height,
 			"external_tip", observed.Tip.Height, "external_headers", observed.HeaderHeight,
-			"external_peers", observed.PeerCount, "validator_peers", len(v.mesh.ListConnectedPeers()))
+			"external_peers", observed.PeerCount, "validator_peers", len(v.getEpoch().mesh.ListConnectedPeers()))
 	}
 }
 

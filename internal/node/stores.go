@@ -1,12 +1,14 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"path/filepath"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // JoinDataDirectory returns the path of name in the data directory.
@@ -17,6 +19,16 @@ func (c Config) GetPayloadDirectory() string { return c.JoinDataDirectory("paylo
 
 // GetCheckpointDirectory returns the directory of the checkpoint certificates.
 func (c Config) GetCheckpointDirectory() string { return c.JoinDataDirectory("checkpoints") }
+
+// GetEpochDirectory returns the directory of the proofs that epochs have ended.
+func (c Config) GetEpochDirectory() string { return c.JoinDataDirectory("epochs") }
+
+func (c Config) getConsensusDirectory(epoch quorum.Epoch) string {
+	if epoch == 0 {
+		return c.JoinDataDirectory("consensus")
+	}
+	return c.JoinDataDirectory(fmt.Sprintf("consensus-%d", epoch))
+}
 
 // GetExternalDirectory returns the directory of the external headers and bodies.
 func (c Config) GetExternalDirectory() string { return c.JoinDataDirectory("external") }

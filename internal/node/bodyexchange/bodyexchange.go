@@ -34,8 +34,8 @@ type Exchange struct {
 // New serves getRawBlock on mesh, which must not run yet.
 func New(mesh *p2p.Mesh, getRawBlock func(chainhash.Hash) ([]byte, error)) *Exchange {
 	limiter := rate.NewLimiter(uploadBytesPerSecond, uploadBurstBytes)
-	return &Exchange{fetcher: peerfetch.New(mesh, mesh.OpenService(p2p.ServiceConfig{
-		ID: p2p.ChannelExternalBlock, MaxRequestBytes: chainhash.HashSize, MaxReplyBytes: observer.MaxRawBlockBytes, IsOpenToFollowers: true,
+	return &Exchange{fetcher: peerfetch.NewWithFallback(mesh, p2p.Followers{Mesh: mesh}, mesh.OpenService(p2p.ServiceConfig{
+		ID: p2p.ChannelExternalBlock, MaxRequestBytes: chainhash.HashSize, MaxReplyBytes: observer.MaxRawBlockBytes, IsOpenToFollowers: true, IsServedByFollowers: true,
 		Serve: func(_ quorum.ValidatorIndex, request []byte) ([]byte, error) {
 			hash, err := chainhash.NewHash(request)
 			if err != nil {

@@ -130,7 +130,7 @@ func newTracker(config Config, state *certifiedState) *Tracker {
 	t.voteChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveMessage,
 	})
-	t.certificateFetcher = peerfetch.New(config.Mesh, t.openService(p2p.ChannelCheckpointCertificate, t.serveCertificate))
+	t.certificateFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, t.openService(p2p.ChannelCheckpointCertificate, t.serveCertificate))
 	t.latestFetcher = peerfetch.New(config.Mesh, t.openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate))
 	t.signatureService = t.openService(p2p.ChannelCheckpointSignature, t.serveVote)
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
@@ -145,6 +145,7 @@ func newTracker(config Config, state *certifiedState) *Tracker {
 func (t *Tracker) openService(id p2p.ChannelID, serve func(quorum.ValidatorIndex, protocol.Height) (any, error)) *p2p.Service {
 	return t.config.Mesh.OpenService(p2p.ServiceConfig{
 		ID: id, MaxRequestBytes: maxMessageBytes, MaxReplyBytes: maxMessageBytes, IsOpenToFollowers: true,
+		IsServedByFollowers: id == p2p.ChannelCheckpointCertificate,
 		Serve: func(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
 			height, err := decodeMessage[protocol.Height](request)
 			if err != nil {

@@ -14,9 +14,10 @@ import (
 
 // A node that may have missed the end of its epoch asks discoveryFanout others, at an interval that doubles.
 const (
-	discoveryFanout      = 4
-	minDiscoveryInterval = 200 * time.Millisecond
-	maxDiscoveryInterval = 2 * time.Second
+	discoveryFanout         = 4
+	minDiscoveryInterval    = 200 * time.Millisecond
+	maxDiscoveryInterval    = 2 * time.Second
+	initialDiscoveryTimeout = time.Second
 )
 
 // publicRequest is a request to the p2p.PublicService, in RLP.
@@ -116,21 +117,42 @@ func (s *Service) discoverEpochs(ctx context.Context) {
 			remaining = s.listUnconnectedAddresses()
 		}
 		count = min(count, len(remaining))
-		for _, address := range remaining[:count] {
-			exchanges.Go(func() {
-				if err := s.exchangeEnds(ctx, address); err != nil {
-					s.config.Logger.Debug("cannot compare epochs with a node", "address", address, "error", err)
-				}
-			})
-		}
+		s.startExchanges(ctx, &exchanges, remaining[:count])
 		remaining = remaining[count:]
+	}
+}
+
+// WaitForDiscovery delays the consensus of a node with an empty log, which may have lost its disk in a later epoch.
+// If there is one, it returns only with the error of ctx.
+func (s *Service) WaitForDiscovery(ctx context.Context) error {
+	if s.config.Finalized.Load().Height > 0 {
+		return nil
+	}
+	exchangeCtx, cancel := context.WithTimeout(ctx, initialDiscoveryTimeout)
+	defer cancel()
+	var exchanges sync.WaitGroup
+	addresses := s.listUnconnectedAddresses()
+	s.startExchanges(exchangeCtx, &exchanges, addresses[:min(len(addresses), len(s.config.SeedAddresses)+2*discoveryFanout)])
+	if exchanges.Wait(); s.findEnd() != nil {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (s *Service) startExchanges(ctx context.Context, exchanges *sync.WaitGroup, addresses []string) {
+	for _, address := range addresses {
+		exchanges.Go(func() {
+			if err := s.exchangeEnds(ctx, address); err != nil {
+				s.config.Logger.Debug("cannot compare epochs with a node", "address", address, "error", err)
+			}
+		})
 	}
 }
 
 func (s *Service) listUnconnectedAddresses() (addresses []string) {
 	connected := append(s.config.Mesh.ListConnectedPeers(), s.config.Self)
 	for _, index := range rand.Perm(len(s.config.Addresses)) {
-		if !slices.Contains(connected, quorum.ValidatorIndex(index)) {
+		if s.config.Addresses[index] != "" && !slices.Contains(connected, quorum.ValidatorIndex(index)) {
 			addresses = append(addresses, s.config.Addresses[index])
 		}
 	}

@@ -47,19 +47,37 @@ func (s *Service) serveEnd(quorum.ValidatorIndex, []byte) ([]byte, error) {
 	return protocol.MustEncodeRLP(&endReply{s.isOpen(), s.findEnd()}), nil
 }
 
-// appendEnd verifies and stores the end of the latest epoch. A storage error also ends Run.
+// appendEnd verifies and stores the end of the latest epoch. An end that is valid but cannot be stored also ends Run.
 func (s *Service) appendEnd(end *protocol.EpochEnd) error {
 	return s.config.Network.Epochs.Append(end, func(next *protocol.Network) error {
-		own, last := s.config.Finalized.Load(), next.GetParentPayload()
-		if own.Hash != last.Hash && (own.Height >= last.Height || (own.Change != nil && own.Epoch == last.Epoch)) {
-			return errkind.Invalidf("the end of epoch %d at height %d contradicts this node's payload %d", last.Epoch, last.Height, own.Height)
-		}
-		err := StoreEnd(s.config.FS, s.config.Directory, next)
+		err := s.storeEnd(next)
 		if err != nil {
-			s.reportFailure(fmt.Errorf("store the end of epoch %d: %w", last.Epoch, err))
+			s.reportFailure(fmt.Errorf("store the end of epoch %d: %w", next.Epoch()-1, err))
 		}
 		return err
 	})
+}
+
+func (s *Service) storeEnd(next *protocol.Network) error {
+	if err := CheckLog(next, s.config.Finalized.Load()); err != nil {
+		return err
+	}
+	return s.config.Store.WriteEnd(next)
+}
+
+// CheckLog checks that last, the last payload of a node's log, can be in a history whose latest epoch is that of network.
+func CheckLog(network *protocol.Network, last *protocol.SealedPayload) error {
+	if last.Epoch > network.Epoch() {
+		return errkind.MarkIrreplaceable(errkind.Corruptf("the payload log is in epoch %d, but the end of epoch %d is not stored", last.Epoch, network.Epoch()))
+	}
+	if next, err := network.Epochs.Get(last.Epoch + 1); err == nil {
+		network = next
+	}
+	if end := network.GetParentPayload(); last.Epoch < network.Epoch() && last.Hash != end.Hash && (last.Height >= end.Height || last.Change != nil) {
+		return errkind.MarkIrreplaceable(errkind.Corruptf("a quorum of epoch %d has signed two histories: it ended the epoch at height %d, but this node has another payload at height %d",
+			end.Epoch, end.Height, last.Height))
+	}
+	return nil
 }
 
 // assembleEnd waits for q checkpoint votes for the last block.

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -30,9 +29,7 @@ type Config struct {
 	Network *protocol.Network
 	Self    quorum.ValidatorIndex
 	Mesh    *p2p.Mesh
-	// Directory, on FS, holds the ends of epochs.
-	FS        vfs.FS
-	Directory string
+	Store   Store
 	// Addresses has the host:port of each validator. SeedAddresses are those of further nodes.
 	Addresses, SeedAddresses []string
 	// RetiredKeys are identity keys that may follow this validator.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,6 +58,44 @@ func appendStoredEnd(epochs *protocol.Epochs, content []byte) error {
 		return err
 	}
 	return epochs.Append(&end, nil)
+}
+
+// Store keeps the ends of a node's epochs.
+type Store struct {
+	FS vfs.FS
+	// CopyDirectory is beside the validator key. Without the copy, validators that lose their data would restart in
+	// epoch 0, where they may be a quorum. It may be read-only, so its errors are only logged.
+	Directory, CopyDirectory string
+	Logger                   *slog.Logger
+}
+
+// RestoreEnds is LoadEnds for both directories. It completes the one that has fewer ends.
+func (s Store) RestoreEnds(network *protocol.Network) error {
+	if err := loadEnds(s.FS, s.Directory, network); err != nil {
+		return err
+	}
+	if err := loadEnds(s.FS, s.CopyDirectory, network); err != nil {
+		s.Logger.Warn("cannot read the copy of an epoch's end", "error", err)
+	}
+	for _, next := range network.Epochs.List()[1:] {
+		_, err := s.FS.Stat(getEndPath(s.FS, s.Directory, next.Epoch()-1))
+		_, copyErr := s.FS.Stat(getEndPath(s.FS, s.CopyDirectory, next.Epoch()-1))
+		if err == nil && copyErr == nil {
+			continue
+		}
+		if err := s.WriteEnd(next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteEnd is StoreEnd for both directories.
+func (s Store) WriteEnd(next *protocol.Network) error {
+	if err := StoreEnd(s.FS, s.CopyDirectory, next); err != nil {
+		s.Logger.Warn("cannot copy the end of an epoch beside the key file; copy the directory by hand", "from", s.Directory, "to", s.CopyDirectory, "error", err)
+	}
+	return StoreEnd(s.FS, s.Directory, next)
 }
 
 // StoreEnd durably stores next.PreviousEnd.

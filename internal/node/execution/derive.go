@@ -82,7 +82,11 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 		return nil, fmt.Errorf("wait for the view at pin %s: %w", payload.Pin.BlockRef, err)
 	}
 
-	header := newHeader(p.network, payload)
+	network, err := p.network.Epochs.Get(payload.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	header := newHeader(network, payload)
 	header.ParentHash, header.BaseFee = parent.Hash(), ComputeNextBaseFee(rules, parent.ExtractHeader())
 	environment, transition := p.newEnvironment(header, view), parent.state.BeginTransition()
 	environment.rules = rules

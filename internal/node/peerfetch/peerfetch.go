@@ -46,6 +46,8 @@ type Service interface {
 type Fetcher struct {
 	mesh    Mesh
 	service Service
+	// fallback may be nil.
+	fallback *Fetcher
 
 	mutex sync.Mutex
 	// unansweredCounts holds, for each validator, its open requests and those that failed since its
@@ -73,6 +75,14 @@ func New(mesh Mesh, service Service) *Fetcher {
 	}
 }
 
+// NewWithFallback returns a fetcher that asks the peers of fallback if no validator delivers. After a change of
+// validators, only followers may hold the data of the previous epoch.
+func NewWithFallback(mesh, fallback Mesh, service Service) *Fetcher {
+	fetcher := New(mesh, service)
+	fetcher.fallback = New(fallback, service)
+	return fetcher
+}
+
 // FetchReply returns the first reply that verify accepts. The calling goroutine runs verify.
 // Every error wraps only errkind.ErrUnavailable.
 func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(reply []byte) error) ([]byte, error) {
@@ -95,6 +105,11 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 				return received.reply, nil
 			}
 			openCount, lastFailure = openCount-1, received.err.Error()
+		}
+	}
+	if f.fallback != nil {
+		if reply, err := f.fallback.FetchReply(ctx, request, verify); err == nil {
+			return reply, nil
 		}
 	}
 	return nil, errkind.Unavailablef("no validator sent a valid reply: %.*s", maxFailureLength, lastFailure)

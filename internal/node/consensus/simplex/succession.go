@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,8 +34,8 @@ type successionState struct {
 
 func newSuccessionState(network *protocol.Network) successionState {
 	genesisHash := network.GenesisHash
-	if network.Epoch() > 0 { // The first leaders of a later epoch are unknown while its change is signed.
-		genesisHash = network.GetParentPayload().Hash
+	if network.Epoch() > 0 { // No validator can choose the pin's hash, unlike that of a payload.
+		genesisHash = sha256.Sum256(protocol.MustEncodeRLP([]any{genesisHash, network.Epoch(), network.GetParentPayload().Pin.Hash}))
 	}
 	return successionState{genesisHash: genesisHash, order: leadership.NewSuccession(network.ValidatorSet.Size(), genesisHash, leadership.Seed{})}
 }

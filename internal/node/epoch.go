@@ -1,0 +1,189 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pinchain/pinchain/internal/node/anchor/anchoring"
+	"github.com/pinchain/pinchain/internal/node/bodyexchange"
+	"github.com/pinchain/pinchain/internal/node/checkpoint"
+	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/node/duty"
+	"github.com/pinchain/pinchain/internal/node/epochs"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/networktime"
+	"github.com/pinchain/pinchain/internal/node/ordering"
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/peertips"
+	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/node/statesync"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// epoch holds the parts of a node that depend on the validator set. The node builds them anew for each epoch.
+type epoch struct {
+	network *protocol.Network
+	roster  epochs.Roster
+	keys    protocol.ValidatorKeys
+	self    quorum.ValidatorIndex
+	// signer, collectors and anchors are nil on a follower.
+	signer     *quorum.Signer
+	mesh       *p2p.Mesh
+	collectors *collectors.Service
+	clock      *networktime.Clock
+	bodies     *bodyexchange.Exchange
+	tips       *peertips.Exchange
+
+	pins        *pin.Service
+	duties      *duty.Tracker
+	application consensus.Application
+	engine      consensus.Engine
+	checkpoints *checkpoint.Tracker
+	changes     *epochs.Service
+	syncer      *statesync.Syncer
+	anchors     *anchoring.Service
+}
+
+func (e *epoch) isFollower() bool { return e.signer == nil }
+
+// getEpoch returns the parts of the current epoch.
+func (v *validator) getEpoch() *epoch { return v.epoch.Load() }
+
+// enterLatestEpoch builds the parts of the latest known epoch, and makes them current. Of the earlier ones, only the mesh may run.
+func (v *validator) enterLatestEpoch() error {
+	e := &epoch{network: v.network.Epochs.Latest().Load()}
+	if _, err := protocol.GetRules(e.network.GetRulesVersion()); err != nil {
+		return fmt.Errorf("epoch %d activated rules version %d at height %d, but this binary implements 1..%d: install a release that has it, and restart the node",
+			e.network.Epoch(), e.network.GetRulesVersion(), e.network.GetFirstHeight(), protocol.GetMaxRulesVersion())
+	}
+	for _, step := range []func(*epoch) error{v.storeParentPayload, v.wireMesh, v.wireCheckpoints, v.wireAnchoring, v.wireOrdering} {
+		if err := step(e); err != nil {
+			return err
+		}
+	}
+	if previous := v.epoch.Swap(e); previous != nil {
+		v.pool.EnterEpoch(e.network, e.self, e.mesh)
+	}
+	return nil
+}
+
+// storeParentPayload leaves any gap below the epoch's parent to the syncer, because no engine serves an earlier epoch.
+func (v *validator) storeParentPayload(e *epoch) error {
+	parent := e.network.GetParentPayload()
+	if v.pool != nil && v.payloads.Last().Load().Hash == parent.ParentHash {
+		v.pool.FinalizePayload(parent)
+	}
+	return v.payloads.SkipTo(parent)
+}
+
+func (v *validator) wireMesh(e *epoch) (err error) {
+	if e.keys, e.signer, err = v.keyring.selectKeys(e.network); err != nil {
+		return err
+	}
+	e.roster = v.locator.GetRoster(e.network)
+	config := p2p.Config{Network: e.network, Identity: e.keys.Identity, Logger: v.getLogger("p2p"), Hooks: v.hooks.Mesh}
+	if e.isFollower() {
+		e.self, config.PeerAddresses = p2p.GetFollowerSelf(e.network), v.config.listUpstreamAddresses(e.roster)
+	} else {
+		e.self, config.PeerAddresses, config.FollowerKeys = e.signer.Index(), e.roster.Addresses, v.config.Follower.AllowedKeys
+	}
+	config.Self, config.ListenAddress = e.self, v.getListenAddress(e)
+	if e.mesh, err = p2p.New(config); err != nil {
+		return err
+	}
+	if !e.isFollower() {
+		e.collectors = collectors.NewService(e.mesh, e.network.ValidatorSet, e.self)
+	}
+	e.bodies = bodyexchange.New(e.mesh, v.observer.GetRawBlock)
+	e.tips = peertips.New(e.mesh, len(e.network.Validators), v.observer.Headers(), v.observer.Tip().Load)
+	e.clock = networktime.New(networktime.Config{
+		ValidatorSet: e.network.ValidatorSet, Mesh: e.mesh, ReadLocalClock: v.config.readClock, Logger: v.getLogger("clock"),
+	})
+	return nil
+}
+
+func (v *validator) wireCheckpoints(e *epoch) (err error) {
+	config := checkpoint.Config{
+		Network: e.network, Signer: e.signer, Mesh: e.mesh, Directory: v.config.GetCheckpointDirectory(),
+		Readiness: v.readiness, GetTopology: e.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
+		GetFinalized: v.payloads.Last().Load, Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
+	}
+	var previousChanges *epochs.Service
+	if previous := v.getEpoch(); previous != nil {
+		e.checkpoints, previousChanges = previous.checkpoints.NewSuccessor(config), previous.changes
+	} else {
+		if e.checkpoints, err = checkpoint.Open(config); err != nil {
+			return err
+		}
+		v.openedStores = append(v.openedStores, e.checkpoints)
+	}
+	e.changes = epochs.New(epochs.Config{
+		Network: e.network, Self: e.self, Mesh: e.mesh, Store: v.getEpochStore(), Logger: v.getLogger("epochs"),
+		Addresses: e.roster.Addresses, SeedAddresses: v.config.Validators.SeedAddresses, RetiredKeys: v.locator.ListRetiredKeys(e.network),
+		Finalized: v.payloads.Last(), QuorumCertified: e.checkpoints.QuorumCertified(), GetHeader: v.getExecutedHeader, FindIdentity: v.keyring.findIdentity,
+		GetProgress: func() (protocol.Height, bool) {
+			return v.chain.Head().Load().Height(), v.readiness.CheckCurrent() == nil
+		},
+	}, previousChanges)
+	return nil
+}
+
+func (v *validator) wireAnchoring(e *epoch) (err error) {
+	if e.isFollower() {
+		return nil
+	}
+	// The wallet keeps its key when the validator's is replaced, because that key holds the coins.
+	e.anchors, err = anchoring.New(anchoring.Config{
+		Network: e.network, Self: e.self, Key: v.keyring.original.Anchor, Settings: v.config.Anchor, FS: vfs.Default, Directory: v.config.JoinDataDirectory("anchor"),
+		Observer: v.observer, Mesh: e.mesh, Chain: v.chain, Logger: v.getLogger("anchor"),
+		Checkpoints: cmp.Or(v.hooks.AnchorCheckpoints, e.checkpoints.QuorumCertified()),
+	})
+	return err
+}
+
+func (v *validator) wireOrdering(e *epoch) (err error) {
+	listNextLeaders := func(count int) []quorum.ValidatorIndex { return v.getEpoch().engine.NextLeaders(count) }
+	if v.pool == nil {
+		v.pool = mempool.New(mempool.Config{
+			Network: e.network, Self: e.self, BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: time.Now, Logger: v.getLogger("mempool"),
+			NextLeaders:      listNextLeaders,
+			GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
+		}, e.mesh, v.chain, v.transactions)
+	}
+	e.mesh.OnConnect(v.pool.ObserveConnection)
+	e.syncer = v.newSyncer(e)
+	e.pins = pin.NewService(pin.Config{
+		Network: e.network, Signer: e.signer, Mesh: e.mesh, Observer: v.observer, Finalized: v.payloads.Last(), Logger: v.getLogger("pin"),
+	})
+	e.duties = duty.NewTracker(duty.Config{
+		Self: e.self, Pins: e.pins, Anchors: e.anchors, Changes: e.changes, GetTransactionWait: v.pool.GetInclusionWait, NextLeaders: listNextLeaders,
+	})
+	e.application = &ordering.Application{
+		Network: e.network, Log: v.payloads, Pins: e.pins, Anchors: e.anchors, Mempool: v.pool, Executor: measuredExecutor{v.chain, v.metrics}, Now: e.clock.Now,
+		ObserveProposal: e.duties.ObserveProposal, GetPendingChange: e.changes.GetPendingChange,
+	}
+	e.engine, err = v.hooks.NewEngine(v.getParts(e))
+	return err
+}
+
+func (v *validator) listEpochServices(e *epoch) serviceTable {
+	services := serviceTable{
+		"clock":      e.clock.Run,
+		"consensus":  func(ctx context.Context) error { return v.runConsensus(ctx, e) },
+		"execution":  e.syncer.Run,
+		"checkpoint": e.checkpoints.Run,
+	}
+	if v.hooks.RunService != nil {
+		services["hook"] = func(ctx context.Context) error { return v.hooks.RunService(ctx, v.getParts(e)) }
+	}
+	if !e.isFollower() {
+		services["pin"], services["anchor"], services["collectors"] = e.pins.Run, e.anchors.Run, e.collectors.Run
+	}
+	return services
+}
