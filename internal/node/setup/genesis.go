@@ -46,7 +46,7 @@ func (o NetworkOptions) GetGenesisPath() string {
 func CreateNetwork(ctx context.Context, options NetworkOptions) (*protocol.Network, []ValidatorFile, error) {
 	genesisPath := options.GetGenesisPath()
 	accounts, err := parseFunds(options.Funds)
-	if err := cmp.Or(err, options.validate(), checkAbsent(genesisPath)); err != nil {
+	if err := cmp.Or(err, options.validate(), CheckAbsent(genesisPath)); err != nil {
 		return nil, nil, err
 	}
 	files, err := readValidatorFiles(options.ValidatorPaths)

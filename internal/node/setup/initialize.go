@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
@@ -63,11 +62,10 @@ func (o NodeOptions) buildConfig() node.Config {
 // key file that is already there, from a backup or an interrupted call.
 func InitializeNode(options NodeOptions) (*ValidatorFile, error) {
 	configPath := filepath.Join(options.Directory, ConfigFileName)
-	if err := cmp.Or(options.validate(), checkAbsent(configPath)); err != nil {
+	if err := cmp.Or(options.validate(), CheckAbsent(configPath)); err != nil {
 		return nil, err
 	}
-	params, err := options.ExternalNetwork.Params()
-	if err != nil {
+	if _, err := options.ExternalNetwork.Params(); err != nil {
 		return nil, fmt.Errorf("--external-network: %w", err)
 	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
@@ -82,24 +80,18 @@ func InitializeNode(options NodeOptions) (*ValidatorFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	walletAddress, err := publisher.DeriveWalletAddress(keys.Anchor.PubKey(), params)
+	file, err := WriteValidatorFile(filepath.Join(options.Directory, ValidatorFileName), options.Name, options.Address, options.ExternalNetwork, keys)
 	if err != nil {
-		return nil, err
-	}
-	file := &ValidatorFile{
-		FormatVersion: validatorFileFormatVersion, Name: options.Name, Address: options.Address,
-		ExternalNetwork: options.ExternalNetwork, AnchorAddress: walletAddress.EncodeAddress(), Validator: keys.Validator(),
-	}
-	if err := configfile.WriteJSON(filepath.Join(options.Directory, ValidatorFileName), file, 0o644); err != nil {
 		return nil, err
 	}
 	return file, configfile.WriteTOML(configPath, config, 0o644)
 }
 
-func checkAbsent(path string) error {
+// CheckAbsent returns an error if there is a file at path.
+func CheckAbsent(path string) error {
 	_, err := os.Lstat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return cmp.Or(err, fmt.Errorf("%s already exists: choose another --dir, or move the file away", path))
+	return cmp.Or(err, fmt.Errorf("%s already exists: choose another path, or move the file away", path))
 }

@@ -145,7 +145,7 @@ func TestGenesisPinFromAnExternalPeer(t *testing.T) {
 func TestCreateNetworkNamesTheCauseAndWritesNothing(t *testing.T) {
 	editValidator := func(edit func(*ValidatorFile)) func(*NetworkOptions) {
 		return func(o *NetworkOptions) {
-			file, err := readValidatorFile(o.ValidatorPaths[1])
+			file, err := ReadValidatorFile(o.ValidatorPaths[1])
 			require.NoError(t, err)
 			edit(&file)
 			require.NoError(t, configfile.WriteJSON(o.ValidatorPaths[1], file, 0o644))

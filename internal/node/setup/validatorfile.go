@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -28,7 +29,25 @@ type ValidatorFile struct {
 	protocol.Validator
 }
 
-func readValidatorFile(path string) (file ValidatorFile, err error) {
+// WriteValidatorFile stores the public half of keys at path.
+func WriteValidatorFile(path, name, address string, network external.Network, keys protocol.ValidatorKeys) (*ValidatorFile, error) {
+	params, err := network.Params()
+	if err != nil {
+		return nil, err
+	}
+	walletAddress, err := publisher.DeriveWalletAddress(keys.Anchor.PubKey(), params)
+	if err != nil {
+		return nil, err
+	}
+	file := &ValidatorFile{
+		FormatVersion: validatorFileFormatVersion, Name: name, Address: address,
+		ExternalNetwork: network, AnchorAddress: walletAddress.EncodeAddress(), Validator: keys.Validator(),
+	}
+	return file, configfile.WriteJSON(path, file, 0o644)
+}
+
+// ReadValidatorFile reads and validates the file at path.
+func ReadValidatorFile(path string) (file ValidatorFile, err error) {
 	if err := configfile.ReadJSON(path, &file); err != nil {
 		return file, fmt.Errorf("%w (expected the %s of `pinchain init`)", err, ValidatorFileName)
 	}
@@ -49,7 +68,7 @@ func readValidatorFiles(paths []string) ([]ValidatorFile, error) {
 	pathByField := make(map[field]string)
 	files := make([]ValidatorFile, len(paths))
 	for index, path := range paths {
-		file, err := readValidatorFile(path)
+		file, err := ReadValidatorFile(path)
 		if err != nil {
 			return nil, err
 		}
