@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
@@ -87,12 +88,16 @@ func (c *Contract) isUnspentBatch(ids []byte) ([]byte, error) {
 func (c *Contract) getConfirmationsBatch(txids []byte) ([]byte, error) {
 	count := len(txids) / abiword.Size
 	encoding, words := newDynamicResult(count, abiword.Size)
-	for index := range count {
-		confirmations, err := c.lookUpConfirmations(txids[index*abiword.Size:][:abiword.Size])
-		if err != nil {
-			return nil, err
-		}
-		putWord(words, index, abiword.FromUint(confirmations))
+	hashes, confirmations := make([]chainhash.Hash, count), make([]uint32, count)
+	for index := range hashes {
+		hashes[index] = external.FromDisplayOrder([32]byte(txids[index*abiword.Size:]))
+	}
+	c.queryCount += uint64(count)
+	if err := c.view.GetConfirmationsBatch(hashes, confirmations); err != nil {
+		return nil, err
+	}
+	for index := range confirmations {
+		putWord(words, index, abiword.FromUint(confirmations[index]))
 	}
 	return encoding, nil
 }
