@@ -111,6 +111,6 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 		return nil, err
 	}
 	block := builder.sealBlock()
-	block.ExecutionTime = time.Since(startTime)
+	block.ExecutionTime, block.BatchVerifiedCount = time.Since(startTime), int(decoder.verifiedCount.Load())
 	return block, nil
 }

@@ -29,6 +29,8 @@ type entryDecoder struct {
 	cache       *TransactionCache
 	threadCount int
 	entries     []payloadEntry
+	// verifiedCount is the number of signatures that were verified in batches.
+	verifiedCount atomic.Int64
 }
 
 type payloadEntry struct {
@@ -106,8 +108,12 @@ func (d *entryDecoder) verifyHints(batch []*payloadEntry) {
 		return
 	}
 	senders, isValid := senderhint.VerifyBatch(claims, d.threadCount)
+	if !isValid {
+		return
+	}
+	d.verifiedCount.Add(int64(len(senders)))
 	for index, entry := range batch {
-		if isValid && parsed[index] != nil {
+		if parsed[index] != nil {
 			// decodeEntry repeats a failure.
 			entry.transaction, _ = d.cache.addTransaction(keys[index], &Transaction{parsed[index], entry.raw, senders[0], new(*entry.hint)})
 			senders = senders[1:]

@@ -29,21 +29,22 @@ func TestHintsReplaceRecoveriesAndNeverChangeTheBlock(t *testing.T) {
 
 	for name, test := range map[string]struct {
 		hints         [][]byte
-		recoveryCount uint64
+		verifiedCount int
 	}{
-		"honest":                     {hints, 1},
-		"hint for a malformed entry": {slices.Concat(hints[1:2], hints[1:]), 1},
-		"swapped":                    {slices.Concat(hints[:1], hints[2:3], hints[1:2], hints[3:]), pooledCount + 1},
-		"truncated":                  {hints[:pooledCount], pooledCount + 1},
-		"absent":                     {nil, pooledCount + 1},
+		"honest":                     {hints, pooledCount},
+		"hint for a malformed entry": {slices.Concat(hints[1:2], hints[1:]), pooledCount},
+		"swapped":                    {slices.Concat(hints[:1], hints[2:3], hints[1:2], hints[3:]), 0},
+		"truncated":                  {hints[:pooledCount], 0},
+		"absent":                     {nil, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			voter := newReplica(t, leader.Config.Views)
 			voter.Config.Transactions = execution.NewTransactionCache(voter.Network)
 			voter.Reopen()
 			voter.Chain.AddHints(payload.Hash, slices.Concat(test.hints...))
-			requireEqualBlocks(t, expected, voter.ExecutePayload(payload))
-			require.Equal(t, test.recoveryCount, voter.Config.Transactions.CountRecoveries())
+			actual := voter.ExecutePayload(payload)
+			requireEqualBlocks(t, expected, actual)
+			require.Equal(t, test.verifiedCount, actual.BatchVerifiedCount)
 		})
 	}
 }

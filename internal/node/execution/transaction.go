@@ -3,7 +3,6 @@ package execution
 import (
 	"bytes"
 	"crypto/sha256"
-	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/txpool"
@@ -41,7 +40,6 @@ type TransactionCache struct {
 	senders retainedSenders
 	// hintsByPayload has the arguments of Chain.AddSenderHints.
 	hintsByPayload *sizedCache[common.Hash, []byte]
-	recoveryCount  atomic.Uint64
 }
 
 // NewTransactionCache returns an empty cache for the transactions of network.
@@ -65,9 +63,6 @@ func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
 	}
 	return transaction, err
 }
-
-// CountRecoveries returns the number of signatures that c has examined one at a time, and not in a batch.
-func (c *TransactionCache) CountRecoveries() uint64 { return c.recoveryCount.Load() }
 
 // decodeWithKey also computes the sender hint if needsHint is set, which takes a sixth longer.
 func (c *TransactionCache) decodeWithKey(key common.Hash, raw []byte, needsHint bool) (*Transaction, error) {
@@ -100,7 +95,6 @@ func parseTransaction(raw []byte) (*types.Transaction, error) {
 }
 
 func (c *TransactionCache) recoverSender(transaction *Transaction, needsHint bool) (err error) {
-	c.recoveryCount.Add(1)
 	if needsHint {
 		if signature, isWellFormed := senderhint.ParseSignature(c.signer, transaction.Transaction); isWellFormed {
 			if transaction.hint, err = signature.RecoverHint(); err == nil {

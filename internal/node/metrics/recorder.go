@@ -59,9 +59,9 @@ type Recorder struct {
 	startTime time.Time
 	registry  *prometheus.Registry
 
-	receiptLatency                                         prometheus.Histogram
-	stageDurations                                         [stageCount]prometheus.Histogram
-	failedSubmissions, transactions, skipped, queries, gas prometheus.Counter
+	receiptLatency                                                        prometheus.Histogram
+	stageDurations                                                        [stageCount]prometheus.Histogram
+	failedSubmissions, transactions, skipped, batchVerified, queries, gas prometheus.Counter
 	// receiptStages is indexed by the bucket of the whole latency.
 	receiptStages []receiptStageCounters
 	termEnds      *prometheus.CounterVec
@@ -88,6 +88,7 @@ func NewRecorder(readClock func() time.Time) *Recorder {
 		failedSubmissions: newCounter("failed_submissions_total", "Synchronous submissions that were refused, canceled or timed out."),
 		transactions:      newCounter("executed_transactions_total", "Transactions in the blocks that this process executed."),
 		skipped:           newCounter("skipped_transactions_total", "Payload entries that execution skipped, such as duplicates and those behind a nonce gap."),
+		batchVerified:     newCounter("batch_verified_signatures_total", "Signatures of executed blocks that the leader's hints let this process verify in batches."),
 		queries:           newCounter("executed_queries_total", "External queries in the blocks that this process executed."),
 		gas:               newCounter("executed_gas_total", "Gas used by the blocks that this process executed."),
 		receiptStages:     newReceiptStages(factory),
@@ -118,6 +119,7 @@ func (r *Recorder) ObserveVerified(proposal protocol.PayloadHeader) {
 func (r *Recorder) ObserveExecuted(block *execution.Block) {
 	r.transactions.Add(float64(len(block.Receipts)))
 	r.skipped.Add(float64(len(block.Skipped)))
+	r.batchVerified.Add(float64(block.BatchVerifiedCount))
 	r.queries.Add(float64(block.QueryCount))
 	r.gas.Add(float64(block.GasUsed()))
 	r.advanceBlocks(block.Height(), stageExecuted)

@@ -26,6 +26,8 @@ type Block struct {
 	EntryIndexes []int
 	// ExecutionTime is how long this node took to derive the block. It is not stored.
 	ExecutionTime time.Duration
+	// BatchVerifiedCount is the number of signatures for which hints saved this node a recovery. It is not stored.
+	BatchVerifiedCount int
 	// QueryCount is the number of output and confirmation lookups, reverted calls included.
 	QueryCount uint64
 	// TransactionTrie and ReceiptTrie save hashing the block again for proofs. They are not stored either.
