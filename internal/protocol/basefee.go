@@ -12,12 +12,12 @@ const (
 )
 
 // ComputeNextBaseFee returns the base fee that follows a block with baseFee and report. The fee is constant while
-// transactions use half of the budget. It depends on work and chain time, not on their division into blocks:
+// transactions use two thirds of the budget. It depends on work and chain time, not on their division into blocks:
 //
-//	next = baseFee * 2^((2 * accrual time of the paid work - elapsed time) / doubling time)
+//	next = baseFee * 2^((3 * accrual time of the paid work - 2 * elapsed time) / doubling time)
 func (r *Rules) ComputeNextBaseFee(baseFee *big.Int, report WorkReport) *big.Int {
 	period := 1000 * r.FeeDoublingMilliseconds
-	excess := max(2*r.ComputeAccrualMicroseconds(report.Paid)-1000*report.ElapsedMilliseconds, -maxBaseFeeBits*period)
+	excess := max(3*r.ComputeAccrualMicroseconds(report.Paid)-2*1000*report.ElapsedMilliseconds, -maxBaseFeeBits*period)
 	// The offset makes the exponent non-negative.
 	exponent := excess + maxBaseFeeBits*period
 	next := new(big.Int).Mul(baseFee, big.NewInt(computePowerOfTwo(exponent%period<<fractionBits/period)))

@@ -40,7 +40,7 @@ type Rules struct {
 	// MinBaseFee is in wei.
 	MinBaseFee uint64
 	// FeeDoublingMilliseconds is the chain time in which the base fee doubles while transactions use the
-	// whole budget, and halves while they use none.
+	// whole budget.
 	FeeDoublingMilliseconds int64
 }
 
@@ -52,8 +52,8 @@ var rulesByVersion = map[uint32]*Rules{
 		SystemTransactionGas:    30_000,
 		IsMetered:               true,
 		Rates:                   &version2Rates,
-		WorkPerMillisecond:      Work{Total: 370_000, Serial: 95_000, Bytes: 16 << 10},
-		MaxBudget:               Work{Total: 56_000_000, Serial: 15_000_000, Bytes: 3 << 20},
+		WorkPerMillisecond:      Work{Total: 320_000, Serial: 75_000, Bytes: 16 << 10},
+		MaxBudget:               Work{Total: 48_000_000, Serial: 12_000_000, Bytes: 3 << 20},
 		ParallelWorkerCount:     3,
 		MinParallelGain:         4000,
 		ConflictPenalty:         8,

@@ -35,12 +35,12 @@ func TestBudgetRepaysAnOverdraftAndStopsAtItsCap(t *testing.T) {
 func TestBaseFeeFollowsWorkAndTimeAtAnyBlockInterval(t *testing.T) {
 	rules := getMeteredRules(t)
 	const initialFee = 100 * params.GWei
-	for _, interval := range []int64{2, 100, 250, 2000} {
-		for usedPercent, expectedFee := range map[int64]int64{100: 2 * initialFee, 50: initialFee, 0: initialFee / 2} {
-			accrued := rules.WorkPerMillisecond.Scale(interval * usedPercent / 100)
+	for _, interval := range []int64{3, 120, 300, 3000} {
+		for usedThirds, expectedFee := range map[int64]int64{3: 8 * initialFee, 2: initialFee, 0: initialFee / 64} {
+			accrued := rules.WorkPerMillisecond.Scale(interval * usedThirds / 3)
 			for _, paid := range []protocol.Work{{Total: accrued.Total}, {Serial: accrued.Serial}, {Bytes: accrued.Bytes}} {
 				fee := big.NewInt(initialFee)
-				for range rules.FeeDoublingMilliseconds / interval {
+				for range 3 * rules.FeeDoublingMilliseconds / interval {
 					fee = rules.ComputeNextBaseFee(fee, protocol.WorkReport{Paid: paid, ElapsedMilliseconds: interval})
 				}
 				require.InEpsilon(t, expectedFee, fee.Int64(), 1e-4, "interval %d ms, paid %+v", interval, paid)

@@ -15,6 +15,8 @@ type WorkRates struct {
 	Frame, BalanceRead, WordWrite int64
 	// SlotAccess applies to each SLOAD and SSTORE, and ColdSlot and ColdAccount as defined by EIP-2929.
 	SlotAccess, ColdSlot, ColdAccount int64
+	// ExcessColdAccount is added to ColdAccount beyond the first DiscountedAccounts of a transaction, whose tables must then grow.
+	DiscountedAccounts, ExcessColdAccount int64
 	// SlotChange applies to an SSTORE that changes a slot's original value.
 	SlotChange Work
 	// Log applies to a log's address and to each of its topics.
@@ -50,6 +52,8 @@ var version2Rates = WorkRates{
 	SlotAccess:         10,
 	ColdSlot:           50,
 	ColdAccount:        200,
+	DiscountedAccounts: 32,
+	ExcessColdAccount:  500,
 	SlotChange:         Work{Total: 500, Bytes: 100},
 	Log:                Work{Total: 150, Serial: 20, Bytes: 36},
 	LogByte:            Work{Total: 2, Serial: 1, Bytes: 1},

@@ -46,8 +46,9 @@ type counts struct {
 	// replacedGas is the gas of the operations in work. It never exceeds what the EVM charged for them.
 	replacedGas int64
 	// confirmedGas is the value of replacedGas after the last failed frame.
-	confirmedGas int64
-	codeBytes    int64
+	confirmedGas     int64
+	codeBytes        int64
+	coldAccountCount int64
 	// precompileWork is the part of work in standard precompiles.
 	precompileWork int64
 	// topSnapshot precedes the outermost frame, and follows the purchase of gas and the nonce change.
@@ -111,7 +112,7 @@ func (m *Meter) addIntrinsicWork(message *core.Message) {
 	m.inOrderWork += m.rates.Transaction.Serial
 	m.addWork(m.rates.EntryByte.Scale(int64(len(message.Data)) + (addressCount+keyCount)*(1+common.HashLength)))
 	m.addWork(m.rates.Authorization.Scale(int64(len(message.SetCodeAuthorizations))))
-	m.addReads(addressCount, m.rates.ColdAccount)
+	m.addColdAccounts(addressCount)
 	m.addReads(keyCount, m.rates.ColdSlot)
 }
 
@@ -158,4 +159,10 @@ func (m *Meter) addInOrderComputation(amount int64) {
 func (m *Meter) addReads(count, rate int64) {
 	m.addComputation(count * rate)
 	m.addInOrderComputation(count * m.rates.ValidatedRead)
+}
+
+func (m *Meter) addColdAccounts(count int64) {
+	m.coldAccountCount += count
+	m.addReads(count, m.rates.ColdAccount)
+	m.addComputation(min(count, max(0, m.coldAccountCount-m.rates.DiscountedAccounts)) * m.rates.ExcessColdAccount)
 }

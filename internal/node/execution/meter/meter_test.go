@@ -154,3 +154,18 @@ func TestWorkOfEveryOperationIsStable(t *testing.T) {
 	}
 	require.Equal(t, "518b39154dc7c143587dc9ed9fb38b30bdab14e8009069912dca05230f1bb397", common.Bytes2Hex(digest.Sum(nil)))
 }
+
+func TestColdAccountsBeyondTheDiscountCostMore(t *testing.T) {
+	t.Parallel()
+	measureWork := func(accountCount int64) int64 {
+		code := program.New()
+		for index := range accountCount {
+			code.Push(common.Address{0xee, byte(index)}).Op(vm.BALANCE, vm.JUMPDEST) // an even amount of gas, which halves exactly
+		}
+		h := newHarness(t, workload{code: code.Bytes()}, 1)
+		return h.ExecuteBlock(nil, signCall(h, 0, target, loopReserveGas, nil)).Works[0].Total
+	}
+	rates := protocol.GetCurrentRules().Rates
+	below, at, above := measureWork(rates.DiscountedAccounts-1), measureWork(rates.DiscountedAccounts), measureWork(rates.DiscountedAccounts+1)
+	require.Equal(t, at-below+rates.ExcessColdAccount, above-at)
+}

@@ -41,7 +41,7 @@ func (m *Meter) AddressInAccessList(address common.Address) bool {
 	isWarm := m.Overlay.AddressInAccessList(address)
 	if !isWarm {
 		m.replacedGas += int64(params.ColdAccountAccessCostEIP2929) - warmAccessGas
-		m.addReads(1, m.rates.ColdAccount)
+		m.addColdAccounts(1)
 	}
 	return isWarm
 }
