@@ -44,4 +44,6 @@ type ValidatorReadiness struct {
 	Height  uint64 `json:"height"`
 	// MaxRulesVersion is the highest rules version that the validator's program implements.
 	MaxRulesVersion uint32 `json:"maxRulesVersion"`
+	// CanSkipRecovery means that the validator will vote from the first block of the next epoch.
+	CanSkipRecovery bool `json:"canSkipRecovery"`
 }

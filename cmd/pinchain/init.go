@@ -27,7 +27,7 @@ func newInitCommand() *cobra.Command {
 			}
 			table := newTable(command)
 			fmt.Fprintf(table, "Secret key\t%s\t(back it up, and send it to nobody)\n", filepath.Join(options.Directory, node.DefaultConfig().KeyFile))
-			fmt.Fprintf(table, "Validator file\t%s\t(send it to whoever runs `pinchain genesis`)\n", filepath.Join(options.Directory, setup.ValidatorFileName))
+			fmt.Fprintf(table, "Validator file\t%s\t(send it to whoever runs `pinchain genesis` or `pinchain network propose`)\n", filepath.Join(options.Directory, setup.ValidatorFileName))
 			fmt.Fprintf(table, "Configuration\t%s\n", filepath.Join(options.Directory, setup.ConfigFileName))
 			fmt.Fprintf(table, "Anchor wallet\t%s (fund it once the genesis file exists)\n", validator.AnchorAddress)
 			return table.Flush()
@@ -41,6 +41,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.RPCAddress, "rpc", rpc.DefaultListenAddress, "host:port of JSON-RPC and the dashboard")
 	flags.StringVar((*string)(&options.ExternalNetwork), "external-network", "", "mainnet, signet, testnet4, regtest or retarget (required)")
 	flags.StringSliceVar(&options.ExternalPeers, "external-peer", nil, "host:port of a trusted external full node; repeatable (required)")
+	flags.StringSliceVar(&options.SeedAddresses, "seed-address", nil, "host:port of a current validator, to join a running network; repeatable")
 	requireFlags(command, "name", "address", "external-network", "external-peer")
 	return command
 }

@@ -1,12 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"time"
 
@@ -60,11 +58,7 @@ func newStatusCommand() *cobra.Command {
 
 func readRPCURL(configPath string) (string, error) {
 	config, err := node.LoadConfig(configPath)
-	if err != nil {
-		return "", err
-	}
-	host, port, err := net.SplitHostPort(cmp.Or(config.RPC.ListenAddress, rpc.DefaultListenAddress))
-	return "http://" + net.JoinHostPort(cmp.Or(host, "localhost"), port), err
+	return config.RPC.GetLocalURL(), err
 }
 
 func fetchStatus(ctx context.Context, url string) (status pinapi.NodeStatus, health pinapi.ExternalHealth, err error) {

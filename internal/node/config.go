@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"time"
 
@@ -64,6 +65,12 @@ type RPCConfig struct {
 	ListenAddress  string   `toml:"listen_address"  comment:"The host:port of the server."`
 	AllowedHosts   []string `toml:"allowed_hosts"   comment:"Host header names to accept, beside localhost and IP addresses."`
 	AllowedOrigins []string `toml:"allowed_origins" comment:"Web origins whose pages may call the server."`
+}
+
+// GetLocalURL returns the URL at which this machine reaches the server of a validated configuration.
+func (c RPCConfig) GetLocalURL() string {
+	host, port, _ := net.SplitHostPort(cmp.Or(c.ListenAddress, rpc.DefaultListenAddress))
+	return "http://" + net.JoinHostPort(cmp.Or(host, "localhost"), port)
 }
 
 // CacheConfig caps the database caches. They grow on demand.

@@ -20,6 +20,7 @@ type Epoch struct {
 	// Self is outside the validator set on a follower.
 	Self       quorum.ValidatorIndex
 	Validators []protocol.NamedValidator
+	Changes    Changes
 }
 
 // GetEpoch implements pin_getEpoch.

@@ -36,11 +36,16 @@ type NodeOptions struct {
 	RPCAddress      string
 	ExternalNetwork external.Network
 	ExternalPeers   []string
+	// SeedAddresses locate current validators, for a node that joins a running network.
+	SeedAddresses []string
 }
 
 func (o NodeOptions) validate() error {
 	err := cmp.Or(checkName("--name", o.Name), checkDialAddress("--address", o.Address),
 		node.CheckAddress("--rpc", o.RPCAddress), checkExternalPeers(o.ExternalPeers))
+	for _, address := range o.SeedAddresses {
+		err = cmp.Or(err, checkDialAddress("--seed-address", address))
+	}
 	if err == nil && o.ListenAddress != "" {
 		return node.CheckAddress("--listen", o.ListenAddress)
 	}
@@ -55,6 +60,7 @@ func (o NodeOptions) buildConfig() node.Config {
 	config := node.DefaultConfig()
 	config.Name, config.RPC.ListenAddress, config.External.Peers = o.Name, o.RPCAddress, o.ExternalPeers
 	config.Validators.ListenAddress = cmp.Or(o.ListenAddress, net.JoinHostPort(host, port))
+	config.Validators.SeedAddresses = o.SeedAddresses
 	return config
 }
 

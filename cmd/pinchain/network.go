@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/netchange"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const forceUsage = "continue although no quorum of the new validators is ready; blocks then stop until one is"
+
+func init() {
+	command := &cobra.Command{
+		Use:   "network",
+		Short: "Change the validators, limits or rules version of a running network",
+		Args:  checkArguments,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newShowEpochCommand(), newNextKeyCommand(), newProposeCommand(), newCheckChangeCommand(), newSignChangeCommand(), newSubmitChangeCommand())
+	subcommands = append(subcommands, command)
+}
+
+// newNetworkCommand returns a command that calls run with the operator of the node in --config.
+func newNetworkCommand(use, short string, run func(command *cobra.Command, operator *netchange.Operator, args []string) error) *cobra.Command {
+	var configPath string
+	command := &cobra.Command{Use: use, Short: short, Args: checkArguments, RunE: func(command *cobra.Command, args []string) error {
+		config, err := node.LoadConfig(configPath)
+		if err != nil {
+			return fmt.Errorf("--config: %w", err)
+		}
+		operator, err := netchange.Connect(command.Context(), config)
+		if err != nil {
+			return err
+		}
+		defer operator.Close()
+		return run(command, operator, args)
+	}}
+	command.Flags().StringVar(&configPath, "config", "node.toml", "configuration file of a running node on this machine")
+	return command
+}
+
+func newShowEpochCommand() *cobra.Command {
+	return newNetworkCommand("show", "Show the current epoch's validators, limits and rules version",
+		func(command *cobra.Command, operator *netchange.Operator, _ []string) error {
+			fmt.Fprint(command.OutOrStdout(), operator.DescribeEpoch())
+			return nil
+		})
+}
+
+func newNextKeyCommand() *cobra.Command {
+	return newNetworkCommand("new-key VALIDATOR_FILE", "Create a key that a change can give to this validator, and write its public validator file",
+		func(command *cobra.Command, operator *netchange.Operator, args []string) error {
+			keyPath, file, err := operator.CreateNextKey(args[0])
+			if err != nil {
+				return err
+			}
+			table := newTable(command)
+			fmt.Fprintf(table, "Secret key\t%s (back it up, and send it to nobody)\n", keyPath)
+			fmt.Fprintf(table, "Validator file\t%s (for `pinchain network propose --replace %s=%[1]s`)\n", args[0], file.Name)
+			fmt.Fprintf(table, "Anchor wallet\t%s (fund it once the change has taken effect)\n", file.AnchorAddress)
+			return table.Flush()
+		})
+}
+
+func newCheckChangeCommand() *cobra.Command {
+	return newNetworkCommand("check CHANGE_FILE", "Show a change, serve its new validators, and fail unless a quorum of its validators is ready",
+		func(command *cobra.Command, operator *netchange.Operator, args []string) error {
+			change, err := printChangeFile(command, operator, args[0])
+			if err != nil {
+				return err
+			}
+			readiness, err := printReadiness(command, operator, change)
+			if err != nil {
+				return err
+			}
+			return readiness.CheckQuorum()
+		})
+}
+
+func newSignChangeCommand() *cobra.Command {
+	var hashText string
+	var isForced bool
+	command := newNetworkCommand("sign CHANGE_FILE SIGNATURE_FILE", "Show a change, and write this validator's signature of it",
+		func(command *cobra.Command, operator *netchange.Operator, args []string) error {
+			change, err := printChangeFile(command, operator, args[0])
+			if err != nil {
+				return err
+			}
+			if hash, err := lend.ParseHash(hashText); err != nil || hash != change.Hash() {
+				return fmt.Errorf("nothing is signed: --hash is %q, expected the change hash above once you have reviewed the change", hashText)
+			}
+			signature, err := operator.SignChange(command.Context(), change, isForced)
+			if err == nil {
+				err = netchange.WriteSignatureFile(args[1], signature)
+			}
+			if err != nil {
+				return addReadinessHint(err)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "\nSigned as %s. Send %s to whoever runs `pinchain network submit`.\n", signature.Name, args[1])
+			return nil
+		})
+	command.Flags().StringVar(&hashText, "hash", "", "hash of the change that you have reviewed; without it, nothing is signed")
+	command.Flags().BoolVar(&isForced, "force", false, forceUsage)
+	return command
+}
+
+func newSubmitChangeCommand() *cobra.Command {
+	var timeout time.Duration
+	var isForced bool
+	command := newNetworkCommand("submit CHANGE_FILE SIGNATURE_FILE...", "Apply a change that a quorum has signed, and wait for its epoch",
+		func(command *cobra.Command, operator *netchange.Operator, args []string) error {
+			change, changeErr := operator.ReadChangeFile(args[0])
+			signatures, err := netchange.ReadSignatureFiles(args[1:])
+			if err := errors.Join(changeErr, err); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			if err := operator.SubmitChange(ctx, change, signatures, isForced); err != nil {
+				return addReadinessHint(err)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Change %s started epoch %d.\n", change.Hash(), change.Epoch)
+			return nil
+		})
+	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the new epoch")
+	command.Flags().BoolVar(&isForced, "force", false, forceUsage)
+	return command
+}
+
+func printChangeFile(command *cobra.Command, operator *netchange.Operator, path string) (*protocol.NetworkChange, error) {
+	change, err := operator.ReadChangeFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if change.Epoch <= operator.Network.Epoch() {
+		return nil, fmt.Errorf("%s is for epoch %d, which has already started: propose a new change", path, change.Epoch)
+	}
+	fmt.Fprint(command.OutOrStdout(), operator.DescribeChange(change))
+	return change, nil
+}
+
+func printReadiness(command *cobra.Command, operator *netchange.Operator, change *protocol.NetworkChange) (netchange.Readiness, error) {
+	readiness, err := operator.ProbeValidators(command.Context(), change)
+	if err == nil {
+		fmt.Fprint(command.OutOrStdout(), "\n", readiness.DescribeValidators())
+	}
+	return readiness, err
+}
+
+func addReadinessHint(err error) error {
+	if errors.Is(err, netchange.ErrNoQuorum) {
+		return fmt.Errorf("%w (see `pinchain network check`, or --force)", err)
+	}
+	return err
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/pinchain/pinchain/internal/node/netchange"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+type proposeFlags struct {
+	edits                    netchange.Edits
+	addedPaths, replacements []string
+}
+
+func newProposeCommand() *cobra.Command {
+	var p proposeFlags
+	command := newNetworkCommand("propose CHANGE_FILE", "Write a change of validators, limits or rules version, and serve its new validators", p.proposeChange)
+	command.Example = "  pinchain network propose change.json --replace alice=alice-new.json --add erin.json --remove dave"
+	flags := command.Flags()
+	flags.StringArrayVar(&p.addedPaths, "add", nil, "validator file of a new validator; repeatable")
+	flags.StringSliceVar(&p.edits.Removed, "remove", nil, "name of a validator to remove; repeatable")
+	flags.StringArrayVar(&p.replacements, "replace", nil, "NAME=VALIDATOR_FILE: the new key, name and address of a validator; repeatable")
+	flags.Uint64Var(&p.edits.Limits.Gas, "gas-limit", 0, "block gas limit (default: unchanged)")
+	flags.Uint64Var(&p.edits.Limits.TransactionCount, "transaction-count", 0, "most transactions in a block (default: unchanged)")
+	flags.Uint64Var(&p.edits.Limits.TransactionBytes, "transaction-bytes", 0, "most bytes of transactions in a block (default: unchanged)")
+	flags.Uint32Var(&p.edits.RulesVersion, "rules-version", 0, "rules version to activate (default: unchanged)")
+	return command
+}
+
+func (p *proposeFlags) proposeChange(command *cobra.Command, operator *netchange.Operator, args []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "0" { // netchange.Edits would take it for "unchanged".
+			err = fmt.Errorf("--%s is 0, expected a positive number", flag.Name)
+		}
+	})
+	if err == nil {
+		err = p.readValidatorFiles(operator)
+	}
+	if err != nil {
+		return err
+	}
+	change, err := operator.ProposeChange(p.edits)
+	if err == nil {
+		err = operator.WriteChangeFile(args[0], change)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprint(command.OutOrStdout(), operator.DescribeChange(change))
+	_, err = printReadiness(command, operator, change)
+	return err
+}
+
+func (p *proposeFlags) readValidatorFiles(operator *netchange.Operator) (err error) {
+	p.edits.Added, p.edits.Replaced = make([]protocol.NamedValidator, len(p.addedPaths)), make(map[string]protocol.NamedValidator)
+	for index, path := range p.addedPaths {
+		if p.edits.Added[index], err = operator.ReadValidatorFile(path); err != nil {
+			return fmt.Errorf("--add: %w", err)
+		}
+	}
+	for _, replacement := range p.replacements {
+		name, path, hasPath := strings.Cut(replacement, "=")
+		if _, isRepeated := p.edits.Replaced[name]; isRepeated || !hasPath {
+			return fmt.Errorf("--replace is %q, expected NAME=VALIDATOR_FILE once for each name", replacement)
+		}
+		if p.edits.Replaced[name], err = operator.ReadValidatorFile(path); err != nil {
+			return fmt.Errorf("--replace: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package netchange
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// Edits lists the differences between the current epoch and the next. A zero field keeps the current value.
+type Edits struct {
+	Added []protocol.NamedValidator
+	// Removed and the keys of Replaced are names of current validators.
+	Removed      []string
+	Replaced     map[string]protocol.NamedValidator
+	Limits       protocol.BlockLimits
+	RulesVersion uint32
+}
+
+// ProposeChange returns the current epoch with edits applied. Every error wraps errkind.ErrInvalid.
+func (o *Operator) ProposeChange(edits Edits) (*protocol.NetworkChange, error) {
+	names := slices.Concat(edits.Removed, slices.Sorted(maps.Keys(edits.Replaced)))
+	for index, name := range names {
+		if !slices.ContainsFunc(o.Validators, func(validator protocol.NamedValidator) bool { return validator.Name == name }) {
+			return nil, errkind.Invalidf("epoch %d has no validator named %q: see `pinchain network show`", o.Network.Epoch(), name)
+		}
+		if slices.Contains(names[:index], name) {
+			return nil, errkind.Invalidf("validator %q is removed or replaced twice", name)
+		}
+	}
+	limits := o.Network.Limits
+	change := &protocol.NetworkChange{
+		Epoch: o.Network.Epoch() + 1, RulesVersion: cmp.Or(edits.RulesVersion, o.Network.GetRulesVersion()),
+		Limits: protocol.BlockLimits{
+			Gas:              cmp.Or(edits.Limits.Gas, limits.Gas),
+			TransactionCount: cmp.Or(edits.Limits.TransactionCount, limits.TransactionCount),
+			TransactionBytes: cmp.Or(edits.Limits.TransactionBytes, limits.TransactionBytes),
+		},
+	}
+	for _, validator := range o.Validators {
+		if replacement, isReplaced := edits.Replaced[validator.Name]; isReplaced {
+			change.Validators = append(change.Validators, replacement)
+		} else if !slices.Contains(edits.Removed, validator.Name) {
+			change.Validators = append(change.Validators, validator)
+		}
+	}
+	change.Validators = append(change.Validators, edits.Added...)
+	if err := o.Network.CheckChange(change); err != nil {
+		return nil, err
+	}
+	return change, nil
+}

@@ -1,0 +1,79 @@
+package netchange
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	pollInterval = 250 * time.Millisecond
+	// A validator that has just started may need maxPreparationTime before it can vote from the first block of the next epoch.
+	maxPreparationTime = 3 * time.Second
+)
+
+// ErrSuperseded means that another change has started the epoch.
+var ErrSuperseded = errors.New("the change is superseded")
+
+// SubmitChange returns once the node runs in the epoch of change, also if that was so before the call. Unless
+// isForced, it fails with ErrNoQuorum if too few of the new validators are ready. If ctx ends, the change may still take effect.
+func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkChange, signatures []Signature, isForced bool) error {
+	if change.Epoch <= o.Network.Epoch() {
+		return o.checkAppliedChange(ctx, change)
+	}
+	signed, err := combineSignatures(o.Network, change, signatures)
+	if err == nil && !isForced {
+		err = o.waitForPreparation(ctx, change)
+	}
+	if err != nil {
+		return err
+	}
+	// A node keeps a submitted change only in memory, and may restart.
+	isDone := concurrency.PollUntil(ctx, pollInterval, func() bool {
+		err = o.client.Client.Client().CallContext(ctx, nil, "pin_submitNetworkChange", hexutil.Bytes(protocol.MustEncodeRLP(signed)))
+		status, statusErr := o.client.GetStatus(ctx)
+		if statusErr == nil && status.Epoch >= uint32(change.Epoch) {
+			err = o.checkAppliedChange(ctx, change)
+			return !client.IsRetryable(err)
+		}
+		refusal, isRefusal := errors.AsType[ethrpc.Error](err)
+		return statusErr == nil && isRefusal && refusal.ErrorCode() == pinapi.CodeInvalidParams
+	})
+	if !isDone {
+		return fmt.Errorf("epoch %d has not started, but the change may still take effect: %w", change.Epoch, ctx.Err())
+	}
+	return err
+}
+
+func (o *Operator) waitForPreparation(ctx context.Context, change *protocol.NetworkChange) error {
+	for deadline := time.Now().Add(maxPreparationTime); ; concurrency.Sleep(ctx, pollInterval) {
+		readiness, err := o.ProbeValidators(ctx, change)
+		if err == nil {
+			err = readiness.CheckQuorum()
+		}
+		if err != nil || readiness.canAllSkipRecovery() || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// checkAppliedChange checks that change is the one that started its epoch.
+func (o *Operator) checkAppliedChange(ctx context.Context, change *protocol.NetworkChange) error {
+	network, err := o.fetchEpoch(ctx, change.Epoch)
+	if err != nil {
+		return err
+	}
+	if hash := network.ParentCheckpoint.ChangeHash; hash != change.Hash() {
+		return fmt.Errorf("%w: change %s started epoch %d, so propose and sign a new one", ErrSuperseded, hash, change.Epoch)
+	}
+	return nil
+}
