@@ -182,8 +182,13 @@ func (t *Tracker) GetSignedHeight(validator quorum.ValidatorIndex) protocol.Heig
 func (t *Tracker) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return t.backfillCertificates(ctx) })
-	group.Go(func() error {
-		defer t.config.Readiness.RecordStop()
+	group.Go(func() (err error) {
+		defer func() {
+			// The lease outlasts an epoch, because the next tracker continues the comparisons.
+			if network := t.config.Network; err != nil || network.Epochs.Latest().Load().Epoch() == network.Epoch() {
+				t.config.Readiness.RecordStop()
+			}
+		}()
 		if t.config.Signer == nil {
 			return t.followCertificates(ctx)
 		}

@@ -43,7 +43,7 @@ type handshakeReservation struct {
 
 func newHandshakeLimiter(config Config) *handshakeLimiter {
 	l := &handshakeLimiter{
-		reservations: make([]handshakeReservation, len(config.PeerAddresses)+len(config.FollowerKeys)),
+		reservations: make([]handshakeReservation, len(config.PeerAddresses)+len(config.FollowerKeys)+MaxGuests),
 		byHost:       lru.NewBasicLRU[netip.Addr, *rate.Limiter](maxHandshakeHosts),
 		shared:       rate.NewLimiter(sharedHandshakesPerSecond, sharedHandshakeBurst),
 	}
