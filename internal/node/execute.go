@@ -15,7 +15,7 @@ const minLongReplay = 25 * time.Second
 // executePayloads feeds the finalized payloads to execution, in order.
 func (v *validator) executePayloads(ctx context.Context) error {
 	isLongReplay := false
-	defer v.setLongReplay(false)
+	defer process.SetGCRelaxed(false)
 	for ctx.Err() == nil {
 		payload, err := v.payloads.WaitPayload(ctx, v.chain.Head().Load().Height()+1)
 		if err != nil {
@@ -23,7 +23,7 @@ func (v *validator) executePayloads(ctx context.Context) error {
 		}
 		if isLong := v.payloads.Last().Load().Height >= payload.Height+v.readiness.CountBlocks(minLongReplay); isLong != isLongReplay {
 			isLongReplay = isLong
-			v.setLongReplay(isLong)
+			process.SetGCRelaxed(isLong)
 		}
 		block, err := v.executePayload(ctx, payload)
 		if err != nil {
@@ -43,10 +43,4 @@ func (v *validator) executePayload(ctx context.Context, payload *protocol.Sealed
 		v.chain.Speculate(next)
 	}
 	return v.chain.Execute(ctx, payload)
-}
-
-// setLongReplay spends about 1 GB of memory to save CPU time, which bounds a replay. See journal/replay-route.md.
-func (v *validator) setLongReplay(isLong bool) {
-	v.transactions.SetRetainingSenders(isLong)
-	process.SetGCRelaxed(isLong)
 }

@@ -47,7 +47,7 @@ type payloadEntry struct {
 
 func (p *processor) newEntryDecoder(payload *protocol.SealedPayload) *entryDecoder {
 	d := &entryDecoder{cache: p.transactions, threadCount: p.threadCount, entries: make([]payloadEntry, len(payload.Transactions))}
-	hints, _ := d.cache.hintsByPayload.getValue(payload.Hash)
+	hints, _ := d.cache.hintsByPayload.peekValue(payload.Hash)
 	hasHints := len(hints) == len(d.entries)*senderhint.Size
 	var hinted []*payloadEntry
 	for index, raw := range payload.Transactions {

@@ -10,8 +10,9 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// hintCacheBytes holds the hints of 350,000 transactions, so that a node whose execution lags still has them.
-const hintCacheBytes = 32 << 20
+// hintCacheBytes holds the hints of 2.8 million transactions, for a node that votes while it replays. Execute removes
+// those of its payload and of all earlier proposals.
+const hintCacheBytes = 256 << 20
 
 func getHint(hints []byte, entryIndex int) *senderhint.Hint {
 	return (*senderhint.Hint)(hints[entryIndex*senderhint.Size:])

@@ -37,7 +37,6 @@ type Transaction struct {
 type TransactionCache struct {
 	signer  types.Signer
 	decoded *sizedCache[common.Hash, *Transaction]
-	senders retainedSenders
 	// hintsByPayload has the arguments of Chain.AddSenderHints.
 	hintsByPayload *sizedCache[common.Hash, []byte]
 }
@@ -56,12 +55,7 @@ func NewTransactionCache(network *protocol.Network) *TransactionCache {
 // Decode parses raw, which it does not retain, and recovers the sender. It refuses blob
 // transactions and those of the system sender. Every error wraps errkind.ErrInvalid.
 func (c *TransactionCache) Decode(raw []byte) (*Transaction, error) {
-	key := sha256.Sum256(raw) // several times faster than the transaction hash
-	transaction, err := c.decodeWithKey(key, raw, true)
-	if err == nil {
-		c.senders.addSender(key, transaction.Sender)
-	}
-	return transaction, err
+	return c.decodeWithKey(sha256.Sum256(raw), raw, true) // SHA-256 is several times faster than the transaction hash.
 }
 
 // decodeWithKey also computes the sender hint if needsHint is set, which takes a sixth longer.
@@ -73,11 +67,9 @@ func (c *TransactionCache) decodeWithKey(key common.Hash, raw []byte, needsHint 
 	if err != nil {
 		return nil, err
 	}
-	transaction, isRetained := &Transaction{Transaction: parsed, Raw: raw}, false
-	if transaction.Sender, isRetained = c.senders.takeSender(key); !isRetained {
-		if err := c.recoverSender(transaction, needsHint); err != nil {
-			return nil, errkind.Invalidf("%w: %w", txpool.ErrInvalidSender, err)
-		}
+	transaction := &Transaction{Transaction: parsed, Raw: raw}
+	if err := c.recoverSender(transaction, needsHint); err != nil {
+		return nil, errkind.Invalidf("%w: %w", txpool.ErrInvalidSender, err)
 	}
 	return c.addTransaction(key, transaction)
 }
@@ -117,6 +109,14 @@ func (c *TransactionCache) addTransaction(key common.Hash, transaction *Transact
 	c.decoded.addValue(key, transaction)
 	return transaction, nil
 }
+
+// knownSenderSigner is the only way to fill the sender cache of a types.Transaction.
+type knownSenderSigner struct {
+	types.Signer
+	sender common.Address
+}
+
+func (s knownSenderSigner) Sender(*types.Transaction) (common.Address, error) { return s.sender, nil }
 
 // ReadGasLimit returns the gas limit of an encoded transaction without allocating. It succeeds,
 // with the same value, for every encoding that Decode accepts. Every error wraps errkind.ErrInvalid.

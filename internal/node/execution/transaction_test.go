@@ -2,10 +2,8 @@ package execution
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
@@ -51,31 +49,18 @@ func FuzzDecodeAgreesWithFieldReaders(f *testing.F) {
 	})
 }
 
-func TestRetainedSenderOutlivesTheDecodedTransaction(t *testing.T) {
-	cache := NewTransactionCache(protocoltest.NewFixture(t, 1).Network)
-	cache.decoded.maxBytes = 0 // It holds one transaction.
-	var encodings [][]byte
-	var senders []common.Address
-	cache.SetRetainingSenders(true)
-	for index := range byte(3) {
-		key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{index}))
-		raw, err := types.MustSignNewTx(key, cache.signer, &types.DynamicFeeTx{}).MarshalBinary()
-		require.NoError(t, err)
-		_, err = cache.Decode(raw)
-		require.NoError(t, err)
-		encodings, senders = append(encodings, raw), append(senders, crypto.PubkeyToAddress(key.PublicKey))
-	}
-	for index, raw := range encodings {
-		require.Len(t, cache.senders.byKey, len(encodings)-index)
-		transaction, err := cache.decodeWithKey(sha256.Sum256(raw), raw, false)
-		require.NoError(t, err)
-		require.Equal(t, senders[index], transaction.Sender)
-		require.Zero(t, testing.AllocsPerRun(1, func() { _, _ = types.Sender(cache.signer, transaction.Transaction) }), "the sender was recovered")
-	}
-	cache.SetRetainingSenders(false)
-	_, err := cache.Decode(encodings[0])
+func TestDecodedTransactionNeedsNoSecondRecovery(t *testing.T) {
+	cache, key := NewTransactionCache(protocoltest.NewFixture(t, 1).Network), crypto.ToECDSAUnsafe(crypto.Keccak256(nil))
+	raw, err := types.MustSignNewTx(key, cache.signer, &types.DynamicFeeTx{}).MarshalBinary()
 	require.NoError(t, err)
-	require.Empty(t, cache.senders.byKey)
+	transaction, err := cache.Decode(raw)
+	require.NoError(t, err)
+	require.Equal(t, crypto.PubkeyToAddress(key.PublicKey), transaction.Sender)
+	_, r, _ := transaction.RawSignatureValues()
+	r.SetUint64(0) // A recovery would now fail.
+	sender, err := types.Sender(cache.signer, transaction.Transaction)
+	require.NoError(t, err)
+	require.Equal(t, transaction.Sender, sender)
 }
 
 func TestSizedCacheEvictsLeastRecentlyUsedValues(t *testing.T) {
@@ -88,4 +73,16 @@ func TestSizedCacheEvictsLeastRecentlyUsedValues(t *testing.T) {
 	require.Equal(t, []string{"a", "c"}, cache.entries.Keys())
 	cache.addValue("oversized", 11)
 	require.Equal(t, []string{"oversized"}, cache.entries.Keys())
+}
+
+func TestSizedCacheRemovesAKeyWithAllOlderOnes(t *testing.T) {
+	cache := newSizedCache[string](10, func(size int) int { return size })
+	for _, key := range []string{"a", "b", "c"} {
+		cache.addValue(key, 2)
+	}
+	cache.peekValue("b")
+	cache.removeThroughKey("absent")
+	cache.removeThroughKey("b")
+	require.Equal(t, []string{"c"}, cache.entries.Keys())
+	require.Equal(t, 2, cache.usedBytes)
 }
