@@ -72,7 +72,10 @@ func (n *fakeNode) SubmitNetworkChange(encoding hexutil.Bytes) error {
 }
 
 func connectOperators(t testing.TB) (fake *fakeNode, operators []*Operator) {
-	network := protocoltest.NewFixture(t, 5, func(genesis *protocol.Genesis) { genesis.Validators = genesis.Validators[1:] }).Network
+	genesis := protocoltest.NewFixture(t, 5).Network.Genesis
+	genesis.Validators = genesis.Validators[1:]
+	network, err := protocol.NewNetwork(&genesis)
+	require.NoError(t, err)
 	fake, methods := &fakeNode{fixture: protocoltest.NewEpochFixture(t, network, protocoltest.DeriveKeys(1, 4))}, ethrpc.NewServer()
 	fake.lastState.Store(readyState)
 	require.NoError(t, methods.RegisterName("pin", fake))

@@ -16,12 +16,12 @@ func (p *process) getMonotonicTime() time.Time { return time.UnixMilli(genesisTi
 
 func (p *process) newPool() *mempool.Machine {
 	return mempool.NewMachine(mempool.Config{
-		Network: p.network, Self: p.host.index, BlockInterval: p.config.BlockInterval, Now: p.getMonotonicTime, Logger: slog.New(slog.DiscardHandler),
+		Network: p.network, Self: p.self, BlockInterval: p.config.BlockInterval, Now: p.getMonotonicTime, Logger: slog.New(slog.DiscardHandler),
 		NextLeaders:      p.listNextLeaders,
 		GetNetworkHeight: func() protocol.Height { return p.receiptHeight },
 	}, mempool.Environment{
 		Chain: p.chain, GetState: func(height protocol.Height) (mempool.State, error) { return p.chain.GetState(height), nil },
-		DecodeSubmitted: p.ledger.DecodeSubmitted, Random: rand.New(rand.NewPCG(p.config.Seed, uint64(p.host.index))),
+		DecodeSubmitted: p.ledger.DecodeSubmitted, Random: rand.New(rand.NewPCG(p.config.Seed, uint64(p.self))),
 		DecodeReceived: func(raw []byte) (*execution.Transaction, error) {
 			p.workload.getCost(p.host).RecoveryCount++
 			return p.ledger.Decode(raw)
@@ -36,7 +36,7 @@ func (p *process) sendPoolMessage(to quorum.ValidatorIndex, message []byte) {
 	p.transmit(p.host, to, len(message)*p.config.PayloadScale, func(peer *process) {
 		p.workload.getCost(peer.host).addMessage(len(message) * p.config.PayloadScale)
 		if !peer.interceptPoolMessage(p.host, message) {
-			_ = peer.pool.ReceiveMessage(p.host.index, message) // A node only logs a refusal.
+			_ = peer.pool.ReceiveMessage(p.self, message) // A node only logs a refusal.
 		}
 	})
 }
