@@ -33,31 +33,24 @@ func BuildBranch(transactions []*btcutil.Tx, index uint32) (branch []chainhash.H
 // VerifyBranch reports whether branch leads from txid at index to root. The caller must exclude a
 // transaction of 64 bytes, which could be an inner node.
 func VerifyBranch(root, txid chainhash.Hash, index uint32, branch []chainhash.Hash) bool {
-	hash := txid
+	hash, hasher := txid, NewHasher()
 	for _, sibling := range branch {
 		if index%2 == 1 {
 			hash, sibling = sibling, hash
 		}
-		hash, index = hashPair(&hash, &sibling), index/2
+		hash, index = hasher.hashPair(&hash, &sibling), index/2
 	}
 	return index == 0 && hash == root
 }
 
 // visitLevels calls visit with each level below the root, leaves first, and returns the root.
 func visitLevels(level []chainhash.Hash, visit func(level []chainhash.Hash)) chainhash.Hash {
+	hasher := NewHasher()
 	for ; len(level) > 1; level = level[:(len(level)+1)/2] {
 		visit(level)
 		for left := 0; left < len(level); left += 2 {
-			level[left/2] = hashPair(&level[left], &level[min(left+1, len(level)-1)])
+			level[left/2] = hasher.hashPair(&level[left], &level[min(left+1, len(level)-1)])
 		}
 	}
 	return level[0]
-}
-
-// hashPair is blockchain.HashMerkleBranches without its allocations.
-func hashPair(left, right *chainhash.Hash) chainhash.Hash {
-	var pair [2 * chainhash.HashSize]byte
-	copy(pair[:], left[:])
-	copy(pair[chainhash.HashSize:], right[:])
-	return chainhash.DoubleHashH(pair[:])
 }

@@ -1,7 +1,6 @@
 package outputindex
 
 import (
-	"crypto/sha256"
 	"fmt"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/merkle"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/external/rawblock"
 )
@@ -19,7 +19,8 @@ import (
 //
 // The first transaction is the coinbase, whatever it contains, and its inputs are ignored.
 type PreparedBlock struct {
-	body *rawblock.Block
+	body   *rawblock.Block
+	hasher *merkle.Hasher
 	// created holds the new outputs and summaries in block order.
 	created []recordstore.Record
 	// delta has a placeholder, a record with only an ID, for each older output that an input names.
@@ -45,7 +46,8 @@ func PrepareBlock(node *headertree.Node, body *rawblock.Block) *PreparedBlock {
 	}
 	maxRecordCount := len(body.Outputs) + len(body.Outputs)/maxScannedOutputs + len(body.Inputs)
 	block := &PreparedBlock{
-		body: body,
+		body:   body,
+		hasher: merkle.NewHasher(),
 		// spent points into created, which must never be reallocated.
 		created:     make([]recordstore.Record, 0, maxRecordCount),
 		spent:       make([]*recordstore.Record, len(body.Inputs)),
@@ -100,7 +102,7 @@ func (b *PreparedBlock) createOutputs(transaction *rawblock.Transaction, height 
 		b.created = append(b.created, recordstore.Record{
 			ID:          replaceVout(firstID, uint32(vout)),
 			TxidSuffix:  suffix,
-			ScriptHash:  sha256.Sum256(script),
+			ScriptHash:  b.hasher.HashOnce(script),
 			Value:       uint64(max(output.Value, 0)),
 			Height:      height,
 			Coinbase:    isCoinbase,

@@ -12,6 +12,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/internal/node/external/merkle"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -104,7 +105,7 @@ func Parse(raw []byte) (*Block, error) {
 		return nil, errkind.Invalidf("block has %d bytes, expected %d..%d", len(raw), wire.MaxBlockHeaderPayload, MaxBytes)
 	}
 	block.Hash = block.Header.BlockHash()
-	p := parser{block: block, offset: wire.MaxBlockHeaderPayload}
+	p := parser{block: block, hasher: merkle.NewHasher(), offset: wire.MaxBlockHeaderPayload}
 	count := p.readCount(minTransactionBytes)
 	// Transactions average a little more than two of each.
 	capacity := min(count*9/4, len(raw)/(minInputBytes+minOutputBytes))
@@ -121,6 +122,7 @@ func Parse(raw []byte) (*Block, error) {
 // parser fills block from block.Raw. Once isMalformed is set, every read returns zeros.
 type parser struct {
 	block       *Block
+	hasher      *merkle.Hasher
 	offset      int
 	isMalformed bool
 	zeros       [chainhash.HashSize]byte
@@ -140,7 +142,7 @@ func (p *parser) readTransaction(transaction *Transaction) {
 	}
 	p.readField(4)
 	*transaction = Transaction{
-		Txid:     chainhash.DoubleHashH(block.Raw[start:p.offset]),
+		Txid:     p.hasher.HashTwice(block.Raw[start:p.offset]),
 		encoding: span{uint32(start), uint32(p.offset)},
 		inputs:   span{uint32(firstInput), uint32(len(block.Inputs))},
 		outputs:  span{uint32(firstOutput), uint32(len(block.Outputs))},
