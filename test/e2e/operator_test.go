@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/big"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,9 +12,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
@@ -28,23 +25,25 @@ import (
 
 // operator runs one validator in a directory of its own, as on a machine of its own.
 type operator struct {
-	t                                         *testing.T
-	directory, configPath                     string
-	rpcAddress, metricsAddress, anchorAddress string
-	node                                      *process.Child
+	t                                                  *testing.T
+	directory, configPath, programPath                 string
+	address, rpcAddress, metricsAddress, anchorAddress string
+	node                                               *process.Child
 }
 
-func initializeOperator(t *testing.T, name, externalPeers string) *operator {
-	return initializeOperatorOn(t, external.Regtest, name, externalPeers)
+func initializeOperator(t *testing.T, name, externalPeers string, flags ...string) *operator {
+	return initializeOperatorOn(t, external.Regtest, name, externalPeers, flags...)
 }
 
-func initializeOperatorOn(t *testing.T, network external.Network, name, externalPeers string) *operator {
+func initializeOperatorOn(t *testing.T, network external.Network, name, externalPeers string, flags ...string) *operator {
 	addresses, err := process.ReserveAddresses(3)
 	require.NoError(t, err)
 	directory := t.TempDir()
 	o := &operator{t: t, directory: directory, configPath: filepath.Join(directory, "node.toml"), rpcAddress: addresses[1], metricsAddress: addresses[2]}
-	o.anchorAddress = externalAddressPattern.FindString(runProgram(t, "pinchain", "init", "--dir", directory, "--name", name,
-		"--address", addresses[0], "--rpc", o.rpcAddress, "--external-network", string(network), "--external-peer", externalPeers))
+	o.address, o.programPath = addresses[0], newCommand("pinchain").Path
+	o.anchorAddress = externalAddressPattern.FindString(runProgram(t, "pinchain", append([]string{
+		"init", "--dir", directory, "--name", name, "--address", o.address, "--rpc", o.rpcAddress, "--external-network", string(network), "--external-peer", externalPeers,
+	}, flags...)...))
 	edits := strings.NewReplacer("log_format = 'text'", "log_format = 'json'", "metrics_address = ''", "metrics_address = '"+o.metricsAddress+"'")
 	require.NoError(t, os.WriteFile(o.configPath, []byte(edits.Replace(o.readFile("node.toml"))), 0o600))
 	return o
@@ -58,7 +57,7 @@ func (o *operator) readFile(name string) string {
 
 func (o *operator) startNode() {
 	node, err := process.Start(process.Spec{
-		Name: o.directory, Command: newCommand("pinchain", "node", "--config", o.configPath).Args, LogPath: filepath.Join(o.directory, "node.log"),
+		Name: o.directory, Command: []string{o.programPath, "node", "--config", o.configPath}, LogPath: filepath.Join(o.directory, "node.log"),
 	})
 	require.NoError(o.t, err)
 	o.t.Cleanup(func() { process.Stop(node) })
@@ -153,12 +152,7 @@ func TestOperatorsSetUpMonitorAndRepairANetwork(t *testing.T) {
 	for _, o := range operators[1:] {
 		o.startNode()
 	}
-	node := alice.dialReadyNode()
-	transaction := types.MustSignNewTx(key, node.Verifier().Signer(), &types.DynamicFeeTx{
-		To: &common.Address{1}, Value: big.NewInt(1), Gas: params.TxGas, GasFeeCap: big.NewInt(100 * params.GWei),
-	})
-	receipt, err := node.SendTransactionVerified(t.Context(), transaction)
-	require.NoError(t, err)
+	node, receipt := alice.dialReadyNode(), alice.sendTransfer(key, 0)
 
 	// One funded wallet makes blocks superfinal.
 	runProgram(t, "pinchain", "sim", "pay", alice.anchorAddress, "0.5", "--dir", simulatorDirectory)
@@ -190,7 +184,7 @@ func TestOperatorsSetUpMonitorAndRepairANetwork(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(dave.directory, name)))
 	}
 	dave.startNode()
-	recovered, err := dave.dialReadyNode().GetVerifiedReceipt(t.Context(), transaction.Hash())
+	recovered, err := dave.dialReadyNode().GetVerifiedReceipt(t.Context(), receipt.TxHash)
 	require.NoError(t, err)
 	require.Equal(t, receipt.BlockHash, recovered.BlockHash)
 }
