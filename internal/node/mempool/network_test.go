@@ -55,7 +55,7 @@ type networkNode struct {
 
 // testNetwork runs machines on a manual clock. Consensus finalizes each proposal after finalizationDelay.
 type testNetwork struct {
-	t       *testing.T
+	t       testing.TB
 	network *protocol.Network
 	ledger  *mempooltest.Ledger
 	nodes   []*networkNode
@@ -75,7 +75,7 @@ type testNetwork struct {
 	lastSender   uint64
 }
 
-func newTestNetwork(t *testing.T, validatorCount int) *testNetwork {
+func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
 	n := &testNetwork{t: t, now: time.UnixMilli(1_700_000_000_000), maxWaits: make([]time.Duration, validatorCount)}
 	set, _ := quorumtest.NewSet(validatorCount)
 	genesis := protocol.NewGenesis(1, n.getTimestamp(), external.Regtest, externaltest.NewChain(0).Genesis.Ref, nil)
