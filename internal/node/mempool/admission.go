@@ -67,6 +67,7 @@ func (m *Machine) admitLocal(candidate *entry, sender senderState) (*Submission,
 	}
 	candidate.expiresAt = now.Add(submissionLifetime)
 	if candidate.submission == nil {
+		m.table.markTimed(candidate.account)
 		candidate.submission = newSubmission(candidate.Hash())
 		candidate.submission.admittedAt, candidate.submission.isHeldBack = now, m.forwarder.isWindowFull
 		if m.forwarder.queueEntry(candidate) {

@@ -58,6 +58,7 @@ type blockUsage struct {
 	measuredTime, accrualTime time.Duration
 	// localDuration sums the transactions of this node's clients, without the slowdown, whose noise so cancels in admission.
 	localDuration time.Duration
+	paidCount     int
 	// levels is in descending order of tip.
 	levels []tipLevel
 }
@@ -107,6 +108,7 @@ func (c *capacityModel) computeDuration(work protocol.Work, entryCount, byteCoun
 
 // addBlock completes usage with the levels of paid, which it reorders.
 func (c *capacityModel) addBlock(usage blockUsage, paid []*paidWork) {
+	usage.paidCount = len(paid)
 	c.blocks = append(c.blocks, usage)
 	c.updateSlowdown()
 	slices.SortStableFunc(paid, func(a, b *paidWork) int { return cmp.Compare(b.tip, a.tip) })
@@ -152,6 +154,14 @@ func (c *capacityModel) isOccupied(tip int64, now time.Time) bool {
 		}
 	}
 	return false
+}
+
+// computeTransactionRate returns the executed transactions a second in the window.
+func (c *capacityModel) computeTransactionRate() (count int) {
+	for index := range c.blocks {
+		count += c.blocks[index].paidCount
+	}
+	return count * 1000 / int(c.window.Milliseconds())
 }
 
 // computeLocalThroughput returns how much of period the transactions of this node's clients use, at their rate in the window.

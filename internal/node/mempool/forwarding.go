@@ -8,14 +8,13 @@ import (
 )
 
 const (
-	// leaderFanout covers the leader and its successor.
-	leaderFanout = 2
-	// A leader gets at most maxLeaderMessageRate batches a second from all entry nodes, and one in
-	// minBatchInterval from each. A submission that follows a longer pause leaves at once.
-	maxLeaderMessageRate = 6000
-	minBatchInterval     = 5 * time.Millisecond
-	// backlogMessageRate applies when a delay of the batch matters less than the CPU time of the leader.
-	backlogMessageRate = maxLeaderMessageRate / 6
+	// followerFanout is the number of validators to which a follower forwards. A validator forwards only to the leader.
+	followerFanout = 2
+	// Each entry node pauses between its batches, in proportion to the network's load. From fullBatchingRate transactions
+	// a second on, the leader gets leaderMessageRate batches a second. A submission that follows a longer pause leaves at once.
+	fullBatchingRate  = 12_000
+	leaderMessageRate = 1500
+	minBatchInterval  = 5 * time.Millisecond
 	// backlogWait exceeds any delay with which a leader keeps its term, so that such a leader cannot lower the throughput.
 	backlogWait = 1500 * time.Millisecond
 	// retryInterval separates the retries of a submission that no payload holds, and those of a relay.
@@ -27,7 +26,7 @@ const (
 	gapTimeout = 10 * time.Second
 )
 
-// recipient is the leader or one of its successors.
+// recipient is the leader, or a validator of a follower.
 type recipient struct {
 	index  quorum.ValidatorIndex
 	queue  []*entry
@@ -82,18 +81,12 @@ func (m *Machine) updateLeaders(now time.Time, leaders []quorum.ValidatorIndex) 
 	if slices.EqualFunc(f.recipients, leaders, func(r *recipient, leader quorum.ValidatorIndex) bool { return r.index == leader }) {
 		return
 	}
-	isNewLeader := len(leaders) > 0 && !f.isLeader(leaders[0])
-	if isNewLeader {
+	if len(leaders) > 0 && !f.isLeader(leaders[0]) {
 		m.resetWaits(now)
 	}
-	previous, unordered := f.recipients, m.listUnordered(now, 0)
 	f.recipients = nil
 	for _, leader := range leaders {
-		next := &recipient{index: leader, queue: slices.Clip(unordered)}
-		if index := slices.IndexFunc(previous, func(r *recipient) bool { return r.index == leader }); index >= 0 && !isNewLeader {
-			next = previous[index]
-		}
-		f.recipients = append(f.recipients, next)
+		f.recipients = append(f.recipients, &recipient{index: leader, queue: m.listUnordered(now, 0)})
 	}
 }
 
@@ -146,15 +139,12 @@ func (m *Machine) retrySubmissions(now time.Time, minAge time.Duration) {
 
 // sendQueued returns the earlier of deadline and the time at which the next batch is due.
 func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
-	messageRate := time.Duration(maxLeaderMessageRate)
+	load := min(m.capacity.computeTransactionRate(), fullBatchingRate)
 	if m.forwarder.isBacklogged {
-		messageRate = backlogMessageRate
+		load = fullBatchingRate
 	}
-	interval := max(time.Duration(m.countValidators())*time.Second/messageRate, minBatchInterval)
-	for index, r := range m.forwarder.recipients {
-		if index > 0 {
-			interval = max(interval, m.config.BlockInterval) // The successor cannot propose any sooner.
-		}
+	interval := max(time.Duration(m.countValidators()*load)*time.Second/(leaderMessageRate*fullBatchingRate), minBatchInterval)
+	for _, r := range m.forwarder.recipients {
 		if dueAt := r.sentAt.Add(interval); now.Before(dueAt) {
 			if len(r.queue) > 0 && dueAt.Before(deadline) {
 				deadline = dueAt

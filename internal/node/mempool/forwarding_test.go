@@ -63,12 +63,12 @@ func TestHotKeyEnteringAtAllValidatorsIsExecutedInOrder(t *testing.T) {
 	}
 }
 
-func TestSubmissionReachesOnlyTheLeaderAndItsSuccessors(t *testing.T) {
+func TestSubmissionReachesOnlyTheLeader(t *testing.T) {
 	n := newTestNetwork(t, 7)
 	n.isStalled = true
 	raw := n.submitTransaction(6, mempooltest.Transaction{})
 	n.runFor(proposalTimeout)
-	require.Equal(t, slices.Concat(n.leaders[:leaderFanout], []quorum.ValidatorIndex{6}), n.listHolders(raw))
+	require.Equal(t, []quorum.ValidatorIndex{0, 6}, n.listHolders(raw))
 }
 
 func TestRetryRepairsALostBatch(t *testing.T) {

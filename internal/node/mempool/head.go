@@ -139,6 +139,7 @@ func (m *Machine) applyBlock(block *execution.Block) {
 			e.wasDeferred = true
 		} else if e != nil {
 			e.account.isStale = true
+			t.markTimed(e.account)
 			t.removeEntry(e, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
 		}
 	}

@@ -80,6 +80,8 @@ type Environment struct {
 	// DecodeSubmitted and DecodeReceived recover the sender of a client's and of a peer's transaction.
 	DecodeSubmitted func(raw []byte, tip int64) (*execution.Transaction, error)
 	DecodeReceived  func(raw []byte) (*execution.Transaction, error)
+	// VerifyHints only makes DecodeReceived faster for encodings. It is called only for messages with hints.
+	VerifyHints func(encodings [][]byte, hints []byte)
 	// Send must not block. The peer passes message to Machine.ReceiveMessage.
 	Send func(channel p2p.ChannelID, to quorum.ValidatorIndex, message []byte)
 	// RequestTick asks for a call of Machine.Tick. It must not block.
@@ -119,8 +121,9 @@ type Machine struct {
 	late                         lateSender
 	witness                      witness
 	// reports is indexed by validator.
-	reports []waitReport
-	sweptAt time.Time
+	reports        []waitReport
+	sweptAt        time.Time
+	selectionCount uint64
 	// overrunCount counts the leader's proposals beyond toleratedProposalLead. Each adds a block interval to the
 	// inclusion wait, because the execution lag that they cause stops all other waits.
 	overrunCount int
@@ -169,11 +172,14 @@ func (m *Machine) Tick() (deadline time.Time, err error) {
 		return deadline, err
 	}
 	m.hasLeaderChanged.Store(false)
-	leaders := m.config.NextLeaders(leaderFanout)
+	leaders := m.config.NextLeaders(followerFanout)
 
 	var staleSenders []common.Address
 	m.mutex.Lock()
 	now := m.config.Now()
+	if m.isValidator(m.config.Self) {
+		leaders = leaders[:min(len(leaders), 1)]
+	}
 	m.updateLeaders(now, leaders)
 	if m.hasLeaderConnected.Swap(false) {
 		m.retrySubmissions(now, 0)
@@ -201,7 +207,7 @@ func (m *Machine) ObserveLeaderChange() {
 
 // ObserveConnection records a new link to peer, before which messages were lost. It does not block.
 func (m *Machine) ObserveConnection(peer quorum.ValidatorIndex) {
-	if slices.Contains(m.config.NextLeaders(leaderFanout), peer) {
+	if slices.Contains(m.config.NextLeaders(followerFanout), peer) {
 		m.hasLeaderConnected.Store(true)
 		m.environment.RequestTick()
 	}

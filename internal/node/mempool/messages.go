@@ -3,13 +3,16 @@ package mempool
 import (
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// MessageKind is the first byte of a message. An RLP list of strings, its items, follows.
+// MessageKind is the first byte of a message.
+//
+//	| kind, 1 | RLP list of strings, the items | nothing, or a senderhint.Hint for each item |
 type MessageKind byte
 
 // An entry node sends KindForwarded to the leader and KindLate to witnesses. A witness sends KindRelayed to the leader.
@@ -29,7 +32,7 @@ const (
 
 	maxRLPPrefixBytes    = 4
 	maxFramingBytes      = 1 + (1+maxMessageItems)*maxRLPPrefixBytes
-	maxBatchMessageBytes = maxFramingBytes + maxBatchBytes
+	maxBatchMessageBytes = maxFramingBytes + maxBatchBytes + maxMessageItems*senderhint.Size
 )
 
 // getChannel gives separate queues, because a late transaction must not wait behind a forwarded backlog.
@@ -54,29 +57,41 @@ func EncodeMessages(kind MessageKind, items [][]byte) (messages [][]byte) {
 
 // DecodeMessage returns slices of message.
 func DecodeMessage(message []byte) (kind MessageKind, items [][]byte, err error) {
+	kind, items, _, err = splitMessage(message)
+	return kind, items, err
+}
+
+func splitMessage(message []byte) (kind MessageKind, items [][]byte, hints []byte, err error) {
 	if len(message) == 0 || MessageKind(message[0]) < KindForwarded || MessageKind(message[0]) > KindWaitReport {
-		return 0, nil, errkind.Invalidf("message does not start with a kind in %d..%d", KindForwarded, KindWaitReport)
+		return 0, nil, nil, errkind.Invalidf("message does not start with a kind in %d..%d", KindForwarded, KindWaitReport)
 	}
 	kind = MessageKind(message[0])
-	content, trailing, err := rlp.SplitList(message[1:])
-	if err != nil || len(trailing) > 0 {
-		return 0, nil, errkind.Invalidf("message is not one RLP list")
+	content, hints, err := rlp.SplitList(message[1:])
+	if err != nil {
+		return 0, nil, nil, errkind.Invalidf("message has no RLP list: %w", err)
 	}
 	for len(content) > 0 {
 		var item []byte
 		switch item, content, err = rlp.SplitString(content); {
 		case err != nil:
-			return 0, nil, errkind.Invalidf("item %d of a message: %w", len(items), err)
+			return 0, nil, nil, errkind.Invalidf("item %d of a message: %w", len(items), err)
 		case len(items) == maxMessageItems:
-			return 0, nil, errkind.Invalidf("message has more than %d items", maxMessageItems)
+			return 0, nil, nil, errkind.Invalidf("message has more than %d items", maxMessageItems)
 		}
 		items = append(items, item)
 	}
-	return kind, items, nil
+	if len(hints) > 0 && (kind != KindForwarded || len(hints) != len(items)*senderhint.Size) {
+		return 0, nil, nil, errkind.Invalidf("message of kind %d with %d items has %d bytes of hints", kind, len(items), len(hints))
+	}
+	return kind, items, hints, nil
 }
 
 func (m *Machine) sendItems(kind MessageKind, items [][]byte, recipients ...quorum.ValidatorIndex) {
 	for _, message := range EncodeMessages(kind, items) {
+		if kind == KindForwarded {
+			_, batch, _ := DecodeMessage(message) // It was just encoded.
+			message = m.appendHints(message, batch)
+		}
 		for _, to := range recipients {
 			if to != m.config.Self {
 				m.environment.Send(kind.getChannel(), to, message)

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
@@ -37,6 +38,7 @@ func FuzzReceiveMessage(f *testing.F) {
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP([][]byte{make([]byte, 32), make([]byte, 32)}))
 	f.Add(protocol.MustEncodeRLP(slices.Repeat([][]byte{make([]byte, 32)}, maxMessageItems)))
 	f.Add(protocol.MustEncodeRLP([][]byte{make([]byte, reportBytes)}))
+	f.Add(append(protocol.MustEncodeRLP(make([][]byte, 40)), make([]byte, 40*senderhint.Size)...))
 	// These lists expand the most when they are decoded.
 	for _, data := range []types.TxData{
 		&types.DynamicFeeTx{AccessList: make(types.AccessList, 5000)}, &types.SetCodeTx{AuthList: make([]types.SetCodeAuthorization, 4000)},
@@ -49,13 +51,14 @@ func FuzzReceiveMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, list []byte) {
 		n := newTestNetwork(t, 4)
 		machine := n.nodes[0].Machine
-		machine.environment.DecodeReceived = execution.NewTransactionCache(n.network).Decode
+		cache := execution.NewTransactionCache(n.network)
+		machine.environment.DecodeReceived, machine.environment.VerifyHints = cache.Decode, cache.VerifyHints
 		for kind := range KindWaitReport + 2 {
 			message := append([]byte{byte(kind)}, list...)
 			_ = limit.Check(t, len(message), func() error { return machine.ReceiveMessage(1, message) })
-			if _, items, err := DecodeMessage(message); err == nil {
+			if _, items, hints, err := splitMessage(message); err == nil {
 				require.LessOrEqual(t, len(items), maxMessageItems)
-				require.Equal(t, list, protocol.MustEncodeRLP(items))
+				require.Equal(t, list, append(protocol.MustEncodeRLP(items), hints...))
 			}
 		}
 		n.runFor(sweepInterval)

@@ -27,12 +27,23 @@ type Pool struct {
 // New returns an empty pool. It opens channels, so it must precede mesh.Run.
 func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache) *Pool {
 	pool := &Pool{tickRequests: make(chan struct{}, 1)}
-	submitted := &recoveryQueue{decode: limitCores(transactions.Decode), getTime: config.Now, countByTip: make(map[int64]int)}
+	submitted := &recoveryQueue{decode: newCoreLimit().limitDecoder(transactions.Decode), getTime: config.Now, countByTip: make(map[int64]int)}
+	peerCores := newCoreLimit()
+	decodeReceived := peerCores.limitDecoder(transactions.Decode)
+	hints := &hintBatcher{verify: func(encodings [][]byte, hints []byte) {
+		peerCores.runCall(func() { transactions.VerifyHints(encodings, hints) })
+	}}
 	pool.Machine = NewMachine(config, Environment{
 		Chain:           chain,
 		GetState:        func(height protocol.Height) (State, error) { return chain.GetState(height) },
 		DecodeSubmitted: submitted.decodeSubmission,
-		DecodeReceived:  limitCores(transactions.Decode),
+		DecodeReceived: func(raw []byte) (*execution.Transaction, error) {
+			if transaction := transactions.FindDecoded(raw); transaction != nil {
+				return transaction, nil // It must not wait for a core.
+			}
+			return decodeReceived(raw)
+		},
+		VerifyHints: hints.verifyHints,
 		Send: func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
 			(*pool.channels.Load())[id].Send(to, message)
 		},

@@ -41,7 +41,11 @@ func (e *entry) setQuota(charged *quota) {
 }
 
 // peerQuotas has one quota for each kind of batch.
-type peerQuotas struct{ forwarded, late, relayed quota }
+type peerQuotas struct {
+	forwarded, late, relayed quota
+	// hasSentWrongHint belongs to the handler of the peer's forwarded batches.
+	hasSentWrongHint bool
+}
 
 type quotas struct {
 	local quota

@@ -61,8 +61,13 @@ const blockedTip = -1
 
 // compareRanks returns a negative number if a is served before b.
 func compareRanks(a, b rank) int {
-	return cmp.Or(cmp.Compare(b.tip, a.tip), cmp.Compare(a.senderDuration/turnDuration, b.senderDuration/turnDuration),
-		cmp.Compare(a.sequence, b.sequence), cmp.Compare(a.senderDuration, b.senderDuration))
+	if a.tip != b.tip {
+		return cmp.Compare(b.tip, a.tip)
+	}
+	if roundA, roundB := a.senderDuration/turnDuration, b.senderDuration/turnDuration; roundA != roundB {
+		return cmp.Compare(roundA, roundB)
+	}
+	return cmp.Or(cmp.Compare(a.sequence, b.sequence), cmp.Compare(a.senderDuration, b.senderDuration))
 }
 
 func sortByRank(entries []*entry) {

@@ -22,8 +22,9 @@ const (
 
 // ReceiveMessage handles a message of another node's Machine. It blocks for sender recovery and state reads.
 // A refusal gets no reply: the entry node retries. An error wraps errkind.ErrInvalid only if no honest node sends message.
+// The forwarded batches of one peer must not overlap.
 func (m *Machine) ReceiveMessage(from quorum.ValidatorIndex, message []byte) error {
-	kind, items, err := DecodeMessage(message)
+	kind, items, hints, err := splitMessage(message)
 	switch {
 	case err != nil:
 		return err
@@ -34,6 +35,9 @@ func (m *Machine) ReceiveMessage(from quorum.ValidatorIndex, message []byte) err
 	}
 	switch quotas := &m.quotas.peers[from]; kind {
 	case KindForwarded:
+		if len(hints) > 0 && !quotas.hasSentWrongHint {
+			return m.admitHintedBatch(items, hints, quotas)
+		}
 		return m.admitBatch(items, &quotas.forwarded, nil)
 	case KindLate:
 		return m.receiveLateBatch(from, items)
@@ -137,6 +141,7 @@ func (m *Machine) renewEntry(e *entry, charged *quota, markLate func(*entry)) {
 	}
 	e.expiresAt = selectLater(e.expiresAt, m.config.Now().Add(peerLifetime))
 	if markLate != nil {
+		m.table.markTimed(e.account)
 		markLate(e)
 	}
 }

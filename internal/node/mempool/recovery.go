@@ -20,13 +20,21 @@ var errRecoveryQueueFull = fmt.Errorf("%w: the transactions that go first need o
 
 type decodeFunc = func(raw []byte) (*execution.Transaction, error)
 
-// limitCores runs decode on at most half of the cores. Callers are served in order of arrival, so peers take turns.
-func limitCores(decode decodeFunc) decodeFunc {
-	slots := make(chan struct{}, max(process.CountCores()/2, 1))
-	return func(raw []byte) (*execution.Transaction, error) {
-		slots <- struct{}{}
-		defer func() { <-slots }()
-		return decode(raw)
+// coreLimit runs calls on at most half of the cores. Callers are served in order of arrival, so peers take turns.
+type coreLimit chan struct{}
+
+func newCoreLimit() coreLimit { return make(coreLimit, max(process.CountCores()/2, 1)) }
+
+func (l coreLimit) runCall(call func()) {
+	l <- struct{}{}
+	defer func() { <-l }()
+	call()
+}
+
+func (l coreLimit) limitDecoder(decode decodeFunc) decodeFunc {
+	return func(raw []byte) (transaction *execution.Transaction, err error) {
+		l.runCall(func() { transaction, err = decode(raw) })
+		return transaction, err
 	}
 }
 

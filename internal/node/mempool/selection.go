@@ -42,12 +42,9 @@ func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 		return nil
 	}
 	expected := m.forecastAncestors(parent, timestamp)
-	var ranked []rankedEntry
-	for _, a := range m.table.accounts {
-		ranked = m.appendRanked(ranked, a, expected.getNonce(a))
-	}
-	sortRanked(ranked)
-	return m.fillPayload(append(listOldest(ranked, m.config.BlockInterval), ranked...), expected, m.computeAccrualLimit(expected, networkHeight, timestamp.CountMillisecondsSince(parent.Timestamp)))
+	maxTime := m.computeAccrualLimit(expected, networkHeight, timestamp.CountMillisecondsSince(parent.Timestamp))
+	ranked := m.rankCandidates(expected, maxTime)
+	return m.fillPayload(append(listOldest(ranked, m.config.BlockInterval), ranked...), expected, maxTime)
 }
 
 // computeAccrualLimit returns the most work, as accrual time, that a proposal may add to what validators execute.

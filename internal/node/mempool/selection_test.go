@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
@@ -175,4 +176,28 @@ func addRandomTransfer(t *rapid.T, node *testNode) *Submission {
 	}
 	submission, _ := node.pool.SubmitTracked(raw)
 	return submission
+}
+
+func TestSelectionFromALargeBacklogEqualsThatOfAFullRanking(t *testing.T) {
+	propertytest.Check(t, func(r *rapid.T) {
+		n := newTestNetwork(t, 4)
+		leader, nonces := n.nodes[0], make(map[uint64]uint64)
+		for index := range leader.estimator.byMagnitude {
+			leader.estimator.byMagnitude[index].Work = computeWork(3 * time.Millisecond)
+		}
+		for _, sender := range rapid.SliceOfN(rapid.Uint64Range(0, 500), 300, 300).Draw(r, "senders") {
+			tip := rapid.Int64Range(1, 4).Draw(r, "tip")
+			spec := mempooltest.Transaction{Sender: sender, Nonce: nonces[sender], Tip: tip, FeeCap: mempooltest.BaseFee + rapid.Int64Range(2, 9).Draw(r, "fee margin")}
+			nonces[sender] += rapid.Uint64Range(0, 2).Draw(r, "nonce step")
+			require.NoError(r, leader.ReceiveMessage(1, EncodeMessages(KindForwarded, [][]byte{n.ledger.NewTransaction(spec)})[0]))
+		}
+		timestamp := n.tip.Timestamp + 100
+		var all []rankedEntry
+		for _, a := range leader.table.accounts {
+			all = leader.appendRanked(all, a, a.nonce)
+		}
+		sortRanked(all)
+		expected := leader.fillPayload(append(listOldest(all, blockInterval), all...), leader.forecastAncestors(n.tip, timestamp), blockInterval*maxBlockPercent/100)
+		require.Equal(r, expected, leader.SelectTransactions(n.tip, timestamp))
+	})
 }

@@ -16,13 +16,13 @@ const (
 	maxWaitStep = 4 * sweepInterval
 	// Waits stand still once a finalization is maxFinalizationDelay overdue. The timeouts of consensus judge that.
 	maxFinalizationDelay = 400 * time.Millisecond
-	// Each entriesPerInterval entries add a sweepInterval, up to maxWaitStep, which limits the share of CPU time.
+	// Each entriesPerInterval submissions add a sweepInterval, up to maxWaitStep, which limits the share of CPU time.
 	entriesPerInterval = 8192
 	// maxSweepReads bounds the accounts whose state one sweep reads again.
 	maxSweepReads = 1024
 )
 
-// sweep is one pass over the table.
+// sweep is one pass over the timed accounts, and once in retryInterval over all.
 type sweep struct {
 	*Machine
 	now time.Time
@@ -49,8 +49,17 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address) {
 	m.capacity.moveWindow(selectLater(s.end, now.Add(-peerLifetime)))
 	m.quotas.discardEvictionOrder()
 
-	m.expireEntries(now)
-	for _, a := range m.table.accounts {
+	accounts := m.table.timed
+	if m.table.timed = nil; s.isRetryDue {
+		accounts = slices.Clone(m.table.accounts)
+	}
+	for _, a := range accounts {
+		if m.expireEntries(a, now); len(a.entries) == 0 {
+			continue
+		}
+		if a.isTimed = false; a.isStale || slices.ContainsFunc(a.entries, func(e *entry) bool { return e.submission != nil || e.late != nil }) {
+			m.table.markTimed(a)
+		}
 		s.rankAccount(a)
 		s.advanceSubmissionWaits(a)
 		s.advanceLateWaits(a)
@@ -80,13 +89,13 @@ func selectEarlier(a, b time.Time) time.Time {
 }
 
 func (m *Machine) getSweepTime() time.Time {
-	return m.sweptAt.Add(min(sweepInterval*time.Duration(1+len(m.table.entryByHash)/entriesPerInterval), maxWaitStep))
+	return m.sweptAt.Add(min(sweepInterval*time.Duration(1+m.quotas.local.weight/entriesPerInterval), maxWaitStep))
 }
 
 // expireEntries spares an ordered entry, because execution is about to decide its outcome.
-func (m *Machine) expireEntries(now time.Time) {
+func (m *Machine) expireEntries(a *account, now time.Time) {
 	var expired []*entry
-	for e := range m.table.iterateEntries() {
+	for _, e := range a.entries {
 		if !now.Before(e.expiresAt) && !m.isOrdered(e) {
 			expired = append(expired, e)
 		} else if e.late != nil && now.Sub(e.late.declaredAt) >= peerLifetime {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/google/btree"
 	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -60,6 +61,10 @@ type account struct {
 	advancedAt time.Time
 	// index is the account's index in table.accounts.
 	index int
+	// isTimed means that table.timed has the account.
+	isTimed bool
+	// selectionNumber is that of the last selection that ranked the entries.
+	selectionNumber uint64
 }
 
 // findNonce returns the index of the first entry with at least nonce.
@@ -77,10 +82,19 @@ type table struct {
 	accountByAddress   map[common.Address]*account
 	accounts           []*account
 	lastSequence       uint64
+	// byTipCap has the highest tipCap first, and equal ones in order of arrival.
+	byTipCap, byArrival *btree.BTreeG[*entry]
+	// timed has the accounts that every sweep visits: those with a submission or a late entry, and stale ones.
+	timed []*account
 }
 
 func newTable() *table {
+	const degree = 16
 	return &table{
+		byTipCap: btree.NewG(degree, func(a, b *entry) bool {
+			return a.tipCap > b.tipCap || (a.tipCap == b.tipCap && a.sequence < b.sequence)
+		}),
+		byArrival:          btree.NewG(degree, func(a, b *entry) bool { return a.sequence < b.sequence }),
 		entryByHash:        make(map[common.Hash]*entry),
 		entryByFingerprint: make(map[uint64]*entry),
 		seed:               maphash.MakeSeed(),
@@ -124,8 +138,16 @@ func (t *table) addEntry(e *entry, sender senderState, charged *quota, now time.
 	e.account, e.sequence = a, t.lastSequence
 	e.rank.sequence = e.sequence
 	e.setQuota(charged)
+	t.byTipCap.ReplaceOrInsert(e)
+	t.byArrival.ReplaceOrInsert(e)
 	a.entries = slices.Insert(a.entries, a.findNonce(e.nonce+1), e)
 	t.entryByHash[e.Hash()], t.entryByFingerprint[maphash.Bytes(t.seed, e.Raw)] = e, e
+}
+
+func (t *table) markTimed(a *account) {
+	if !a.isTimed {
+		a.isTimed, t.timed = true, append(t.timed, a)
+	}
 }
 
 // removeEntry completes the submission of e, if it has one, with outcome.
@@ -148,6 +170,8 @@ func (t *table) removeEntry(e *entry, outcome error) {
 	}
 	delete(t.entryByHash, e.Hash())
 	delete(t.entryByFingerprint, maphash.Bytes(t.seed, e.Raw))
+	t.byTipCap.Delete(e)
+	t.byArrival.Delete(e)
 	e.account = nil
 	e.setQuota(nil)
 	if e.submission != nil {
