@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"math/big"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -147,6 +148,37 @@ func TestFullPoolEvictsBlockedThenHotSendersThenLowerTips(t *testing.T) {
 	node.submitTransaction(node.signTransfer(4, 0, raiseFees(1)))
 	requireOutcome(t, newest, errEvicted)
 	require.False(t, isDone(first))
+}
+
+func TestEvictionSparesASenderWhoseNonceAdvances(t *testing.T) {
+	node := newTestNode(t)
+	node.pool.quotas.local.limit = 2
+	stalled, advancing := node.submitTransaction(node.signTransfer(1, 5)), node.submitTransaction(node.signTransfer(0, 5))
+	node.ExecuteBlock(nil, node.signTransfer(0, 0))
+	node.advanceTime(sweepInterval)
+	node.submitTransaction(node.signTransfer(2, 0))
+	requireOutcome(t, stalled, ErrOverloaded)
+	require.False(t, isDone(advancing))
+}
+
+func TestSenderThatFillsThePoolLeavesCapacityForOthersAndForItsMissingNonce(t *testing.T) {
+	for _, dataBytes := range []int{0, 120 << 10} {
+		node := newTestNode(t)
+		signTransfer := func(sender int, nonce uint64) []byte {
+			return node.signTransfer(sender, nonce, setDataBytes(dataBytes))
+		}
+		const capacity = 16
+		node.pool.quotas.local.limit = capacity * computeWeight(signTransfer(0, 0))
+		for nonce := range uint64(capacity) {
+			node.submitTransaction(signTransfer(0, 1+nonce))
+		}
+		node.requireRefusal(signTransfer(0, capacity+1), ErrOverloaded)
+		admitted := []*Submission{node.submitTransaction(signTransfer(0, 0))}
+		for nonce := range uint64(capacity / 2) {
+			admitted = append(admitted, node.submitTransaction(signTransfer(1, nonce)))
+		}
+		require.False(t, slices.ContainsFunc(admitted, isDone))
+	}
 }
 
 func TestLargeTransactionsUseMoreOfAQuota(t *testing.T) {

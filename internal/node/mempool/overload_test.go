@@ -193,3 +193,47 @@ func TestUserWhoJustOutbidsABurstIsAdmitted(t *testing.T) {
 	n.runClients(2*time.Second, users, newClient(300, 10, time.Millisecond))
 	require.Zero(t, users.refusedCount)
 }
+
+func TestOverloadBehindALeaderThatIsSlowerThanItsVotersIsRefusedWithoutComplaints(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	for _, node := range n.nodes {
+		node.slowdown, node.config.GetNetworkHeight = 7, n.nodes[6].config.GetNetworkHeight
+	}
+	n.nodes[0].slowdown = 10 // Its capacity is 1,000 transactions a second.
+	ordinary, urgent := newClient(40, 1, time.Millisecond/10), newClient(10, 2, time.Millisecond/10)
+	n.runClients(time.Second, ordinary, urgent)
+	ordinary.countPerStep = 19
+	n.runClients(10*time.Second, ordinary, urgent)
+	require.Greater(t, ordinary.executedCount+urgent.executedCount, 9800)
+	require.Less(t, ordinary.maxLatency, 3*time.Second)
+	require.Less(t, urgent.maxLatency, time.Second)
+	require.Zero(t, urgent.refusedCount)
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
+func TestLeaderThatDelaysEveryTransactionCausesNoRefusalBelowCapacity(t *testing.T) {
+	for _, percent := range []int{50, 80} {
+		n := newTestNetwork(t, 7)
+		client := newClient(percent, 1, time.Millisecond)
+		n.runClients(time.Second, client)
+		n.editProposal = func(selected [][]byte) [][]byte {
+			return slices.DeleteFunc(selected, func(raw []byte) bool {
+				return slices.ContainsFunc(n.nodes, func(node *networkNode) bool {
+					e := node.table.findEncoding(raw)
+					return e != nil && e.submission != nil && n.now.Sub(e.submission.admittedAt) < 800*time.Millisecond
+				})
+			})
+		}
+		n.runClients(5*time.Second, client)
+		require.Zero(t, client.refusedCount, "at %d%% of the capacity", percent)
+	}
+}
+
+func TestHalfOfTheCapacityDoesNotExtendTheDeadline(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	client := newClient(50, 1, time.Millisecond)
+	n.runClients(time.Second, client)
+	n.censorTransaction(n.submitTransaction(6, mempooltest.Transaction{Tip: 1}), func() [][]byte { return nil })
+	n.runClients(1400*time.Millisecond, client)
+	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
+}

@@ -82,13 +82,13 @@ func (m *Machine) admitBatch(items [][]byte, charged *quota, markLate func(*entr
 	return firstErr
 }
 
-// renewPooled handles the executable transactions that the pool holds, which need no validation or state read, and returns the others.
+// renewPooled handles the pooled transactions that no state read could unblock, and returns the others.
 func (m *Machine) renewPooled(chunk [][]byte, charged *quota, markLate func(*entry)) (unknown [][]byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.DeleteFunc(chunk, func(raw []byte) bool {
 		e := m.table.findEncoding(raw)
-		isRenewed := e != nil && e.rank.tip != blockedTip
+		isRenewed := e != nil && (e.rank.tip != blockedTip || e.account.readHeight == m.payloads.executedHeight)
 		if isRenewed {
 			m.renewEntry(e, charged, markLate)
 		}

@@ -10,6 +10,8 @@ const (
 	// maxBlockPercent bounds the execution time of a proposal, relative to the block interval. A leader has at most two
 	// such blocks left to execute.
 	maxBlockPercent = 125
+	// maxLeaderLag is how many block intervals of its own time a leader may have left to execute while others are faster.
+	maxLeaderLag = 6
 	// maxNetworkLag is the number of finalized blocks that f+1 validators may have left to execute.
 	maxNetworkLag = 5
 	// maxProposalLead bounds the height of a proposal with transactions above what they have executed. Voters enforce
@@ -48,12 +50,12 @@ func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 }
 
 // computeAccrualLimit returns the most work, as accrual time, that a proposal may add to what validators execute.
-// A leader is the busiest node, so its own speed counts only while f+1 validators are not ahead of it.
+// A leader is the busiest node, so it may fall further behind while f+1 validators are ahead of it.
 func (m *Machine) computeAccrualLimit(expected *forecast, networkHeight protocol.Height, elapsedMilliseconds int64) time.Duration {
 	interval, queued := m.config.BlockInterval, m.capacity.computeAccrualTime(expected.queued)
 	limit := min(max(time.Duration(elapsedMilliseconds)*time.Millisecond, interval), 3*interval) * maxBlockPercent / 100
 	if networkHeight > m.payloads.executedHeight {
-		return min(limit, maxNetworkLag*interval-queued)
+		return min(limit, maxLeaderLag*interval*100/time.Duration(m.capacity.slowdownPercent)-queued)
 	}
 	limit = limit * 100 / time.Duration(m.capacity.slowdownPercent)
 	return min(limit, 2*limit-queued)

@@ -100,9 +100,10 @@ func (p *process) selectFalseTransactions() (selected [][]byte) {
 		selected = slices.Repeat([][]byte{encodeJunk(nil)}, junkCount)
 	default:
 	}
-	isBlocked := make(map[uint64]bool)
+	// A cut tail would cost the leader its term.
+	isBlocked, maxCount := make(map[uint64]bool), len(selected)+int(budgetTransactionsPerSecond*p.config.BlockInterval.Seconds())
 	for _, next := range p.workload.submitted {
-		if next.latency > 0 || liar.isProposed[next] {
+		if next.latency > 0 || liar.isProposed[next] || len(selected) == maxCount {
 			continue
 		}
 		if isBlocked[next.Sender] = isBlocked[next.Sender] || p.isWithheld(next); !isBlocked[next.Sender] {
