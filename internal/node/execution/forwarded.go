@@ -16,11 +16,6 @@ func (c *TransactionCache) VerifyHints(encodings [][]byte, hints []byte) {
 		batch[index] = &payloadEntry{raw: raw, hint: getHint(hints, index)}
 	}
 	(&entryDecoder{cache: c, threadCount: 1}).verifyHints(batch)
-	for _, entry := range batch {
-		if entry.transaction != nil {
-			c.senders.addSender(sha256.Sum256(entry.raw), entry.transaction.Sender)
-		}
-	}
 }
 
 // FindDecoded returns the result of Decode if that needs no work, and otherwise nil.

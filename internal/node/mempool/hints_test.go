@@ -27,16 +27,23 @@ func TestRightHintsSaveTheLeaderItsSenderRecoveries(t *testing.T) {
 	cache := execution.NewTransactionCache(node.Network)
 	node.Config.Transactions = cache
 	node.resetPool()
+	recoveryCount := 0
+	node.pool.environment.DecodeReceived = func(raw []byte) (*execution.Transaction, error) {
+		if cache.FindDecoded(raw) == nil {
+			recoveryCount++
+		}
+		return cache.Decode(raw)
+	}
 
 	require.NoError(t, node.pool.ReceiveMessage(1, messages[0]))
-	require.Zero(t, cache.CountRecoveries())
+	require.Zero(t, recoveryCount)
 	corrupted := slices.Clone(messages[1])
 	corrupted[len(corrupted)-1]++
 	require.ErrorIs(t, node.pool.ReceiveMessage(1, corrupted), errkind.ErrInvalid)
 	require.NoError(t, node.pool.ReceiveMessage(1, messages[1]))
 	require.NoError(t, node.pool.ReceiveMessage(1, messages[2]))
 	require.NoError(t, node.pool.ReceiveMessage(2, messages[3]))
-	require.EqualValues(t, 2*batchLength, cache.CountRecoveries(), "only the hints of peer 1 are ignored")
+	require.Equal(t, 2*batchLength, recoveryCount, "only the hints of peer 1 are ignored")
 	require.Equal(t, transfers, node.selectTransactions(node.GetHeadPayload()))
 }
 

@@ -74,7 +74,7 @@ func (m *Machine) selectLateItems(now time.Time, waiting []rankedEntry) (items [
 		}
 	}
 	sortRanked(waiting)
-	remainingWeight := computeSharedBurst(m.countValidators())
+	remainingWeight := computeLateLimit(m.countValidators())
 	for _, next := range waiting {
 		if e := next.entry; isDue[e.account] {
 			if remainingWeight -= computeWeight(e.Raw); remainingWeight < 0 {

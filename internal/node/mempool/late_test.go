@@ -234,15 +234,20 @@ func TestByzantineValidatorsAndOneOtherCannotImposeTheirWait(t *testing.T) {
 	require.Zero(t, n.nodes[1].GetInclusionWait())
 }
 
-func TestExhaustedRelayBudgetHidesNoCensorship(t *testing.T) {
-	n := newTestNetwork(t, 7)
-	for _, node := range n.nodes {
-		node.witness.shared.SetBurst(0)
+func TestByzantineEntryNodesCannotUseUpTheRelaysOfAnHonestOne(t *testing.T) {
+	n := newTestNetwork(t, 150)
+	var junk [][]byte
+	for _, spec := range n.repeatWithNewSenders(mempooltest.Transaction{Nonce: 1}, 600) {
+		junk = append(junk, n.ledger.NewTransaction(spec))
 	}
-	n.editProposal = func([][]byte) [][]byte { return nil }
-	n.submitTransaction(6, mempooltest.Transaction{DataBytes: 100 << 10, GasLimit: 2_000_000})
-	n.runFor(1400 * time.Millisecond)
-	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
+	n.sendLateBatch(149, listValidators(1, 149), junk)
+	n.isDropped = func(message testMessage) bool { return message.getKind() == KindForwarded }
+	var last []byte
+	for nonce := range uint64(200) {
+		last = n.submitTransaction(6, mempooltest.Transaction{Nonce: nonce, DataBytes: int(nonce/199) * 100 << 10, GasLimit: 2_000_000})
+	}
+	n.runFor(1200 * time.Millisecond)
+	require.True(t, n.isExecuted(last))
 }
 
 func TestWitnessRelaysABoundedWeightOfUnpaidTransactions(t *testing.T) {
@@ -258,5 +263,5 @@ func TestWitnessRelaysABoundedWeightOfUnpaidTransactions(t *testing.T) {
 		n.declareLate(listValidators(1, 2), n.repeatWithNewSenders(mempooltest.Transaction{Nonce: 1}, 200)...)
 		n.runFor(blockInterval)
 	}
-	require.InDelta(t, computeSharedBurst(150), relayedCount, 40)
+	require.InDelta(t, computeLateLimit(150), relayedCount, 40)
 }

@@ -58,8 +58,8 @@ type quotas struct {
 func newPeerQuotas(validatorCount int) []peerQuotas {
 	return slices.Repeat([]peerQuotas{{
 		forwarded: quota{limit: computeForwardedLimit(validatorCount)},
-		late:      quota{limit: 2 * computeSharedBurst(validatorCount)},
-		relayed:   quota{limit: computeRelayedLimit(validatorCount)},
+		late:      quota{limit: 2 * computeLateLimit(validatorCount)},
+		relayed:   quota{limit: witnessCount * computeLateLimit(validatorCount)},
 	}}, validatorCount)
 }
 

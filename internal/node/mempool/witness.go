@@ -11,13 +11,13 @@ import (
 )
 
 // The leader must keep up with the relays of all witnesses, although Byzantine entry nodes may give each of them different
-// transactions that nobody pays for. So a relay uses a budget of weight, and the execution of that transaction refunds it.
+// transactions that nobody pays for. So a witness has a budget of weight for each entry node. A relay uses it, and the
+// execution of that transaction refunds it.
 const (
-	// Each witness has 1/n of these rates, and of the shared weight. It divides its reserved rate by f, and grants that to every entry node.
-	sharedRelayRate    = 1 << 12
-	reservedRelayRate  = 1 << 13
-	sharedRelayWeight  = 80_000
-	reservedRelayBurst = 4
+	// unpaidRelayRate bounds the weight a second that f entry nodes can make all witnesses relay without a refund.
+	unpaidRelayRate = 1 << 14
+	// Each entry node has 1/n of maxLateWeight. With 150 validators, that covers a second of a sender of 500 a second.
+	maxLateWeight = 80_000
 	// relayInterval is the least time between two relays of a witness.
 	relayInterval = 150 * time.Millisecond
 	// maxLateMessageRate bounds the late batches of one peer in a second. An honest one sends about half as many at most.
@@ -56,41 +56,31 @@ func (e *entry) resetWaits() {
 // refundRelay follows the execution of e, or a change of leader.
 func (e *entry) refundRelay(now time.Time) {
 	if e.isWitnessed() {
-		e.late.budget.ReserveN(now, -computeWeight(e.Raw))
+		e.late.budget.ReserveN(now, -computeWeight(e.Raw)) // A negative reservation adds tokens.
 	}
 }
 
-type originLimiters struct{ messages, reserved *rate.Limiter }
+type originLimiters struct{ messages, budget *rate.Limiter }
 
 type witness struct {
 	// origins is indexed by validator.
 	origins   []originLimiters
-	shared    *rate.Limiter
 	queue     []*entry
 	relayedAt time.Time
 }
 
-func newWitness(validators *quorum.Set) witness {
-	count := rate.Limit(validators.Size())
-	w := witness{shared: rate.NewLimiter(sharedRelayRate/count, computeSharedBurst(validators.Size()))}
+func newWitness(validators *quorum.Set) (w witness) {
+	refillRate := unpaidRelayRate / rate.Limit(validators.Size()*max(validators.MaxFaulty(), 1))
 	for range validators.Size() {
 		w.origins = append(w.origins, originLimiters{
-			messages: rate.NewLimiter(maxLateMessageRate, maxLateMessageRate),
-			reserved: rate.NewLimiter(reservedRelayRate/count/rate.Limit(max(validators.MaxFaulty(), 1)), reservedRelayBurst),
+			messages: rate.NewLimiter(maxLateMessageRate, maxLateMessageRate), budget: rate.NewLimiter(refillRate, computeLateLimit(validators.Size())),
 		})
 	}
 	return w
 }
 
-// computeSharedBurst covers the unordered transactions of a sender of 500 a second, with 150 validators.
-func computeSharedBurst(validatorCount int) int {
-	return min(sharedRelayWeight/validatorCount, maxSenderNonces)
-}
-
-// computeRelayedLimit bounds the weight of the unexecuted transactions that one honest witness has relayed within peerLifetime.
-func computeRelayedLimit(validatorCount int) int {
-	return computeSharedBurst(validatorCount) + validatorCount*reservedRelayBurst + maxBatchWeight +
-		(sharedRelayRate+4*reservedRelayRate)/validatorCount*int(peerLifetime/time.Second)
+func computeLateLimit(validatorCount int) int {
+	return min(max(maxLateWeight/validatorCount, maxBatchWeight), maxSenderNonces)
 }
 
 func (m *Machine) receiveLateBatch(from quorum.ValidatorIndex, items [][]byte) error {
@@ -101,41 +91,27 @@ func (m *Machine) receiveLateBatch(from quorum.ValidatorIndex, items [][]byte) e
 	return m.admitBatch(items, &m.quotas.peers[from].late, func(e *entry) { m.witnessEntry(e, from) })
 }
 
-// limitLateItems returns the items that the budgets may cover, so that the others cost no sender recovery.
+// limitLateItems returns the items that the budget covers, so that the others cost no sender recovery.
 func (m *Machine) limitLateItems(from quorum.ValidatorIndex, items [][]byte) [][]byte {
 	origin, now := m.witness.origins[from], m.config.Now()
 	if !origin.messages.AllowN(now, 1) {
 		return nil
 	}
-	remainingWeight := int(m.witness.shared.TokensAt(now)) + max(int(origin.reserved.TokensAt(now)), 0)
+	remainingWeight := int(origin.budget.TokensAt(now))
 	for index, raw := range items {
-		if remainingWeight <= 0 {
+		if remainingWeight -= computeWeight(raw); remainingWeight < 0 {
 			return items[:index]
 		}
-		remainingWeight -= computeWeight(raw)
 	}
 	return items
 }
 
-// witnessEntry queues e for a relay, if a budget covers it. A transaction that can execute at once may overdraw
-// the reserved budget, so that exhausting the shared one censors no large transaction.
+// witnessEntry queues e for a relay.
 func (m *Machine) witnessEntry(e *entry, origin quorum.ValidatorIndex) {
-	w, now, weight := &m.witness, m.config.Now(), computeWeight(e.Raw)
-	budget := w.origins[origin].reserved
-	switch {
-	case e.isWitnessed():
-		return
-	case budget.AllowN(now, weight):
-	case w.shared.AllowN(now, weight):
-		budget = w.shared
-	case budget.TokensAt(now) >= reservedRelayBurst && e.nonce == e.account.nonce && e.rank.tip != blockedTip:
-		for range weight {
-			budget.ReserveN(now, 1) // A reservation above the burst would fail.
-		}
-	default:
-		return
+	w, now := &m.witness, m.config.Now()
+	if budget := w.origins[origin].budget; !e.isWitnessed() && budget.AllowN(now, computeWeight(e.Raw)) {
+		e.late, w.queue = &lateState{declaredAt: now, budget: budget}, append(w.queue, e)
 	}
-	e.late, w.queue = &lateState{declaredAt: now, budget: budget}, append(w.queue, e)
 }
 
 // markRelayed lets the leader count the same wait as the witness that relayed e.

@@ -84,9 +84,6 @@ func installCensoredEntry(l *liar, told *counter) {
 	})
 }
 
-// installFalseRequests is installDelayedTransactions, because a leader that ignores an entry node thereby requests relays.
-var installFalseRequests = installDelayedTransactions
-
 // installDelayedTransactions makes a leader accept only the relays of witnesses. It holds each for the inclusion deadline,
 // less the time that it needs to propose and finalize a block.
 func installDelayedTransactions(l *liar, told *counter) {
