@@ -29,8 +29,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		v.logger.Warn("the validator key is not in the validator set: the node follows the validators that admit it, and votes once a network change adds it",
 			"key_file", v.config.KeyFile, "genesis_file", v.config.GenesisFile, "epoch", e.network.Epoch())
 	}
-	return serviceTable{
-		"epoch":     v.runEpochs,
+	services := serviceTable{
 		"observer":  v.observer.Run,
 		"mempool":   v.pool.Run,
 		"rpc":       v.server.Run,
@@ -40,7 +39,11 @@ func (v *validator) runServices(ctx context.Context) error {
 		"stages":    v.measureStages,
 		"metrics":   newHTTPService(v.config.MetricsAddress, &v.metricsPages),
 		"profiler":  newHTTPService(v.config.ProfileAddress, http.DefaultServeMux),
-	}.run(ctx)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return services.run(ctx) })
+	group.Go(func() error { return v.runEpochs(ctx, group) })
+	return group.Wait()
 }
 
 // run returns once every service has. The first failure stops the others.

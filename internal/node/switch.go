@@ -15,31 +15,27 @@ import (
 // meshOverlap is how long the mesh of an ended epoch stays up, so that peers can fetch the end over their open links.
 const meshOverlap = time.Second
 
-// runEpochs runs the services of each epoch in turn.
-func (v *validator) runEpochs(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		for {
-			e := v.getEpoch()
-			meshCtx, stopMesh := context.WithCancel(ctx)
-			group.Go(func() error {
-				defer stopMesh()
-				return v.runMesh(meshCtx, e)
-			})
-			if err := v.runEpoch(ctx, e); err != nil || ctx.Err() != nil {
-				return err
-			}
-			if err := v.enterLatestEpoch(); err != nil {
-				concurrency.Sleep(ctx, meshOverlap)
-				return err
-			}
-			if err := e.mesh.Retire(); err != nil {
-				return err
-			}
-			time.AfterFunc(meshOverlap, stopMesh)
+// runEpochs runs the services of each epoch in turn, and their meshes in group.
+func (v *validator) runEpochs(ctx context.Context, group *errgroup.Group) error {
+	for {
+		e := v.getEpoch()
+		meshCtx, stopMesh := context.WithCancel(ctx)
+		group.Go(func() error {
+			defer stopMesh()
+			return v.runMesh(meshCtx, e)
+		})
+		if err := v.runEpoch(ctx, e); err != nil || ctx.Err() != nil {
+			return err
 		}
-	})
-	return group.Wait()
+		if err := v.enterLatestEpoch(); err != nil {
+			concurrency.Sleep(ctx, meshOverlap)
+			return err
+		}
+		if err := e.mesh.Retire(); err != nil {
+			return err
+		}
+		time.AfterFunc(meshOverlap, stopMesh)
+	}
 }
 
 // runEpoch runs the services of e, except the mesh, until a later epoch is known.

@@ -71,6 +71,11 @@ func GetRules(version uint32) (*Rules, error) {
 	return rules, nil
 }
 
+// GetActiveRules returns the rules of the epoch of h, which this binary has executed. They apply to calls and estimates.
+func (h *PayloadHeader) GetActiveRules() *Rules {
+	return rulesByVersion[max(h.RulesVersion, RulesVersion)]
+}
+
 // GetMaxRulesVersion returns the highest version that this binary implements.
 func GetMaxRulesVersion() uint32 { return uint32(len(rulesByVersion)) }
 

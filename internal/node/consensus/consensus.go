@@ -59,6 +59,7 @@ const (
 	CauseTransaction Cause = "transaction"
 	CausePin         Cause = "pin"
 	CauseAnchor      Cause = "anchor"
+	CauseChange      Cause = "change"
 	CauseInvalid     Cause = "invalid"
 	CauseUnreachable Cause = "unreachable"
 	CauseResigned    Cause = "resigned"
@@ -69,7 +70,7 @@ const (
 
 // ListCauses returns every Cause.
 func ListCauses() []Cause {
-	return []Cause{CauseTimeout, CauseTransaction, CausePin, CauseAnchor, CauseInvalid, CauseUnreachable, CauseResigned, CausePlanned, CauseUnknown}
+	return []Cause{CauseTimeout, CauseTransaction, CausePin, CauseAnchor, CauseChange, CauseInvalid, CauseUnreachable, CauseResigned, CausePlanned, CauseUnknown}
 }
 
 // Duty is something that the leader must include in a block, and that is not finalized yet.

@@ -67,6 +67,9 @@ func (p *changePool) AnnounceChange(change *protocol.NetworkChange) error {
 // SubmitChange makes the leader end the epoch with signed. The change is not stored, so the caller repeats
 // the call until the epoch ends.
 func (p *changePool) SubmitChange(signed *protocol.SignedChange) error {
+	if signed.Hash() == p.config.Network.ParentCheckpoint.ChangeHash {
+		return nil
+	}
 	if err := p.config.Network.VerifyChange(signed); err != nil {
 		return err
 	}

@@ -78,9 +78,10 @@ func New(config Config, previous *Service) *Service {
 		ID: p2p.ChannelEpochEnd, MaxReplyBytes: maxEndMessageBytes, IsOpenToFollowers: true, Serve: s.serveEnd,
 	})
 	firstNotices := make([]sync.Once, validatorCount)
-	s.noticeChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{ID: p2p.ChannelEpochEnd, Handle: func(from quorum.ValidatorIndex, _ []byte) {
-		firstNotices[from].Do(func() { s.notices <- struct{}{} })
-	}})
+	s.noticeChannel = config.Mesh.OpenChannel(p2p.ChannelConfig{
+		ID: p2p.ChannelEpochEnd, IsHandledByFollowers: true,
+		Handle: func(from quorum.ValidatorIndex, _ []byte) { firstNotices[from].Do(func() { s.notices <- struct{}{} }) },
+	})
 	config.Mesh.OpenPublicService(p2p.PublicService{GetMaxRequestBytes: s.getMaxRequestBytes, Serve: s.servePublic})
 	return s
 }
@@ -104,6 +105,9 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 	}
 	s.noticeChannel.Broadcast(nil)
+	for _, follower := range (p2p.Followers{Mesh: s.config.Mesh}).ListConnectedPeers() {
+		s.noticeChannel.Send(follower, nil)
+	}
 	return nil
 }
 

@@ -36,9 +36,8 @@ type processor struct {
 	workers sync.WaitGroup
 }
 
-// newEnvironment returns an environment with the current rules.
-func (p *processor) newEnvironment(header *types.Header, view external.View) environment {
-	return environment{rules: protocol.GetCurrentRules(), chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view}
+func (p *processor) newEnvironment(rules *protocol.Rules, header *types.Header, view external.View) environment {
+	return environment{rules: rules, chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view}
 }
 
 // newHeader returns the header fields that payload determines by itself.
@@ -88,8 +87,7 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 	}
 	header := newHeader(network, payload)
 	header.ParentHash, header.BaseFee = parent.Hash(), ComputeNextBaseFee(rules, parent.ExtractHeader())
-	environment, transition := p.newEnvironment(header, view), parent.state.BeginTransition()
-	environment.rules = rules
+	environment, transition := p.newEnvironment(rules, header, view), parent.state.BeginTransition()
 	builder := &blockBuilder{
 		environment: environment,
 		processor:   p,

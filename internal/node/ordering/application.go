@@ -169,7 +169,11 @@ func (a *Application) LastDelivered() (protocol.Height, []byte) {
 // ReadPayload implements consensus.Application.
 func (a *Application) ReadPayload(height protocol.Height) ([]byte, error) {
 	height += a.Network.GetFirstHeight() - 1
-	if last := a.Log.Last().Load(); height > last.Height && a.Network.IsEndedBy(last) {
+	last := a.Log.Last().Load()
+	if next, err := a.Network.Epochs.Get(a.Network.Epoch() + 1); err == nil {
+		last = next.GetParentPayload()
+	}
+	if height > last.Height && a.Network.IsEndedBy(last) {
 		return last.Encoding, nil
 	}
 	payload, err := a.Log.GetPayload(height)

@@ -40,6 +40,8 @@ const (
 	ChannelPinReport             ChannelID = 22
 	ChannelAnchorReport          ChannelID = 23
 	ChannelLateTransactions      ChannelID = 24
+	ChannelNetworkChange         ChannelID = 40
+	ChannelEpochEnd              ChannelID = 41
 )
 
 // maxReceiveQueueBytes bounds one peer's messages that wait for the handler of one bulk channel.
@@ -58,6 +60,8 @@ type ChannelConfig struct {
 	MaxDelay time.Duration
 	// IsOpenToFollowers lets Handle see the indexes of followers, which are outside the validator set.
 	IsOpenToFollowers bool
+	// IsHandledByFollowers lets a validator send messages to its followers.
+	IsHandledByFollowers bool
 	// Handle owns message. Calls are sequential for one peer and concurrent across peers.
 	// A slow bulk handler delays only this channel's messages from that peer. Any other handler
 	// delays all of that peer's priority messages, and so must not wait.
@@ -142,7 +146,7 @@ func (c *Channel) closeQueues() {
 // receiveMessage skips the messages of unknown channels, so that a release can add one.
 func (l *link) receiveMessage(header frameHeader) error {
 	channel := l.mesh.channels[header.channel]
-	if channel == nil || !l.permitsPeer(channel.config.IsOpenToFollowers) {
+	if channel == nil || !l.permitsPeer(channel.config.IsOpenToFollowers, channel.config.IsHandledByFollowers) {
 		return header.skipBody(l.stream)
 	}
 	if channel.lane != l.lane {

@@ -14,8 +14,8 @@ import (
 
 // A follower dials the validators that list its identity key. Each numbers its followers from the size
 // of the validator set on, and offers them only the channels and services with IsOpenToFollowers. They are
-// not in Broadcast, OnConnect or ListConnectedPeers. A follower handles no message, and serves only the
-// services with IsServedByFollowers.
+// not in Broadcast, OnConnect or ListConnectedPeers. A follower handles only the channels and services
+// that say so.
 const (
 	maxFollowerKeys = 16
 	// MaxFollowers bounds the followers of one validator.
@@ -60,13 +60,9 @@ func (c Config) validateFollowers() error {
 }
 
 // permitsPeer reports whether the peer of l may use a channel or service.
-func (l *link) permitsPeer(isOpenToFollowers bool) bool {
+func (l *link) permitsPeer(isOpenToFollowers, isHandledByFollowers bool) bool {
 	config := &l.mesh.config
-	return !config.isFollower(config.Self) && (isOpenToFollowers || !config.isFollower(l.peer.index))
-}
-
-func (l *link) permitsRequest(service ServiceConfig) bool {
-	return l.permitsPeer(service.IsOpenToFollowers) || (service.IsServedByFollowers && !l.mesh.config.isFollower(l.peer.index))
+	return (isHandledByFollowers || !config.isFollower(config.Self)) && (isOpenToFollowers || !config.isFollower(l.peer.index))
 }
 
 // limitReceivedFrame delays a follower's frame, and with it the rest of its link.

@@ -10,12 +10,6 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
-// The ids of package epochs.
-const (
-	ChannelNetworkChange ChannelID = 40
-	ChannelEpochEnd      ChannelID = 41
-)
-
 // PublicService answers one request on each connection of any node with the same genesis, whatever its key and
 // epoch. Such a connection stays within the rate, count and time limits of handshakes.
 type PublicService struct {

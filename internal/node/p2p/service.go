@@ -134,7 +134,7 @@ func (s *Service) serveRequest(link *link, request []byte) (frameKind, []byte) {
 
 func (l *link) receiveRequest(header frameHeader) error {
 	service := l.mesh.services[header.channel]
-	if service == nil || l.lane != laneBulk || !l.permitsRequest(service.config) {
+	if service == nil || l.lane != laneBulk || !l.permitsPeer(service.config.IsOpenToFollowers, service.config.IsServedByFollowers) {
 		l.sendResponse(header, frameFailure, []byte("unknown service"))
 		return header.skipBody(l.stream)
 	}

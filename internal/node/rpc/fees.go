@@ -75,7 +75,7 @@ func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64
 
 func getChildRules(chain snapshot, parent *execution.Header) (*protocol.Rules, error) {
 	if parent.Payload.Height == chain.latest {
-		return protocol.GetCurrentRules(), nil
+		return parent.Payload.GetActiveRules(), nil
 	}
 	child, err := chain.executed.GetHeader(parent.Payload.Height + 1)
 	if err != nil {
@@ -111,7 +111,7 @@ func (h *feeHistoryJSON) appendBlock(chain snapshot, id pinapi.BlockID, percenti
 	h.BaseFees = append(h.BaseFees, (*hexutil.Big)(header.BaseFee))
 	usedRatio := float64(header.GasUsed) / float64(header.GasLimit)
 	if report := header.GetWorkReport(); report.ElapsedMilliseconds > 0 {
-		usedRatio = computeBudgetShare(report.Paid, report.ElapsedMilliseconds)
+		usedRatio = computeBudgetShare(header.Payload.GetActiveRules(), report.Paid, report.ElapsedMilliseconds)
 	}
 	h.GasUsedRatios = append(h.GasUsedRatios, usedRatio)
 	if len(percentiles) == 0 {

@@ -81,7 +81,7 @@ func listTipWindow(chain snapshot) (blocks []*execution.Block, areFull bool) {
 		paid, executionTime, elapsedMilliseconds = paid.Add(report.Paid), executionTime+block.ExecutionTime, elapsedMilliseconds+report.ElapsedMilliseconds
 		// A machine counts as at most maxSlowdown times slower than the budget, so that a pause is no congestion.
 		const maxSlowdown = 4
-		budgetShare := computeBudgetShare(paid, elapsedMilliseconds)
+		budgetShare := computeBudgetShare(block.Payload.GetActiveRules(), paid, elapsedMilliseconds)
 		timeShare := min(float64(executionTime.Milliseconds())/float64(max(1, elapsedMilliseconds)), maxSlowdown*budgetShare)
 		areFull = areFull || elapsedMilliseconds >= minTipWindowMilliseconds && 100*max(budgetShare, timeShare) >= congestedPercent
 	}
@@ -116,6 +116,6 @@ func computeMedianTip(blocks []*execution.Block) *big.Int {
 }
 
 // computeBudgetShare returns the share of the budget of elapsedMilliseconds that work uses, at most 1.
-func computeBudgetShare(work protocol.Work, elapsedMilliseconds int64) float64 {
-	return min(1, float64(protocol.GetCurrentRules().ComputeAccrualMicroseconds(work))/float64(1000*max(1, elapsedMilliseconds)))
+func computeBudgetShare(rules *protocol.Rules, work protocol.Work, elapsedMilliseconds int64) float64 {
+	return min(1, float64(rules.ComputeAccrualMicroseconds(work))/float64(1000*max(1, elapsedMilliseconds)))
 }

@@ -188,7 +188,7 @@ func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash c
 func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyRequest, lastHash common.Hash,
 	decodeItem func(encoding []byte, height protocol.Height, hash common.Hash) (Item, common.Hash, error),
 ) (items []Item, err error) {
-	decodeReply := func(reply []byte) error {
+	_, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), func(reply []byte) error {
 		items = nil
 		remainder, _, err := rlp.SplitList(reply)
 		for height, hash := request.Heights.Last, lastHash; err == nil; height-- {
@@ -204,13 +204,6 @@ func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyReq
 			}
 		}
 		return err
-	}
-	_, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), decodeReply)
-	// The only nodes that hold the last blocks of an earlier epoch may be followers now.
-	if err != nil && request.Heights.Last < s.config.Network.GetFirstHeight() {
-		if _, followerErr := s.followerHistoryFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), decodeReply); followerErr == nil {
-			return items, nil
-		}
-	}
+	})
 	return items, err
 }

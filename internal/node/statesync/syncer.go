@@ -93,7 +93,7 @@ type Syncer struct {
 	hasInstalledChunks bool
 
 	offerService, chunkService, pruneLimitService *p2p.Service
-	historyFetcher, followerHistoryFetcher        *peerfetch.Fetcher
+	historyFetcher                                *peerfetch.Fetcher
 	selector                                      routeSelector
 	orphans                                       orphanBackfill
 }
@@ -113,7 +113,7 @@ func New(config Config) *Syncer {
 	s.chunkService = openService(p2p.ChannelSnapshotChunk, maxChunkBytes, s.server.serveChunk)
 	s.pruneLimitService = openService(p2p.ChannelPruneLimit, maxRequestBytes, s.servePruneLimit)
 	history := openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory)
-	s.historyFetcher, s.followerHistoryFetcher = peerfetch.New(config.Mesh, history), peerfetch.New(p2p.Followers{Mesh: config.Mesh}, history)
+	s.historyFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, history)
 	return s
 }
 

@@ -60,6 +60,11 @@ func (a Archive) ReadSegment(request *SegmentRequest) (*Segment, error) {
 			return nil, errkind.Unavailablef("no finalization within %d blocks of height %d", maxSegmentHeaders, request.FirstHeight)
 		}
 		entry, err := a.ReadEntry(request.FirstHeight + protocol.Height(len(segment.Headers)))
+		// The application may have more payloads: it repeats the last one of an epoch without end.
+		if errors.Is(err, errkind.ErrUnavailable) && segment.Finalization != nil {
+			segment.Payloads = segment.Payloads[:len(segment.Headers)]
+			break
+		}
 		if err != nil {
 			return nil, err
 		}
