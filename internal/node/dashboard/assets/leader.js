@@ -8,6 +8,7 @@ const descriptionByCause = {
   transaction: "the leader omitted a transaction",
   pin: "the leader omitted a certified pin",
   anchor: "the leader omitted a deep anchor",
+  change: "the leader omitted a signed network change",
   invalid: "the leader signed an invalid or second proposal",
   unreachable: "the leader was not connected",
   resigned: "the leader ended it",
