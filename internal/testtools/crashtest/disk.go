@@ -2,6 +2,7 @@ package crashtest
 
 import (
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"sync"
@@ -146,7 +147,7 @@ func (f splittingFile) writeParts(data []byte, write func(part []byte, start int
 	return split + count, err
 }
 
-// cloneSafeFS excludes CrashClone during Link, which takes MemFS's read lock recursively.
+// cloneSafeFS excludes CrashClone during Link and Lock, which take MemFS's read lock recursively.
 type cloneSafeFS struct {
 	vfs.FS
 	cloneMutex *sync.Mutex
@@ -156,4 +157,10 @@ func (c cloneSafeFS) Link(oldName, newName string) error {
 	c.cloneMutex.Lock()
 	defer c.cloneMutex.Unlock()
 	return c.FS.Link(oldName, newName)
+}
+
+func (c cloneSafeFS) Lock(name string) (io.Closer, error) {
+	c.cloneMutex.Lock()
+	defer c.cloneMutex.Unlock()
+	return c.FS.Lock(name)
 }
