@@ -23,7 +23,8 @@ const (
 	fullScaleCoreCount = 32
 	ratePerCore        = 15
 	// At fullRate a run needs a core for each validator, and these for the generator and the simulator.
-	harnessCoreCount = 6
+	// See journal/test-time.md.
+	harnessCoreCount = 2
 )
 
 func selectRate() int {

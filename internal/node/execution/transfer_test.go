@@ -110,6 +110,7 @@ func TestSkippedAndPrunedBlocksAreAnErrorUntilBackfilled(t *testing.T) {
 }
 
 func TestImportIsAtomicUnderDiskFaults(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	payloads := extendChain(h, 4)
 	block, records := exportBlock(t, h.Chain, 3)

@@ -47,6 +47,7 @@ type mainnetAnswer struct {
 }
 
 func TestMainnetAnswers(t *testing.T) {
+	t.Parallel()
 	expected, blocks := loadMainnetAnswers(t), loadMainnetBlocks(t)
 	var ids []external.OutputID
 	for _, block := range blocks {

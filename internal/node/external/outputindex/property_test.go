@@ -21,6 +21,7 @@ import (
 // TestSamePinGivesSameAnswers builds a random tree of mostly invalid blocks, and varies the limits,
 // the connection order and mode, the executed pin and the restart points.
 func TestSamePinGivesSameAnswers(t *testing.T) {
+	t.Parallel()
 	propertytest.Check(t, func(t *rapid.T) {
 		h := newHarness(t)
 		h.limits = drawLimits(t)

@@ -42,6 +42,7 @@ func (r *crashRecorder) recordBeforeWrite(operation errorfs.Op) error {
 func isWrite(operation errorfs.Op) bool { return operation.Kind.ReadOrWrite() == errorfs.OpIsWrite }
 
 func TestCrashAtAnyWriteRecoversToAConsistentBlock(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	// As in production, the margin covers the blocks that a crash can lose.
 	h.limits.viewMargin = external.Height(h.limits.maxUnflushedBlocks)
@@ -136,6 +137,7 @@ func TestReadErrorNeitherRejectsNorConnectsABlock(t *testing.T) {
 var errInjected = errors.New("injected I/O error")
 
 func TestFlushThatFailsAtAnyWriteStopsWritesAndKeepsAnswers(t *testing.T) {
+	t.Parallel()
 	// Two flushes with their merges take fewer writes.
 	const maxWriteCount = 120
 	for failingWrite := range int64(maxWriteCount) {

@@ -49,6 +49,7 @@ func (h *harness) startImport(pin *externaltest.Block, target *Index) *Importer 
 }
 
 func TestImportedIndexAnswersAndFollowsReorgs(t *testing.T) {
+	t.Parallel()
 	propertytest.Check(t, func(t *rapid.T) {
 		source := newHarness(t)
 		blocks := drawBlockTree(t, source.chain)
