@@ -40,6 +40,7 @@ type history struct {
 	Submissions       []*record.Submission
 	Reads             []*record.Read
 	Faults            []*record.Fault
+	Epochs            []*record.Epoch
 	Probes            []*record.Probe
 	ReceiptProofs     []*record.ReceiptProof
 	InjectedSpends    []*record.InjectedSpend
@@ -144,6 +145,7 @@ func (n *network) checkHistory(t testing.TB, h *history) (*check.Result, map[str
 	writeEntries(monitor, slices.Concat(h.Statuses...)...)
 	writeEntries(monitor, h.SimulatorStatuses...)
 	writeEntries(monitor, h.Faults...)
+	writeEntries(monitor, h.Epochs...)
 	writeEntries(monitor, h.Probes...)
 	writeEntries(monitor, h.ReceiptProofs...)
 	writeEntries(monitor, h.InjectedSpends...)

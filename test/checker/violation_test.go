@@ -227,6 +227,26 @@ func TestBlocksContinue(t *testing.T) {
 	})
 }
 
+func TestEpochs(t *testing.T) {
+	s := runScript(t)
+	addEpoch := func(h *history, firstHeight uint64, members ...uint) {
+		h.Epochs = append(h.Epochs, &record.Epoch{Reporter: uint(len(h.Epochs)), Epoch: 1, FirstHeight: firstHeight, Members: members})
+	}
+	s.requireViolation(t, "two boundaries", check.Agreement, "started epoch 1 at height", func(h *history) {
+		addEpoch(h, s.split, 0, 1, 2, 3)
+		addEpoch(h, s.split+1, 0, 1, 2, 3)
+	})
+	s.requireViolation(t, "anchor by retired keys", check.Superfinal, "no such anchor", func(h *history) { addEpoch(h, s.queries, 0, 1, 2, 3) })
+	s.requireViolation(t, "last anchor without the change", check.Superfinal, "no such anchor", func(h *history) { addEpoch(h, s.queries+1, 0, 1, 2, 3) })
+	for name, members := range map[string][]uint{"stall with f of a larger set": {0, 1, 2, 3, 4, 5, 6}, "stall with a faulty former validator": {1, 2, 3, 4}} {
+		s.requireViolation(t, name, check.BlocksContinue, "no block for", func(h *history) {
+			addEpoch(h, s.split, members...)
+			h.delayPolls(s.heal, time.Minute)
+			h.addFault(record.EffectUnavailable, s.split, time.Minute, 0, 1)
+		})
+	}
+}
+
 func TestPinRecovery(t *testing.T) {
 	s := runScript(t)
 	s.requireTolerated(t, "recovery in 29.9 s", func(h *history) { s.delayRecovery(h, 29*time.Second) })

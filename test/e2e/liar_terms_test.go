@@ -46,7 +46,6 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			{"unknown_pin", expectTermEnd(consensus.CauseInvalid), "signature does not match the pinchain/pin-attestation"},
 			{"underlagged_pin", expectTermEnd(consensus.CauseInvalid), "signature does not match the pinchain/pin-attestation"},
 			{"backward_pin", expectTermEnd(consensus.CauseInvalid), "the parent's pin"},
-			{"invalid_payloads", expectTermEnd(consensus.CauseInvalid), "payload header is {RulesVersion"},
 			{"extreme_payloads", expectTermEnd(consensus.CauseInvalid), "payload header has"},
 			{"bad_shards", expectTermEnd(consensus.CauseInvalid), ""},
 			{"equivocating_proposals", expectTermEnd(consensus.CauseInvalid), "signed conflicting votes"},

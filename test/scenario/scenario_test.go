@@ -83,11 +83,10 @@ func TestScenarioDiskFaultsDefectiveBranchesAndAFastPinStarveNoTransaction(t *te
 	runScenario(t, "faults", 4)
 }
 
-// The windows of this scenario bound latency, which no test asserts. One liar cannot tell every lie in a proposal.
-// A region of one validator has no failover. The last liar gets its terms by restarts of honest leaders.
+// The windows of this scenario bound latency, which no test asserts. Each region needs two validators for a failover.
 func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
 	runScenario(t, "failover", 4, `window=[{name="run", max={failed_count=0}}]`, "load.clients.retry_refused=true",
-		"fault.4.min={}", "fault.6.min={}", "regions=[]", "fault.6.leaders=0")
+		"groups.west={to=75}", "groups.east={from=75, to=150}", `regions=["west", "east"]`)
 }
 
 func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/bench/hosts"
 )
 
-// The resources that a role serves under its run ID. All are read-only, and gob but for the record.
+// The resources that a role serves under its run ID. All are read-only, and gob but for the record and the public files.
 const (
 	// statusResource is a roleStatus.
 	statusResource = "status"
@@ -24,6 +24,8 @@ const (
 	// measurementResource is a report.Measurement. It and the record exist from stateFinished on.
 	measurementResource = "measurement"
 	recordResource      = "record"
+	// publicResource is the directory of the files that the operator of a validator writes for a network change.
+	publicResource = "public/"
 	// heightResource is the coordinator's finalHeight, from stateFinished on.
 	heightResource = "height"
 	// replayResource is the replaying validator's record.Replay, from stateReplayed on.
@@ -61,6 +63,9 @@ func (r *roleHost) startServer() (*http.Server, error) {
 	handle(recordResource, stateFinished, func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFile(writer, request, r.joinPath(recordName))
 	})
+	handle(publicResource+"{name}", stateStarting, func(writer http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(writer, request, os.DirFS(r.joinPath(publicResource)), request.PathValue("name"))
+	})
 	listener, err := net.Listen("tcp", r.role.Address.GetListenAddress().String())
 	if err != nil {
 		return nil, err
@@ -72,6 +77,12 @@ func (r *roleHost) startServer() (*http.Server, error) {
 
 func (r *roleHost) formatURL(address hosts.Address, resource string) string {
 	return fmt.Sprintf("http://%s/%s/%s", address, r.runID, resource)
+}
+
+func (r *roleHost) downloadOperatorFile(ctx context.Context, index int, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return downloadFile(ctx, r.formatURL(r.Hosts.Validators[index], publicResource+name), r.joinPath(publicResource+name))
 }
 
 func fetchValue[Value any](ctx context.Context, url string, timeout time.Duration) (value Value, err error) {

@@ -56,6 +56,8 @@ type host struct {
 	feed              load.Feed
 	// finalHeight is the last block of the record, once observeRun has returned.
 	finalHeight uint64
+	// downloadPublicFile is fault.Config.DownloadPublicFile.
+	downloadPublicFile func(ctx context.Context, index int, name string) error
 	// lostValidators are those whose host stopped answering the coordinator.
 	lostValidators []uint
 
@@ -122,6 +124,7 @@ func (h *host) addValidator(index int) (*supervisor.Validator, error) {
 func (h *host) startInjector() (err error) {
 	config := fault.Config{
 		Schedule: h.schedule, Dataset: h.dataset, Validators: h.validators, URLs: h.listURLs("http"), Verifier: h.verifier, Record: h.record, Logger: h.Logger,
+		NodeExecutable: h.Node.Path, PublicDirectory: h.joinPath(publicResource), DownloadPublicFile: h.downloadPublicFile,
 	}
 	if h.simulator != nil {
 		config.Simulator = h.simulator.Controller()
@@ -156,6 +159,9 @@ func (h *host) startFromTemplate(_ context.Context, validator *supervisor.Valida
 // waitUntilReady also waits for the pin to move, before which it is stale.
 func (h *host) waitUntilReady(ctx context.Context, validator *supervisor.Validator) error {
 	return validator.WaitForStatus(ctx, h.verifier, func(status pinapi.NodeStatus) error {
+		if validator.Index >= h.schedule.CountGenesisValidators() && validator.Index < h.scenario.ValidatorCount {
+			return nil // No validator serves it until a change adds it.
+		}
 		if status.Syncing || status.Pin.Height <= uint32(h.dataset.GenesisPinHeight) {
 			return fmt.Errorf("syncing is %t, and the pin is at height %d", status.Syncing, status.Pin.Height)
 		}

@@ -76,7 +76,7 @@ func prepareHost(ctx context.Context, s *scenario.Scenario, options Options, wit
 	h := &host{Options: options, scenario: s, schedule: schedule, datasetComplete: make(chan struct{})}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		config := dataset.Config{Dataset: s.Dataset, ValidatorCount: s.ValidatorCount}
+		config := dataset.Config{Dataset: s.Dataset, ValidatorCount: schedule.CountGenesisValidators()}
 		if _, err := dataset.Open(ctx, h.Directory, config, h.Logger, func(data *dataset.Dataset) {
 			if h.dataset = data; withTemplate {
 				group.Go(func() error { return h.openTemplate(ctx) })

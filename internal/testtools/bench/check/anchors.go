@@ -12,14 +12,15 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 )
 
-// The layout of an anchor script:
+// The layout of an anchor script. That of an epoch's last block has the change hash before the bitmap.
 //
 //	| OP_RETURN OP_PUSHDATA1 length | tag, 4 | version, 1 | epoch, 4 | height, 8 | hash, 32 | bitmap | signature, 48 |
 const (
 	anchorTagOffset      = 3
 	anchorTagBytes       = 4
+	anchorEpochOffset    = 8
 	anchorHeightOffset   = 12
-	anchorBitmapOffset   = 52
+	anchorHashOffset     = 20
 	anchorSignatureBytes = 48
 )
 
@@ -88,18 +89,22 @@ func (c *checker) checkAnchor(ctx context.Context, block *localBlock, anchor anc
 }
 
 // isAnchorScript reports whether script names the network, the checkpoint of anchor and a quorum of
-// signers. It does not verify the signature.
+// that block's epoch. It does not verify the signature.
 func (c *checker) isAnchorScript(script []byte, anchor anchorEvent) bool {
-	validatorCount := int(c.network.ValidatorCount)
-	bitmapEnd := anchorBitmapOffset + (validatorCount+7)/8
+	epoch := c.getEpoch(anchor.localHeight)
+	checkpoint := append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, epoch.Epoch), anchor.localHeight), anchor.blockHash[:]...)
+	if next := c.getEpoch(anchor.localHeight + 1); next != epoch {
+		checkpoint = append(checkpoint, next.ChangeHash[:]...)
+	}
+	bitmapStart := anchorEpochOffset + len(checkpoint)
+	bitmapEnd := bitmapStart + (len(epoch.Members)+7)/8
 	if len(script) != bitmapEnd+anchorSignatureBytes || script[0] != txscript.OP_RETURN {
 		return false
 	}
 	signerCount := 0
-	for _, bitmapByte := range script[anchorBitmapOffset:bitmapEnd] {
+	for _, bitmapByte := range script[bitmapStart:bitmapEnd] {
 		signerCount += bits.OnesCount8(bitmapByte)
 	}
-	checkpoint := append(binary.BigEndian.AppendUint64(nil, anchor.localHeight), anchor.blockHash[:]...)
 	return bytes.HasPrefix(script[anchorTagOffset:], c.network.GenesisHash[:anchorTagBytes]) &&
-		bytes.HasPrefix(script[anchorHeightOffset:], checkpoint) && signerCount > (validatorCount+c.getFaultLimit())/2
+		bytes.HasPrefix(script[anchorEpochOffset:], checkpoint) && signerCount > (len(epoch.Members)+getFaultLimit(epoch))/2
 }

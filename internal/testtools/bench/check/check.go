@@ -49,6 +49,8 @@ type checker struct {
 	faults            []*record.Fault
 	replays           []*record.Replay
 	simulatorStatuses []*record.SimulatorStatus
+	// epochs has one report of each epoch, by number.
+	epochs []*record.Epoch
 	// statuses is in time order. It omits the polls of a validator while it lies.
 	statuses []*record.ValidatorStatus
 	// blocks is indexed by height.

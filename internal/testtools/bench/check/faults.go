@@ -36,8 +36,6 @@ func getFaultInterval(fault *record.Fault) interval {
 	return interval{fault.Start, cmp.Or(fault.End, endOfTime)}
 }
 
-func (c *checker) getFaultLimit() int { return (int(c.network.ValidatorCount) - 1) / 3 }
-
 func (c *checker) isLying(validator uint, period interval) bool {
 	return c.hasFault(validator, period, record.EffectLying)
 }
@@ -61,23 +59,24 @@ func (c *checker) findFault(validator uint, period interval, effects ...record.E
 	})
 }
 
-// listOutages returns the periods, sorted by start, in which more than f validators have a fault
-// with one of effects.
-func (c *checker) listOutages(effects ...record.Effect) (outages []interval) {
-	var boundaries []record.Time
-	for _, fault := range c.faults {
+// listOutages returns the periods, sorted by start, in which more than f validators of the current epoch have
+// a fault with one of effects.
+func (t *timeline) listOutages(effects ...record.Effect) (outages []interval) {
+	boundaries := t.listEpochStarts()
+	for _, fault := range t.faults {
 		boundaries = append(boundaries, fault.Start, getFaultInterval(fault).end)
 	}
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
 	for index := 1; index < len(boundaries); index++ {
 		start, end, faultyCount := boundaries[index-1], boundaries[index], 0
-		for validator := range c.network.ValidatorCount {
-			if c.hasFault(validator, interval{start + 1, end - 1}, effects...) {
+		epoch := t.getEpoch(uint64(t.countSeenBlocks(start)))
+		for _, validator := range epoch.Members {
+			if t.hasFault(validator, interval{start + 1, end - 1}, effects...) {
 				faultyCount++
 			}
 		}
-		if faultyCount > c.getFaultLimit() {
+		if faultyCount > getFaultLimit(epoch) {
 			outages = append(outages, interval{start, end})
 		}
 	}

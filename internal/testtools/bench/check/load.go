@@ -20,11 +20,12 @@ func (c *checker) loadObservations(context.Context) error {
 	var (
 		networks   []*record.Network
 		books      []*record.LoanBook
+		epochs     []*record.Epoch
 		reorgLists []*record.ReorgList
 	)
 	if err := record.Scan(c.paths,
 		record.Collect(&networks), record.Collect(&books), record.Collect(&reorgLists), record.Collect(&c.faults),
-		record.Collect(&c.replays), record.Collect(&c.statuses), record.Collect(&c.simulatorStatuses),
+		record.Collect(&c.replays), record.Collect(&c.statuses), record.Collect(&c.simulatorStatuses), record.Collect(&epochs),
 	); err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func (c *checker) loadObservations(context.Context) error {
 	}
 	slices.SortStableFunc(c.statuses, func(a, b *record.ValidatorStatus) int { return cmp.Compare(a.Time, b.Time) })
 	slices.SortStableFunc(c.simulatorStatuses, func(a, b *record.SimulatorStatus) int { return cmp.Compare(a.Time, b.Time) })
-	return nil
+	return c.loadEpochs(epochs)
 }
 
 // loadBlocks sets blocks, and adds every queried key to filter.

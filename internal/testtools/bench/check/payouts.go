@@ -123,7 +123,7 @@ func (c *payoutChecker) applyTransaction(transaction *wire.MsgTx, branch *extern
 		if id := chainmodel.ComputeOutputID(pinapi.Outpoint{Txid: txid, Vout: uint32(vout)}); c.payoutsByID[id] != nil {
 			branch.created = append(branch.created, id)
 		}
-		if len(output.PkScript) < anchorBitmapOffset {
+		if len(output.PkScript) < anchorHashOffset {
 			continue
 		}
 		anchored := c.getBlock(binary.BigEndian.Uint64(output.PkScript[anchorHeightOffset:]))

@@ -93,8 +93,11 @@ func (c *checker) buildTimeline() *timeline {
 
 // getPinAt returns the pin of the latest block that had been seen at instant.
 func (t *timeline) getPinAt(instant record.Time) *chainmodel.Block {
-	seenCount := sort.Search(len(t.seenAt), func(height int) bool { return t.seenAt[height] > instant })
-	return t.blocks[max(seenCount-1, 0)].pin
+	return t.blocks[max(t.countSeenBlocks(instant)-1, 0)].pin
+}
+
+func (t *timeline) countSeenBlocks(instant record.Time) int {
+	return sort.Search(len(t.seenAt), func(height int) bool { return t.seenAt[height] > instant })
 }
 
 // getStateAt returns the last poll of the simulator up to instant, or else the first poll.
@@ -129,12 +132,13 @@ func (t *timeline) listSuperfinalDistances() (samples []Sample[int]) {
 }
 
 func (t *timeline) listLeaderChanges() (samples []Sample[int]) {
-	var term uint64
+	termByEpoch := make(map[uint32]uint64)
 	for _, status := range t.statuses {
+		term := termByEpoch[status.Epoch]
 		if status.Term > term && status.Time > t.period.start {
 			samples = append(samples, Sample[int]{status.Time.ToTime(), int(status.Term - term)})
 		}
-		term = max(term, status.Term)
+		termByEpoch[status.Epoch] = max(term, status.Term)
 	}
 	return samples
 }

@@ -23,6 +23,8 @@ const (
 	lostByteCount     = "lost_byte_count"
 	stalledCount      = "stalled_count"
 	impairedByteCount = "impaired_byte_count"
+	switchedCount     = "switched_count"
+	newKeyCount       = "new_key_count"
 
 	missedBlockCount     = "missed_block_count"
 	earlyVoterCount      = "early_voter_count"
@@ -73,7 +75,7 @@ var evidenceNames = []string{
 	removedBlockCount, removedTransactionCount, orphanedAnchorCount, orphanedDeepAnchorCount, orphanedCreditCount, replacedPaymentCount,
 	pinnedBranchCount, reorgEventCount, deepEventCount, heldBranchCount, ownBranchCount, foreignBranchCount, localBlockCount, pinAdvance,
 	withheldBlockCount, requesterCount, followerCount, minedBlockCount, excludedAnchorCount, spentDepositCount,
-	leaderCount, sentCount, acceptedCount, refusedCount, executedCount,
+	switchedCount, newKeyCount, leaderCount, sentCount, acceptedCount, refusedCount, executedCount,
 }
 
 func (e Evidence) checkNames() error {

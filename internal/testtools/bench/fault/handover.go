@@ -49,7 +49,7 @@ func (i *Injector) attachControllers() (err error) {
 		if !i.Schedule.NeedsControlledValidators() || validator.Index >= i.Schedule.scenario.ValidatorCount {
 			continue
 		}
-		if err := i.checkNodeBuild(validator.Spec.Command[0]); err != nil {
+		if err := i.checkNodeBuild(i.NodeExecutable); err != nil {
 			return err
 		}
 		validator.Spec.Command = controller.BuildCommand(i.executable)
@@ -79,18 +79,19 @@ func (i *Injector) checkNodeBuild(path string) error {
 func (r *faultRun) passLeadership(ctx context.Context) error {
 	r.clock.WaitUntil(ctx, r.handover.start)
 	initial, err := r.fetchLeadership(ctx)
-	var resignedTerm uint64
 	previous, hasLed := initial, false
 	isMember := func(index *int) bool { return index != nil && slices.Contains(r.listValidators(), *index) }
 	for err == nil && !hasLed && r.clock.GetOffset() < r.handover.end && concurrency.Sleep(ctx, pollInterval/2) {
 		err = r.queryNetwork(ctx, func(ctx context.Context, connection *client.Client, status pinapi.NodeStatus) error {
 			activities, err := connection.GetValidators(ctx)
-			if err != nil || status.Leader == nil || status.Term < previous.Term {
+			if err != nil || status.Leader == nil || status.Epoch == previous.Epoch && status.Term < previous.Term {
 				return err
 			}
 			var votedHeight, proposedHeight uint64
-			for _, index := range r.listValidators() {
-				votedHeight, proposedHeight = max(votedHeight, activities[index].VotedHeight), max(proposedHeight, activities[index].ProposedHeight)
+			for position, activity := range activities {
+				if isMember(&r.Schedule.epochs[status.Epoch].members[position]) {
+					votedHeight, proposedHeight = max(votedHeight, activity.VotedHeight), max(proposedHeight, activity.ProposedHeight)
+				}
 			}
 			// An invalid proposal can end a term between two polls. A validator that is still starting proposes nothing.
 			cause := consensus.Cause(status.TermEndCause)
@@ -100,9 +101,8 @@ func (r *faultRun) passLeadership(ctx context.Context) error {
 				return nil
 			}
 			hasLed = proposedHeight > initial.OrderedHeight || hadTerm && !r.handover.needsBlock
-			if controller := r.controllers[*status.Leader]; controller != nil && !hasLed && !isMember(status.Leader) && status.Term > resignedTerm {
-				resignedTerm = status.Term
-				return controller.ResignTerm(status.Term)
+			if controller := r.controllers[*status.Leader]; controller != nil && !hasLed && !isMember(status.Leader) {
+				return controller.ResignTerm(status.Epoch, status.Term)
 			}
 			return nil
 		})

@@ -32,10 +32,16 @@ type Config struct {
 	// Custodian is nil unless the coordinator runs one.
 	Custodian *supervisor.Custodian
 	// URLs has the RPC endpoint of every validator and follower, by index.
-	URLs     []string
-	Verifier *client.Verifier
-	Record   *record.Writer
-	Logger   *slog.Logger
+	URLs []string
+	// NodeExecutable is the pinchain binary.
+	NodeExecutable string
+	// PublicDirectory holds the files that operators exchange. DownloadPublicFile copies one into it from the
+	// host of the validator at index. It is nil if all validators are local.
+	PublicDirectory    string
+	DownloadPublicFile func(ctx context.Context, index int, name string) error
+	Verifier           *client.Verifier
+	Record             *record.Writer
+	Logger             *slog.Logger
 }
 
 // Injector applies the local part of a schedule.
@@ -57,7 +63,7 @@ func NewInjector(config Config) (*Injector, error) {
 		Config: config, proxy: linkproxy.New(), directions: make(map[edge][]*linkproxy.Direction),
 		resourceLocks: make(map[string]*sync.Mutex), controllers: make(map[int]*liar.Controller),
 	}
-	if err := i.attachControllers(); err != nil {
+	if err := cmp.Or(i.attachControllers(), i.prepareOperators()); err != nil {
 		return nil, err
 	}
 	for _, fault := range config.Schedule.faults {
@@ -151,6 +157,8 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 				return cmp.Or(err, r.observeRecovery(ctx, index))
 			})
 		}
+	case *networkChange:
+		action.applyLocalPart(ctx, r)
 	case coordinatorAction:
 		if isCoordinator {
 			r.addError(r.runExclusive(kinds[r.Kind].resource, func() error { return action.applyOnCoordinator(ctx, r) }))
@@ -172,8 +180,12 @@ func (r *faultRun) runOnProcess(validator *supervisor.Validator, operation func(
 
 // forEachValidator runs operation for all validators of the fault at once.
 func (r *faultRun) forEachValidator(operation func(index int) error) {
+	r.forEachNode(r.listValidators(), operation)
+}
+
+func (r *faultRun) forEachNode(indexes []int, operation func(index int) error) {
 	var operations sync.WaitGroup
-	for _, index := range r.listValidators() {
+	for _, index := range indexes {
 		operations.Go(func() {
 			if err := operation(index); err != nil {
 				r.addError(fmt.Errorf("validator %d: %w", index, err))

@@ -19,7 +19,7 @@ import (
 )
 
 // action holds the keys that are particular to a kind. It is a processAction, a linkAction, a
-// coordinatorAction or a *manual.
+// coordinatorAction, a *networkChange or a *manual.
 type action interface {
 	// prepareFault validates the keys, and adds the evidence that fault requires.
 	prepareFault(s *scenario.Scenario, fault *Fault) error
@@ -61,6 +61,8 @@ var kinds = map[string]kind{
 	"old_disk":           {newAction: func() action { return &oldDisk{} }},
 	"full_disk":          {newAction: func() action { return &fullDisk{} }, effect: record.EffectUnavailable},
 	"rejoin":             {newAction: func() action { return &rejoin{} }},
+
+	"network_change": {newAction: func() action { return &networkChange{} }, resource: "the validator set"},
 
 	"cut":         {newAction: func() action { return &cut{} }},
 	"lossy_link":  {newAction: func() action { return &lossyLink{} }},

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,12 +10,13 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 )
 
 const (
-	// maxLeaderCount is the leader and its successor. No later leader can be known.
-	maxLeaderCount = 2
+	// impliedLiarLeaderCount is the leader and its successor. Liars cannot choose their later positions in the order.
+	impliedLiarLeaderCount = 2
 	// selectionAdvance exceeds the error of the hosts' clocks, so that all select before any injects.
 	selectionAdvance = time.Second
 	// handoverAdvance suffices for about 20 resignations across regions.
@@ -22,7 +24,7 @@ const (
 )
 
 func (s *Schedule) checkLeaderCount(fault *Fault) error {
-	if err := scenario.CheckRange("leaders", fault.LeaderCount, 0, maxLeaderCount); err != nil || fault.LeaderCount == 0 {
+	if err := scenario.CheckRange("leaders", fault.LeaderCount, 0, quorum.MaxValidators); err != nil || fault.LeaderCount == 0 {
 		return err
 	}
 	_, isProcessAction := fault.action.(processAction)
@@ -72,13 +74,24 @@ func (r *faultRun) fetchLeadership(ctx context.Context) (result pinapi.NodeStatu
 	return result, err
 }
 
-// fetchLeaders returns the leader and its successor, or nil if every validator leads in turn.
-func (r *faultRun) fetchLeaders(ctx context.Context) ([]int, error) {
-	status, err := r.fetchLeadership(ctx)
-	if status.Leader == nil || status.NextLeader == nil {
-		return nil, err
-	}
-	return []int{*status.Leader, *status.NextLeader}, nil
+// fetchLeaders returns the leader and all its successors, or nil if every validator leads in turn.
+func (r *faultRun) fetchLeaders(ctx context.Context) (leaders []int, err error) {
+	err = r.queryNetwork(ctx, func(ctx context.Context, node *client.Client, status pinapi.NodeStatus) error {
+		if status.Leader == nil {
+			return nil
+		}
+		activities, err := node.GetValidators(ctx)
+		members := r.Schedule.epochs[status.Epoch].members
+		if len(activities) != len(members) {
+			return cmp.Or(err, fmt.Errorf("validator %d has left epoch %d", status.ValidatorIndex, status.Epoch))
+		}
+		leaders = make([]int, len(members))
+		for position, activity := range activities {
+			leaders[activity.SuccessionIndex] = members[position]
+		}
+		return nil
+	})
+	return leaders, err
 }
 
 // selectLeaders replaces the last other members of the fault with the leaders.
@@ -87,7 +100,7 @@ func (r *faultRun) selectLeaders(ctx context.Context) error {
 	if err != nil || leaders == nil {
 		return err
 	}
-	leaders = slices.Compact(leaders[:r.LeaderCount])
+	leaders = leaders[:min(r.LeaderCount, len(leaders))]
 	others := slices.DeleteFunc(slices.Clone(r.validators), func(index int) bool { return slices.Contains(leaders, index) })
 	selected := slices.Sorted(slices.Values(append(leaders, others...)[:len(r.validators)]))
 	r.selected.Store(&selected)
@@ -100,7 +113,7 @@ func (r *faultRun) countLeaders(ctx context.Context) error {
 	r.clock.WaitUntil(ctx, r.At.Duration-selectionAdvance/2)
 	leaders, err := r.fetchLeaders(ctx)
 	for position := range r.LeaderCount {
-		r.countIf(leaderCount, err == nil && (leaders == nil || slices.Contains(r.listValidators(), leaders[position])))
+		r.countIf(leaderCount, err == nil && (leaders == nil || position < len(leaders) && slices.Contains(r.listValidators(), leaders[position])))
 	}
 	return err
 }

@@ -100,7 +100,7 @@ func (r *faultRun) queryNetwork(ctx context.Context, query func(context.Context,
 		if status.Syncing {
 			return fmt.Errorf("validator %d is syncing", status.ValidatorIndex)
 		}
-		return query(ctx, node, status)
+		return query(ctx, node, r.Schedule.convertLeaders(status))
 	})
 }
 

@@ -29,6 +29,14 @@ func (n skewedNode) GetStatus() pinapi.NodeStatus {
 	return n.status
 }
 
+// GetValidators has the leader order 5, 1, 6, 0, 2, 3, 4.
+func (skewedNode) GetValidators() (activities []pinapi.ValidatorActivity) {
+	for _, position := range []int{3, 1, 4, 5, 6, 0, 2} {
+		activities = append(activities, pinapi.ValidatorActivity{SuccessionIndex: position})
+	}
+	return activities
+}
+
 // injectFaults applies faults to 7 idle processes, for all of which one skewedNode answers with status.
 func injectFaults(t *testing.T, faults string, status pinapi.NodeStatus) (results []Result, entries []*record.Fault) {
 	schedule, err := parseSchedule(t, faults)
@@ -82,4 +90,11 @@ func TestFaultTakesTheCurrentLeadersAndKeepsItsSize(t *testing.T) {
 	require.Equal(t, []int{0, 1, 5}, results[0].Validators)
 	require.Len(t, entries, 3)
 	require.ElementsMatch(t, []uint{0, 1, 5}, slices.Concat(entries[0].Validators, entries[1].Validators, entries[2].Validators))
+}
+
+func TestFaultTakesConsecutiveLeadersBeyondTheSuccessor(t *testing.T) {
+	t.Parallel()
+	results, _ := injectFaults(t, `{kind="kill", at="1s", duration="2s", group="all", max_validators=3, in_leader_order=true}`,
+		pinapi.NodeStatus{Term: 1, Leader: new(5), NextLeader: new(1)})
+	require.Equal(t, []int{1, 5, 6}, results[0].Validators)
 }

@@ -29,7 +29,7 @@ type Fault struct {
 	Group    string            `toml:"group"`
 	// InLeaderOrder is the key of release 0.1.0 for adjacent leaders. It selects leaders where the schedule allows that.
 	InLeaderOrder bool `toml:"in_leader_order"`
-	// LeaderCount members of Group are replaced with the leader and its successor when the fault begins.
+	// LeaderCount members of Group are replaced with the leader and its successors when the fault begins.
 	LeaderCount int `toml:"leaders"`
 	// MaxValidatorCount, unless 0, keeps the fault from growing with the network.
 	MaxValidatorCount int `toml:"max_validators"`
@@ -54,11 +54,12 @@ type Schedule struct {
 	impliedLeaderCount int
 	faults             []*Fault
 	links              []linkRule
+	epochs             []plannedEpoch
 }
 
 // BuildSchedule validates and expands the faults and links of s.
 func BuildSchedule(s *scenario.Scenario) (*Schedule, error) {
-	if schedule, err := buildSchedule(s, maxLeaderCount); err == nil {
+	if schedule, err := buildSchedule(s, quorum.MaxValidators); err == nil {
 		return schedule, nil
 	}
 	return buildSchedule(s, 0)
@@ -79,7 +80,7 @@ func buildSchedule(s *scenario.Scenario, impliedLeaderCount int) (*Schedule, err
 		schedule.links = append(schedule.links, rule)
 	}
 	slices.SortStableFunc(schedule.faults, func(a, b *Fault) int { return cmp.Compare(a.getStart(), b.getStart()) })
-	return schedule, schedule.checkConflicts()
+	return schedule, cmp.Or(schedule.checkConflicts(), schedule.planEpochs())
 }
 
 func (s *Schedule) addTable(index int, table map[string]any) error {
@@ -93,8 +94,10 @@ func (s *Schedule) addTable(index int, table map[string]any) error {
 			return err
 		}
 	}
-	if fault.InLeaderOrder {
-		fault.LeaderCount = cmp.Or(fault.LeaderCount, s.impliedLeaderCount)
+	if fault.InLeaderOrder && fault.LeaderCount == 0 {
+		if fault.LeaderCount = s.impliedLeaderCount; fault.Kind == "lie" {
+			fault.LeaderCount = min(fault.LeaderCount, impliedLiarLeaderCount)
+		}
 	}
 	if fault.Kind == randomKind {
 		return s.addRandomFaults(index, fault, kindKeys)
@@ -131,9 +134,11 @@ func (s *Schedule) completeFault(fault *Fault, kindKeys map[string]any) error {
 		return fmt.Errorf("kind is %q, expected %q or one of %q", fault.Kind, randomKind, slices.Sorted(maps.Keys(kinds)))
 	}
 	fault.action = kind.newAction()
-	if _, isCoordinatorAction := fault.action.(coordinatorAction); isCoordinatorAction && len(fault.validators) > 0 {
+	_, isChange := fault.action.(*networkChange)
+	_, isCoordinatorAction := fault.action.(coordinatorAction)
+	if needsGroup := !isChange && !isCoordinatorAction; !needsGroup && len(fault.validators) > 0 {
 		return fmt.Errorf("kind %q applies to the whole run, and not to a group", fault.Kind)
-	} else if !isCoordinatorAction && len(fault.validators) == 0 {
+	} else if needsGroup && len(fault.validators) == 0 {
 		return errors.New("group is missing")
 	}
 	if fault.MaxValidatorCount > 0 {
@@ -183,11 +188,12 @@ func (s *Schedule) checkConflicts() error {
 
 func (s *Schedule) listExclusiveResources(fault *Fault) (resources []string) {
 	if resource := kinds[fault.Kind].resource; resource != "" {
-		return []string{resource}
+		resources = []string{resource}
 	}
 	_, isProcessAction := fault.action.(processAction)
+	change, isChange := fault.action.(*networkChange)
 	for index := range s.scenario.CountNodes() {
-		if isProcessAction && (slices.Contains(fault.validators, index) || fault.LeaderCount > 0 && index < s.scenario.ValidatorCount) {
+		if isChange && change.Kill || isProcessAction && (slices.Contains(fault.validators, index) || fault.LeaderCount > 0 && index < s.scenario.ValidatorCount) {
 			resources = append(resources, layout.ValidatorName(index))
 		}
 	}
@@ -196,7 +202,7 @@ func (s *Schedule) listExclusiveResources(fault *Fault) (resources []string) {
 
 // listUnaffected returns the validators that no fault affects at offset.
 func (s *Schedule) listUnaffected(offset time.Duration) (indexes []int) {
-	for index := range s.scenario.ValidatorCount {
+	for _, index := range s.listMembersAt(offset) {
 		if !slices.ContainsFunc(s.faults, func(fault *Fault) bool {
 			return fault.At.Duration <= offset && offset <= fault.getEnd() && slices.Contains(fault.listValidators(), index)
 		}) {

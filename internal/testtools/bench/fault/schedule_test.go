@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
@@ -81,7 +83,7 @@ func TestInvalidFaultIsRefusedWithItsCause(t *testing.T) {
 		`{` + kill + `, depth=3}`:                                  `unknown key "depth"`,
 		`{` + kill + `, min={deaths=1}}`:                           `unknown evidence "deaths"`,
 		`{` + kill + `}, {` + kill + `, at="4s"}`:                  `"kill-0" and "kill-1" both act on validator-0`,
-		`{` + kill + `, leaders=3}`:                                "leaders is 3",
+		`{` + kill + `, leaders=-1}`:                               "leaders is -1",
 		`{kind="cut", duration="5s", group="two", leaders=1}`:      "cannot select leaders",
 		`{kind="kill_custodian", duration="5s"}`:                   "custodian is false",
 		`{kind="pause", duration="5s", group="followers"}`:         "followers is 0",
@@ -142,6 +144,38 @@ func TestLieWithEveryRequiresEachLieInItsOwnFault(t *testing.T) {
 
 	_, err = parseSchedule(t, `{`+keys+`, every="3s"}`)
 	require.Error(t, err, "the faults overlap")
+}
+
+func TestFailoverScenarioTellsEveryLie(t *testing.T) {
+	s, err := scenario.ReadFile("../../../../scenarios/failover.toml", scenario.Overrides{ValidatorCount: 16})
+	require.NoError(t, err)
+	schedule, err := BuildSchedule(s)
+	require.NoError(t, err)
+	for _, name := range liar.ListLies() {
+		require.True(t, slices.ContainsFunc(schedule.faults, func(fault *Fault) bool { return fault.Min[name] > 0 }), name)
+	}
+}
+
+func TestNetworkChangesDetermineTheValidatorsOfEachEpoch(t *testing.T) {
+	const first, second = `{kind="network_change", duration="5s", `, `{kind="network_change", at="9s", duration="5s", `
+	schedule, err := parseSchedule(t, second+`add="two"}, `+first+`add="last", remove="two"}`)
+	require.NoError(t, err)
+	require.Equal(t, 6, schedule.CountGenesisValidators())
+	require.Equal(t, []int{2, 3, 4, 5, 6}, schedule.listUnaffected(10*time.Second))
+	require.Equal(t, []int{2, 3, 4, 5, 6, 0, 1}, schedule.listUnaffected(15*time.Second))
+
+	for _, faults := range []string{
+		first + `kill=true}`,
+		first + `add="two"}`,
+		first + `remove="all"}`,
+		first + `remove="two", replace_keys="two"}`,
+		first + `remove="last"}, ` + second + `remove="last"}`,
+		first + `add="last"}, ` + second + `add="last"}`,
+		first + `remove="last"}, {kind="cut", duration="5s", group="two"}`,
+	} {
+		_, err := parseSchedule(t, faults)
+		require.Error(t, err, faults)
+	}
 }
 
 func TestHostProxiesOnlyTheAffectedLinksThatItsValidatorDials(t *testing.T) {

@@ -57,7 +57,9 @@ func installOmittedAnchors(l *liar, told *counter) {
 // installFalseAnchors makes the real publisher announce and publish anchors of false block hashes.
 // Each proposal claims such an anchor once it is deep, or a genuine checkpoint that was never mined.
 func installFalseAnchors(l *liar, told *counter) {
-	l.hooks.AnchorCheckpoints = new(watch.Value[protocol.CertifiedCheckpoint])
+	if l.hooks.AnchorCheckpoints == nil {
+		l.hooks.AnchorCheckpoints = new(watch.Value[protocol.CertifiedCheckpoint])
+	}
 	l.addSendFilter(p2p.ChannelAnchor, func(send p2p.SendFunc, to quorum.ValidatorIndex, message []byte) bool {
 		return told.countIfSent(send(to, message))
 	})

@@ -92,7 +92,7 @@ func installFalseComplaints(l *liar, told *counter) {
 				update.DeliveredHeight, _ = parts.Application.LastDelivered()
 				update.Votes = []*simplex.Vote{l.signBallot(simplex.NewComplainBallot(term + 1)), l.signBallot(simplex.NewComplainBallot(term + 2))}
 				for _, peer := range l.listPeers() {
-					told.countIfSent(l.unfilteredSends[p2p.ChannelConsensusVote](peer, simplex.EncodeMessage(update)))
+					told.countIfSent(l.sendUnfiltered(p2p.ChannelConsensusVote, peer, simplex.EncodeMessage(update)))
 				}
 			}
 		}

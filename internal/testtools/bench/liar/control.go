@@ -12,7 +12,12 @@ type control struct {
 	// Lies is empty while the validator is honest.
 	Lies []string `json:"lies"`
 	// ResignedTerm is a term from which the validator resigns after its first block, as a lagging leader does.
-	ResignedTerm uint64 `json:"resigned_term"`
+	ResignedTerm termID `json:"resigned_term"`
+}
+
+type termID struct {
+	Epoch uint32 `json:"epoch"`
+	Term  uint64 `json:"term"`
 }
 
 func getControlPath(configPath string) string {
@@ -37,9 +42,9 @@ func (c *Controller) SetLies(lies []string) error {
 	return c.updateControl(func() { c.control.Lies = lies })
 }
 
-// ResignTerm has an effect only if the validator leads term.
-func (c *Controller) ResignTerm(term uint64) error {
-	return c.updateControl(func() { c.control.ResignedTerm = term })
+// ResignTerm has an effect only if the validator leads term of epoch.
+func (c *Controller) ResignTerm(epoch uint32, term uint64) error {
+	return c.updateControl(func() { c.control.ResignedTerm = termID{epoch, term} })
 }
 
 func (c *Controller) updateControl(update func()) error {

@@ -38,7 +38,7 @@ func installWithheldBatches(l *liar, told *counter) {
 			buildBatch := prepareWithheldBatch(wallet, nonce)
 			for _, peer := range l.listPeers() {
 				if !l.isLeader(peer) && !l.isLeader(l.signer.Index()) {
-					told.countIfSent(l.unfilteredSends[p2p.ChannelLateTransactions](peer, buildBatch(peer)))
+					told.countIfSent(l.sendUnfiltered(p2p.ChannelLateTransactions, peer, buildBatch(peer)))
 				}
 			}
 		}

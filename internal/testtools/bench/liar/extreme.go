@@ -101,7 +101,7 @@ func installExtremeMessages(l *liar, told *counter) {
 func (l *liar) broadcastExtremeVariants(ctx context.Context, kind messageKind, message []byte, told *counter) {
 	for variant := range generateExtremeVariants(message, kind.maxBytes) {
 		for _, peer := range l.listPeers() {
-			told.countIfSent(l.unfilteredSends[kind.channel](peer, variant))
+			told.countIfSent(l.sendUnfiltered(kind.channel, peer, variant))
 		}
 		if !concurrency.Sleep(ctx, extremeMessageInterval) {
 			return

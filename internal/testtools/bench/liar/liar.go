@@ -21,9 +21,11 @@ type sendFilter func(send p2p.SendFunc, to quorum.ValidatorIndex, message []byte
 // receiveFilter handles an incoming message. The node gets it only when handle is called.
 type receiveFilter func(from quorum.ValidatorIndex, message []byte, handle func())
 
-// liar is a set of installed lies. Its fields are constant once it is active.
+// liar is a set of installed lies in one epoch. Its fields are constant once it is active.
 type liar struct {
 	*validator
+	epochParts
+	counters evidence
 	// replaced is closed when another liar becomes the active one.
 	replaced chan struct{}
 
@@ -38,10 +40,13 @@ type liar struct {
 	ignoresDuties bool
 }
 
-func newLiar(v *validator, counters evidence) *liar {
+func newLiar(v *validator, parts epochParts, counters evidence) *liar {
 	l := &liar{
-		validator: v, replaced: make(chan struct{}),
+		validator: v, epochParts: parts, counters: counters, replaced: make(chan struct{}),
 		sendFilters: make(map[p2p.ChannelID][]sendFilter), receiveFilters: make(map[p2p.ChannelID][]receiveFilter),
+	}
+	if parts.network != nil && parts.signer == nil {
+		return l // A follower has no key to lie with.
 	}
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
 		installers[name](l, counters[name])

@@ -97,7 +97,8 @@ func (p *proposal) truncateTransactions() {
 	}
 }
 
-// installInvalidPayloads breaks one validity rule in each payload.
+// installInvalidPayloads breaks one validity rule in each term, because the voters judge only its first
+// payload. The members of a group start with different rules.
 func installInvalidPayloads(l *liar, told *counter) {
 	edits := []func(*proposal){
 		func(p *proposal) { p.RulesVersion++ },
@@ -108,10 +109,20 @@ func installInvalidPayloads(l *liar, told *counter) {
 		func(p *proposal) { p.ParentHash = drawHash() },
 		func(p *proposal) { p.Epoch++ },
 	}
-	l.proposer.addExclusiveEdit(func(p *proposal) {
-		edits[told.selectVariant(uint64(len(edits)))](p)
-		told.countLie()
-	})
+	selectVariant := l.newTermSelector(told, len(edits))
+	l.proposer.addExclusiveEdit(func(p *proposal) { edits[selectVariant()](p) })
+}
+
+// newTermSelector returns a function for one edit. In each term it counts one lie, and returns the next of variantCount variants.
+func (l *liar) newTermSelector(told *counter, variantCount int) func() int {
+	var lastTerm uint64
+	return func() int {
+		if term := l.engine.GetLeadership().Term; term != lastTerm {
+			lastTerm = term
+			told.countLie()
+		}
+		return (int(l.signer.Index()) + int(told.toldCount.Load())) % variantCount
+	}
 }
 
 // buildJunkTransaction returns a transfer whose signature either is invalid or recovers an unfunded sender.

@@ -95,7 +95,7 @@ func installFalseAttestations(l *liar, told *counter) {
 		signed.Add(attestation, struct{}{})
 		message := protocol.MustEncodeRLP([]pin.Vote{{Attestation: attestation, Signature: l.signer.Sign(attestation.Statement())}})
 		for _, peer := range l.listPeers() {
-			told.countIfSent(l.unfilteredSends[p2p.ChannelPinAttestation](peer, message))
+			told.countIfSent(l.sendUnfiltered(p2p.ChannelPinAttestation, peer, message))
 		}
 	}
 	l.addReceiveFilter(p2p.ChannelPinAttestation, func(_ quorum.ValidatorIndex, message []byte, handle func()) {

@@ -60,7 +60,9 @@ func (p *proposer) addDeliveryObserver(observe func(*protocol.SealedPayload)) {
 }
 
 func newEditingEngine(parts node.Parts, getProposer func() *proposer) (consensus.Engine, error) {
-	parts.Application = &editingApplication{Application: parts.Application, network: parts.Network, index: parts.Signer.Index(), getProposer: getProposer}
+	if parts.Signer != nil {
+		parts.Application = &editingApplication{Application: parts.Application, network: parts.Network, index: parts.Signer.Index(), getProposer: getProposer}
+	}
 	return node.NewEngine(parts)
 }
 

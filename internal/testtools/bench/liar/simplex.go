@@ -115,7 +115,7 @@ func (l *liar) signHeader(header simplex.Header, payload dispersal.Commitment) s
 }
 
 func (l *liar) sendShard(to quorum.ValidatorIndex, header simplex.SignedHeader, shard dispersal.Shard) {
-	l.unfilteredSends[p2p.ChannelConsensusBlock](to, simplex.EncodeMessage(&simplex.ProposalShard{SignedHeader: header, Shard: shard}))
+	l.sendUnfiltered(p2p.ChannelConsensusBlock, to, simplex.EncodeMessage(&simplex.ProposalShard{SignedHeader: header, Shard: shard}))
 }
 
 // sendProposal sends all peers the engine's own proposal, so that its next one extends it.
@@ -126,7 +126,7 @@ func (l *liar) sendProposal(header simplex.Header, payload []byte) {
 	}
 	message := simplex.EncodeMessage(&simplex.Proposal{SignedHeader: l.signHeader(header, header.Payload), Payload: payload})
 	for _, peer := range l.listPeers() {
-		l.unfilteredSends[p2p.ChannelConsensusBlock](peer, message)
+		l.sendUnfiltered(p2p.ChannelConsensusBlock, peer, message)
 	}
 }
 

@@ -30,7 +30,11 @@ const (
 )
 
 // installTwins runs a second, otherwise honest node with the same key, on a copy of the data.
-func installTwins(l *liar, told *counter) { l.twin = &twin{told: told} }
+func installTwins(l *liar, told *counter) {
+	if l.twin == nil {
+		l.twin = &twin{told: told}
+	}
+}
 
 // twin is the second node. It shares the links of the first, because a peer keeps only one link
 // for each key. Both nodes receive every message, and each half of the peers hears another one first.

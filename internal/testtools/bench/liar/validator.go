@@ -3,6 +3,7 @@ package liar
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -14,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -24,38 +26,54 @@ const maxCachedSignatures = 256
 type validator struct {
 	config       node.Config
 	logger       *slog.Logger
-	active       atomic.Pointer[liar]
-	resignedTerm atomic.Uint64
+	stopping     <-chan struct{}
+	resignedTerm watch.Value[termID]
+	// unfilteredSends has the p2p.SendFunc of each p2p.ChannelID of the latest mesh.
+	unfilteredSends sync.Map
+
+	// mutex serializes the replacements of active.
+	mutex  sync.Mutex
+	active atomic.Pointer[liar]
 
 	// Only the lies that are active at the start of the node can change these.
 	hooks node.Hooks
 	twin  *twin
+}
 
-	// These come from the node, and are constant once its services run.
-	stopping   <-chan struct{}
-	network    *protocol.Network
+// epochParts holds what the node builds for one epoch. It is empty until the first is wired.
+type epochParts struct {
+	network *protocol.Network
+	// signer is nil on a follower.
 	signer     *quorum.Signer
 	signatures *lru.Cache[string, quorum.Signature]
 	observer   pin.Observer
 	engine     consensus.Engine
 	decoder    *simplex.Decoder
 	codec      *dispersal.Codec
-	// unfilteredSends bypasses the send filters, so that one lie cannot suppress the messages of another.
-	unfilteredSends map[p2p.ChannelID]p2p.SendFunc
 }
 
 func newValidator(config node.Config, logger *slog.Logger, counters evidence) *validator {
-	v := &validator{config: config, logger: logger, unfilteredSends: make(map[p2p.ChannelID]p2p.SendFunc)}
+	v := &validator{config: config, logger: logger}
 	v.hooks = node.Hooks{Mesh: p2p.Hooks{WrapChannel: v.wrapChannel, WrapService: v.wrapService}, NewEngine: v.newEngine, RunService: v.runServices}
-	v.activateLies(counters)
+	v.active.Store(newLiar(v, epochParts{}, counters))
 	return v
 }
 
 // activateLies replaces the active liar. With empty counters the validator is honest.
 func (v *validator) activateLies(counters evidence) {
-	if previous := v.active.Swap(newLiar(v, counters)); previous != nil {
-		close(previous.replaced)
-	}
+	v.replaceLiar(func(previous *liar) *liar { return newLiar(v, previous.epochParts, counters) })
+}
+
+func (v *validator) replaceLiar(buildNext func(previous *liar) *liar) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	close(v.active.Swap(buildNext(v.active.Load())).replaced)
+}
+
+// sendUnfiltered bypasses the send filters, so that one lie cannot suppress the messages of another.
+func (v *validator) sendUnfiltered(channel p2p.ChannelID, to quorum.ValidatorIndex, message []byte) bool {
+	send, isOpen := v.unfilteredSends.Load(channel)
+	return isOpen && send.(p2p.SendFunc)(to, message)
 }
 
 func (v *validator) runNode(ctx context.Context) error {
@@ -71,12 +89,14 @@ func (v *validator) runNode(ctx context.Context) error {
 }
 
 func (v *validator) newEngine(parts node.Parts) (_ consensus.Engine, err error) {
-	v.network, v.signer, v.observer = parts.Network, parts.Signer, parts.Observer
-	v.signatures = lru.NewCache[string, quorum.Signature](maxCachedSignatures)
-	v.decoder, v.codec = simplex.NewDecoder(v.network), dispersal.NewCodec(v.network.ValidatorSet)
+	e := epochParts{
+		network: parts.Network, signer: parts.Signer, signatures: lru.NewCache[string, quorum.Signature](maxCachedSignatures),
+		observer: parts.Observer, decoder: simplex.NewDecoder(parts.Network), codec: dispersal.NewCodec(parts.Network.ValidatorSet),
+	}
 	honest := parts
 	parts.IsUnfitToLead = func() bool {
-		return v.engine.GetLeadership().Term == v.resignedTerm.Load() || !v.active.Load().ignoresDuties && honest.IsUnfitToLead()
+		term := termID{uint32(e.network.Epoch()), e.engine.GetLeadership().Term}
+		return term == v.resignedTerm.Load() || !v.active.Load().ignoresDuties && honest.IsUnfitToLead()
 	}
 	parts.FindOldestDuty = func() consensus.Duty {
 		if duty := honest.FindOldestDuty(); !v.active.Load().ignoresDuties {
@@ -84,14 +104,17 @@ func (v *validator) newEngine(parts node.Parts) (_ consensus.Engine, err error) 
 		}
 		return consensus.Duty{}
 	}
-	v.engine, err = newEditingEngine(parts, func() *proposer { return &v.active.Load().proposer })
-	return v.engine, err
+	e.engine, err = newEditingEngine(parts, func() *proposer { return &v.active.Load().proposer })
+	if err == nil {
+		v.replaceLiar(func(previous *liar) *liar { return newLiar(v, e, previous.counters) })
+	}
+	return e.engine, err
 }
 
-// runServices runs the services of each liar while it is active.
+// runServices runs the services of each liar of one epoch while it is active.
 func (v *validator) runServices(ctx context.Context, parts node.Parts) error {
-	for ctx.Err() == nil {
-		if err := v.active.Load().runUntilReplaced(ctx, parts); err != nil {
+	for active := v.active.Load(); ctx.Err() == nil && active.network == parts.Network; active = v.active.Load() {
+		if err := active.runUntilReplaced(ctx, parts); err != nil {
 			return err
 		}
 	}
@@ -102,7 +125,7 @@ func (v *validator) wrapChannel(config *p2p.ChannelConfig, send p2p.SendFunc) p2
 	if v.twin != nil {
 		send = v.twin.shareChannel(config, send)
 	}
-	v.unfilteredSends[config.ID] = send
+	v.unfilteredSends.Store(config.ID, send)
 	handle := config.Handle
 	config.Handle = func(from quorum.ValidatorIndex, message []byte) {
 		applyReceiveFilters(v.active.Load().receiveFilters[config.ID], handle, from, message)
@@ -112,7 +135,7 @@ func (v *validator) wrapChannel(config *p2p.ChannelConfig, send p2p.SendFunc) p2
 		if active.observeSend != nil {
 			active.observeSend(config, message)
 		}
-		return v.applySendFilters(active.sendFilters[config.ID], send, to, message)
+		return active.applySendFilters(active.sendFilters[config.ID], send, to, message)
 	}
 }
 
@@ -126,13 +149,13 @@ func applyReceiveFilters(filters []receiveFilter, handle func(quorum.ValidatorIn
 }
 
 // applySendFilters starts with the last of filters.
-func (v *validator) applySendFilters(filters []sendFilter, send p2p.SendFunc, to quorum.ValidatorIndex, message []byte) bool {
+func (l *liar) applySendFilters(filters []sendFilter, send p2p.SendFunc, to quorum.ValidatorIndex, message []byte) bool {
 	last := len(filters) - 1
 	if last < 0 {
 		return send(to, message)
 	}
-	return to != v.signer.Index() && filters[last](func(to quorum.ValidatorIndex, message []byte) bool {
-		return v.applySendFilters(filters[:last], send, to, message)
+	return to != l.signer.Index() && filters[last](func(to quorum.ValidatorIndex, message []byte) bool {
+		return l.applySendFilters(filters[:last], send, to, message)
 	}, to, message)
 }
 

@@ -37,7 +37,7 @@ const (
 // Config describes the network to monitor.
 type Config struct {
 	GenesisPath string
-	// URLs has the RPC endpoint of each validator, by index, and then of FollowerCount followers.
+	// URLs has the RPC endpoint of each validator of any epoch, by node index, and then of FollowerCount followers.
 	URLs          []string
 	FollowerCount int
 	HasCustodian  bool
@@ -71,14 +71,14 @@ func New(config Config) (*Monitor, error) {
 	if err != nil {
 		return nil, err
 	}
-	count := len(network.Validators) + config.FollowerCount
-	if len(config.URLs) != count {
-		return nil, fmt.Errorf("there are %d URLs for the %d nodes of %s", len(config.URLs), count, config.GenesisPath)
+	count := len(config.URLs)
+	if minCount := len(network.Validators) + config.FollowerCount; count < minCount {
+		return nil, fmt.Errorf("there are %d URLs for the %d nodes of %s", count, minCount, config.GenesisPath)
 	}
 	rules := network.External
 	config.Writer.Write(&record.Network{
 		GenesisHash: network.GenesisHash, ChainID: network.ChainID, ValidatorCount: uint(len(network.Validators)),
-		FollowerCount: uint(config.FollowerCount), HasCustodian: config.HasCustodian,
+		FollowerCount: uint(count - len(network.Validators)), HasCustodian: config.HasCustodian,
 		PinLag: rules.PinLag, ConfirmationDepth: rules.ConfirmationDepth, SpentWindow: rules.SpentWindow,
 	})
 	return &Monitor{
@@ -155,7 +155,7 @@ func (m *Monitor) pollValidator(ctx context.Context, index int) {
 		return
 	}
 	status := record.ValidatorStatus{
-		Validator: uint(index), Time: record.Now(), Syncing: answer.Syncing, Term: answer.Term,
+		Validator: uint(index), Time: record.Now(), Syncing: answer.Syncing, Epoch: answer.Epoch, Term: answer.Term,
 		CertifiedHeight: answer.CertifiedHeight, ExecutedHeight: answer.ExecutedHeight, CertifiedHash: answer.CertifiedHash,
 		SuperfinalHeight: answer.SuperfinalHeight, AnchoredHeight: answer.AnchoredHeight,
 		Pin: answer.Pin.ExternalBlock, ObserverTip: answer.ObserverTip,

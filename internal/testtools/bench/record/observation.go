@@ -26,6 +26,7 @@ type ValidatorStatus struct {
 
 	Syncing                          bool
 	CertifiedHeight, ExecutedHeight  uint64
+	Epoch                            uint32
 	Term                             uint64
 	CertifiedHash                    common.Hash
 	SuperfinalHeight, AnchoredHeight uint64

@@ -38,6 +38,7 @@ func (*Replay) getKind() kind          { return 10 }
 func (*Probe) getKind() kind           { return 11 }
 func (*ReceiptProof) getKind() kind    { return 12 }
 func (*InjectedSpend) getKind() kind   { return 13 }
+func (*Epoch) getKind() kind           { return 14 }
 
 // Time is a wall-clock time in nanoseconds since the Unix epoch.
 type Time uint64
@@ -64,10 +65,21 @@ func (t Time) Sub(other Time) time.Duration { return time.Duration(t - other) }
 type Network struct {
 	GenesisHash common.Hash
 	ChainID     uint64
-	// Followers have the indexes from ValidatorCount on, wherever an entry names a validator.
+	// ValidatorCount is that of the genesis. The other nodes, which start as followers, have the indexes from it
+	// on wherever an entry names a validator.
 	ValidatorCount, FollowerCount          uint
 	HasCustodian                           bool
 	PinLag, ConfirmationDepth, SpentWindow uint32
+}
+
+// Epoch is one node's report of an epoch after the first.
+type Epoch struct {
+	Reporter    uint
+	Epoch       uint32
+	FirstHeight uint64
+	ChangeHash  common.Hash
+	// Members lists the nodes that the operators chose as its validators.
+	Members []uint
 }
 
 // LoanBook is the state of the contracts in the genesis block, at whose time the price was set and

@@ -82,15 +82,18 @@ type chunk struct {
 }
 
 // forwardStream copies source to destination, and closes destination when source or ctx has ended.
-// It relies on the opposite direction to close source.
+// A failed write closes source at once, as a TCP reset does, because its peer may read no further.
 func (d *Direction) forwardStream(ctx context.Context, source, destination net.Conn) {
 	defer destination.Close()
 	defer context.AfterFunc(ctx, func() { _ = destination.Close() })()
 	queue := make(chan *chunk, maxQueuedChunks)
 	go d.readChunks(source, queue)
 	for next := range queue {
-		if d.waitForDelivery(ctx, next.dueTime) == nil {
-			_, _ = destination.Write(next.data) // The opposite direction reports a closed destination.
+		if d.waitForDelivery(ctx, next.dueTime) != nil {
+			continue
+		}
+		if _, err := destination.Write(next.data); err != nil {
+			_ = source.Close()
 		}
 	}
 }

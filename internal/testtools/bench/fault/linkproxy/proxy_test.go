@@ -86,3 +86,13 @@ func TestCloseEndsABlockedConnectionOnASecondLoopbackAddress(t *testing.T) {
 	route.Outbound.AddImpairment(&Impairment{Blocked: true})
 	route.Inbound.AddImpairment(&Impairment{Blocked: true})
 }
+
+func TestWriteToAClosedPeerFailsWhileItsDataIsStillQueued(t *testing.T) {
+	route, dialer, target := connectThroughProxy(t, 1)
+	route.Inbound.AddImpairment(&Impairment{Delay: time.Hour})
+	require.NoError(t, target.Close())
+	require.Eventually(t, func() bool {
+		_, err := dialer.Write([]byte{0})
+		return err != nil
+	}, 30*time.Second, time.Millisecond)
+}
