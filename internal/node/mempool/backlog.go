@@ -13,7 +13,9 @@ const (
 	congestionWait     = maxQueueDelay / 2
 	congestionHoldTime = 2 * maxQueueDelay
 	// slowLeaderWait replaces congestionWait while blocks are not full. It outlasts two leaders that censor this node.
-	slowLeaderWait = 5 * maxQueueDelay
+	slowLeaderWait = 4 * maxQueueDelay
+	// outageTime without an executed transaction is an outage, and not a slow network.
+	outageTime = 750 * time.Millisecond
 	// assumedBlockInterval is the wait for the next proposal that the durations above allow for.
 	assumedBlockInterval = 100 * time.Millisecond
 	// nearTipDivisor gives the lowest tip that is near another.

@@ -13,9 +13,8 @@ const (
 	// usageWindow is the time over which the use of the network's capacity is measured. It exceeds the inclusion
 	// deadline, so a leader cannot make a light load look like saturation by ordering it in bursts.
 	usageWindow = time.Second
-	// The network counts as idle, busy and saturated at these shares of the window. A busy one may be limited by its
+	// The network counts as busy and saturated at these shares of the window. A busy one may be limited by its
 	// leader, which is the most loaded machine.
-	idlePercent      = 25
 	busyPercent      = 67
 	saturatedPercent = 90
 	// fullBlockPercent is the share of the block interval from which a block counts as full.
@@ -154,6 +153,11 @@ func (c *capacityModel) isOccupied(tip int64, now time.Time) bool {
 		}
 	}
 	return false
+}
+
+// hasExecutedSince reports whether paid work with at least tip was executed after start.
+func (c *capacityModel) hasExecutedSince(tip int64, start time.Time) bool {
+	return slices.ContainsFunc(c.blocks, func(usage blockUsage) bool { return usage.executedAt.After(start) && usage.getDuration(tip) > 0 })
 }
 
 // computeTransactionRate returns the executed transactions a second in the window.

@@ -10,9 +10,8 @@ const (
 	// maxBlockPercent bounds the execution time of a proposal, relative to the block interval. A leader has at most two
 	// such blocks left to execute.
 	maxBlockPercent = 125
-	// maxLeaderLag is the execution time that a leader may have left while others are faster. It leaves its own
-	// clients a third of maxQueueDelay for ordering.
-	maxLeaderLag = maxQueueDelay * 2 / 3
+	// maxLeaderLag is the number of block intervals of its own time up to which a busy leader adds work, while others are faster.
+	maxLeaderLag = 6
 	// maxNetworkLag is the number of finalized blocks that f+1 validators may have left to execute.
 	maxNetworkLag = 5
 	// maxProposalLead bounds the height of a proposal with transactions above what they have executed. Voters enforce
@@ -56,7 +55,10 @@ func (m *Machine) computeAccrualLimit(expected *forecast, networkHeight protocol
 	interval, queued := m.config.BlockInterval, m.capacity.computeAccrualTime(expected.queued)
 	limit := min(max(time.Duration(elapsedMilliseconds)*time.Millisecond, interval), 3*interval) * maxBlockPercent / 100
 	if networkHeight > m.payloads.executedHeight {
-		return min(limit, max(maxLeaderLag, maxNetworkLag*interval)*100/time.Duration(m.capacity.slowdownPercent)-queued)
+		if queued == 0 {
+			return limit
+		}
+		return min(limit, maxLeaderLag*interval*100/time.Duration(m.capacity.slowdownPercent)-queued)
 	}
 	limit = limit * 100 / time.Duration(m.capacity.slowdownPercent)
 	return min(limit, 2*limit-queued)

@@ -131,33 +131,35 @@ func (s *sweep) rankAccount(a *account) {
 	}
 }
 
-// detectCongestion takes a queued submission. A leader can delay it for almost maxQueueDelay at any load, so a shorter wait
-// starts a congestion only in a saturated network. Blocks are also full after an outage, for about as long as it lasted.
+// detectCongestion takes a queued submission. Blocks are also full after an outage, for about as long as it lasted.
 func (s *sweep) detectCongestion(e *entry) {
-	age, tip := s.computeQueueTime(s.now, e), e.rank.tip
-	if age < congestionWait || tip <= s.highestWaitingTip && s.congestedAt.Equal(s.now) {
-		return
-	}
-	threshold := slowLeaderWait
-	switch usedPercent := s.capacity.computeUsedPercent(tip); {
-	case usedPercent < idlePercent && age >= maxQueueDelay && !s.isCongested(s.now):
-		s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(min(2*age, slowLeaderWait)))
-		return
-	case s.now.Before(s.catchingUpUntil):
-		return
-	case usedPercent >= busyPercent || s.capacity.isOccupied(tip, s.end):
-		s.highestWaitingTip = max(s.highestWaitingTip, tip)
-		if s.isCongested(s.now) || s.capacity.computeUsedPercent(0) >= saturatedPercent {
-			threshold = congestionWait
-		} else if usedPercent >= busyPercent {
-			threshold = maxQueueDelay
+	switch age, tip := s.computeQueueTime(s.now, e), e.rank.tip; {
+	case age < congestionWait || (tip <= s.highestWaitingTip && s.congestedAt.Equal(s.now)):
+	case age >= maxQueueDelay && !s.isCongested(s.now) && !s.capacity.hasExecutedSince(tip, s.now.Add(-outageTime)):
+		s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(min(age, slowLeaderWait)))
+	case s.now.After(s.catchingUpUntil):
+		isFull := s.capacity.computeUsedPercent(tip) >= busyPercent || s.capacity.isOccupied(tip, s.end)
+		if isFull {
+			s.highestWaitingTip = max(s.highestWaitingTip, tip)
 		}
-	case s.isCongested(s.now):
-		threshold = maxQueueDelay
+		if age >= s.computeCongestionWait(tip, isFull) {
+			s.congestedAt = s.now
+		}
 	}
-	if age >= threshold {
-		s.congestedAt = s.now
+}
+
+// computeCongestionWait returns the wait that shows a congestion. A leader can delay transactions for almost
+// maxQueueDelay at any load, so the less of the capacity is used, the longer it is.
+func (s *sweep) computeCongestionWait(tip int64, isFull bool) time.Duration {
+	switch isCongested := s.isCongested(s.now); {
+	case isFull && (isCongested || s.capacity.computeUsedPercent(0) >= saturatedPercent):
+		return congestionWait
+	case isCongested || s.capacity.computeUsedPercent(tip) >= busyPercent:
+		return maxQueueDelay
+	case isFull:
+		return backlogWait
 	}
+	return slowLeaderWait
 }
 
 func (s *sweep) getCompetingTip() *big.Int {
