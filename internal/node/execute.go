@@ -14,6 +14,7 @@ const minLongReplay = 25 * time.Second
 
 // executePayloads feeds the finalized payloads to execution, in order.
 func (v *validator) executePayloads(ctx context.Context) error {
+	v.chain.WaitForPreload() // Until then a block costs three times the CPU time, which delays the preload.
 	isLongReplay := false
 	defer process.SetGCRelaxed(false)
 	for ctx.Err() == nil {

@@ -24,6 +24,8 @@ type replayProgress struct {
 	executed, indexed progress
 	// needsSkippedPayload means that a snapshot was interrupted, or that pruned history must be executed again.
 	needsSkippedPayload bool
+	// isPreloading means that execution waits for the state cache.
+	isPreloading bool
 }
 
 // routeSelector decides between the routes from the measured speed of replay. It has no clock or I/O.
@@ -56,6 +58,9 @@ func (r *routeSelector) observeReplay(now time.Time, observed replayProgress) {
 	if r.observed = observed; r.isBehind() && !wasBehind {
 		// The speed before a pause or a partition says nothing about the speed of catching up.
 		r.executionMeter, r.indexerMeter = nil, nil
+	}
+	if observed.isPreloading {
+		r.executionMeter = nil
 	}
 	r.residualLag = min(r.residualLag, observed.executed.countRemaining())
 	executing, indexing := r.executionMeter.estimateDuration(now, observed.executed), r.indexerMeter.estimateDuration(now, observed.indexed)

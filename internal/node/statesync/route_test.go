@@ -49,6 +49,16 @@ func TestIndexIsDownloadedOnlyIfIndexingTakesLong(t *testing.T) {
 	}
 }
 
+func TestPreloadDoesNotCountAsSlowReplay(t *testing.T) {
+	var selector routeSelector
+	for second := range int64(8) {
+		selector.observeReplay(time.Unix(second, 0), replayProgress{executed: progress{1000, 1500}, isPreloading: true})
+		require.False(t, selector.prefersSnapshot(manifestDuration))
+	}
+	selector.observeReplay(time.Unix(12, 0), replayProgress{executed: progress{1100, 1500}})
+	require.Equal(t, 20*time.Second, selector.replayDuration)
+}
+
 func TestPauseDoesNotCountAsSlowReplay(t *testing.T) {
 	var selector routeSelector
 	selector.observeReplay(time.Unix(0, 0), replayProgress{executed: progress{1000, 1000}})

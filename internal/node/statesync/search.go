@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -62,7 +63,14 @@ func (s *Syncer) newSearch(needed part, minHeight protocol.Height) search {
 
 // selectSnapshot reports the progress of replay, until a snapshot is faster and available.
 func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) {
-	var current search
+	var (
+		current     search
+		isPreloaded atomic.Bool
+	)
+	go func() {
+		s.config.Chain.WaitForPreload()
+		isPreloaded.Store(true)
+	}()
 	for hasChunks := true; concurrency.Sleep(ctx, pollInterval); {
 		// Deleting the chunks of an installed snapshot takes seconds, for which execution does not wait.
 		if hasChunks && (s.hasInstalledChunks || s.config.Readiness.CheckCurrent() == nil) {
@@ -71,7 +79,7 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 			}
 			hasChunks, s.hasInstalledChunks = false, false
 		}
-		s.selector.observeReplay(time.Now(), s.measureReplay())
+		s.selector.observeReplay(time.Now(), s.measureReplay(!isPreloaded.Load()))
 		if !s.selector.prefersSnapshot(manifestDuration) {
 			s.reporter.reportStatus(s.selector.status, s.selector.replayDuration, s.selector.isBehind())
 			continue
@@ -90,7 +98,7 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 			return nil, err
 		}
 		s.selector.snapshotBytes = selected.estimateSnapshotBytes()
-		s.selector.observeReplay(time.Now(), s.measureReplay()) // Only now are the headers sure to reach the snapshot's pin.
+		s.selector.observeReplay(time.Now(), s.measureReplay(!isPreloaded.Load())) // Only now are the headers sure to reach the snapshot's pin.
 		if s.selector.prefersSnapshot(0) && s.selector.selectFirstPart() == selected.Part {
 			return selected, nil
 		}
@@ -100,12 +108,13 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 
 func (s *Syncer) getExecutedHeight() protocol.Height { return s.config.Chain.Head().Load().Height() }
 
-func (s *Syncer) measureReplay() replayProgress {
+func (s *Syncer) measureReplay(isPreloading bool) replayProgress {
 	executedHeight, observed := s.getExecutedHeight(), s.config.Observer.GetStatus()
 	return replayProgress{
 		executed:            progress{uint64(executedHeight), uint64(s.config.Readiness.GetHeights().Network)},
 		indexed:             progress{uint64(observed.Tip.Height), uint64(observed.HeaderHeight)},
 		needsSkippedPayload: s.needsSkippedPayload(),
+		isPreloading:        isPreloading,
 	}
 }
 

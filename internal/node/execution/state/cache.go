@@ -75,7 +75,9 @@ func newWordCache(maxBytes int64) (*wordCache, error) {
 	return cache, nil
 }
 
-func (c *wordCache) getShard(key *wordKey) *cacheShard { return &c.shards[key.hash>>(32-shardBits)] }
+func getShardIndex(key *wordKey) uint32 { return key.hash >> (32 - shardBits) }
+
+func (c *wordCache) getShard(key *wordKey) *cacheShard { return &c.shards[getShardIndex(key)] }
 
 func (c *wordCache) lockShard(key *wordKey) *cacheShard {
 	shard := c.getShard(key)

@@ -121,29 +121,6 @@ func (d *Database) loadStates(maxHeight protocol.Height) error {
 	return nil
 }
 
-// startPreload loads as much of version as the cache holds, in the background, so that a node votes
-// without waiting for it. Until then, reads use the disk.
-func (d *Database) startPreload(version *diskVersion) {
-	d.acquireVersion(version)
-	d.preloader.Go(func() {
-		isComplete := true
-		err := version.useSnapshot(func(source pebble.Reader) error {
-			return scanWords(source, nil, nil, func(_ Record, word *decodedRecord) bool {
-				isComplete = !d.isClosing.Load() && d.words.preloadWord(&word.key, &word.value)
-				return isComplete
-			})
-		})
-		if err = errors.Join(err, d.releaseVersion(version)); err != nil {
-			d.preloadFailure.Store(fmt.Errorf("preload the state of block %d: %w", version.height, err))
-		} else if isComplete {
-			d.words.completePreload()
-		}
-	})
-}
-
-// WaitForPreload returns once the preload of the cache has ended.
-func (d *Database) WaitForPreload() { d.preloader.Wait() }
-
 // GetHead returns the last finalized state.
 func (d *Database) GetHead() *Snapshot {
 	d.mutex.Lock()
