@@ -50,7 +50,9 @@ type Log struct {
 func Open(filesystem vfs.FS, directory, coldDirectory string, network *protocol.Network, logger *slog.Logger) (*Log, error) {
 	options := &pebble.Options{FS: filesystem, MemTableSize: memTableBytes}
 	// A flush compresses in the background. Deeper levels inherit the setting.
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
+	compression := *sstable.ZstdCompression
+	compression.DataBlocks = sstable.BalancedCompression.DataBlocks // Zstandard level 1
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return &compression }
 	return openWithOptions(directory, coldDirectory, network, options, logger)
 }
 
