@@ -22,9 +22,8 @@ const (
 	fullRate           = 500
 	fullScaleCoreCount = 32
 	ratePerCore        = 15
-	// At fullRate a run needs a core for each validator, and these for the generator and the simulator.
-	// See journal/test-time.md.
-	harnessCoreCount = 2
+	// coresPerValidator includes a share of the generator and the simulator at fullRate. See journal/test-time.md.
+	coresPerValidator = 1.5
 )
 
 func selectRate() int {
@@ -36,7 +35,7 @@ func selectRate() int {
 
 // runScenario requires that the scenario passes, which includes the evidence of each fault.
 func runScenario(t *testing.T, name string, validatorCount int, assignments ...string) {
-	coreCount := validatorCount + harnessCoreCount
+	coreCount := int(float64(validatorCount) * coresPerValidator)
 	if selectRate() < fullRate {
 		validatorCount, coreCount = 4, runtime.GOMAXPROCS(0)
 	}

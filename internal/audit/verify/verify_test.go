@@ -145,6 +145,7 @@ func TestUncertifiedDuplicateAndStaleAnchorsHaveNoEffect(t *testing.T) {
 	f, honest := newFixture(t), newHistory(3*pinapi.MaxPageLength)
 	f.MineAnchors(f.ForgeCheckpoint(5, 1), f.signBlock(protocol.Checkpoint{Height: 6}, f.Network.ValidatorSet.Quorum()-1))
 	_, err := f.checkHistory(honest)
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
 	require.ErrorContains(t, err, "no anchor of this network has 9 confirmations")
 
 	f.anchorBlocks(honest.getBlock(10), honest.getBlock(2500), honest.getBlock(2500), honest.getBlock(700), honest.getBlock(3))
@@ -153,6 +154,7 @@ func TestUncertifiedDuplicateAndStaleAnchorsHaveNoEffect(t *testing.T) {
 	require.Empty(t, prover.Conflicts)
 	requireSuperfinalBlock(t, honest.getBlock(2500), prover.Verifier)
 	_, err = f.checkHistory(honest[:2000])
+	require.ErrorIs(t, err, errkind.ErrUnavailable)
 	require.ErrorContains(t, err, "the node has no block 2500")
 }
 

@@ -51,6 +51,7 @@ func TestDecodeRefusesListsPastTheirLimits(t *testing.T) {
 		"has 28 trie nodes": {BlockProof: receiptproof.BlockProof{Headers: make([][]byte, 1)}, Nodes: make([][]byte, 28)},
 	} {
 		_, err := receiptproof.Decode(proof.Encode())
+		require.ErrorIs(t, err, errkind.ErrInvalid)
 		require.ErrorContains(t, err, expectedMessage)
 	}
 }
