@@ -48,7 +48,7 @@ Release 0.1.0 needed the receipt of every payout since index 0, the headers sinc
 | A contract creation whose constructor calls `listPayouts` and emits the result | Chosen. It works with every version, and costs gas and one more wait for superfinality. |
 
 Anchors on both sides of pruned headers cannot be linked, so the later one is accepted on its certificate. With at most f liars all certified blocks are on one chain.
-A stolen quorum gains no payment from this, because it could already extend the last anchored block and anchor first. That changes once keys can be retired.
+A stolen quorum gains no payment from this, because it could already extend the last anchored block and anchor first. This was [reverted](retired-keys.md#the-custodian-and-pruned-headers).
 
 Audits looked for credits made while the pin was 6 above the fork. That misses a deposit that an earlier reorg had moved upward, and no event records such a move.
 The custodian now sweeps all positions, which also finds thefts and gives the totals for its metrics.

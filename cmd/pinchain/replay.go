@@ -74,7 +74,7 @@ func runReplay(command *cobra.Command, options replayOptions) (err error) {
 func printReplaySummary(output io.Writer, result replay.Result) {
 	fmt.Fprintf(output, "Replayed %d blocks: %d transactions, %d queries, %d external reorgs.\n",
 		result.Height, result.TransactionCount, result.QueryCount, result.ReorgCount)
-	fmt.Fprintf(output, "Block %d has hash %s and state root %s.\n", result.Height, result.BlockHash, result.StateRoot)
+	fmt.Fprintf(output, "Block %d has hash %s and state root %s, in epoch %d.\n", result.Height, result.BlockHash, result.StateRoot, result.Epoch)
 	if result.StoredHeight > 0 {
 		fmt.Fprintf(output, "The node's stored blocks match through height %d.\n", result.StoredHeight)
 	}

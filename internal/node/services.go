@@ -31,6 +31,7 @@ func (v *validator) runServices(ctx context.Context) error {
 	}
 	services := serviceTable{
 		"observer":  v.observer.Run,
+		"end scan":  v.endAnchors.Run,
 		"mempool":   v.pool.Run,
 		"rpc":       v.server.Run,
 		"progress":  v.logProgress,

@@ -15,8 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/internal/node/anchor/endscan"
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/metrics"
@@ -44,6 +46,7 @@ type validator struct {
 	pool         *mempool.Pool
 	payloads     *payloadlog.Log
 	chain        *execution.Chain
+	endAnchors   *endscan.Scanner
 	readiness    *readiness.Monitor
 	server       *rpc.Server
 
@@ -120,8 +123,15 @@ func (v *validator) openStores() (err error) {
 	v.openedStores = append(v.openedStores, v.chain)
 	v.observer.SetExecutedPin(v.chain.DurablePin())
 
+	v.endAnchors, err = endscan.Open(endscan.Config{
+		Network: v.network, Observer: v.observer, Peers: v.config.External.Peers, FS: vfs.Default, Directory: v.config.DataDirectory, Logger: v.getLogger("epochs"),
+		GetPinHeight: func() external.Height { return v.chain.Head().Load().Payload.Pin.Height },
+	})
+	if err != nil {
+		return err
+	}
 	v.readiness = readiness.NewMonitor(readiness.Config{
-		BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: v.config.readClock,
+		BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: v.config.readClock, CheckEpochs: v.endAnchors.CheckEpochs,
 		GetFinalizedHeight: func() protocol.Height { return v.payloads.Last().Load().Height },
 		GetExecutedHeight:  func() protocol.Height { return v.chain.Head().Load().Height() },
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
@@ -53,6 +54,9 @@ func TestCustodianWithItsKeyAndATrustedBlockPaysTheReleasedContractThroughAPrune
 	require.Regexp(t, released+` .* OVERDUE\n`, report)
 	require.Regexp(t, `not checked: +deposits to unregistered accounts`, report)
 
+	process.Stop(n.lending.Validators[0].Process) // A running node also serves pruned headers from its cache.
+	startNodeProcess(t, n.getConfigPath(0))
+	n.waitForLaggedPin(n.validator)
 	custodian, readLog := n.startCustodian()
 	waitForText(t, "overdue payouts: 1 unpaid", newPageReader(t, readLog, "/healthz"))
 	require.Contains(t, newPageReader(t, readLog, "/metrics")(), "\npinchain_custodian_overdue_payouts 1\n")

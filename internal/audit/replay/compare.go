@@ -86,7 +86,7 @@ func (r *replayer) compareCertificate(block *execution.Block) error {
 	if err != nil || certified.Height != block.Height() {
 		return err
 	}
-	set := r.source.network.ValidatorSet
+	set := r.source.network.Epochs.GetByHeight(block.Height()).ValidatorSet
 	if err := set.VerifyCertificate(certified.Statement(), certified.Certificate, set.WeakQuorum()); err != nil {
 		return fmt.Errorf("stored checkpoint certificate: %w", err)
 	}

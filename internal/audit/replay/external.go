@@ -42,7 +42,7 @@ func openExternalChain(config Config, scratch node.Config, network *protocol.Net
 
 // verifyPin checks the pin proof of payload, and every body up to its pin against its header.
 func (c *externalChain) verifyPin(ctx context.Context, parent protocol.PayloadHeader, payload *protocol.Payload) error {
-	if err := pin.Verify(c.network, c.Headers(), parent, payload); err != nil {
+	if err := pin.Verify(c.network.Epochs.GetByHeight(payload.Height), c.Headers(), parent, payload); err != nil {
 		return fmt.Errorf("verify the pin: %w", err)
 	}
 	if payload.PinProof == nil {

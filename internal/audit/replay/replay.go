@@ -3,8 +3,8 @@
 //
 // Invariants:
 //   - No file of the node is modified. Its data directory stays locked, so it cannot start meanwhile.
-//   - Only the genesis file is trusted. Pin proofs, external headers and bodies, and checkpoint
-//     certificates are verified again.
+//   - Only the genesis file is trusted. Pin proofs, external headers and bodies, epoch ends and
+//     checkpoint certificates are verified again.
 //   - Neither the consensus engine's files nor the node's index and state are read.
 package replay
 
@@ -23,8 +23,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/anchor/endscan"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // progressInterval is the time between two progress lines.
@@ -47,10 +49,11 @@ type Config struct {
 
 // Result is the outcome of a replay.
 type Result struct {
-	// Height, BlockHash and StateRoot describe the last block that the replay computed.
+	// Height, BlockHash, StateRoot and Epoch describe the last block that the replay computed.
 	Height    protocol.Height `json:"height"`
 	BlockHash common.Hash     `json:"block_hash"`
 	StateRoot common.Hash     `json:"state_root"`
+	Epoch     quorum.Epoch    `json:"epoch"`
 	// StoredHeight and CertifiedHeight are the highest blocks that matched a stored header and a
 	// valid certificate. A block hash covers all ancestors.
 	StoredHeight    protocol.Height `json:"stored_height"`
@@ -76,12 +79,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 }
 
 type replayer struct {
-	config   Config
-	source   *source
-	external *externalChain
-	chain    *execution.Chain
-	tracer   tracer
-	result   Result
+	config     Config
+	source     *source
+	external   *externalChain
+	chain      *execution.Chain
+	tracer     tracer
+	endAnchors *endscan.Scanner
+	result     Result
 }
 
 func (r *replayer) replayNode(ctx context.Context) (err error) {
@@ -134,6 +138,9 @@ func (r *replayer) replayBlocks(ctx context.Context, scratch node.Config) (err e
 	if err := r.external.indexPin(ctx, r.source.network.External.Pin()); err != nil {
 		return fmt.Errorf("genesis pin: %w", err)
 	}
+	if err := r.openEndScanner(); err != nil {
+		return err
+	}
 	startTime, lastLogTime := time.Now(), time.Now()
 	for height := protocol.Height(1); height <= r.config.To; height++ {
 		block, err := r.executePayload(ctx, height)
@@ -149,7 +156,7 @@ func (r *replayer) replayBlocks(ctx context.Context, scratch node.Config) (err e
 			r.config.Logger.Info("executing blocks", "height", height, "last_height", r.config.To, "time_left", remaining.Round(time.Second))
 		}
 	}
-	return nil
+	return r.checkEndAnchors(ctx)
 }
 
 func (r *replayer) executePayload(ctx context.Context, height protocol.Height) (*execution.Block, error) {
@@ -157,8 +164,16 @@ func (r *replayer) executePayload(ctx context.Context, height protocol.Height) (
 	if err != nil {
 		return nil, err
 	}
+	if err := r.checkEpoch(payload); err != nil {
+		return nil, err
+	}
 	if err := r.external.verifyPin(ctx, r.chain.Head().Load().Payload, &payload.Payload); err != nil {
 		return nil, err
+	}
+	if payload.PinProof != nil {
+		if err := r.endAnchors.ScanChain(ctx, r.external.Headers().Get(payload.Pin.Hash)); err != nil {
+			return nil, err
+		}
 	}
 	r.tracer.clearCalls()
 	return r.chain.Execute(ctx, payload)
@@ -170,7 +185,7 @@ func (r *replayer) checkBlock(block *execution.Block) error {
 	r.result.Height, r.result.BlockHash, r.result.StateRoot = block.Height(), block.Hash(), block.Root()
 	r.result.TransactionCount += uint64(len(block.Transactions()))
 	r.result.QueryCount += block.QueryCount
-	r.result.ReorgCount = block.Payload.Pin.ReorgCount
+	r.result.ReorgCount, r.result.Epoch = block.Payload.Pin.ReorgCount, block.Payload.Epoch
 	if block.Height() < r.config.From {
 		return nil
 	}
@@ -182,6 +197,7 @@ func (r *replayer) checkBlock(block *execution.Block) error {
 	if err := errors.Join(r.compareStoredHeader(block), r.compareCertificate(block)); err != nil {
 		return fmt.Errorf("compare block %d: %w", block.Height(), err)
 	}
+	r.compareEpochEnd(block)
 	if len(r.result.Differences) > 0 {
 		return fmt.Errorf("block %d differs:%s", block.Height(), formatDifferences(r.result.Differences))
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
+	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/platform/process"
@@ -56,6 +57,9 @@ func (s *source) openStores(config node.Config, logger *slog.Logger) (err error)
 		return err
 	}
 	s.opened = append(s.opened, s.payloads)
+	if err := epochs.LoadEnds(config.GetEpochDirectory(), s.network); err != nil {
+		return err
+	}
 	if s.certificates, err = checkpoint.OpenStore(config.GetCheckpointDirectory(), s.network, &pebble.Options{ReadOnly: true}, logger); err != nil {
 		return err
 	}

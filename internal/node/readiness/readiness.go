@@ -43,6 +43,8 @@ type Config struct {
 	BlockInterval                         time.Duration
 	GetFinalizedHeight, GetExecutedHeight func() protocol.Height
 	Now                                   func() time.Time
+	// CheckEpochs, unless nil, returns the reason why the node's validators may be retired ones.
+	CheckEpochs func() error
 }
 
 // Report is the certified height of a node's peers at some time between RequestedAt and ReceivedAt.
@@ -96,6 +98,21 @@ func (m *Monitor) readHeights() Heights {
 
 // GetState returns the current state.
 func (m *Monitor) GetState() pinapi.NodeState {
+	state, _ := m.checkEpochs(m.getProgressState())
+	return state
+}
+
+// checkEpochs replaces a state in which the node would answer, if Config.CheckEpochs fails.
+func (m *Monitor) checkEpochs(state pinapi.NodeState) (pinapi.NodeState, error) {
+	if state != pinapi.StateSyncing && state != pinapi.StateStalled && m.config.CheckEpochs != nil {
+		if err := m.config.CheckEpochs(); err != nil {
+			return pinapi.StateSyncing, err
+		}
+	}
+	return state, nil
+}
+
+func (m *Monitor) getProgressState() pinapi.NodeState {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now, heights := m.config.Now(), m.readHeights()
@@ -119,7 +136,11 @@ func (m *Monitor) GetState() pinapi.NodeState {
 // its certified block as the latest.
 func (m *Monitor) CheckCurrent() error {
 	var cause string
-	switch m.GetState() {
+	state, err := m.checkEpochs(m.getProgressState())
+	if err != nil {
+		return err
+	}
+	switch state {
 	case pinapi.StateSyncing:
 		cause = "this node is catching up or cut off"
 	case pinapi.StateStalled:

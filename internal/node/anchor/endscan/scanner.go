@@ -1,0 +1,321 @@
+// Package endscan compares a node's epochs with the end anchors on the external chain. Retired keys can sign a history
+// without the change that retired them, and only the external chain shows this to a node that has not seen the change.
+//
+// The scan finds the earliest certified end anchor of one epoch after another. It stays at one until the node has that
+// end, and the node must not answer while that anchor is deep.
+//
+// A snapshot skips external blocks, and so does the scan. It downloads them only if it then meets an anchor of a later
+// epoch that it cannot verify, as every current anchor is for a node on a false history.
+package endscan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/follower"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/observer"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// retryInterval separates two steps while the tip does not change.
+	retryInterval = 200 * time.Millisecond
+	// maxUnsavedBlocks bounds the scanned blocks that the file does not reflect.
+	maxUnsavedBlocks = 256
+	// maxCheckedAnchors bounds the pairings for the ordinary anchors of one block. Any further one counts as unverifiable.
+	maxCheckedAnchors = 8
+	// maxUnindexedBlocks is the number of known headers without an indexed body that a starting node need not scan.
+	maxUnindexedBlocks = 64
+	// downloadRetryInterval follows a skipped block that no external peer delivered.
+	downloadRetryInterval = 10 * time.Minute
+)
+
+// ErrEpochEnded means that a deep anchor ends an epoch in a way that the node does not know.
+var ErrEpochEnded = errors.New("the external chain shows a change of validators that this node lacks")
+
+// Observer is the part of observer.Observer that a Scanner uses.
+type Observer interface {
+	Headers() *headertree.Tree
+	Tip() *watch.Value[*headertree.Node]
+	FilterBlock(hash chainhash.Hash, matchScript func([]byte) bool) (*wire.MsgBlock, error)
+	GetStatus() observer.Status
+}
+
+// Config holds the dependencies of a Scanner.
+type Config struct {
+	Network  *protocol.Network
+	Observer Observer
+	// GetPinHeight returns the height of the executed pin. Only CheckEpochs calls it.
+	GetPinHeight func() external.Height
+	// Peers are the external peers that supply the blocks that Observer does not hold.
+	Peers []string
+	// Directory, on FS, holds the progress.
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+}
+
+// Scanner runs for the lifetime of a node. Only CheckEpochs may be called beside Run.
+type Scanner struct {
+	config Config
+	codec  anchorscript.Codec
+
+	progress
+	savedHeight external.Height
+	// downloader is set while skipped blocks are scanned.
+	downloader        *follower.Follower
+	downloadRetryTime time.Time
+	errorLog          rate.Sometimes
+
+	published watch.Value[progress]
+	// hasCaughtUp is set at the first success of CheckEpochs, so that a slow scan never interrupts a working node.
+	hasCaughtUp atomic.Bool
+}
+
+// Open loads the progress.
+func Open(config Config) (*Scanner, error) {
+	s := &Scanner{config: config, codec: anchorscript.NewCodec(config.Network), errorLog: rate.Sometimes{Interval: time.Minute}}
+	pin := config.Network.External.Pin()
+	s.Scanned = position{Hash: pin.Hash, Height: pin.Height}
+	if err := s.loadProgress(); errors.Is(err, errkind.ErrCorrupt) {
+		config.Logger.Warn("scanning for end anchors again from the genesis pin", "error", err)
+	} else if err != nil {
+		return nil, err
+	}
+	s.published.Store(s.progress)
+	return s, nil
+}
+
+// CheckEpochs returns an error that wraps errkind.ErrUnavailable while a node that is otherwise current must not answer.
+func (s *Scanner) CheckEpochs() error {
+	published := s.published.Load()
+	if err := s.checkEnd(published); err != nil || s.hasCaughtUp.Load() {
+		return err
+	}
+	status := s.config.Observer.GetStatus()
+	if published.Scanned.Height+external.Height(s.config.Network.External.SuperfinalDepth()) <= status.Tip.Height ||
+		status.HeaderHeight > max(status.Tip.Height, s.config.GetPinHeight())+maxUnindexedBlocks {
+		return errkind.Unavailablef("this node has searched for changes of validators up to external block %d of %d", published.Scanned.Height, status.HeaderHeight)
+	}
+	s.hasCaughtUp.Store(true)
+	return nil
+}
+
+func (s *Scanner) checkEnd(p progress) error {
+	if !p.IsEndDeep || s.hasEnd(p) {
+		return nil
+	}
+	return errkind.Unavailablef("%w: epoch %d ended with block %d (%s), by the anchor at external height %d",
+		ErrEpochEnded, p.Scanned.Epoch, p.End.Height, p.End.BlockHash, p.Scanned.Height)
+}
+
+func (s *Scanner) hasEnd(p progress) bool {
+	next, err := s.config.Network.Epochs.Get(p.Scanned.Epoch + 1)
+	return err == nil && next.ParentCheckpoint.Checkpoint == p.End
+}
+
+// Run scans until ctx ends or a local failure occurs.
+func (s *Scanner) Run(ctx context.Context) error {
+	defer s.stopDownloader()
+	for {
+		tip, changed := s.config.Observer.Tip().Watch()
+		if err := s.ScanChain(ctx, tip); err != nil {
+			return err
+		}
+		if err := s.checkEnd(s.progress); err != nil {
+			s.errorLog.Do(func() {
+				s.config.Logger.Error("not answering clients; if this persists, the node's peers hide a change: name a current validator in validators.seed_addresses", "error", err)
+			})
+		}
+		select {
+		case <-changed:
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// ScanPeerChain is ScanChain for the tip of the external peers, whose blocks it downloads.
+func (s *Scanner) ScanPeerChain(ctx context.Context) (err error) {
+	if s.downloader, err = s.connectPeers(); err != nil {
+		return err
+	}
+	defer s.stopDownloader()
+	tip, err := s.downloader.WaitForHeaders(ctx)
+	if err != nil {
+		return err
+	}
+	return s.ScanChain(ctx, tip)
+}
+
+// FindMissingEnd returns the checkpoint of a deep end anchor that the node's epochs lack, with an error that wraps ErrEpochEnded.
+func (s *Scanner) FindMissingEnd() (quorum.Epoch, protocol.Checkpoint, error) {
+	return s.Scanned.Epoch, s.End, s.checkEnd(s.progress)
+}
+
+// ScanChain advances to tip, or to an end anchor whose end the node lacks.
+func (s *Scanner) ScanChain(ctx context.Context, tip *headertree.Node) error {
+	for ctx.Err() == nil {
+		previous := s.progress
+		if next := s.selectNextBlock(tip); next == nil {
+			s.stopDownloader()
+		} else if err := s.scanBlock(ctx, next); err != nil {
+			return fmt.Errorf("scan external block %s for end anchors: %w", next.Ref(), err)
+		}
+		if s.progress == previous {
+			break
+		}
+		if s.IsEndDeep != previous.IsEndDeep || s.Scanned.Height >= s.savedHeight+maxUnsavedBlocks {
+			if err := s.saveProgress(); err != nil {
+				return err
+			}
+			s.savedHeight = s.Scanned.Height
+		}
+		s.published.Store(s.progress)
+	}
+	return ctx.Err()
+}
+
+// selectNextBlock applies a reorg and the node's epochs to the progress. It returns nil if the scan must wait.
+func (s *Scanner) selectNextBlock(tip *headertree.Node) *headertree.Node {
+	if tip.Height() < s.Scanned.Height {
+		return nil
+	}
+	scanned := s.findScannedAncestor(tip)
+	if scanned.Hash() != s.Scanned.Hash {
+		s.moveTo(position{scanned.Hash(), scanned.Height(), s.Scanned.Epoch})
+	}
+	switch {
+	case s.End == protocol.Checkpoint{}:
+		return tip.Ancestor(scanned.Height() + 1)
+	case s.hasEnd(s.progress):
+		s.moveTo(position{scanned.Hash(), scanned.Height(), s.Scanned.Epoch + 1})
+		return scanned // It may end the next epoch too.
+	default:
+		s.IsEndDeep = tip.Ref().CountConfirmations(scanned.Height()) >= s.config.Network.External.SuperfinalDepth()
+		return nil
+	}
+}
+
+// findScannedAncestor compares hashes, because tip may be in the downloader's header tree.
+func (s *Scanner) findScannedAncestor(tip *headertree.Node) *headertree.Node {
+	if ancestor := tip.Ancestor(s.Scanned.Height); ancestor.Hash() == s.Scanned.Hash {
+		return ancestor
+	}
+	for node := s.config.Observer.Headers().Get(s.Scanned.Hash); node != nil; node = node.Parent() {
+		if ancestor := tip.Ancestor(node.Height()); ancestor.Hash() == node.Hash() {
+			return ancestor
+		}
+	}
+	return tip.Ancestor(min(s.Scanned.Height, s.config.Network.External.PinHeight))
+}
+
+func (s *Scanner) scanBlock(ctx context.Context, node *headertree.Node) error {
+	anchors, err := s.listAnchors(ctx, node)
+	if errors.Is(err, errkind.ErrUnavailable) {
+		s.BeforeGap = cmp.Or(s.BeforeGap, s.Scanned)
+		s.moveTo(position{node.Hash(), node.Height(), s.config.Network.Epochs.Latest().Load().Epoch()})
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	s.moveTo(position{node.Hash(), node.Height(), s.Scanned.Epoch})
+	if s.BeforeGap != (position{}) && time.Now().After(s.downloadRetryTime) && s.hasUnverifiableAnchor(anchors) {
+		return s.startDownloader()
+	}
+	for _, anchor := range anchors {
+		if anchor.IsEnd() && anchor.Epoch == s.Scanned.Epoch && s.isCertified(anchor) {
+			s.End = anchor.Checkpoint
+			break
+		}
+	}
+	return nil
+}
+
+func (s *Scanner) isCertified(anchor anchorscript.Anchor) bool {
+	epoch, err := s.config.Network.Epochs.Get(anchor.Epoch)
+	return err == nil && anchor.IsCertifiedBy(epoch)
+}
+
+func (s *Scanner) hasUnverifiableAnchor(anchors []anchorscript.Anchor) bool {
+	later := slices.DeleteFunc(slices.Clone(anchors), func(anchor anchorscript.Anchor) bool { return anchor.Epoch <= s.BeforeGap.Epoch })
+	return len(later) > maxCheckedAnchors || slices.ContainsFunc(later, func(anchor anchorscript.Anchor) bool { return !s.isCertified(anchor) })
+}
+
+// listAnchors returns errkind.ErrUnavailable for a block that must be skipped.
+func (s *Scanner) listAnchors(ctx context.Context, node *headertree.Node) (anchors []anchorscript.Anchor, err error) {
+	block, err := s.config.Observer.FilterBlock(node.Hash(), func(script []byte) bool {
+		_, isAnchor := s.codec.DecodeScript(script)
+		return isAnchor
+	})
+	if errors.Is(err, errkind.ErrUnavailable) && s.downloader != nil {
+		block, err = s.downloadBlock(ctx, node)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, transaction := range block.Transactions {
+		for _, output := range transaction.TxOut {
+			if anchor, isAnchor := s.codec.DecodeScript(output.PkScript); isAnchor {
+				anchors = append(anchors, anchor)
+			}
+		}
+	}
+	return anchors, nil
+}
+
+func (s *Scanner) startDownloader() (err error) {
+	s.config.Logger.Warn("an anchor is not from a known epoch; searching the skipped external blocks for a change of validators",
+		"anchor_height", s.Scanned.Height, "first_skipped_height", s.BeforeGap.Height+1)
+	s.progress = progress{Scanned: s.BeforeGap}
+	s.downloader, err = s.connectPeers()
+	return err
+}
+
+func (s *Scanner) connectPeers() (*follower.Follower, error) {
+	return follower.Start(follower.Config{
+		Params: s.config.Network.ExternalParams, Peers: s.config.Peers, Name: "end-scan", Logger: s.config.Logger,
+	})
+}
+
+func (s *Scanner) stopDownloader() {
+	if s.downloader != nil {
+		s.downloader.Stop()
+		s.downloader = nil
+	}
+}
+
+func (s *Scanner) downloadBlock(ctx context.Context, node *headertree.Node) (*wire.MsgBlock, error) {
+	block, err := s.downloader.FetchBlock(ctx, node)
+	if err != nil {
+		if _, err = s.downloader.WaitForHeaders(ctx); err == nil { // The peers may not have been connected.
+			block, err = s.downloader.FetchBlock(ctx, node)
+		}
+	}
+	if err != nil {
+		s.config.Logger.Warn("cannot search the skipped external blocks", "error", err)
+		s.stopDownloader()
+		s.downloadRetryTime = time.Now().Add(downloadRetryInterval)
+		return nil, err
+	}
+	return block.MsgBlock(), nil
+}
