@@ -129,3 +129,15 @@ func TestMeasureLatency(t *testing.T) {
 		})
 	}
 }
+
+func TestMeasureTenMinutesWithFaultyValidatorsDown(t *testing.T) {
+	if !*isMeasuring {
+		t.Skip("needs -measure")
+	}
+	s := startRegions(t)
+	crashValidators(s, includeLeaders(s, listRandomValidators()))
+	measureWindow(t, s, "0-10 s", 10*time.Second)
+	term := s.GetLeaders().Term
+	require.Less(t, measureWindow(t, s, "10 minutes", 10*time.Minute).P99, 650*time.Millisecond)
+	require.Equal(t, term, s.GetLeaders().Term)
+}
