@@ -98,6 +98,17 @@ func (c copiedNode) startNode(t *testing.T) (child *process.Child, connection *c
 	return child, connection
 }
 
+// requireSuspension runs a node that lacks an anchored change. It must answer nothing from its start.
+func (c copiedNode) requireSuspension(t *testing.T) {
+	child, connection := c.startNode(t)
+	defer process.Stop(child)
+	waitForText(t, endscan.ErrEpochEnded.Error(), func() string {
+		_, err := connection.GetPin(t.Context(), pinapi.AtLatest())
+		require.True(t, client.IsSyncing(err), "%s answered from the second history: %v", c.configPath, err)
+		return err.Error()
+	})
+}
+
 // ignoreEndAnchors stands for a patched binary: it stores a scan for end anchors that has passed every block.
 func (c copiedNode) ignoreEndAnchors(t *testing.T) {
 	progress := protocol.MustEncodeRLP([]any{[]any{common.Hash{}, uint(1 << 30), uint(0)}, protocol.Checkpoint{}, false, []any{common.Hash{}, uint(0), uint(0)}})
@@ -132,6 +143,7 @@ func TestRetiredQuorumAnchorsASecondHistory(t *testing.T) {
 	n.mineUntilSuperfinal(n.validator, changedHeight)
 	process.Stop(honestProcess) // Both histories pay for anchors from one wallet.
 
+	retired.requireSuspension(t)
 	retired.ignoreEndAnchors(t)
 	retiredProcess, retiredNode := retired.startNode(t)
 	n.waitForLaggedPin(retiredNode)
@@ -145,13 +157,7 @@ func TestRetiredQuorumAnchorsASecondHistory(t *testing.T) {
 	waitForText(t, "\npinchain_custodian_open_payouts 1\n", readMetrics)
 	require.Contains(t, readLog(), verify.ErrContradiction.Error())
 
-	misledProcess, misled := n.configureFollower(retired.Validators.ListenAddress).startNode(t)
-	waitForText(t, endscan.ErrEpochEnded.Error(), func() string {
-		_, err := misled.GetPin(t.Context(), pinapi.AtLatest())
-		require.True(t, client.IsSyncing(err), "a follower of the second history answered: %v", err)
-		return err.Error()
-	})
-	process.Stop(misledProcess)
+	n.configureFollower(retired.Validators.ListenAddress).requireSuspension(t)
 	require.Contains(t, readMetrics(), "\npinchain_custodian_sent_payments_total 0\n")
 	process.Stop(custodian)
 

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +14,11 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
+
+// EpochSource is the part of *client.Client that supplies the ends of epochs. It is not trusted.
+type EpochSource interface {
+	GetEpochProofs(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error)
+}
 
 // getEpoch returns the epoch that follows the resolved end anchors.
 func (v *Verifier) getEpoch() *protocol.Network { return v.epochs[len(v.epochs)-1] }
@@ -41,8 +47,22 @@ func (v *Verifier) checkCertificates(firstIndex int) {
 	v.Pending = v.Pending[:firstIndex+len(slices.DeleteFunc(pending, needsCheck))]
 }
 
+// FollowEndAnchors verifies the pending anchors of later epochs without any header, for FindFirstAnchor. It takes the
+// earliest end anchor of each epoch. ResolveAnchors must not follow.
+func (v *Verifier) FollowEndAnchors(ctx context.Context, source EpochSource) error {
+	for {
+		index := slices.IndexFunc(v.Pending, func(a Anchor) bool { return a.isEnd() && a.Epoch == v.getEpoch().Epoch() })
+		if index < 0 {
+			return nil
+		}
+		if err := v.endEpoch(ctx, source, v.Pending[index]); err != nil {
+			return err
+		}
+	}
+}
+
 // endEpoch starts the epoch that follows end, with the proof from source.
-func (v *Verifier) endEpoch(ctx context.Context, source HeaderSource, end Anchor) error {
+func (v *Verifier) endEpoch(ctx context.Context, source EpochSource, end Anchor) error {
 	proofs, err := source.GetEpochProofs(ctx, uint64(end.Epoch), 1)
 	if err != nil {
 		return err

@@ -117,3 +117,16 @@ func TestEpochsSurviveARestartAndFollowAReorg(t *testing.T) {
 		resumed.DisconnectBlocks(1)
 	}
 }
+
+func TestFirstAnchorOfALaterEpochIsFoundWithoutHeaders(t *testing.T) {
+	f := newFixture(t)
+	honest := epochHistory{newHistory(50), []*protocoltest.Fixture{f.Fixture.Fixture}}.changeKeys(t, 20, 4)
+	f.anchorByEpoch(honest, 0, 20)
+	f.anchorByEpoch(honest, 1, 40)
+	prover := f.scanDeepAnchors()
+	_, isFound := prover.FindFirstAnchor(30)
+	require.False(t, isFound)
+	require.NoError(t, prover.FollowEndAnchors(t.Context(), epochHistory{epochs: honest.epochs}))
+	found, _ := prover.FindFirstAnchor(30)
+	require.Equal(t, honest.getBlock(40), found.Checkpoint)
+}

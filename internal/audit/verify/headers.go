@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -20,7 +19,7 @@ const maxCachedPages = 4096
 // HeaderSource is the part of *client.Client that supplies local headers and epoch proofs. It is not trusted.
 type HeaderSource interface {
 	GetHeaders(ctx context.Context, firstHeight, count uint64) ([]*types.Header, error)
-	GetEpochProofs(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error)
+	EpochSource
 }
 
 // GetReceiptBlock returns the block that holds receipt.

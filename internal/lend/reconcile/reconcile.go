@@ -15,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/follower"
@@ -59,8 +60,9 @@ type Entry struct {
 	Result   Result
 }
 
-// PinSource is the part of *client.Client that dates a payout which no anchor covers.
+// PinSource is the part of *client.Client that dates a payout by its anchor or its pin.
 type PinSource interface {
+	verify.EpochSource
 	GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, error)
 }
 
@@ -105,6 +107,9 @@ func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	tip, err := config.Chain.Scan(ctx, new(follower.NewCursor(config.Network.External.Pin())), s)
+	if err == nil {
+		err = s.anchors.FollowEndAnchors(ctx, config.Pins)
+	}
 	if err != nil {
 		return Report{}, err
 	}

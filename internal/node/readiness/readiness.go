@@ -45,6 +45,8 @@ type Config struct {
 	Now                                   func() time.Time
 	// CheckEpochs, unless nil, returns the reason why the node's validators may be retired ones.
 	CheckEpochs func() error
+	// CheckEpochEnd, unless nil, returns the evidence that they are.
+	CheckEpochEnd func() error
 }
 
 // Report is the certified height of a node's peers at some time between RequestedAt and ReceivedAt.
@@ -147,6 +149,11 @@ func (m *Monitor) CheckCurrent() error {
 		cause = "no new block arrives: the network has no quorum, or this node is catching up or cut off"
 	default:
 		return nil
+	}
+	if m.config.CheckEpochEnd != nil {
+		if err := m.config.CheckEpochEnd(); err != nil {
+			return err
+		}
 	}
 	heights := m.GetHeights()
 	return errkind.Unavailablef("%s: its certified height is %d and its finalized height is %d", cause, heights.Certified, heights.Finalized)

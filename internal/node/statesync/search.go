@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/anchor/endscan"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/peerfetch"
@@ -120,6 +121,9 @@ func (s *Syncer) measureReplay(isPreloading bool) replayProgress {
 
 // advanceSearch polls the validators once. It returns errkind.ErrUnavailable until it has a snapshot.
 func (s *Syncer) advanceSearch(ctx context.Context, current *search, reportSignatures func(progress)) (*selectedSnapshot, error) {
+	if err := s.config.Readiness.CheckCurrent(); errors.Is(err, endscan.ErrEpochEnded) {
+		return nil, err // Retired keys could sign a false snapshot.
+	}
 	networkHeight, threshold := s.config.Readiness.GetHeights().Network, s.config.Network.ValidatorSet.WeakQuorum()
 	result := s.pollOffers(ctx, *current)
 	reportSignatures(progress{uint64(min(result.signatureCount, threshold-1)), uint64(threshold)})

@@ -43,6 +43,8 @@ const (
 	maxCheckedAnchors = 8
 	// maxUnindexedBlocks is the number of known headers without an indexed body that a starting node need not scan.
 	maxUnindexedBlocks = 64
+	// firstTipTimeout bounds the wait of a starting node for an external peer to announce a chain.
+	firstTipTimeout = 5 * time.Second
 	// downloadRetryInterval follows a skipped block that no external peer delivered.
 	downloadRetryInterval = 10 * time.Minute
 )
@@ -72,10 +74,11 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Scanner runs for the lifetime of a node. Only CheckEpochs may be called beside Run.
+// Scanner runs for the lifetime of a node. Only CheckEpochs and CheckEnd may be called beside Run.
 type Scanner struct {
-	config Config
-	codec  anchorscript.Codec
+	config    Config
+	codec     anchorscript.Codec
+	startTime time.Time
 
 	progress
 	savedHeight external.Height
@@ -91,7 +94,7 @@ type Scanner struct {
 
 // Open loads the progress.
 func Open(config Config) (*Scanner, error) {
-	s := &Scanner{config: config, codec: anchorscript.NewCodec(config.Network), errorLog: rate.Sometimes{Interval: time.Minute}}
+	s := &Scanner{config: config, codec: anchorscript.NewCodec(config.Network), startTime: time.Now(), errorLog: rate.Sometimes{Interval: time.Minute}}
 	pin := config.Network.External.Pin()
 	s.Scanned = position{Hash: pin.Hash, Height: pin.Height}
 	if err := s.loadProgress(); errors.Is(err, errkind.ErrCorrupt) {
@@ -110,13 +113,17 @@ func (s *Scanner) CheckEpochs() error {
 		return err
 	}
 	status := s.config.Observer.GetStatus()
-	if published.Scanned.Height+external.Height(s.config.Network.External.SuperfinalDepth()) <= status.Tip.Height ||
+	if status.Tip.Height == 0 && time.Since(s.startTime) < firstTipTimeout ||
+		published.Scanned.Height+external.Height(s.config.Network.External.SuperfinalDepth()) <= status.Tip.Height ||
 		status.HeaderHeight > max(status.Tip.Height, s.config.GetPinHeight())+maxUnindexedBlocks {
 		return errkind.Unavailablef("this node has searched for changes of validators up to external block %d of %d", published.Scanned.Height, status.HeaderHeight)
 	}
 	s.hasCaughtUp.Store(true)
 	return nil
 }
+
+// CheckEnd is CheckEpochs without the wait for the scan.
+func (s *Scanner) CheckEnd() error { return s.checkEnd(s.published.Load()) }
 
 func (s *Scanner) checkEnd(p progress) error {
 	if !p.IsEndDeep || s.hasEnd(p) {

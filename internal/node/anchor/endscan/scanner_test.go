@@ -78,6 +78,7 @@ func (h *harness) mineAndCheck(blockCount int) error {
 
 func TestDeepEndAnchorSuspendsANodeUntilItHasThatEnd(t *testing.T) {
 	h := newHarness(t)
+	require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable, "no external peer has announced a chain")
 	firstEnd := h.anchorChange(10)
 	require.NoError(t, h.mineAndCheck(2))
 	require.ErrorIs(t, h.mineAndCheck(1), ErrEpochEnded)
