@@ -21,7 +21,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/follower"
@@ -45,6 +44,8 @@ const (
 	maxUnindexedBlocks = 64
 	// firstTipTimeout bounds the wait of a starting node for an external peer to announce a chain.
 	firstTipTimeout = 5 * time.Second
+	// errorLogInterval exceeds the time in which a returning node normally learns the changes that it missed.
+	errorLogInterval = 30 * time.Second
 	// downloadRetryInterval follows a skipped block that no external peer delivered.
 	downloadRetryInterval = 10 * time.Minute
 )
@@ -85,7 +86,6 @@ type Scanner struct {
 	// downloader is set while skipped blocks are scanned.
 	downloader        *follower.Follower
 	downloadRetryTime time.Time
-	errorLog          rate.Sometimes
 
 	published watch.Value[progress]
 	// hasCaughtUp is set at the first success of CheckEpochs, so that a slow scan never interrupts a working node.
@@ -94,7 +94,7 @@ type Scanner struct {
 
 // Open loads the progress.
 func Open(config Config) (*Scanner, error) {
-	s := &Scanner{config: config, codec: anchorscript.NewCodec(config.Network), startTime: time.Now(), errorLog: rate.Sometimes{Interval: time.Minute}}
+	s := &Scanner{config: config, codec: anchorscript.NewCodec(config.Network), startTime: time.Now()}
 	pin := config.Network.External.Pin()
 	s.Scanned = position{Hash: pin.Hash, Height: pin.Height}
 	if err := s.loadProgress(); errors.Is(err, errkind.ErrCorrupt) {
@@ -141,15 +141,16 @@ func (s *Scanner) hasEnd(p progress) bool {
 // Run scans until ctx ends or a local failure occurs.
 func (s *Scanner) Run(ctx context.Context) error {
 	defer s.stopDownloader()
-	for {
+	for logTime := time.Now().Add(errorLogInterval); ; {
 		tip, changed := s.config.Observer.Tip().Watch()
 		if err := s.ScanChain(ctx, tip); err != nil {
 			return err
 		}
-		if err := s.checkEnd(s.progress); err != nil {
-			s.errorLog.Do(func() {
-				s.config.Logger.Error("not answering clients; if this persists, the node's peers hide a change: name a current validator in validators.seed_addresses", "error", err)
-			})
+		if err := s.CheckEnd(); err == nil {
+			logTime = time.Now().Add(errorLogInterval)
+		} else if time.Now().After(logTime) {
+			logTime = time.Now().Add(errorLogInterval)
+			s.config.Logger.Error("not answering clients, because no peer supplies an anchored change: name a current validator in validators.seed_addresses", "error", err)
 		}
 		select {
 		case <-changed:
