@@ -47,9 +47,16 @@ func (v *validator) listEvidence() ([]consensus.Evidence, error) {
 
 func (v *validator) listValidators() (validators []pinapi.ValidatorActivity) {
 	e := v.getEpoch()
+	// The engine counts heights from the start of the epoch.
+	convertHeight := func(height protocol.Height) uint64 {
+		if height == 0 {
+			return 0
+		}
+		return uint64(e.network.GetFirstHeight() + height - 1)
+	}
 	for index, activity := range e.engine.ListActivity() {
 		validators = append(validators, pinapi.ValidatorActivity{
-			VotedHeight: uint64(activity.VotedHeight), ProposedHeight: uint64(activity.ProposedHeight),
+			VotedHeight: convertHeight(activity.VotedHeight), ProposedHeight: convertHeight(activity.ProposedHeight),
 			CheckpointHeight: uint64(e.checkpoints.GetSignedHeight(quorum.ValidatorIndex(index))),
 		})
 	}

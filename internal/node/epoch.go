@@ -48,6 +48,8 @@ type epoch struct {
 	changes     *epochs.Service
 	syncer      *statesync.Syncer
 	anchors     *anchoring.Service
+	// importedCoins passes from each epoch to the next.
+	importedCoins *anchoring.ImportedCoins
 }
 
 func (e *epoch) isFollower() bool { return e.signer == nil }
@@ -135,13 +137,17 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 }
 
 func (v *validator) wireAnchoring(e *epoch) (err error) {
+	e.importedCoins = &anchoring.ImportedCoins{Key: v.keyring.original.Anchor.PubKey()}
+	if previous := v.getEpoch(); previous != nil {
+		e.importedCoins = previous.importedCoins
+	}
 	if e.isFollower() {
 		return nil
 	}
 	// The wallet keeps its key when the validator's is replaced, because that key holds the coins.
 	e.anchors, err = anchoring.New(anchoring.Config{
 		Network: e.network, Self: e.self, Key: v.keyring.original.Anchor, Settings: v.config.Anchor, FS: vfs.Default, Directory: v.config.JoinDataDirectory("anchor"),
-		Observer: v.observer, Mesh: e.mesh, Chain: v.chain, Logger: v.getLogger("anchor"),
+		Observer: v.observer, Mesh: e.mesh, Chain: v.chain, ImportedCoins: e.importedCoins, Logger: v.getLogger("anchor"),
 		Checkpoints: cmp.Or(v.hooks.AnchorCheckpoints, e.checkpoints.QuorumCertified()),
 	})
 	return err

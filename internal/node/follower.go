@@ -52,15 +52,11 @@ func (c Config) listUpstreamAddresses(roster epochs.Roster) []string {
 	return addresses
 }
 
-// getListenAddress is empty for a configured follower. Once promoted, that listens on the port in the change by default.
+// getListenAddress defaults to the port in the change for a configured follower that has become a validator.
 func (v *validator) getListenAddress(e *epoch) string {
-	switch configured := v.config.Validators.ListenAddress; {
-	case !e.isFollower() && configured == "":
-		_, port, _ := net.SplitHostPort(e.roster.Addresses[e.self])
-		return ":" + port
-	case e.isFollower() && v.config.isFollower():
-		return ""
-	default:
-		return configured
+	if e.isFollower() || v.config.Validators.ListenAddress != "" {
+		return v.config.Validators.ListenAddress
 	}
+	_, port, _ := net.SplitHostPort(e.roster.Addresses[e.self])
+	return ":" + port
 }

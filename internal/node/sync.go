@@ -14,12 +14,12 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 	if (v.config.External.Archive || v.config.State.History == FullHistory) && settings.Route == statesync.RouteAuto {
 		settings.Route = statesync.RouteReplay // a snapshot skips external bodies and states
 	}
-	if e.isFollower() {
-		settings.Route = statesync.RouteReplay // validators serve snapshots only to each other
+	if e.isFollower() && v.config.isFollower() {
+		settings.Route = statesync.RouteReplay // a snapshot needs f+1 signers, which its upstream need not have
 	}
 	return statesync.New(statesync.Config{
 		Settings: settings, Network: e.network, Signer: e.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		Mesh: e.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: e.checkpoints, Readiness: v.readiness,
-		ExecutePayloads: v.executePayloads, ObserveOutputs: e.anchors.ObserveImportedOutputs, Logger: v.getLogger("sync"),
+		ExecutePayloads: v.executePayloads, ObserveOutputs: e.importedCoins.ObserveOutputs, Logger: v.getLogger("sync"),
 	})
 }

@@ -124,10 +124,14 @@ func (n *epochNetwork) requireValidators(members ...int) {
 		require.Equal(n.t, []int{validatorIndex, len(members)}, []int{status.ValidatorIndex, status.ValidatorCount})
 	}
 	n.receipts = append(n.receipts, n.sendTransfer(members[0]))
+	height := n.receipts[len(n.receipts)-1].BlockNumber.Uint64()
 	require.EventuallyWithT(n.t, func(t *assert.CollectT) {
 		validators, err := n.Validators[members[0]].Client.GetValidators(n.t.Context())
 		require.NoError(t, err)
-		require.False(t, slices.ContainsFunc(validators, func(activity pinapi.ValidatorActivity) bool { return activity.CheckpointHeight == 0 }))
+		require.False(t, slices.ContainsFunc(validators, func(activity pinapi.ValidatorActivity) bool { return activity.CheckpointHeight < height }))
+		require.True(t, slices.ContainsFunc(validators, func(activity pinapi.ValidatorActivity) bool {
+			return activity.ProposedHeight+16 > activity.CheckpointHeight
+		}))
 	}, waitTimeout, pollInterval)
 }
 
@@ -227,4 +231,17 @@ func (n *epochNetwork) activateUnknownRules() {
 		_, message, _ := strings.Cut(n.readLog(index), "epoch 6 activated rules version")
 		require.Contains(n.t, message, "install a release that has it")
 	}
+}
+
+func TestNewValidatorJoinsAPrunedNetworkFromASnapshot(t *testing.T) {
+	runInParallel(t)
+	n := &epochNetwork{syncNetwork: startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = 512 })}
+	require.NoError(t, n.signChange(netchange.Edits{}, 1, 0)(t.Context()))
+	transfer := n.sendTransfer(0)
+	n.waitUntil(0, func(status pinapi.NodeStatus) bool {
+		return status.Sync.MissingBlockCount > transfer.BlockNumber.Uint64()
+	})
+	require.NoError(t, n.signChange(netchange.Edits{Added: n.startJoiners(1)}, 2, 0)(t.Context()))
+	n.requireValidators(0, 1)
+	require.Contains(t, n.readLog(1), "installed a snapshot")
 }

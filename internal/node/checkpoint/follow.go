@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -46,7 +47,9 @@ func (t *Tracker) acceptLatestCertificate(ctx context.Context, latest protocol.C
 	if !t.waitForExecution(ctx, latest.Height) {
 		return nil
 	}
-	if err := checkOwnResult(latest.Checkpoint, t.getBlockHash); err != nil {
+	if err := checkOwnResult(latest.Checkpoint, t.getBlockHash); errors.Is(err, gaps.ErrMissing) {
+		return nil // A snapshot skipped the block.
+	} else if err != nil {
 		return err
 	}
 	header, err := t.config.GetHeader(latest.Height)

@@ -20,6 +20,9 @@ const (
 	initialDiscoveryTimeout = time.Second
 )
 
+// longRepliesPerSecond bounds the public replies with several ends, which any host can request.
+const longRepliesPerSecond = 8
+
 // publicRequest is a request to the p2p.PublicService, in RLP.
 type publicRequest struct {
 	// Epoch is the first one whose end the reply should have.
@@ -75,6 +78,9 @@ func (s *Service) servePublic(encoding []byte) ([]byte, error) {
 		return nil, err
 	}
 	reply := publicReply{Status: s.getStatus(), Ends: s.listEnds(request.Epoch)}
+	if len(reply.Ends) > 1 && !s.longReplies.Allow() {
+		reply.Ends = reply.Ends[:1]
+	}
 	if request.Challenge != nil {
 		reply.Signature = s.signStatus(*request.Challenge, reply.Status)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -61,6 +62,7 @@ type Service struct {
 	config        Config
 	endService    *p2p.Service
 	noticeChannel *p2p.Channel
+	longReplies   *rate.Limiter
 	// notices has an element for each validator's first claim that the epoch has ended.
 	notices chan struct{}
 	// failure carries the first error in storing an end.
@@ -71,6 +73,7 @@ type Service struct {
 func New(config Config, previous *Service) *Service {
 	validatorCount := config.Network.ValidatorSet.Size()
 	s := &Service{memory: new(memory), changePool: newChangePool(config), config: config, notices: make(chan struct{}, validatorCount), failure: make(chan error, 1)}
+	s.longReplies = rate.NewLimiter(longRepliesPerSecond, longRepliesPerSecond)
 	if previous != nil {
 		s.memory = previous.memory
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/duty"
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -209,6 +210,12 @@ func TestEndsSurviveAPowerLossAndTheLossOfTheDataDirectory(t *testing.T) {
 		require.NoError(t, store.RestoreEnds(network))
 		require.Len(t, network.Epochs.List(), 2)
 	}
+
+	require.NoError(t, durablefs.ReplaceFile(store.FS, getEndPath(store.FS, store.Directory, 0), "/temporary", []byte("damaged")))
+	require.NoError(t, store.RestoreEnds(first.Network.CopyGenesisEpoch()))
+	storedCount, err := loadEnds(store.FS, store.Directory, first.Network.CopyGenesisEpoch())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, storedCount)
 
 	forged := first.EndEpoch(t, 5, first.Keys).Network
 	forged.PreviousEnd.Certificate.Signers[0] = 0x0e

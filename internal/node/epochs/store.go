@@ -26,25 +26,27 @@ func getEndPath(filesystem vfs.FS, directory string, epoch quorum.Epoch) string 
 
 // LoadEnds verifies the ends that are stored in directory, which need not exist, and appends them to network.Epochs.
 func LoadEnds(directory string, network *protocol.Network) error {
-	return loadEnds(vfs.Default, directory, network)
+	_, err := loadEnds(vfs.Default, directory, network)
+	return err
 }
 
-func loadEnds(filesystem vfs.FS, directory string, network *protocol.Network) error {
+// loadEnds returns the first epoch whose end directory lacks.
+func loadEnds(filesystem vfs.FS, directory string, network *protocol.Network) (quorum.Epoch, error) {
 	for epoch := quorum.Epoch(0); ; epoch++ {
 		path := getEndPath(filesystem, directory, epoch)
 		file, err := filesystem.Open(path)
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil
+			return epoch, nil
 		}
 		if err != nil {
-			return err
+			return epoch, err
 		}
 		content, err := io.ReadAll(file)
 		if err := errors.Join(err, file.Close()); err != nil {
-			return err
+			return epoch, err
 		}
 		if err := appendStoredEnd(network.Epochs, content); err != nil {
-			return errkind.MarkIrreplaceable(errkind.Corruptf("%s: %s", path, err.Error()))
+			return epoch, errkind.MarkIrreplaceable(errkind.Corruptf("%s: %s", path, err.Error()))
 		}
 	}
 }
@@ -69,18 +71,18 @@ type Store struct {
 	Logger                   *slog.Logger
 }
 
-// RestoreEnds is LoadEnds for both directories. It completes the one that has fewer ends.
+// RestoreEnds is LoadEnds for both directories. It rewrites the ends that are missing or damaged in one of them.
 func (s Store) RestoreEnds(network *protocol.Network) error {
-	if err := loadEnds(s.FS, s.Directory, network); err != nil {
+	storedCount, err := loadEnds(s.FS, s.Directory, network)
+	copiedCount, copyErr := loadEnds(s.FS, s.CopyDirectory, network)
+	if err != nil && copiedCount <= storedCount {
 		return err
 	}
-	if err := loadEnds(s.FS, s.CopyDirectory, network); err != nil {
-		s.Logger.Warn("cannot read the copy of an epoch's end", "error", err)
+	if err := errors.Join(err, copyErr); err != nil {
+		s.Logger.Warn("cannot read one copy of an epoch's end", "error", err)
 	}
 	for _, next := range network.Epochs.List()[1:] {
-		_, err := s.FS.Stat(getEndPath(s.FS, s.Directory, next.Epoch()-1))
-		_, copyErr := s.FS.Stat(getEndPath(s.FS, s.CopyDirectory, next.Epoch()-1))
-		if err == nil && copyErr == nil {
+		if next.Epoch() <= min(storedCount, copiedCount) {
 			continue
 		}
 		if err := s.WriteEnd(next); err != nil {

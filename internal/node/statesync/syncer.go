@@ -106,7 +106,7 @@ func New(config Config) *Syncer {
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{
 			ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve,
-			IsOpenToFollowers: id == p2p.ChannelHistory || id == p2p.ChannelPruneLimit, IsServedByFollowers: id == p2p.ChannelHistory,
+			IsOpenToFollowers: true, IsServedByFollowers: id == p2p.ChannelHistory,
 		})
 	}
 	s.offerService = openService(p2p.ChannelSnapshotOffer, maxOffersBytes, s.server.serveOffers)

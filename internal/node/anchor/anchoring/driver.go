@@ -42,7 +42,7 @@ type validatorLinks interface {
 }
 
 // driver performs the I/O of the tracker and the publisher, synchronously and without a clock.
-// One goroutine calls runStep; others may use only inbox, importedCoins, claims and status.
+// One goroutine calls runStep; others may use only inbox, claims and status.
 type driver struct {
 	config    Config
 	chain     executedChain
@@ -52,10 +52,9 @@ type driver struct {
 	publisher *publisher.Publisher
 	reporter  reporter
 
-	inbox         *inbox
-	importedCoins importedCoins
-	claims        watch.Value[tracker.Claims]
-	status        watch.Value[pinapi.PublisherStatus]
+	inbox  *inbox
+	claims watch.Value[tracker.Claims]
+	status watch.Value[pinapi.PublisherStatus]
 
 	executedPin external.BlockRef
 	// savedScanHash is the last block that the wallet file reflected at the start.
@@ -184,7 +183,7 @@ func (d *driver) scanLiveChain() (hasMoreBlocks bool, err error) {
 			return false, fmt.Errorf("scan external block %s: %w", node.Ref(), err)
 		}
 	}
-	for _, outpoint := range d.importedCoins.takeOutpoints(tip.Height()) {
+	for _, outpoint := range d.config.ImportedCoins.takeOutpoints(tip.Height()) {
 		d.publisher.AddCoin(outpoint, tip.Height())
 	}
 	return d.scanned != tip, d.publisher.ObserveTip(view, d.executedPin)

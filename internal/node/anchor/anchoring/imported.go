@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
@@ -12,25 +13,28 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
-// importedCoins buffers the wallet's outputs in a snapshot, whose blocks the driver cannot scan. It
-// is safe for concurrent use.
-type importedCoins struct {
+// ImportedCoins buffers the wallet's outputs in a snapshot, whose blocks the driver cannot scan. It
+// outlasts an epoch, and is safe for concurrent use.
+type ImportedCoins struct {
+	// Key is the public half of Config.Key.
+	Key *btcec.PublicKey
+
 	mutex     sync.Mutex
 	outpoints []wire.OutPoint
 	maxHeight external.Height
 }
 
-// ObserveImportedOutputs gives the wallet its unspent outputs among the records of a snapshot.
-func (s *Service) ObserveImportedOutputs(records []recordstore.Record) {
-	scriptHash := sha256.Sum256(publisher.WalletScript(s.config.Key.PubKey()))
+// ObserveOutputs gives the wallet its unspent outputs among the records of a snapshot.
+func (c *ImportedCoins) ObserveOutputs(records []recordstore.Record) {
+	scriptHash := sha256.Sum256(publisher.WalletScript(c.Key))
 	for index := range records {
 		if record := &records[index]; record.ScriptHash == scriptHash && record.SpentHeight == 0 {
-			s.driver.importedCoins.addRecord(record)
+			c.addRecord(record)
 		}
 	}
 }
 
-func (c *importedCoins) addRecord(record *recordstore.Record) {
+func (c *ImportedCoins) addRecord(record *recordstore.Record) {
 	txid := record.ID
 	copy(txid[external.OutputIDPrefixBytes:], record.TxidSuffix[:])
 	outpoint := wire.OutPoint{Hash: external.FromDisplayOrder(txid), Index: binary.BigEndian.Uint32(record.ID[external.OutputIDPrefixBytes:])}
@@ -40,7 +44,7 @@ func (c *importedCoins) addRecord(record *recordstore.Record) {
 }
 
 // takeOutpoints empties the buffer once the index has reached all of its outputs.
-func (c *importedCoins) takeOutpoints(tipHeight external.Height) (outpoints []wire.OutPoint) {
+func (c *ImportedCoins) takeOutpoints(tipHeight external.Height) (outpoints []wire.OutPoint) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if tipHeight >= c.maxHeight {

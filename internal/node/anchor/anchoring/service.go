@@ -50,8 +50,9 @@ type Config struct {
 	Network *protocol.Network
 	Self    quorum.ValidatorIndex
 	// Key controls the coins that pay for anchors.
-	Key      *btcec.PrivateKey
-	Settings publisher.Settings
+	Key           *btcec.PrivateKey
+	Settings      publisher.Settings
+	ImportedCoins *ImportedCoins
 	// FS holds Directory, the directory of the wallet file. A node passes vfs.Default.
 	FS        vfs.FS
 	Directory string

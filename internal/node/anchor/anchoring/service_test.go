@@ -66,7 +66,7 @@ func (o *channelObserver) setTip(t *testing.T, tip *externaltest.Block) {
 // startService starts cluster, and runs the service of validator 0 until the test ends.
 func startService(t *testing.T, h *executiontest.Harness, feed Observer, cluster *p2ptest.Cluster, checkpoints *watch.Value[protocol.CertifiedCheckpoint]) *Service {
 	service, err := New(Config{
-		Network: h.Network, Key: h.Keys[0].Anchor, Settings: publisher.DefaultSettings(), FS: vfs.Default, Directory: t.TempDir(),
+		Network: h.Network, Key: h.Keys[0].Anchor, Settings: publisher.DefaultSettings(), FS: vfs.Default, Directory: t.TempDir(), ImportedCoins: new(ImportedCoins),
 		Observer: feed, Mesh: cluster.Meshes[0], Chain: h.Chain, Checkpoints: checkpoints, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

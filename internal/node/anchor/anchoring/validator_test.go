@@ -60,7 +60,8 @@ func (v *validator) restartFrom(disk *vfs.MemFS) {
 	s := v.simulation
 	v.fault, v.disk, v.readCounts = faultNone, disk, make(map[chainhash.Hash]int)
 	config := Config{
-		Network: s.Network, Self: v.index, Key: s.Keys[v.index].Anchor, Settings: s.settings,
+		ImportedCoins: new(ImportedCoins),
+		Network:       s.Network, Self: v.index, Key: s.Keys[v.index].Anchor, Settings: s.settings,
 		FS: disk, Directory: walletDirectory, Observer: v, Checkpoints: &s.checkpoints,
 		Logger: slog.New(slog.NewTextHandler(&v.log, nil)),
 	}
