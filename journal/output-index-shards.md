@@ -139,3 +139,12 @@ counting sort: 166 MB and 0.28 to 0.31 s. The three changes were not measured se
 lookup that needs them builds them, for its shard. A run without a directory is still indexed from its records, so the format version is unchanged.
 
 Opening in the background was rejected on paper: it would let a validator vote earlier, but not execute or answer earlier, and every user of the index would need a state for "not open yet".
+
+## Confirmations in batches, and single lookups
+
+In the dense load on 150 VMs, with 2.3 million outputs, queries took 8% of a validator's CPU time. Confirmations were over a quarter of that, because a batch ran them one by one.
+A batch now reads all summaries together, which also prefetches the outputs beside them. At 40 million outputs, 50,000 cold txids take 77 ms in batches of 32, and 128 ms singly.
+In that run, outputs took 25 ms in batches of 32, and 98 ms singly. The files were in tmpfs, without huge pages, on a shared VM at a load average of 50 to 60.
+
+A single lookup has about five dependent cache misses. We tried overlapping those of the delta filters with the read of the base. In three alternating pairs at 4 million outputs, absent keys
+gained 10 to 27%, and present ones nothing: 87 to 109 ms before, and 90 to 102 after. It was not kept.

@@ -33,3 +33,11 @@ The window is 1.6 s and no longer 8 blocks. Running the old test cases at 50 and
 | Start of a long replay: 128 | 25 s |
 | Snapshots held: 64 | 96, which covers a lifetime at 100 ms |
 | Snapshot interval 128, certificate distance 16, `retained_blocks` | Unchanged: they bound stored states, proof size and stored blocks |
+
+## A lagging node accepts transactions
+
+A lagging validator refused new transactions, so that clients would move to another. On 150 healthy VMs, a few slow ones were always lagging, and refused 15 to 81 transactions in a window.
+Clients with one endpoint cannot move, and each refusal counts as an infinite latency.
+
+The mempool no longer checks the lag. `MultiClient` reads `late` from the status of each node that it uses, twice a second, and so avoids one at most 0.5 s later than before.
+A request parameter that asks for the refusal would have no delay. It was rejected, because every node and test double would need the new signature for the same effect.

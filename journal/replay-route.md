@@ -93,3 +93,41 @@ of CPU instead of 10.8 s, with the same tip hash. It mined 2,000 full blocks in 
 
 Beside a load generator on 8 cores, it fell from 30 to 24 blocks a second in the last sixth of a gap. Reading ancestors ahead and keeping cursors took a block from 12.6 to 11.2 ms,
 and the gap fault now mines overdue batches as one.
+
+## After a restart
+
+On 150 VMs, 2 of 49 restarted validators were still behind after 50 s. We suspected syncs, checkpoint signatures and a lack of pipelining. A profile of a validator that had
+missed 29 s at 2,000 transactions a second, with a million accounts, showed none of them: consensus took 1% of the CPU time, and replay used 3.5 cores.
+
+**The cost was the state cache.** One goroutine loaded it in the background. Meanwhile, reads from Pebble took 6.6 of the 9.9 s of execution, and competed with the load for cores.
+The route selection measured that speed, and once chose a snapshot, which discarded the cache again. Now execution and the measurement wait for the load, and three goroutines insert what one reads.
+Reading key ranges in parallel was rejected: insertion is 70% of the load, and the slots of a struct would no longer be adjacent in the cache.
+
+| Until it answers; 4 validators on 6 cores of a shared VM, alternating | First pair | Second pair |
+|---|---|---|
+| Before | 11.7 s | 20.4 s, by a snapshot |
+| After | 10.1 s | 10.7 s |
+
+What remains is execution itself, and a fifth for sender recovery, because fetched payloads have no sender hints. The slowest VM that we examined executed 8 blocks a second
+even before its pause, while 10 arrived. Only cheaper execution helps that one.
+
+## The index, again
+
+A lone validator indexed 4,000 full blocks on 40 million outputs, with 4 threads and its files in RAM, at a load average of 55. One run each.
+
+| Change | CPU for a block |
+|---|---|
+| Before | 27.3 ms |
+| Reuse the SHA-256 state. With profile-guided optimization, `sha256.Sum256` allocates it at each call, which was 5% of the profile. | 23.7 ms |
+| Also probe the deltas in stages with prefetches, and prefetch run records in flushes and merges | 23.8 ms; not kept |
+
+Staged probes lost the early exit at the newest delta, which doubled the time in the filters. The profile is flat: merges 17%, input lookups 15%, runs 15%, SHA-256 13% and sorting 8%.
+Not storing the bodies of a replay would save 4% and a fifth of the written bytes. It was not built, because the anchor wallet finds its coins in them.
+
+## A prebuilt absence
+
+Mining 20,000 blocks during a run takes 11 minutes, in which every validator rewrites its index. `dataset.absence_blocks` appends them to the history instead, and the validators share one index by hard links.
+On the shared VM, with the files in RAM, the history took 100 s and the two templates 205 s. Unpacked, the blocks would take about 20 GB; in the simulator's packed form they take 7.7 GB.
+
+We estimate that computing the final index directly would save half of that time. It was rejected: every txid must still be generated for the Merkle roots, and the template would no longer come from the node under test.
+A prebuilt absence has no local blocks, so `catchup-full.toml` remains the test of replaying 2 million transactions.

@@ -76,3 +76,21 @@ We extrapolated 60 s until the installation of 4.6 GB. [On real machines](full-s
 
 Each second before the installation adds half a second of execution. So the manifest is the headroom: a build on two cores would save about 18 s, at the cost of the
 serving validators' execution. [The replay entry](replay-route.md#at-full-size) has the point at which a snapshot wins.
+
+## Parts, and a later state
+
+The table above is serial: 28 s of hashing, then 48 s of download, and then the execution of all blocks of both. A validator that had been down for 30 s also
+made all 149 others hash an index that it did not need.
+
+| Change | Gain by itself |
+|---|---|
+| Eight manifests for the index, each signed when it is hashed | The download began 6 s after the start, while the whole index took a server 48 s |
+| A separate snapshot of the state, selected halfway through the index | The installed state was that of block 512, and the index that of block 128: 384 fewer blocks to execute |
+| Only the state, if the index is nearly current | The manifest arrived after 4 s, and no validator read its index |
+| Ask f+1 validators and a quarter more, and all only after a refusal or 10 s | 63 of 149 validators hash (computed) |
+
+The first two rows are from one run of `absence.toml` at 1,000 transactions a second. Its 4 validators, the generator and the simulator shared 6 cores of a busy VM, with the files in RAM.
+The validator voted after 2.3 s and answered after 88 s. It got 1.15 cores. We did not run the old design on that setup.
+
+The state is not selected last, because its hashing, download, root and cache load take about 20 s, in which the link would be idle.
+Writing the chunk files is a fifth of the returning node's CPU time. They stay, because they are what lets a killed download resume.
