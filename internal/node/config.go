@@ -136,7 +136,7 @@ func (c Config) validate() error {
 	if err := c.Anchor.Validate(); err != nil {
 		return fmt.Errorf("anchor.%w", err)
 	}
-	return cmp.Or(c.Sync.Validate(), c.checkPaths(), c.checkAddresses(), c.checkLogFormat())
+	return cmp.Or(c.Sync.Validate(), c.Follower.checkRefusedKeys(), c.checkPaths(), c.checkAddresses(), c.checkLogFormat())
 }
 
 // readClock is the only source of wall-clock time for the local chain.

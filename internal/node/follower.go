@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"net"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/pinchain/pinchain/internal/node/epochs"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // FollowerConfig configures either end of the links between validators and followers. A follower is a
@@ -16,6 +18,7 @@ import (
 type FollowerConfig struct {
 	Upstream    []string        `toml:"upstream"     comment:"Names of the validators to follow. Any name makes this node a follower."`
 	AllowedKeys []hexutil.Bytes `toml:"allowed_keys" comment:"Identity keys of the followers that this validator serves."`
+	RefusedKeys []hexutil.Bytes `toml:"refused_keys" comment:"Identity keys of removed validators that this validator does not serve. It serves all others."`
 }
 
 func (c Config) isFollower() bool { return len(c.Follower.Upstream) > 0 }
@@ -35,6 +38,21 @@ func (v *validator) checkFollowerConfig() error {
 		}
 	}
 	v.logger.Info("each upstream validator must list this key in follower.allowed_keys", "identity_key", keys.Validator().IdentityKey)
+	return nil
+}
+
+func (v *validator) listRetiredKeys(network *protocol.Network) []hexutil.Bytes {
+	return slices.DeleteFunc(v.locator.ListRetiredKeys(network), func(key hexutil.Bytes) bool {
+		return slices.ContainsFunc(v.config.Follower.RefusedKeys, func(refused hexutil.Bytes) bool { return slices.Equal(refused, key) })
+	})
+}
+
+func (c FollowerConfig) checkRefusedKeys() error {
+	for index, key := range c.RefusedKeys {
+		if len(key) != ed25519.PublicKeySize {
+			return fmt.Errorf("entry %d of follower.refused_keys has %d bytes, expected an identity key of %d", index, len(key), ed25519.PublicKeySize)
+		}
+	}
 	return nil
 }
 

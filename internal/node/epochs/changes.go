@@ -35,7 +35,7 @@ type changePool struct {
 }
 
 func newChangePool(config Config) *changePool {
-	p := &changePool{config: config, guestKeys: config.RetiredKeys, broadcasts: rate.Sometimes{Interval: time.Second}}
+	p := &changePool{config: config, broadcasts: rate.Sometimes{Interval: time.Second}}
 	p.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{
 		ID: p2p.ChannelNetworkChange, MaxMessageBytes: protocol.MaxChangeBytes, Bulk: true,
 		Handle: func(from quorum.ValidatorIndex, message []byte) {
@@ -45,7 +45,7 @@ func newChangePool(config Config) *changePool {
 		},
 	})
 	if config.isValidator() {
-		config.Mesh.SetGuests(p.guestKeys)
+		config.Mesh.SetGuests(nil, config.RetiredKeys)
 	}
 	return p
 }
@@ -117,7 +117,7 @@ func (p *changePool) admitValidators(validators []protocol.NamedValidator) {
 			p.guestKeys = slices.Insert(p.guestKeys[:min(len(p.guestKeys), p2p.MaxGuests-1)], 0, key)
 		}
 	}
-	p.config.Mesh.SetGuests(p.guestKeys)
+	p.config.Mesh.SetGuests(p.guestKeys, p.config.RetiredKeys)
 }
 
 // GetBacklog implements duty.Source.

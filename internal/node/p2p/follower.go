@@ -73,7 +73,21 @@ func (l *link) limitReceivedFrame(header frameHeader) {
 // limitFollower waits for byteCount tokens if the peer is a follower. It takes them in small parts, so
 // that followers alternate, and returns early if the link ends.
 func (l *link) limitFollower(limiter *rate.Limiter, byteCount int) {
-	if l.mesh.config.isFollower(l.peer.index) {
+	if !l.mesh.config.isFollower(l.peer.index) {
+		return
+	}
+	guests := &l.mesh.authenticator.guests
+	if !guests.isRetiredPeer(l.peer.index) {
 		l.waitForTokens(limiter, byteCount, writeBufferBytes)
+		return
+	}
+	mutex := &guests.retiredUploadMutex
+	if limiter == l.mesh.followerDownload {
+		mutex = &guests.retiredDownloadMutex
+	}
+	for ; byteCount > 0 && l.ctx.Err() == nil; byteCount -= writeBufferBytes {
+		mutex.Lock()
+		l.waitForTokens(limiter, min(byteCount, writeBufferBytes), writeBufferBytes)
+		mutex.Unlock()
 	}
 }

@@ -20,7 +20,10 @@ type guestTable struct {
 	firstIndex quorum.ValidatorIndex
 	mutex      sync.Mutex
 	// keys is empty at a free index.
-	keys [MaxGuests]string
+	keys      [MaxGuests]string
+	isRetired map[string]bool
+	// Retired guests hold one of these while they wait for a limiter, so together they get the share of one request.
+	retiredUploadMutex, retiredDownloadMutex sync.Mutex
 }
 
 func (g *guestTable) findIndex(key string) (index quorum.ValidatorIndex, isKnown bool) {
@@ -30,15 +33,26 @@ func (g *guestTable) findIndex(key string) (index quorum.ValidatorIndex, isKnown
 	return g.firstIndex + quorum.ValidatorIndex(offset), offset >= 0 && key != ""
 }
 
-// SetGuests admits the first MaxGuests of keys as followers, beside Config.FollowerKeys. It disconnects earlier guests
-// that are not among them.
-func (m *Mesh) SetGuests(keys []hexutil.Bytes) {
+func (g *guestTable) isRetiredPeer(index quorum.ValidatorIndex) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return index >= g.firstIndex && g.isRetired[g.keys[index-g.firstIndex]]
+}
+
+// SetGuests admits the first MaxGuests of joiningKeys and retiredKeys as followers, beside Config.FollowerKeys.
+// It disconnects earlier guests that are not among them.
+func (m *Mesh) SetGuests(joiningKeys, retiredKeys []hexutil.Bytes) {
+	keys := slices.Concat(joiningKeys, retiredKeys)
 	isMissing, guests := make(map[string]bool), &m.authenticator.guests
 	for _, key := range keys[:min(len(keys), MaxGuests)] {
 		isMissing[string(key)] = true
 	}
 	guests.mutex.Lock()
 	defer guests.mutex.Unlock()
+	guests.isRetired = make(map[string]bool)
+	for index, key := range slices.Backward(keys) {
+		guests.isRetired[string(key)] = index >= len(joiningKeys)
+	}
 	for offset, key := range guests.keys {
 		if !isMissing[key] {
 			guests.keys[offset] = ""
