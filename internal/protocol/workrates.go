@@ -38,6 +38,9 @@ type WorkRates struct {
 	// RepricingThreshold is the work of standard precompiles in one transaction beyond which their gas equals
 	// their work, so that they stay within MaxSurcharge.
 	RepricingThreshold int64
+	// MaxParallelPrecompileCall is the work of one standard precompile call beyond which its whole transaction is serial work.
+	// The call cannot be interrupted, so it must not start in a run that may be discarded.
+	MaxParallelPrecompileCall int64
 }
 
 var version2Rates = WorkRates{
@@ -87,4 +90,5 @@ var version2Rates = WorkRates{
 		{19: 0x11}: 100, // BLS12_MAP_FP2_TO_G2
 		{18: 0x01}: 150, // P256VERIFY
 	},
+	MaxParallelPrecompileCall: 250_000,
 }

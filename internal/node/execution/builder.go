@@ -80,6 +80,9 @@ func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte
 			continue
 		}
 		next := b.scheduler.getTask(index)
+		if next.optimistic != nil && index > 0 { // The budget assumes that its run overlaps earlier entries.
+			b.scheduler.requireRuns()
+		}
 		result, isIndependent := b.determineOutcome(next)
 		if err := cmp.Or(result.err, ctx.Err()); err != nil {
 			return err
@@ -115,9 +118,10 @@ func (b *blockBuilder) finishRuns() {
 		b.view.Release()
 		return
 	}
+	endTime := time.Now()
 	finishLocked := func() {
 		scheduler.view.Release()
-		scheduler.chargeUnpaidRuns()
+		scheduler.chargeUnpaidRuns(time.Since(endTime))
 	}
 	if scheduler.running.TryLock() {
 		finishLocked()

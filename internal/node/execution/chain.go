@@ -132,14 +132,14 @@ func Open(config Config) (*Chain, error) {
 	}
 	chain := &Chain{
 		processor: &processor{
-			network:          config.Network,
-			chainConfig:      NewChainConfig(config.Network),
-			transactions:     config.Transactions,
-			views:            config.Views,
-			threadCount:      config.countThreads(),
-			jumpDests:        core.NewJumpDestCache(),
-			traceQuery:       config.TraceQuery,
-			unpaidRunLimiter: newUnpaidRunLimiter(),
+			network:      config.Network,
+			chainConfig:  NewChainConfig(config.Network),
+			transactions: config.Transactions,
+			views:        config.Views,
+			threadCount:  config.countThreads(),
+			jumpDests:    core.NewJumpDestCache(),
+			traceQuery:   config.TraceQuery,
+			unpaidRuns:   newUnpaidRunLimiter(),
 		},
 		stores:       stores,
 		recentBlocks: newSizedCache[protocol.Height](recentBlockBytes, estimateBlockBytes),

@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
-	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
@@ -30,8 +29,7 @@ type processor struct {
 	threadCount  int
 	jumpDests    vm.JumpDestCache
 	traceQuery   func(common.Hash, precompile.Call)
-	// unpaidRunLimiter counts the microseconds of scheduler.chargeUnpaidRuns.
-	unpaidRunLimiter *rate.Limiter
+	unpaidRuns   *unpaidRunLimiter
 	// workers counts the goroutines of schedulers, which may outlive their blocks.
 	workers sync.WaitGroup
 }

@@ -8,23 +8,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
-	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/execution/state"
 )
-
-const (
-	// Nobody pays for an optimistic run whose entry is cut or skipped, or whose outcome is discarded. Such runs may last as long
-	// as the paid runs of their block. Beyond a further quarter of a core, and a burst, no optimistic run starts.
-	unpaidMicrosecondsPerSecond = 250_000
-	unpaidBurstMicroseconds     = 250_000
-	// maxUnpaidMicroseconds bounds the charge for one block, and so the time without optimistic runs.
-	maxUnpaidMicroseconds = 1_000_000
-)
-
-func newUnpaidRunLimiter() *rate.Limiter {
-	return rate.NewLimiter(unpaidMicrosecondsPerSecond, unpaidBurstMicroseconds)
-}
 
 // task is one decoded entry of a payload.
 type task struct {
@@ -57,8 +43,11 @@ type optimisticRun struct {
 // give the same.
 type scheduler struct {
 	environment
-	decoder          *entryDecoder
-	unpaidRunLimiter *rate.Limiter
+	decoder    *entryDecoder
+	unpaidRuns *unpaidRunLimiter
+	// suspension ends when workers may start optimistic runs. requireRuns ends it, and so does cancel.
+	suspension  context.Context
+	requireRuns func()
 	// parallelClasses is that of the parent block's work report.
 	parallelClasses uint32
 	taskCount       int
@@ -97,10 +86,11 @@ const decodeBatchLength = 8
 // startScheduler starts a worker for each overlay. The caller must call cancel, and lock running before it releases the view.
 func (e environment) startScheduler(ctx context.Context, processor *processor, parallelClasses uint32, decoder *entryDecoder, overlays []*state.Overlay) *scheduler {
 	s := &scheduler{
-		environment: e, decoder: decoder, unpaidRunLimiter: processor.unpaidRunLimiter, parallelClasses: parallelClasses,
+		environment: e, decoder: decoder, unpaidRuns: processor.unpaidRuns, parallelClasses: parallelClasses,
 		taskCount: len(decoder.entries), optimisticTasks: make(chan *task, len(decoder.entries)),
 	}
 	ctx, s.cancel = context.WithCancel(ctx)
+	s.suspension, s.requireRuns = s.unpaidRuns.beginBlock(ctx)
 	for firstIndex := 0; firstIndex < s.taskCount; firstIndex += decodeBatchLength {
 		s.batches = append(s.batches, sync.OnceValue(func() []task { return s.decodeTasks(ctx, firstIndex) }))
 	}
@@ -112,6 +102,7 @@ func (e environment) startScheduler(ctx context.Context, processor *processor, p
 				s.batches[index]()
 				s.runDecodedTasks(ctx, w)
 			})
+			<-s.suspension.Done()
 			// Other goroutines may still be decoding.
 			claimIndexes(ctx, &s.claimedTaskCount, s.taskCount, func(index int) { s.runOptimistically(s.getTask(index), w) })
 		})
@@ -119,13 +110,10 @@ func (e environment) startScheduler(ctx context.Context, processor *processor, p
 	return s
 }
 
-// chargeUnpaidRuns is called once, with running held exclusively.
-func (s *scheduler) chargeUnpaidRuns() {
-	excess := time.Duration(s.unpaidNanoseconds.Load()) - s.paidDuration
-	// The limiter ignores a reservation above its burst.
-	for charge := min(excess.Microseconds(), maxUnpaidMicroseconds); charge > 0; charge -= unpaidBurstMicroseconds {
-		s.unpaidRunLimiter.ReserveN(time.Now(), int(min(charge, unpaidBurstMicroseconds)))
-	}
+// chargeUnpaidRuns is called once, with running held exclusively. overrun is the time by which the last run outlasted the block.
+func (s *scheduler) chargeUnpaidRuns(overrun time.Duration) {
+	s.unpaidRuns.excessTime.addCharge(time.Duration(s.unpaidNanoseconds.Load()) - s.paidDuration)
+	s.unpaidRuns.overrunTime.addCharge(overrun * time.Duration(s.decoder.threadCount))
 }
 
 // claimIndexes calls process for each index below count that no other worker has claimed, until ctx ends.
@@ -164,7 +152,7 @@ func (s *scheduler) decodeTasks(ctx context.Context, firstIndex int) []task {
 }
 
 func (s *scheduler) runDecodedTasks(ctx context.Context, w *worker) {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && s.suspension.Err() != nil {
 		select {
 		case t := <-s.optimisticTasks:
 			s.runOptimistically(t, w)
@@ -176,7 +164,7 @@ func (s *scheduler) runDecodedTasks(ctx context.Context, w *worker) {
 
 func (s *scheduler) runOptimistically(t *task, w *worker) {
 	run := t.optimistic
-	if run == nil || s.unpaidRunLimiter.Tokens() <= 0 || !s.running.TryRLock() {
+	if run == nil || !s.running.TryRLock() {
 		return
 	}
 	if run.isClaimed.Swap(true) {
@@ -189,9 +177,13 @@ func (s *scheduler) runOptimistically(t *task, w *worker) {
 	} else {
 		w.machine.watchContext(run.ctx)
 	}
+	if w.machine.meter != nil {
+		w.machine.meter.PrepareOptimisticRun(s.unpaidRuns.overrunTime.isExhausted())
+	}
 	w.overlay.AssumeSender(t.message.From, t.message.Nonce, t.transaction.Cost(), &run.reads)
 	w.machine.runTransaction(t.message, t.message.GasLimit, &run.result)
 	if !w.machine.stopWatcher() || w.machine.Cancelled() {
+		run.result.rejection = context.Canceled
 		w.releaseMachine() // A canceled machine cannot run again.
 	}
 	run.duration = time.Since(startTime)

@@ -33,6 +33,8 @@ type Meter struct {
 	loadedContracts map[common.Address]struct{}
 	// balance is the result of GetBalance.
 	balance uint256.Int
+	// isOptimistic is set by PrepareOptimisticRun.
+	isOptimistic bool
 	counts
 }
 
@@ -51,6 +53,8 @@ type counts struct {
 	coldAccountCount int64
 	// precompileWork is the part of work in standard precompiles.
 	precompileWork int64
+	// hasLongCall is set by a precompile call above protocol.WorkRates.MaxParallelPrecompileCall.
+	hasLongCall bool
 	// topSnapshot precedes the outermost frame, and follows the purchase of gas and the nonce change.
 	topSnapshot    int
 	hasTopSnapshot bool
@@ -61,6 +65,19 @@ type counts struct {
 // New returns a meter on overlay. The caller must call Attach before ApplyMessage.
 func New(rates *protocol.WorkRates, overlay *state.Overlay) *Meter {
 	return &Meter{Overlay: overlay, rates: rates, loadedContracts: make(map[common.Address]struct{})}
+}
+
+// PrepareOptimisticRun makes m cancel its EVM before a long precompile call, which nothing could interrupt. If checksEachOpcode,
+// a cancellation also takes effect in code without jumps, at the cost of a tracer.
+func (m *Meter) PrepareOptimisticRun(checksEachOpcode bool) {
+	m.isOptimistic, m.evm.Config.Tracer = true, nil
+	if checksEachOpcode {
+		m.evm.Config.Tracer = &tracing.Hooks{OnOpcodeV2: func(uint64, byte, tracing.Gas, tracing.Gas, tracing.OpContext, []byte, int, error) {
+			if m.evm.Cancelled() {
+				panic(abortSignal{})
+			}
+		}}
+	}
 }
 
 // ApplyMessage is core.ApplyMessage with the larger of gas and work as the gas used. The returned work may exceed
@@ -83,6 +100,9 @@ func (m *Meter) ApplyMessage(message *core.Message, gasPool *core.GasPool) (*cor
 	plainGas := max(0, int64(result.MaxUsedGas-intrinsicGas)-m.replacedGas)
 	m.addComputation(plainGas - min(plainGas, m.rates.DiscountedGas)/2)
 	m.chargeWork(message, result, isAborted || m.work.Total > m.gasLimit)
+	if m.hasLongCall {
+		m.inOrderWork = m.work.Serial
+	}
 	work := protocol.TransactionWork{Work: m.work, Parallel: m.work.Serial - m.inOrderWork}
 	work.Serial = m.inOrderWork
 	return result, work, nil

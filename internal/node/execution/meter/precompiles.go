@@ -44,6 +44,11 @@ func (p *meteredPrecompile) Run(input []byte) ([]byte, error) {
 	m := p.meter
 	gas, work := p.computePrice(input)
 	m.precompileWork += work
+	if work > m.rates.MaxParallelPrecompileCall {
+		if m.hasLongCall = true; m.isOptimistic {
+			m.evm.Cancel() // addComputation then unwinds the run.
+		}
+	}
 	if _, isQuery := p.PrecompiledContract.(*precompile.Contract); isQuery {
 		work = m.rates.Query + m.rates.QueryItem*int64(precompile.CountItems(input))
 	}
