@@ -6,8 +6,17 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+const (
+	// publicUploadBytesPerSecond bounds all replies above maxUnmeteredReplyBytes, which anyone can request.
+	publicUploadBytesPerSecond = 2 << 20
+	maxUnmeteredReplyBytes     = 8 << 10
 )
 
 // PublicService answers one request on each connection of any node with the same genesis, whatever its key and
@@ -16,10 +25,15 @@ type PublicService struct {
 	GetMaxRequestBytes func() int
 	// Serve runs concurrently. An error closes the connection.
 	Serve func(request []byte) ([]byte, error)
+
+	upload *rate.Limiter
 }
 
 // OpenPublicService must precede Run.
-func (m *Mesh) OpenPublicService(service PublicService) { m.publicService = &service }
+func (m *Mesh) OpenPublicService(service PublicService) {
+	service.upload = rate.NewLimiter(publicUploadBytesPerSecond, publicUploadBytesPerSecond)
+	m.publicService = &service
+}
 
 func (m *Mesh) servePublicRequest(ctx context.Context, connection *tls.Conn) error {
 	defer context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })()
@@ -33,6 +47,9 @@ func (m *Mesh) servePublicRequest(ctx context.Context, connection *tls.Conn) err
 	reply, err := m.publicService.Serve(request)
 	if err != nil {
 		return err
+	}
+	if len(reply) > maxUnmeteredReplyBytes && !m.publicService.upload.AllowN(time.Now(), len(reply)) {
+		return errkind.Unavailablef("a reply of %d bytes exceeds the upload limit of %d bytes a second", len(reply), publicUploadBytesPerSecond)
 	}
 	return writePublicFrame(connection, reply)
 }
