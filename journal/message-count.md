@@ -33,6 +33,15 @@ The leaders were in different regions, and the changes were not run one by one a
 - A relay uploads 7 payloads instead of 3, so the timeout grows by 80 instead of 48 ms for each MB.
 - A validator no longer relays a shard that it rebuilt, because it has no shard of its own. That rule protected nobody: a faulty leader could always send the whole payload to a bare quorum.
 
+## Faults of the first version
+
+| Byzantine probes | Effect in a unit test of 150 | Fix |
+|---|---|---|
+| Delayed to the leader alone | A leader in region a measured 110 ms to its quorum, and resigned. | It ignores the f slowest members of its quorum. |
+| A low index appears near to the leader alone, and 28 others name that group | The leader's group had no honest peer, so a block had 17 honest relays of the 21 needed. | Near relays come from the leader's own round trips. |
+
+Byzantine validators can still appear near to a leader with few honest neighbors. So after three terms whose proposals timed out, a leader draws all relays uniformly for its term.
+
 ## Rejected
 
 | Option | Why |

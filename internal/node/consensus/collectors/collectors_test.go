@@ -86,7 +86,7 @@ func TestCollectorsComeFromEveryLargeGroupAndRotateEvenly(t *testing.T) {
 }
 
 func TestRelaysAreNearThenFarThenUnresponsive(t *testing.T) {
-	topology := Topology{Groups: Groups{{0, 1, 2, 3}, {4, 5}}}
+	topology := Topology{Groups: Groups{{0, 1, 2, 3}, {4, 5}}, NearPeers: []quorum.ValidatorIndex{0, 2, 3}}
 	relays := topology.SelectRelays(rand.New(rand.NewPCG(1, 2)), 7, 1, 2, 7)
 	require.ElementsMatch(t, []quorum.ValidatorIndex{0, 2, 3}, []quorum.ValidatorIndex{relays[0], relays[1], relays[4]})
 	require.ElementsMatch(t, []quorum.ValidatorIndex{4, 5}, relays[2:4])

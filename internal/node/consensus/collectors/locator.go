@@ -44,18 +44,23 @@ func (p *peerRecord) isResponsive(now time.Duration) bool {
 	return p.lastProbe != nil && now-p.receivedAt < responseTimeout
 }
 
+func (p *peerRecord) isNear(now time.Duration) bool { return now < p.nearUntil && p.isResponsive(now) }
+
+func (p *peerRecord) getRoundTrip() time.Duration { return p.roundTrip }
+
 // Locator is the deterministic state machine that derives a Topology from probes. Times are readings
 // of one monotonic clock. It is not safe for concurrent use.
 type Locator struct {
 	self       quorum.ValidatorIndex
 	quorumSize int
+	maxFaulty  int
 	peers      []peerRecord
 	startedAt  time.Duration
 }
 
 // NewLocator returns a locator that has heard from no peer.
 func NewLocator(set *quorum.Set, self quorum.ValidatorIndex, now time.Duration) *Locator {
-	return &Locator{self: self, quorumSize: set.Quorum(), startedAt: now, peers: make([]peerRecord, set.Size())}
+	return &Locator{self: self, quorumSize: set.Quorum(), maxFaulty: set.MaxFaulty(), startedAt: now, peers: make([]peerRecord, set.Size())}
 }
 
 // SendProbes calls send for each peer.
@@ -106,18 +111,19 @@ func (l *Locator) findNthShortest(now time.Duration, n int, getDuration func(*pe
 }
 
 func (l *Locator) computeQuorumRoundTrip(now time.Duration) time.Duration {
-	return l.findNthShortest(now, l.quorumSize-1, func(peer *peerRecord) time.Duration { return peer.roundTrip })
+	return l.findNthShortest(now, l.quorumSize-1, (*peerRecord).getRoundTrip)
 }
 
-// isRemote needs the claims of a quorum, so that f+1 honest validators are never remote.
+// isRemote needs the claims of a quorum, so that f+1 honest validators are never remote. It ignores the f slowest
+// members of this validator's nearest quorum, because Byzantine peers can delay their probes to it alone.
 func (l *Locator) isRemote(now time.Duration) bool {
 	claimed := l.findNthShortest(now, l.quorumSize, func(peer *peerRecord) time.Duration { return peer.lastProbe.QuorumRoundTrip })
-	return claimed > 0 && l.computeQuorumRoundTrip(now)-claimed >= remoteMargin
+	return claimed > 0 && l.findNthShortest(now, l.quorumSize-1-l.maxFaulty, (*peerRecord).getRoundTrip)-claimed >= remoteMargin
 }
 
 func (l *Locator) findOwnGroup(now time.Duration) quorum.ValidatorIndex {
 	for index := range l.self {
-		if peer := &l.peers[index]; now < peer.nearUntil && peer.isResponsive(now) {
+		if l.peers[index].isNear(now) {
 			return index
 		}
 	}
@@ -131,11 +137,15 @@ func (l *Locator) BuildTopology(now time.Duration) Topology {
 	}
 	groups := make(Groups, len(l.peers))
 	groups[l.findOwnGroup(now)] = []quorum.ValidatorIndex{l.self}
+	var nearPeers []quorum.ValidatorIndex
 	for index, peer := range l.peers {
+		if peer.isNear(now) {
+			nearPeers = append(nearPeers, quorum.ValidatorIndex(index))
+		}
 		if peer.isResponsive(now) {
 			groups[peer.lastProbe.Group] = append(groups[peer.lastProbe.Group], quorum.ValidatorIndex(index))
 		}
 	}
 	groups = slices.DeleteFunc(groups, func(group []quorum.ValidatorIndex) bool { return len(group) == 0 })
-	return Topology{Groups: groups, IsRemote: l.isRemote(now)}
+	return Topology{Groups: groups, NearPeers: nearPeers, IsRemote: l.isRemote(now)}
 }

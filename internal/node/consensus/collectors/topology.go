@@ -23,6 +23,8 @@ type Groups [][]quorum.ValidatorIndex
 // Topology is what one validator has measured of the network. It is immutable.
 type Topology struct {
 	Groups Groups
+	// NearPeers have a short round trip to this validator. Unlike with Groups, no Byzantine peer can remove an honest one.
+	NearPeers []quorum.ValidatorIndex
 	// IsRemote is set if a quorum of validators would each finalize blocks much sooner as the leader.
 	IsRemote bool
 }
@@ -67,17 +69,19 @@ func (t Topology) ListCollectors(round uint64) []quorum.ValidatorIndex {
 }
 
 // SelectRelays returns up to relayCount peers of leader at random, unresponsive ones last. The first
-// nearCount come from its own group if possible, because a shard that passes through them makes no detour.
+// nearCount are NearPeers if possible, because a shard that passes through them makes no detour.
+// With a nearCount of 0, all responsive peers are equally likely.
 func (t Topology) SelectRelays(random *rand.Rand, validatorCount int, leader quorum.ValidatorIndex, nearCount, relayCount int) []quorum.ValidatorIndex {
 	const unresponsive, far, near = 0, 1, 2
 	classes := make([]int, validatorCount)
 	for _, group := range t.Groups {
-		class := far
-		if slices.Contains(group, leader) {
-			class = near
-		}
 		for _, member := range group {
-			classes[member] = class
+			classes[member] = far
+		}
+	}
+	for _, peer := range t.NearPeers {
+		if nearCount > 0 {
+			classes[peer] = near
 		}
 	}
 	var peers [near + 1][]quorum.ValidatorIndex

@@ -48,9 +48,9 @@ type termRecord struct {
 	// proposedAt is the time of the start, or of the latest proposal.
 	proposedAt time.Duration
 	// delay is how far the finalizations are behind the lowest tolerated block rate.
-	delay                              time.Duration
-	hasNotarized, hasFinalized         bool
-	firstNotarizedAt, firstFinalizedAt time.Duration
+	delay                                   time.Duration
+	hasProposed, hasNotarized, hasFinalized bool
+	firstNotarizedAt, firstFinalizedAt      time.Duration
 	// cause is the first reason to end the term, or empty.
 	cause consensus.Cause
 }
@@ -63,6 +63,8 @@ type Monitor struct {
 
 	failedTermCount, doublingCount int
 	decayAt                        time.Duration
+	// stalledTermCount counts the failed terms that timed out although their leader had proposed.
+	stalledTermCount int
 }
 
 // NewMonitor returns a monitor for a term whose start it has not seen.
@@ -85,7 +87,12 @@ func (m *Monitor) GetStageTimeout() time.Duration { return (m.BlockInterval + m.
 func (m *Monitor) GetProposalDeadline() time.Duration { return m.term.proposedAt + m.GetStageTimeout() }
 
 // RecordProposal takes the first evidence of a proposal of the current term.
-func (m *Monitor) RecordProposal(now time.Duration) { m.term.proposedAt = now }
+func (m *Monitor) RecordProposal(now time.Duration) {
+	m.term.proposedAt, m.term.hasProposed = now, true
+}
+
+// SuspectsRelays reports whether the proposals of several leaders in a row have timed out.
+func (m *Monitor) SuspectsRelays() bool { return m.stalledTermCount >= earlyFailureCount }
 
 // GetCause returns why this validator wants the term to end, or an empty cause.
 func (m *Monitor) GetCause() consensus.Cause { return m.term.cause }
@@ -104,8 +111,11 @@ func (m *Monitor) StartTerm(now time.Duration) {
 	switch {
 	case ended.cause == consensus.CausePlanned,
 		ended.hasFinalized && ended.progressAt-ended.firstFinalizedAt >= establishedTimeouts*m.GetBaseTimeout()+InclusionDeadline<<m.doublingCount:
-		m.failedTermCount = 0
+		m.failedTermCount, m.stalledTermCount = 0, 0
 	case (ended.cause != "" || ended.hasNotarized) && ended.cause != consensus.CauseResigned && ended.cause != consensus.CauseInvalid:
+		if ended.hasProposed && ended.cause == consensus.CauseTimeout {
+			m.stalledTermCount++
+		}
 		switch m.failedTermCount++; {
 		case m.failedTermCount > m.maxFaulty:
 			m.doublingCount = min(m.doublingCount+1, maxDoublings)

@@ -1,6 +1,10 @@
 package simplex
 
-import "time"
+import (
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
 
 // pace limits the rate of this validator's proposals and notarize votes.
 type pace struct {
@@ -64,9 +68,16 @@ func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 		batch.proposal = append(batch.proposal, Broadcast{&Proposal{signed, content}})
 		return
 	}
-	// The near relays suffice without their slowest quarter. The others cover faults that are concentrated in this group.
-	nearCount := m.codec.DataShardCount() * 7 / 5
-	for index, relay := range m.getTopology().SelectRelays(m.random, m.set.Size(), m.self, nearCount, len(shards)) {
+	for index, relay := range m.selectRelays(len(shards)) {
 		batch.proposal = append(batch.proposal, Send{relay, &ProposalShard{signed, shards[index]}})
 	}
+}
+
+func (m *Machine) selectRelays(relayCount int) []quorum.ValidatorIndex {
+	// The near relays suffice without their slowest quarter. The others cover faults that are concentrated in this group.
+	nearCount := m.codec.DataShardCount() * 7 / 5
+	if m.leaders.monitor.SuspectsRelays() {
+		nearCount = 0 // Byzantine validators can appear near to every leader, and outnumber its honest neighbors.
+	}
+	return m.getTopology().SelectRelays(m.random, m.set.Size(), m.self, nearCount, relayCount)
 }
