@@ -95,7 +95,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			`without a complaint certificate`,
 		},
 		"voting at once after a start": {
-			mutation{"node/consensus/simplex/machine.go", "recovery{isActive: true}", "recovery{}"},
+			mutation{"node/consensus/simplex/machine.go", "recovery{isActive: true,", "recovery{"},
 			`signed conflicting votes`,
 		},
 	} {
