@@ -2,7 +2,9 @@ package statesync
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -40,7 +42,7 @@ type chunkReader struct {
 }
 
 func (s *Syncer) getChunkDirectory(id snapshotID) string {
-	return filepath.Join(s.config.Directory, id.Part.getKind().String(), fmt.Sprint(id.Height))
+	return filepath.Join(s.config.Directory, fmt.Sprintf("%s-%d", id.Part.getKind(), id.Height))
 }
 
 func (s *Syncer) hasChunks(id snapshotID) bool {
@@ -48,11 +50,19 @@ func (s *Syncer) hasChunks(id snapshotID) bool {
 	return err == nil
 }
 
+func (s *Syncer) removeChunks(kind dataKind) error {
+	names, err := fs.Glob(os.DirFS(s.config.Directory), kind.String()+"-*")
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(s.config.Directory, name)))
+	}
+	return err
+}
+
 // openSnapshot deletes the chunks of any other snapshot of the same kind.
 func (d *download) openSnapshot(selected *selectedSnapshot) (*chunkReader, error) {
 	directory, isResumed := d.getChunkDirectory(selected.id), d.hasChunks(selected.id)
 	if !isResumed {
-		if err := os.RemoveAll(filepath.Dir(directory)); err != nil {
+		if err := d.removeChunks(selected.Part.getKind()); err != nil {
 			return nil, err
 		}
 	}
