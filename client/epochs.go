@@ -67,6 +67,10 @@ func (c *Client) verifyReceipt(ctx context.Context, firstEpoch quorum.Epoch, tra
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
 	if proof.Epoch < firstEpoch {
+		// A concurrent TrustCheckpoint may have removed firstEpoch from trust.
+		if err := c.fetchEpochs(ctx, trust, proof.Epoch+1); err != nil {
+			return nil, err
+		}
 		if err := c.checkAncestry(ctx, receipt, trust.network.Epochs.List()[proof.Epoch+1].ParentCheckpoint.Checkpoint); err != nil {
 			return nil, err
 		}

@@ -116,6 +116,14 @@ func TestRetiredKeysForgeNoReceiptForAClientWithACheckpoint(t *testing.T) {
 	require.NoError(t, err, "an old receipt verifies by its headers")
 }
 
+// The verifier knew epoch 1 when the transaction was sent, and then got a checkpoint of epoch 0.
+func TestCheckpointOfAnEarlierEpochDuringASendCausesNoPanic(t *testing.T) {
+	genesis := protocoltest.NewFixture(t, 4)
+	block, proof := proveBlock(t, genesis, 7)
+	_, err := epochNode{}.dialClient(t, newVerifier(genesis.Network)).verifyReceipt(t.Context(), 1, block.Transactions[0].Hash(), proof)
+	require.ErrorIs(t, err, ErrInvalidProof)
+}
+
 func FuzzTrustCheckpoint(f *testing.F) {
 	genesis := protocoltest.NewFixture(f, 1)
 	next := genesis.EndEpoch(f, 10, protocoltest.DeriveKeys(1, 1)).Network
