@@ -26,6 +26,9 @@ const (
 	coresPerValidator = 1.5
 )
 
+// minValidatorCounts has the scenarios that need more than 4 nodes.
+var minValidatorCounts = map[string]int{"epochs": 5}
+
 func selectRate() int {
 	if coreCount := runtime.GOMAXPROCS(0); coreCount < fullScaleCoreCount {
 		return coreCount * ratePerCore
@@ -37,7 +40,7 @@ func selectRate() int {
 func runScenario(t *testing.T, name string, validatorCount int, assignments ...string) {
 	coreCount := int(float64(validatorCount) * coresPerValidator)
 	if selectRate() < fullRate {
-		validatorCount, coreCount = 4, runtime.GOMAXPROCS(0)
+		validatorCount, coreCount = cmp.Or(minValidatorCounts[name], 4), runtime.GOMAXPROCS(0)
 	}
 	path := "../../scenarios/" + name + ".toml"
 	definition, err := scenario.ReadFile(path, scenario.Overrides{})
@@ -106,4 +109,10 @@ func TestScenarioAbsenceEndsByEachRoute(t *testing.T) {
 
 func TestScenarioCustodyPaysOnceAndKeepsProofsThroughNewDisks(t *testing.T) {
 	runScenario(t, "custody", 4)
+}
+
+// With 5 nodes the network has 3, 5 and 2 validators.
+func TestScenarioEpochsReplaceEveryKeyUnderLoadAndFaults(t *testing.T) {
+	runScenario(t, "epochs", 10, `window=[{name="running", to="115s", max={failed_count=0}}, {name="killed", from="115s", max={unanswered_count=0, unsent_count=0}},`+
+		` {name="last-epoch", from="125s", min={superfinal_count=1}}]`)
 }

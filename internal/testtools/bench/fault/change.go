@@ -42,12 +42,12 @@ type networkChange struct {
 	epoch, submitter int
 }
 
-func (a *networkChange) prepareFault(s *scenario.Scenario, _ *Fault) (err error) {
+func (a *networkChange) prepareFault(s *scenario.Scenario, fault *Fault) (err error) {
 	listMembers := func(group string) (members []int) {
 		if group != "" && err == nil {
 			members, err = s.ListMembers(group)
 		}
-		return members
+		return fault.limitValidators(members)
 	}
 	a.added, a.removed, a.rekeyed = listMembers(a.AddedGroup), listMembers(a.RemovedGroup), listMembers(a.RekeyedGroup)
 	if err == nil && len(a.added)+len(a.removed)+len(a.rekeyed) == 0 && a.TransactionCount == 0 {

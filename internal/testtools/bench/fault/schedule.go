@@ -47,6 +47,10 @@ type Fault struct {
 
 func (f *Fault) getEnd() time.Duration { return f.At.Duration + f.Duration.Duration }
 
+func (f *Fault) limitValidators(indexes []int) []int {
+	return indexes[:min(len(indexes), cmp.Or(f.MaxValidatorCount, len(indexes)))]
+}
+
 // Schedule holds the faults of a run in order of their start, and the delays between regions.
 type Schedule struct {
 	scenario *scenario.Scenario
@@ -141,9 +145,7 @@ func (s *Schedule) completeFault(fault *Fault, kindKeys map[string]any) error {
 	} else if needsGroup && len(fault.validators) == 0 {
 		return errors.New("group is missing")
 	}
-	if fault.MaxValidatorCount > 0 {
-		fault.validators = fault.validators[:min(len(fault.validators), fault.MaxValidatorCount)]
-	}
+	fault.validators = fault.limitValidators(fault.validators)
 	slices.Sort(fault.validators)
 	switch fault.action.(type) {
 	case linkAction, *lie, *rejoin:

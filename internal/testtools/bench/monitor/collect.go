@@ -21,9 +21,9 @@ import (
 const (
 	// convergenceTimeout bounds the wait for validators that are behind at the end of a run.
 	convergenceTimeout = 2 * time.Minute
-	// fetchBatchLength bounds the blocks in memory, and fetchConcurrency the requests in flight.
-	fetchBatchLength = 128
-	fetchConcurrency = 16
+	// fetchBatchLength bounds the blocks in memory.
+	fetchBatchLength    = 512
+	minFetchConcurrency = 16
 	// requestTimeout bounds one attempt, and retryTimeout all attempts to fetch one block.
 	requestTimeout = 30 * time.Second
 	retryTimeout   = 2 * time.Minute
@@ -103,7 +103,7 @@ func (m *Monitor) pollValidators(ctx context.Context, excluded []uint) (statuses
 func (m *Monitor) fetchBatch(ctx context.Context, sources []record.ValidatorStatus, firstHeight, count uint64) ([]*record.Block, error) {
 	blocks := make([]*record.Block, count)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(fetchConcurrency)
+	group.SetLimit(max(minFetchConcurrency, len(sources)/2)) // A large network spans regions, where round trips dominate.
 	for offset := range count {
 		height := firstHeight + offset
 		holders := slices.DeleteFunc(slices.Clone(sources), func(source record.ValidatorStatus) bool { return source.CertifiedHeight < height })

@@ -1,51 +1,68 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math/big"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
 
+// receiptJSON has the fields of a receipt that the record keeps. With go-ethereum's types, each level of
+// nesting scans the JSON again, which doubles the time for which the validators must run after the load.
+type receiptJSON struct {
+	From            common.Address
+	Status, GasUsed hexutil.Uint64
+	Logs            []struct {
+		Address common.Address
+		Topics  []common.Hash
+		Data    hexutil.Bytes
+	}
+}
+
+func (r receiptJSON) convertTransaction(encoding []byte) record.Transaction {
+	converted := record.Transaction{Encoding: encoding, Sender: r.From, Succeeded: uint64(r.Status) == types.ReceiptStatusSuccessful, GasUsed: uint64(r.GasUsed)}
+	for _, log := range r.Logs {
+		converted.Logs = append(converted.Logs, record.Log{Address: log.Address, Topics: log.Topics, Data: log.Data})
+	}
+	return converted
+}
+
 func fetchBlock(ctx context.Context, node *client.Client, height uint64) (*record.Block, error) {
-	block, err := node.BlockByNumber(ctx, new(big.Int).SetUint64(height))
-	if err != nil {
+	var body *struct{ Transactions types.Transactions }
+	var receipts []receiptJSON
+	if err := node.Client.Client().CallContext(ctx, &body, "eth_getBlockByNumber", hexutil.Uint64(height), true); err != nil || body == nil {
+		return nil, cmp.Or(err, ethereum.NotFound)
+	}
+	receiptErr := node.Client.Client().CallContext(ctx, &receipts, "eth_getBlockReceipts", hexutil.Uint64(height))
+	headers, headerErr := node.GetHeaders(ctx, height, 1)
+	summaries, summaryErr := node.GetBlockSummaries(ctx, height, 1)
+	if err := cmp.Or(receiptErr, headerErr, summaryErr); err != nil {
 		return nil, err
 	}
-	receipts, err := node.BlockReceipts(ctx, rpc.BlockNumberOrHashWithNumber(rpc.BlockNumber(height)))
-	if err != nil {
-		return nil, err
-	}
-	summaries, err := node.GetBlockSummaries(ctx, height, 1)
-	if err != nil {
-		return nil, err
-	}
-	if len(summaries) != 1 || len(receipts) != len(block.Transactions()) {
-		return nil, fmt.Errorf("got %d summaries, and %d receipts for %d transactions", len(summaries), len(receipts), len(block.Transactions()))
+	if len(headers) != 1 || len(summaries) != 1 || len(receipts) != len(body.Transactions) {
+		return nil, fmt.Errorf("got %d headers, %d summaries, and %d receipts for %d transactions", len(headers), len(summaries), len(receipts), len(body.Transactions))
 	}
 	summary := summaries[0]
 	result := &record.Block{
-		Header: block.Header(), Hash: summary.Hash, TimestampMs: summary.TimestampMs, QueryCount: summary.QueryCount,
+		Header: headers[0], Hash: summary.Hash, TimestampMs: summary.TimestampMs, QueryCount: summary.QueryCount,
 		Pin:          record.Pin{ExternalBlock: summary.Pin.ExternalBlock, Work: summary.Pin.Work.ToInt(), ReorgCount: summary.Pin.ReorgCount},
 		Transactions: make([]record.Transaction, len(receipts)),
 	}
-	for index, transaction := range block.Transactions() {
-		// The sender is cached from the block's JSON. The checker compares it with the client's.
-		sender, err := node.TransactionSender(ctx, transaction, summary.Hash, uint(index))
-		if err != nil {
-			return nil, err
-		}
+	for index, transaction := range body.Transactions {
 		encoding, err := transaction.MarshalBinary()
 		if err != nil {
 			return nil, err
 		}
-		result.Transactions[index] = record.NewTransaction(encoding, sender, receipts[index])
+		result.Transactions[index] = receipts[index].convertTransaction(encoding)
 	}
 	return result, nil
 }

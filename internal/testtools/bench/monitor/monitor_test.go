@@ -20,6 +20,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
@@ -51,6 +52,10 @@ func (v *mockValidator) GetBlockByNumber(height rpc.BlockNumber, _ bool) (any, e
 		return nil, nil
 	}
 	return &types.Header{Number: big.NewInt(height.Int64()), Difficulty: common.Big0, TxHash: types.EmptyTxsHash, UncleHash: types.EmptyUncleHash}, nil
+}
+
+func (*mockValidator) GetHeaders(firstHeight int64, _ uint64) []hexutil.Bytes {
+	return []hexutil.Bytes{protocol.MustEncodeRLP(&types.Header{Number: big.NewInt(firstHeight)})}
 }
 
 func (*mockValidator) GetBlockReceipts(rpc.BlockNumberOrHash) types.Receipts { return types.Receipts{} }
