@@ -5,7 +5,12 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
+	"github.com/pinchain/pinchain/internal/testtools/bench/fault"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
@@ -21,6 +26,26 @@ func (h *host) startSimulator(ctx context.Context, peerAddresses []string) (err 
 		Executable: h.SimulatorExecutable, Directory: h.runDirectory.SimulatorDirectory(), HistoryDirectory: h.dataset.Directory().HistoryDirectory(),
 		Seed: h.scenario.Seed, Settings: h.scenario.External.ConvertToSettings(), NodeCount: hosts.SimulatorNodeCount, PeerAddresses: peerAddresses,
 	})
+	if err == nil && h.scenario.Dataset.AbsenceBlockCount > 0 {
+		if err = h.fundAnchorWallets(ctx); err != nil {
+			h.simulator.Stop()
+		}
+	}
+	return err
+}
+
+// fundAnchorWallets pays the genesis validators again. The history pays them before the absence, which is
+// further below the genesis pin than a wallet scans.
+func (h *host) fundAnchorWallets(ctx context.Context) error {
+	var outputs []wire.TxOut
+	for index := range h.dataset.Config.ValidatorCount {
+		keys, err := node.LoadKeyFile(h.dataset.GetKeyPath(index))
+		if err != nil {
+			return err
+		}
+		outputs = append(outputs, wire.TxOut{Value: fault.AnchorWalletSatoshis, PkScript: publisher.WalletScript(keys.Anchor.PubKey())})
+	}
+	_, err := h.simulator.Controller().Pay(ctx, outputs)
 	return err
 }
 

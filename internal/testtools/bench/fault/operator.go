@@ -27,7 +27,8 @@ import (
 )
 
 const (
-	anchorWalletSatoshis = 10_000_000
+	// AnchorWalletSatoshis pays for about 20,000 anchors.
+	AnchorWalletSatoshis = 10_000_000
 	// The files that operators exchange for one change.
 	validatorFileKind, changeFileKind, signatureFileKind = "validator", "change", "signature"
 )
@@ -128,7 +129,7 @@ func (a *networkChange) fundAnchorWallet(ctx context.Context, run *faultRun, ind
 	}
 	script, err := lend.ParseExternalAddress(file.AnchorAddress, &chaincfg.RegressionNetParams)
 	if err == nil {
-		_, err = run.Simulator.Pay(ctx, []wire.TxOut{{Value: anchorWalletSatoshis, PkScript: script}})
+		_, err = run.Simulator.Pay(ctx, []wire.TxOut{{Value: AnchorWalletSatoshis, PkScript: script}})
 	}
 	return err
 }
