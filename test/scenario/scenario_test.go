@@ -28,7 +28,7 @@ const (
 )
 
 // minValidatorCounts has the scenarios that need more than 4 nodes.
-var minValidatorCounts = map[string]int{"epochs": 5}
+var minValidatorCounts = map[string]int{"epochs": 6}
 
 func selectRate() int {
 	if coreCount := runtime.GOMAXPROCS(0); coreCount < fullScaleCoreCount {
@@ -104,7 +104,7 @@ func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {
 func TestScenarioAbsenceEndsByEachRoute(t *testing.T) {
 	const rejoin = `{kind="rejoin", disk="before_absence", route="%s", group="%[1]s", at="%s", duration="2s", min={missed_block_count=100, refused_query_count=1}}`
 	runScenario(t, "absence", 4, "dataset={absence_blocks=100}", "load.queries.per_transaction=21", "warm_up=1s", "duration=30s", `window=[{name="all"}]`,
-		"groups={replay={count=1}, snapshot={from=1, count=1}}",
+		"groups={replay={count=1}, snapshot={from=1, count=1}}", `external={block_interval="500ms", transactions_per_block=1000}`,
 		"fault=["+fmt.Sprintf(rejoin, "replay", "1s")+","+fmt.Sprintf(rejoin, "snapshot", "18s")+"]")
 }
 
@@ -112,7 +112,7 @@ func TestScenarioCustodyPaysOnceAndKeepsProofsThroughNewDisks(t *testing.T) {
 	runScenario(t, "custody", 4)
 }
 
-// With 5 nodes the network has 3, 5 and 2 validators.
+// With 6 nodes the network has 4, 6 and 3 validators.
 func TestScenarioEpochsReplaceEveryKeyUnderLoadAndFaults(t *testing.T) {
 	runScenario(t, "epochs", 10, `window=[{name="running", to="115s", max={failed_count=0}}, {name="killed", from="115s", max={unanswered_count=0, unsent_count=0}},`+
 		` {name="last-epoch", from="125s", min={superfinal_count=1}}]`)
