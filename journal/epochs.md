@@ -36,7 +36,33 @@ All figures are from one shared 32-core machine, with all nodes of a network on 
 |---|---|---|---|---|
 | No change | 370 | 450 | 162 | 0 |
 | New connections for each epoch | 897 to 929 | 1,025 to 1,231 | 440 to 685 | 0 |
+| The same, in a later run | 833 to 970 | 1,167 to 1,191 | 405 to 637 | 0 |
+| Connections handed over, and no poll (chosen) | 537 to 720 | 765 to 844 | 278 to 406 | 0 |
 
-From the submission, the end took 130 to 270 ms. Connecting and polling a quorum then took 180 to 340 ms in the two near regions, and 430 to 530 ms in the far one.
+With new connections, from the submission, the end took 130 to 270 ms. Connecting and polling a quorum then took 180 to 340 ms in the two near regions, and 430 to 530 ms in the far one.
 The link proxies do not delay the TCP handshake, so real links need one more round trip.
 A first run replaced keys instead, and looked better (p99 474 to 625 ms). It was wrong: a new key is dialed at the address in the change, which bypasses the proxies.
+
+The simulator showed the cost at 150 validators with the same round trips: the p99 of the 5 s after a submission that changes every index. Handshakes and signatures take no CPU time there.
+
+| Links of the new epoch | Poll before voting | Seeds | All running, ms | 49 down, ms |
+|---|---|---|---|---|
+| New, in 3 round trips | Yes | 6 (4 with 49 down) | 1,162 to 1,609 | 2,325 to 3,000; refusals in 2 seeds |
+| New | No | 3 | 1,209 to 1,660 | 2,929 to 2,995; refusals in all |
+| Handed over, in half a round trip | Yes | 6 | 720 to 846 | 1,504 to 2,223; refusals in 2 seeds |
+| The same, after the simulator began to report missing links as the engine does | Yes | 6 | 720 to 846 | 1,504 to 1,925 |
+| Handed over (chosen) | No | 6 | 739 to 862 | 1,175 to 1,474 |
+
+So the first two rows overstate the last column, by up to about 300 ms if the correction carries over. Dialing ahead from the submission was rejected on paper: the end follows sooner than a handshake.
+The poll also kept a validator from calling the leader unreachable while its links opened. It now needs a connected quorum for that. A replaced key still needs new connections.
+
+## Operators' commands
+
+q signatures let anyone end the epoch, including a Byzantine leader. A check in `submit` alone would come too late, so `sign` refuses until a quorum of the new set is ready.
+The node dials each validator at the address in the change, which also finds a mistyped address or a closed port. `sign` takes the reviewed hash as a flag instead of prompting,
+so a file that changes between the review and the signature is refused.
+
+## Simulation
+
+3,000 seeds with about 36,000 epochs found no fault in the boundary rules. The first 1,000 had 11 stalls, all from the simulator: it let the empty last block finish executing before its parent.
+The halt after a full replacement, the ground seed and the empty disk above were found by reading. The simulator models the exchange of ends and the backfill, so only the tests on real processes cover that code.

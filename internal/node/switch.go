@@ -34,6 +34,7 @@ func (v *validator) runEpochs(ctx context.Context, group *errgroup.Group) error 
 		if err := e.mesh.Retire(); err != nil {
 			return err
 		}
+		v.getEpoch().mesh.InheritLinks(e.mesh)
 		time.AfterFunc(meshOverlap, stopMesh)
 	}
 }

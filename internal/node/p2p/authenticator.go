@@ -76,16 +76,20 @@ func (a *authenticator) newTLSConfig(protocolNames []string, isExpected func(quo
 	}
 }
 
+func (a *authenticator) findPeer(state tls.ConnectionState) (index quorum.ValidatorIndex, isKnown bool) {
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if index, isKnown = a.indexByKey[string(key)]; isKnown {
+		return index, true
+	}
+	return a.guests.findIndex(string(key))
+}
+
 func (a *authenticator) identifyPeer(state tls.ConnectionState) (quorum.ValidatorIndex, lane, error) {
 	laneIndex := slices.Index(a.protocolNames[:], state.NegotiatedProtocol)
 	if laneIndex < 0 {
 		return 0, 0, errors.New("the peer has another genesis hash, epoch or wire version")
 	}
-	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	index, isKnown := a.indexByKey[string(key)]
-	if !isKnown {
-		index, isKnown = a.guests.findIndex(string(key))
-	}
+	index, isKnown := a.findPeer(state)
 	if !isKnown {
 		return 0, 0, errors.New("the peer's key is not the identity_key of a validator, nor that of an admitted follower")
 	}

@@ -58,7 +58,7 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 		handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		recentHandshakes <- cancel
 		m.goroutines.Go(func() {
-			defer socket.Close()
+			keepSocket := context.AfterFunc(handshakeCtx, func() { _ = socket.Close() })
 			inbound := newInboundConn(socket)
 			connection := tls.Server(timeoutConn{inbound, m.linkTimeout}, tlsConfig)
 			defer cancel()
@@ -70,6 +70,9 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 				return
 			}
 			index, lane, err := m.authenticateInbound(handshakeCtx, connection)
+			if err == nil && !keepSocket() {
+				err = handshakeCtx.Err()
+			}
 			cancel()
 			if err != nil {
 				m.config.Logger.Debug("refused a connection", "address", socket.RemoteAddr(), "error", truncateError(err))
@@ -77,7 +80,7 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 			}
 			inbound.reader = socket
 			limiter.moveReservation(index, host)
-			m.runLink(ctx, m.peers[index], lane, connection)
+			m.runLink(ctx, m.peers[index], lane, connection, nil)
 		})
 	}
 }
@@ -101,7 +104,7 @@ func (m *Mesh) maintainLink(ctx context.Context, peer *peer, lane lane) {
 		connection, err := m.dialPeer(ctx, peer.index, lane)
 		if err == nil {
 			connectedAt := time.Now()
-			m.runLink(ctx, peer, lane, connection)
+			m.runLink(ctx, peer, lane, connection, nil)
 			if time.Since(connectedAt) > maxRetryDelay {
 				retryDelay, hasWarned = minRetryDelay, false
 			}

@@ -37,3 +37,14 @@ func (m *Mesh) DialLanes(ctx context.Context, to quorum.ValidatorIndex) (connect
 	}
 	return connections, nil
 }
+
+func (m *Mesh) CountLinks() (count int) {
+	for index := range quorum.ValidatorIndex(len(m.peers)) {
+		for lane := range laneCount {
+			if m.getLink(index, lane) != nil {
+				count++
+			}
+		}
+	}
+	return count
+}

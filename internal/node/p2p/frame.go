@@ -29,6 +29,9 @@ const (
 	frameFailure
 	// frameBusy answers a request that exceeded a limit. It has no body.
 	frameBusy
+	// frameOffer and frameHandover have an epoch as their request id, and no body.
+	frameOffer
+	frameHandover
 	frameKindCount
 )
 

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
@@ -28,6 +30,9 @@ type link struct {
 	peer   *peer
 	lane   lane
 	stream io.ReadWriter
+	// connection is stream, for a later mesh.
+	connection *tls.Conn
+	handover   handover
 
 	// ctx ends when the link does, with the cause that was passed to close.
 	ctx      context.Context
@@ -39,22 +44,30 @@ type link struct {
 }
 
 func (m *Mesh) newLink(ctx context.Context, peer *peer, lane lane, stream io.ReadWriter) *link {
-	l := &link{mesh: m, peer: peer, lane: lane, stream: stream, detached: make(chan struct{})}
+	l := &link{mesh: m, peer: peer, lane: lane, stream: stream, detached: make(chan struct{}), handover: handover{written: make(chan struct{})}}
 	l.ctx, l.close = context.WithCancelCause(ctx)
 	l.sendQueue = frameQueue{maxBytes: maxSendQueueBytes, consume: l.writeFrames}
 	return l
 }
 
-// runLink serves connection until it fails, is replaced or ctx ends, and then closes it.
-func (m *Mesh) runLink(ctx context.Context, peer *peer, lane lane, connection *tls.Conn) {
+// runLink serves connection until it fails, is replaced or ctx ends, and then closes it unless it is handed over.
+// previous is the link from which it was handed over, or nil.
+func (m *Mesh) runLink(ctx context.Context, peer *peer, lane lane, connection *tls.Conn, previous *link) {
 	l := m.newLink(ctx, peer, lane, connection)
-	// tls.Conn.Close would write an alert, which can block.
-	context.AfterFunc(l.ctx, func() { _ = connection.NetConn().Close() })
+	l.connection = connection
+	context.AfterFunc(l.ctx, func() {
+		if !errors.Is(context.Cause(l.ctx), errHandedOver) {
+			closeConnection(connection)
+		}
+	})
 	l.sendKeepalives()
 	if peer.attachLink(l) && !m.config.isFollower(peer.index) {
 		for _, handle := range m.connectHandlers {
 			handle(peer.index)
 		}
+	}
+	if previous != nil {
+		l.waitForHandover(previous)
 	}
 	l.close(l.readFrames())
 	if lane == lanePriority && !m.config.isFollower(peer.index) {
@@ -82,6 +95,13 @@ func (l *link) sendKeepalives() {
 
 // writeFrames coalesces frames into as few TLS records as possible.
 func (l *link) writeFrames(frames []frame) {
+	if l.handover.isWritten() {
+		return
+	}
+	lastIndex := slices.IndexFunc(frames, func(f frame) bool { return f.kind == frameHandover })
+	if lastIndex >= 0 {
+		frames = frames[:lastIndex+1]
+	}
 	writer := l.mesh.writeBuffers.Get().(*bufio.Writer)
 	defer l.mesh.writeBuffers.Put(writer)
 	writer.Reset(l.stream)
@@ -92,6 +112,8 @@ func (l *link) writeFrames(frames []frame) {
 	}
 	if err := writer.Flush(); err != nil {
 		l.close(err)
+	} else if lastIndex >= 0 {
+		close(l.handover.written)
 	}
 }
 
@@ -105,6 +127,14 @@ func (l *link) readFrames() error {
 		switch header.kind {
 		case frameKeepalive:
 			err = header.checkLength(0)
+		case frameOffer:
+			if err = header.checkLength(0); err == nil {
+				l.recordOffer(&l.handover.peerEpoch, quorum.Epoch(header.requestID))
+			}
+		case frameHandover:
+			if err = header.checkLength(0); err == nil {
+				err = l.receiveHandover()
+			}
 		case frameMessage:
 			err = l.receiveMessage(header)
 		case frameRequest:

@@ -71,6 +71,8 @@ func TestInvalidHeaderEndsLinkBeforeItsBodyIsRead(t *testing.T) {
 	fixture := protocoltest.NewFixture(t, 2)
 	for name, header := range map[string]frameHeader{
 		"unknown kind":        {kind: frameKindCount},
+		"unoffered handover":  {kind: frameHandover, requestID: 1},
+		"offer with a body":   {kind: frameOffer, bodyBytes: 1},
 		"keepalive with body": {kind: frameKeepalive, bodyBytes: 1},
 		"wrong lane":          {kind: frameMessage, channel: ChannelCheckpointVote, bodyBytes: 1},
 		"oversized message":   {kind: frameMessage, channel: ChannelTransactions, bodyBytes: testMaxBytes + 1},

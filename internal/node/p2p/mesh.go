@@ -77,6 +77,10 @@ func (c Config) isDialer(index, validator quorum.ValidatorIndex) bool {
 	return index < validator || c.isFollower(index)
 }
 
+func (c Config) dialsPeer(index quorum.ValidatorIndex) bool {
+	return int(index) < len(c.PeerAddresses) && c.PeerAddresses[index] != "" && c.isDialer(c.Self, index)
+}
+
 // Mesh maintains the links of one validator. OpenChannel, OpenService, OnConnect and OnDisconnect
 // must be called before Run; all other methods are safe for concurrent use.
 type Mesh struct {
@@ -162,10 +166,14 @@ func (m *Mesh) Run(ctx context.Context) error {
 	if err := m.startListening(ctx); err != nil {
 		return err
 	}
-	for index, address := range m.config.PeerAddresses {
-		if address != "" && m.config.isDialer(m.config.Self, quorum.ValidatorIndex(index)) {
-			for lane := range laneCount {
-				m.goroutines.Go(func() { m.maintainLink(ctx, m.peers[index], lane) })
+	for _, peer := range m.peers {
+		for lane := range laneCount {
+			if peer != nil && (peer.inherited[lane] != nil || m.config.dialsPeer(peer.index)) {
+				m.goroutines.Go(func() {
+					if m.continueLink(ctx, peer, lane); m.config.dialsPeer(peer.index) {
+						m.maintainLink(ctx, peer, lane)
+					}
+				})
 			}
 		}
 	}

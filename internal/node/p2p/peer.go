@@ -28,6 +28,8 @@ var errReplaced = errors.New("the peer opened a newer link")
 type peer struct {
 	index quorum.ValidatorIndex
 	links [laneCount]atomic.Pointer[link]
+	// inherited holds links of an earlier epoch's mesh, until their handover starts.
+	inherited [laneCount]*link
 	// attachMutex makes only the later of two simultaneous links complete the connection.
 	attachMutex sync.Mutex
 	// requestSlots and serveSlots bound the open requests to and from the peer.

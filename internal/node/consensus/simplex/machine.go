@@ -29,7 +29,7 @@ type MachineConfig struct {
 
 	// Records is the content of the log, in any order.
 	Records []Record
-	// HasCompleteLog states that Records has every vote that the key has cast in this epoch. Recovery then only waits for a quorum.
+	// HasCompleteLog states that Records has every vote that the key has cast in this epoch. The validator then votes at once.
 	HasCompleteLog bool
 	// DeliveredHeight is the height of the application's last durable payload.
 	DeliveredHeight protocol.Height

@@ -76,3 +76,13 @@ func (m *Machine) sendToRandomPeer(message Message, isEligible func(quorum.Valid
 		m.emit(Send{eligible[m.random.IntN(len(eligible))], message})
 	}
 }
+
+func (m *Machine) isQuorumConnected() bool {
+	connectedCount := 0
+	for index, peer := range m.peers {
+		if !peer.isDisconnected || index == int(m.self) {
+			connectedCount++
+		}
+	}
+	return connectedCount >= m.set.Quorum()
+}

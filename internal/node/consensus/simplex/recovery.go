@@ -36,7 +36,7 @@ func (m *Machine) advanceRecovery() {
 	case !r.isActive:
 	case r.barrierView > 0 && m.finalized.View >= r.barrierView:
 		m.finishRecovery(false)
-	case r.poll != nil && len(r.poll.hasReplied) >= m.set.Quorum() && r.hasCompleteLog:
+	case r.hasCompleteLog:
 		m.finishRecovery(false)
 	case r.poll != nil && len(r.poll.hasReplied) >= m.set.Quorum():
 		m.finishPoll()

@@ -65,21 +65,27 @@ type application struct {
 	isPoolTickScheduled bool
 }
 
-func (p *process) startApplication() {
+// startApplication keeps the chain, the pool and the submissions of previous, if that is a validator of an earlier epoch.
+func (p *process) startApplication(previous *process) {
 	getBlockHash := func(height protocol.Height) (common.Hash, error) {
 		return buildCheckpoint(p.host.disk.payloads[height-1]).BlockHash, nil
 	}
 	p.application = application{
-		chain:      p.ledger.NewChain(),
 		attester:   pin.NewAttester(p.network, p.signers[p.self], p.external.tree),
 		certifier:  p.newCertifier(getBlockHash),
 		executedAt: make(map[common.Hash]time.Duration),
 	}
-	p.executeUpTo(p.host.disk.getHeight())
+	if previous != nil && previous.isValidator() {
+		p.chain, p.pool, p.pending, p.receiptHeight = previous.chain, previous.pool, previous.pending, previous.receiptHeight
+		p.pool.EnterEpoch(p.network, p.self)
+	} else {
+		p.chain = p.ledger.NewChain()
+		p.executeUpTo(p.host.disk.getHeight())
+		p.pool = p.newPool()
+	}
 	if last := p.getLastDelivered(); p.network.IsEndedBy(last) {
 		p.runAfter(0, func(p *process) { p.finishExecution(last) })
 	}
-	p.pool = p.newPool()
 	p.duties = p.newDutyTracker()
 	adapter := services{p, p.pool}
 	p.ordering = &ordering.Application{

@@ -79,13 +79,25 @@ func (s *Simulation) startChange() {
 	for range 2 {
 		limits := e.network.Limits
 		limits.TransactionBytes = 1<<20 + s.random.Uint64N(8<<20)
-		change := e.signChange(s.drawKeys(e.keys), limits, e.checker.quorumSize)
-		s.writeTrace("the operators sign epoch %d with keys %d", change.Epoch, listKeys(change))
-		e.changes, e.checker.isApproved[change.Hash()] = append(e.changes, change), true
+		s.approveChange(e, s.drawKeys(e.keys), limits)
 	}
 	for _, change := range e.changes[:1+s.random.IntN(2)] {
 		s.submitChange(e, change)
 	}
+}
+
+// ShuffleValidators submits a change that keeps the validators and gives them new indexes. The result reports whether it has taken effect.
+func (s *Simulation) ShuffleValidators() (isApplied func() bool) {
+	e := s.getLatestEpoch()
+	s.approveChange(e, shuffleElements(s.random, e.keys), e.network.Limits)
+	s.submitChange(e, e.changes[0])
+	return func() bool { return s.getLatestEpoch() != e }
+}
+
+func (s *Simulation) approveChange(e *epoch, keys []keyID, limits protocol.BlockLimits) {
+	change := e.signChange(keys, limits, e.checker.quorumSize)
+	s.writeTrace("the operators sign epoch %d with keys %d", change.Epoch, keys)
+	e.changes, e.checker.isApproved[change.Hash()] = append(e.changes, change), true
 }
 
 // submitChange tries a random validator of e in each submitInterval, until e has ended.

@@ -72,7 +72,7 @@ func (s *Simulation) restartAllHosts() {
 func (s *Simulation) listRequiredHosts() []*host {
 	isRequired, latest := make(map[*host]bool), s.getLatestEpoch()
 	addQuorum := func(keys []keyID) (hasHistory bool) {
-		hosts := s.shuffleHosts(s.listHosts(func(h *host) bool { return !s.hosts[h.key].isFaulty && slices.Contains(keys, h.key) }))
+		hosts := shuffleElements(s.random, s.listHosts(func(h *host) bool { return !s.hosts[h.key].isFaulty && slices.Contains(keys, h.key) }))
 		for _, h := range hosts[:quorum.ComputeQuorum(len(keys))] {
 			isRequired[h] = true
 			hasHistory = hasHistory || (h.disk.epoch == latest.network.Epoch() && h.disk.gapEnd == 0)

@@ -28,6 +28,9 @@ func (p *process) replayEpoch(previous *process) {
 // selectChange returns the change for a proposal. A Byzantine leader omits it, or takes a competing one, one of an
 // earlier epoch, or one that lacks a signature.
 func (p *process) selectChange() *protocol.SignedChange {
+	if p.host.isDutyLiar() {
+		return nil
+	}
 	if p.host.lie == NoLie || p.config.MaxValidatorCount == 0 {
 		return p.pendingChange
 	}

@@ -96,10 +96,30 @@ func (p *process) enterEpoch(number quorum.Epoch) {
 	p.runAfter(p.drawSyncTime(), func(p *process) {
 		h := p.host
 		h.disk.enterEpoch(number, p.history.chain[:p.epochs[number].network.GetParentPayload().Height])
-		p.startProcess(h, p.firstUnstartedEpoch)
+		p.startProcess(h, p)
 		h.process.replayEpoch(p)
-		p.connectHost(h)
 	})
+}
+
+// openLinks connects a validator with those that entered the epoch before it. Like the engine's first poll, it reports the missing links.
+func (p *process) openLinks() {
+	if !p.isValidator() {
+		return
+	}
+	p.runAfter(simplex.DutyPollInterval, func(p *process) {
+		for index, key := range p.keys {
+			if key != p.host.key && !p.areLinked(p.host, p.hosts[key]) {
+				p.stepMachine(simplex.Disconnected{Peer: quorum.ValidatorIndex(index)})
+			}
+		}
+	})
+	for _, h := range p.hosts {
+		if peer := h.process; peer != nil && peer.epoch == p.epoch && peer.isValidator() && peer.self != p.self {
+			handoverTime := p.config.GetDelay(p.host.key, h.key)
+			p.runAfter(handoverTime, func(p *process) { p.reportConnection(peer.self) })
+			peer.runAfter(handoverTime, func(peer *process) { peer.reportConnection(p.self) })
+		}
+	}
 }
 
 // exchangeHistory passes ends and finalized payloads in both directions, whatever the epochs. Byzantine hosts pass none.

@@ -82,7 +82,7 @@ func (s *Simulation) runFaults(duration time.Duration) error {
 
 // assignFaults returns hosts in random order. The first f are faulty, and the first liarCount of those are Byzantine.
 func (s *Simulation) assignFaults(hosts []*host) (shuffled []*host, liarCount int) {
-	shuffled, faultyCount := s.shuffleHosts(hosts), quorum.ComputeMaxFaulty(len(hosts))
+	shuffled, faultyCount := shuffleElements(s.random, hosts), quorum.ComputeMaxFaulty(len(hosts))
 	liarCount = drawElement(s.random, 0, s.random.IntN(faultyCount+1), faultyCount)
 	drawLie := func() Lie { return 1 + Lie(s.random.IntN(int(lieCount)-1)) }
 	lies := []Lie{drawLie(), drawLie(), drawLie()}
@@ -93,12 +93,6 @@ func (s *Simulation) assignFaults(hosts []*host) (shuffled []*host, liarCount in
 	}
 	s.diskLosers = append(s.diskLosers, shuffled[liarCount:faultyCount]...)
 	return shuffled, liarCount
-}
-
-func (s *Simulation) shuffleHosts(hosts []*host) []*host {
-	shuffled := slices.Clone(hosts)
-	s.random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	return shuffled
 }
 
 func (s *Simulation) listHosts(isSelected func(*host) bool) []*host {

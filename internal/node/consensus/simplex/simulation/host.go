@@ -63,7 +63,9 @@ type process struct {
 	// firstUnstartedEpoch, unless 0, had not started at the host's last restart. isOpenAt holds the claims that establish it.
 	firstUnstartedEpoch quorum.Epoch
 	isOpenAt            map[quorum.ValidatorIndex]bool
-	isLeaving           bool
+	// switchedAt is the time at which the process entered its epoch, or 0 if it started there.
+	switchedAt time.Duration
+	isLeaving  bool
 }
 
 func (s *Simulation) addHost(key keyID) *host {
@@ -76,12 +78,16 @@ func (s *Simulation) addHost(key keyID) *host {
 // startHost does nothing if h is running.
 func (s *Simulation) startHost(h *host) {
 	if h.process == nil {
-		s.startProcess(h, 0)
+		s.startProcess(h, nil)
 	}
 }
 
-func (s *Simulation) startProcess(h *host, firstUnstartedEpoch quorum.Epoch) {
-	p := &process{Simulation: s, epoch: s.epochs[h.disk.epoch], host: h, firstUnstartedEpoch: firstUnstartedEpoch, isOpenAt: make(map[quorum.ValidatorIndex]bool)}
+// startProcess continues previous in a later epoch. After a restart, previous is nil.
+func (s *Simulation) startProcess(h *host, previous *process) {
+	p := &process{Simulation: s, epoch: s.epochs[h.disk.epoch], host: h, isOpenAt: make(map[quorum.ValidatorIndex]bool)}
+	if previous != nil {
+		p.firstUnstartedEpoch, p.switchedAt = previous.firstUnstartedEpoch, s.now
+	}
 	p.self = p.findIndex(h.key)
 	h.process, h.index = p, p.self
 	s.writeTrace("%s starts at height %d", h, h.disk.getHeight())
@@ -93,17 +99,20 @@ func (s *Simulation) startProcess(h *host, firstUnstartedEpoch quorum.Epoch) {
 		return
 	}
 	p.locator, p.topology = collectors.NewLocator(p.network.ValidatorSet, h.index, s.now), collectors.NewTopology(len(p.signers))
-	p.startApplication()
+	p.startApplication(previous)
 	deliveredHeight, _ := p.ordering.LastDelivered()
 	p.machine = simplex.NewMachine(simplex.MachineConfig{
 		Network: p.network, Signer: p.signers[h.index], Codec: p.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / s.config.PayloadScale,
-		GetTopology: p.getTopology, HasCompleteLog: firstUnstartedEpoch > 0,
+		GetTopology: p.getTopology, HasCompleteLog: p.firstUnstartedEpoch > 0,
 		Seed: s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: deliveredHeight,
 	}, s.now)
 	p.stepAfter(0, simplex.Tick{})
 	p.runAfter(0, (*process).tickCertifier)
 	p.runAfter(0, (*process).sendProbes)
 	p.runAfter(0, (*process).pollDuty)
+	if p.network.Epoch() > 0 {
+		p.openLinks()
+	}
 }
 
 func (p *process) getTopology() collectors.Topology { return p.topology }
@@ -136,9 +145,14 @@ func (s *Simulation) connectHost(h *host) {
 		return
 	}
 	s.transmit(h, allPeers, 0, func(peer *process) {
-		peer.stepMachine(simplex.Connected{Peer: index})
-		s.transmit(peer.host, index, 0, func(p *process) { p.stepMachine(simplex.Connected{Peer: peer.self}) })
+		peer.reportConnection(index)
+		s.transmit(peer.host, index, 0, func(p *process) { p.reportConnection(peer.self) })
 	})
+}
+
+func (p *process) reportConnection(peer quorum.ValidatorIndex) {
+	p.stepMachine(simplex.Connected{Peer: peer})
+	p.pool.ObserveConnection(peer)
 }
 
 // CrashValidator stops a validator for the rest of the run.

@@ -29,10 +29,19 @@ type linkFaults struct {
 // transmit schedules receive on the addressed validators that run in the sender's epoch.
 func (s *Simulation) transmit(from *host, to quorum.ValidatorIndex, bulkBytes int, receive func(*process)) {
 	for _, target := range s.hosts {
-		if (to == allPeers || target.index == to) && target.process != nil && target.disk.epoch == from.disk.epoch && target.process.isValidator() {
+		if (to == allPeers || target.index == to) && s.areLinked(from, target) {
 			s.transmitToHost(from, target, bulkBytes, receive)
 		}
 	}
+}
+
+// areLinked reports whether target is a validator in the epoch of from, and the handover of their connection to that epoch is complete.
+func (s *Simulation) areLinked(from, target *host) bool {
+	if target.process == nil || target.disk.epoch != from.disk.epoch || !target.process.isValidator() {
+		return false
+	}
+	switchedAt := max(from.process.switchedAt, target.process.switchedAt)
+	return switchedAt == 0 || s.now >= switchedAt+s.config.GetDelay(from.key, target.key)
 }
 
 // transmitToHost lets only bulkBytes occupy the sender's uplink, because votes have a lane of their own.

@@ -14,11 +14,13 @@ import (
 
 func (p *process) getMonotonicTime() time.Time { return time.UnixMilli(genesisTimestamp).Add(p.now) }
 
+// newPool returns a pool that calls the host's current process, because it outlasts the epoch of p.
 func (p *process) newPool() *mempool.Machine {
+	h := p.host
 	return mempool.NewMachine(mempool.Config{
 		Network: p.network, Self: p.self, BlockInterval: p.config.BlockInterval, Now: p.getMonotonicTime, Logger: slog.New(slog.DiscardHandler),
-		NextLeaders:      p.listNextLeaders,
-		GetNetworkHeight: func() protocol.Height { return p.receiptHeight },
+		NextLeaders:      func(count int) []quorum.ValidatorIndex { return h.process.listNextLeaders(count) },
+		GetNetworkHeight: func() protocol.Height { return h.process.receiptHeight },
 	}, mempool.Environment{
 		Chain: p.chain, GetState: func(height protocol.Height) (mempool.State, error) { return p.chain.GetState(height), nil },
 		DecodeSubmitted: p.ledger.DecodeSubmitted, Random: rand.New(rand.NewPCG(p.config.Seed, uint64(p.self))),
@@ -26,8 +28,10 @@ func (p *process) newPool() *mempool.Machine {
 			p.workload.getCost(p.host).RecoveryCount++
 			return p.ledger.Decode(raw)
 		},
-		Send:        func(_ p2p.ChannelID, to quorum.ValidatorIndex, message []byte) { p.sendPoolMessage(to, message) },
-		RequestTick: func() { p.schedulePoolTick(0) },
+		Send: func(_ p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
+			h.process.sendPoolMessage(to, message)
+		},
+		RequestTick: func() { h.process.schedulePoolTick(0) },
 	})
 }
 

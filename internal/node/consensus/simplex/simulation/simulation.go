@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
@@ -150,6 +151,12 @@ func (s *Simulation) writeTrace(format string, args ...any) {
 // drawDuration returns a uniform duration from 0 to limit.
 func (s *Simulation) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit) + 1))
+}
+
+func shuffleElements[T any](random *rand.Rand, elements []T) []T {
+	shuffled := slices.Clone(elements)
+	random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	return shuffled
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {

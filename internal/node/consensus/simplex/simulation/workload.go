@@ -193,7 +193,7 @@ func (w *workload) computePercentiles(minTip int64) (p50, p99, highest time.Dura
 
 func (p *process) issueReceipts() {
 	certified := p.certifier.Certified()
-	if certified.Height == p.receiptHeight {
+	if certified.Height <= p.receiptHeight {
 		return
 	}
 	p.receiptHeight = certified.Height
