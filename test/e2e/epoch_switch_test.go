@@ -153,7 +153,8 @@ func TestRunningNodesChangeEpochs(t *testing.T) {
 }
 
 func (n *epochNetwork) replaceKey() {
-	n.killValidator(5) // It returns three epochs later.
+	n.killValidator(5) // It returns three epochs later, and needs the orphaned pin.
+	n.orphanPin()
 	_, keys, err := node.GenerateNextKeyFile(n.loadConfig(6), true)
 	require.NoError(n.t, err)
 	replacement := n.describeNode(6, keys)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -42,7 +43,8 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 				return err
 			}
 		}
-		if !retry.isDue() {
+		// A new validator may wait for hours to be admitted, which must not lengthen its retry interval.
+		if mesh := s.config.Mesh; !retry.isDue() || len(mesh.ListConnectedPeers())+len(p2p.Followers{Mesh: mesh}.ListConnectedPeers()) == 0 {
 			continue
 		}
 		switch err := s.backfillGaps(ctx); {
