@@ -1,5 +1,7 @@
 # One rank, one admission rule and the inclusion wait
 
+[Witnesses](witnesses.md) have since replaced the broadcasts, reports and requests of this entry.
+
 ## Problem
 
 Blocks were capped by declared gas, and tips had no effect. Admission had 18 constants, tuned for rotating leaders. A stable leader also needs a

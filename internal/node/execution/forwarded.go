@@ -1,25 +1,25 @@
 package execution
 
-import (
-	"crypto/sha256"
-
-	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
-)
+import "github.com/pinchain/pinchain/internal/node/execution/senderhint"
 
 // GetHint returns the verified sender hint, or nil. The caller must not modify it.
 func (t *Transaction) GetHint() *senderhint.Hint { return t.hint }
 
-// VerifyHints saves Decode the sender recovery of encodings, if hints has the right senderhint.Hint for each.
-func (c *TransactionCache) VerifyHints(encodings [][]byte, hints []byte) {
-	batch := make([]*payloadEntry, len(encodings))
-	for index, raw := range encodings {
-		batch[index] = &payloadEntry{raw: raw, hint: getHint(hints, index)}
+// DecodeBatch returns the result of Decode for each of encodings, or nil for an invalid one.
+// hints is empty, or has an untrusted senderhint.Hint for each.
+func (c *TransactionCache) DecodeBatch(encodings [][]byte, hints []byte) []*Transaction {
+	batch := make([]*payloadEntry, len(hints)/senderhint.Size)
+	for index := range batch {
+		batch[index] = &payloadEntry{raw: encodings[index], hint: getHint(hints, index)}
 	}
 	(&entryDecoder{cache: c, threadCount: 1}).verifyHints(batch)
-}
-
-// FindDecoded returns the result of Decode if that needs no work, and otherwise nil.
-func (c *TransactionCache) FindDecoded(raw []byte) *Transaction {
-	transaction, _ := c.decoded.getValue(sha256.Sum256(raw))
-	return transaction
+	transactions := make([]*Transaction, len(encodings))
+	for index, raw := range encodings {
+		if index < len(batch) && batch[index].transaction != nil {
+			transactions[index] = batch[index].transaction
+		} else {
+			transactions[index], _ = c.Decode(raw)
+		}
+	}
+	return transactions
 }

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -54,6 +57,32 @@ func BenchmarkLeader(b *testing.B) {
 			for name, sum := range times {
 				b.ReportMetric(sum.Seconds()*1000/float64(b.N), name+"-ms/block")
 			}
+		})
+	}
+}
+
+// BenchmarkDecodeBatch decodes what a leader receives in maxHintDelay at 12,000 transactions a second.
+func BenchmarkDecodeBatch(b *testing.B) {
+	const batchLength = 240
+	network := newTestNetwork(b, 4).network
+	signer, entryCache := types.LatestSigner(execution.NewChainConfig(network)), execution.NewTransactionCache(network)
+	var encodings [][]byte
+	for index := range batchLength {
+		key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{byte(index)}))
+		raw, err := types.MustSignNewTx(key, signer, &types.DynamicFeeTx{Data: make([]byte, 200)}).MarshalBinary()
+		require.NoError(b, err)
+		encodings = append(encodings, raw)
+	}
+	var hints []byte
+	for _, transaction := range entryCache.DecodeBatch(encodings, nil) {
+		hints = append(hints, transaction.GetHint()[:]...)
+	}
+	for name, hints := range map[string][]byte{"with hints": hints, "without hints": nil} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				execution.NewTransactionCache(network).DecodeBatch(encodings, hints)
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*batchLength), "µs/transaction")
 		})
 	}
 }

@@ -44,7 +44,7 @@ type forwarder struct {
 }
 
 // updateWindow limits what a backlogged node forwards to twice maxQueueDelay of its share of the blocks. The leader is
-// the busiest machine, and its cost of a proposal grows with its pool, so the rest of a backlog stays at the entry nodes.
+// the busiest machine, and each new one must validate its pool again, so the rest of a backlog stays at the entry nodes.
 func (m *Machine) updateWindow(now time.Time) {
 	f := &m.forwarder
 	f.isBacklogged = m.isCongested(now) || slices.ContainsFunc(m.backlog.swept, func(queued rankedEntry) bool {
@@ -92,6 +92,7 @@ func (m *Machine) updateLeaders(now time.Time, leaders []quorum.ValidatorIndex) 
 
 // resetWaits gives a new leader the whole deadline.
 func (m *Machine) resetWaits(now time.Time) {
+	m.recordTermEnd(now)
 	m.forwarder.leaderChangedAt, m.overrunCount = now, 0
 	m.inclusionWait.Store(0)
 	clear(m.reports)
@@ -137,13 +138,17 @@ func (m *Machine) retrySubmissions(now time.Time, minAge time.Duration) {
 	}
 }
 
+// estimateLoad returns the network's transactions a second, up to fullBatchingRate.
+func (m *Machine) estimateLoad() int {
+	if m.forwarder.isBacklogged {
+		return fullBatchingRate
+	}
+	return min(m.capacity.computeTransactionRate(), fullBatchingRate)
+}
+
 // sendQueued returns the earlier of deadline and the time at which the next batch is due.
 func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
-	load := min(m.capacity.computeTransactionRate(), fullBatchingRate)
-	if m.forwarder.isBacklogged {
-		load = fullBatchingRate
-	}
-	interval := max(time.Duration(m.countValidators()*load)*time.Second/(leaderMessageRate*fullBatchingRate), minBatchInterval)
+	interval := max(time.Duration(m.countValidators()*m.estimateLoad())*time.Second/(leaderMessageRate*fullBatchingRate), minBatchInterval)
 	for _, r := range m.forwarder.recipients {
 		if dueAt := r.sentAt.Add(interval); now.Before(dueAt) {
 			if len(r.queue) > 0 && dueAt.Before(deadline) {

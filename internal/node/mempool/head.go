@@ -60,11 +60,11 @@ func (m *Machine) advanceHead(latest *execution.Block) (*chainHead, error) {
 	if err != nil && !hasSkippedBlocks {
 		return nil, err
 	}
-	nextBaseFee := execution.ComputeNextBaseFee(m.capacity.rules, latest.ExtractHeader())
-	head := &chainHead{Block: latest, header: latest.Header(), nextBaseFee: clampFee(nextBaseFee), state: state}
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	nextBaseFee := execution.ComputeNextBaseFee(m.capacity.rules, latest.ExtractHeader())
+	head := &chainHead{Block: latest, header: latest.Header(), nextBaseFee: clampFee(nextBaseFee), state: state}
 	for hasSkippedBlocks && len(m.table.accounts) > 0 {
 		m.table.removeEntry(m.table.accounts[0].entries[0], fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired))
 	}

@@ -1,11 +1,10 @@
 package mempool
 
 import (
-	"cmp"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
@@ -24,15 +23,16 @@ const (
 var errWrongHint = errkind.Invalidf("a forwarded transaction has a wrong sender hint")
 
 type hintBatch struct {
-	encodings [][]byte
-	hints     []byte
+	encodings    [][]byte
+	hints        []byte
+	transactions []*execution.Transaction
 	// isFull ends the delay, and isVerified the wait of the other callers.
 	isFull, isVerified chan struct{}
 }
 
-// hintBatcher merges concurrent calls of verify. It is safe for concurrent use.
+// hintBatcher merges concurrent calls of decode. It is safe for concurrent use.
 type hintBatcher struct {
-	verify func(encodings [][]byte, hints []byte)
+	decode func(encodings [][]byte, hints []byte) []*execution.Transaction
 
 	mutex sync.Mutex
 	open  *hintBatch
@@ -42,44 +42,47 @@ type hintBatcher struct {
 	isBatching  bool
 }
 
-// verifyHints implements Environment.VerifyHints. The caller that opens a batch verifies it.
-func (b *hintBatcher) verifyHints(encodings [][]byte, hints []byte) {
-	batch, isFirst := b.joinBatch(encodings, hints)
-	if !isFirst {
-		<-batch.isVerified
-		return
+// decodeChunk implements Environment.DecodeReceived. The caller that opens a batch decodes it.
+func (b *hintBatcher) decodeChunk(encodings [][]byte, hints []byte) []*execution.Transaction {
+	if len(hints) == 0 {
+		return b.decode(encodings, nil)
 	}
-	select {
-	case <-batch.isFull:
-	case <-time.After(maxHintDelay):
+	batch, offset := b.joinBatch(encodings, hints)
+	if offset == 0 {
+		select {
+		case <-batch.isFull:
+		case <-time.After(maxHintDelay):
+		}
+		b.mutex.Lock()
+		if b.open == batch {
+			b.open = nil
+		}
+		b.mutex.Unlock()
+		batch.transactions = b.decode(batch.encodings, batch.hints)
+		close(batch.isVerified)
 	}
-	b.mutex.Lock()
-	if b.open == batch {
-		b.open = nil
-	}
-	b.mutex.Unlock()
-	b.verify(batch.encodings, batch.hints)
-	close(batch.isVerified)
+	<-batch.isVerified
+	return batch.transactions[offset:][:len(encodings)]
 }
 
 // joinBatch does not delay a full chunk, because its peer has more.
-func (b *hintBatcher) joinBatch(encodings [][]byte, hints []byte) (batch *hintBatch, isFirst bool) {
+func (b *hintBatcher) joinBatch(encodings [][]byte, hints []byte) (batch *hintBatch, offset int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.count += len(encodings)
 	if elapsed := time.Since(b.windowStart); elapsed >= rateWindow {
 		b.isBatching, b.windowStart, b.count = float64(b.count) >= minBatchedRate*elapsed.Seconds(), time.Now(), 0
 	}
-	if isFirst = b.open == nil; isFirst {
+	if b.open == nil {
 		b.open = &hintBatch{isFull: make(chan struct{}), isVerified: make(chan struct{})}
 	}
-	batch = b.open
+	batch, offset = b.open, len(b.open.encodings)
 	batch.encodings, batch.hints = append(batch.encodings, encodings...), append(batch.hints, hints...)
 	if !b.isBatching || len(encodings) == hintedChunkSize || len(batch.encodings) >= 4*hintedChunkSize {
 		b.open = nil
 		close(batch.isFull)
 	}
-	return batch, isFirst
+	return batch, offset
 }
 
 // appendHints appends the hints of pooled items to message, unless one is unknown.
@@ -95,19 +98,12 @@ func (m *Machine) appendHints(message []byte, items [][]byte) []byte {
 	return hinted
 }
 
-// admitHintedBatch ignores a peer's hints after a wrong one, which has made the verification of other peers' hints fail.
-func (m *Machine) admitHintedBatch(items [][]byte, hints []byte, peer *peerQuotas) (firstErr error) {
-	for chunk := range slices.Chunk(items, hintedChunkSize) {
-		m.environment.VerifyHints(chunk, hints[:len(chunk)*senderhint.Size])
-		for _, raw := range chunk {
-			transaction, err := m.environment.DecodeReceived(raw)
-			if err != nil || (transaction.GetHint() != nil && *transaction.GetHint() != senderhint.Hint(hints)) {
-				peer.hasSentWrongHint = true
-				return cmp.Or(err, errWrongHint)
-			}
-			hints = hints[senderhint.Size:]
+// hasWrongHint compares hints, which may be empty, with the verified ones of candidates.
+func hasWrongHint(candidates []*entry, hints []byte) bool {
+	for index, candidate := range candidates[:len(hints)/senderhint.Size] {
+		if hint := candidate.GetHint(); hint != nil && *hint != senderhint.Hint(hints[index*senderhint.Size:]) {
+			return true
 		}
-		firstErr = cmp.Or(firstErr, m.admitBatch(chunk, &peer.forwarded, nil))
 	}
-	return firstErr
+	return false
 }

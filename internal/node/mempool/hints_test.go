@@ -7,13 +7,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
-func TestRightHintsSaveTheLeaderItsSenderRecoveries(t *testing.T) {
+func TestLeaderUsesTheHintsOfAPeerUntilOneIsWrong(t *testing.T) {
 	const batchLength = 50
 	node := newTestNode(t)
 	var transfers, messages [][]byte
@@ -27,23 +29,21 @@ func TestRightHintsSaveTheLeaderItsSenderRecoveries(t *testing.T) {
 	cache := execution.NewTransactionCache(node.Network)
 	node.Config.Transactions = cache
 	node.resetPool()
-	recoveryCount := 0
-	node.pool.environment.DecodeReceived = func(raw []byte) (*execution.Transaction, error) {
-		if cache.FindDecoded(raw) == nil {
-			recoveryCount++
-		}
-		return cache.Decode(raw)
+	hintCount := 0
+	node.pool.environment.DecodeReceived = func(encodings [][]byte, hints []byte) []*execution.Transaction {
+		hintCount += len(hints) / senderhint.Size
+		return cache.DecodeBatch(encodings, hints)
 	}
 
 	require.NoError(t, node.pool.ReceiveMessage(1, messages[0]))
-	require.Zero(t, recoveryCount)
+	require.Equal(t, batchLength, hintCount)
 	corrupted := slices.Clone(messages[1])
 	corrupted[len(corrupted)-1]++
 	require.ErrorIs(t, node.pool.ReceiveMessage(1, corrupted), errkind.ErrInvalid)
 	require.NoError(t, node.pool.ReceiveMessage(1, messages[1]))
 	require.NoError(t, node.pool.ReceiveMessage(1, messages[2]))
 	require.NoError(t, node.pool.ReceiveMessage(2, messages[3]))
-	require.Equal(t, 2*batchLength, recoveryCount, "only the hints of peer 1 are ignored")
+	require.Equal(t, 3*batchLength, hintCount, "only the later hints of peer 1 are ignored")
 	require.Equal(t, transfers, node.selectTransactions(node.GetHeadPayload()))
 }
 
@@ -51,10 +51,19 @@ func TestHintsWaitForABatchOnlyAtAHighRate(t *testing.T) {
 	for rate, expectedLength := range map[time.Duration]int{3000: 1, 10_000: 200} {
 		synctest.Test(t, func(t *testing.T) {
 			lengths := make(chan int, rate)
-			batcher := &hintBatcher{verify: func(encodings [][]byte, _ []byte) { lengths <- len(encodings) }}
+			batcher := &hintBatcher{decode: func(encodings [][]byte, _ []byte) (decoded []*execution.Transaction) {
+				lengths <- len(encodings)
+				for _, raw := range encodings {
+					decoded = append(decoded, &execution.Transaction{Raw: raw})
+				}
+				return decoded
+			}}
 			var peers sync.WaitGroup
-			for range rate / 2 {
-				peers.Go(func() { batcher.verifyHints(make([][]byte, 1), nil) })
+			for index := range rate / 2 {
+				peers.Go(func() {
+					raw := []byte(index.String())
+					assert.Equal(t, []*execution.Transaction{{Raw: raw}}, batcher.decodeChunk([][]byte{raw}, make([]byte, senderhint.Size)))
+				})
 				time.Sleep(time.Second / rate)
 			}
 			peers.Wait()

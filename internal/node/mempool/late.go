@@ -23,7 +23,10 @@ const (
 	// With a third of them Byzantine, one batch in 6,000 has no honest witness.
 	witnessCount      = 8
 	lateBatchInterval = 150 * time.Millisecond
-	// witnessTimeout is the time after which an unordered submission goes to other witnesses.
+	// At a high load there are fewer witnesses, so that their relays of each new transaction stay near maxRelayRate a second.
+	maxRelayRate    = 26_000
+	minWitnessCount = 3
+	// witnessTimeout is the time after which an unordered submission first goes to other witnesses. It then grows.
 	witnessTimeout = 500 * time.Millisecond
 )
 
@@ -60,7 +63,7 @@ func (m *Machine) sendLateBatches(now time.Time, waiting []rankedEntry) {
 	if items := m.selectLateItems(now, waiting); len(items) > 0 {
 		m.late.sentAt = now
 		m.lateCount.Add(uint64(len(items)))
-		m.sendItems(KindLate, items, m.drawWitnesses(now, witnessCount)...)
+		m.sendItems(KindLate, items, m.drawWitnesses(now, min(max(maxRelayRate/max(m.estimateLoad(), 1), minWitnessCount), witnessCount))...)
 	}
 }
 
@@ -69,7 +72,7 @@ func (m *Machine) sendLateBatches(now time.Time, waiting []rankedEntry) {
 func (m *Machine) selectLateItems(now time.Time, waiting []rankedEntry) (items [][]byte) {
 	isDue := make(map[*account]bool)
 	for _, next := range waiting {
-		if now.Sub(next.entry.submission.declaredLateAt) >= witnessTimeout {
+		if now.Sub(next.entry.submission.declaredLateAt) >= max(witnessTimeout, m.computeLateness(next.entry)*2/3) {
 			isDue[next.entry.account] = true
 		}
 	}

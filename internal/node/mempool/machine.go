@@ -77,11 +77,10 @@ type Config struct {
 type Environment struct {
 	Chain    Chain
 	GetState func(protocol.Height) (State, error)
-	// DecodeSubmitted and DecodeReceived recover the sender of a client's and of a peer's transaction.
+	// DecodeSubmitted recovers the sender of a client's transaction.
 	DecodeSubmitted func(raw []byte, tip int64) (*execution.Transaction, error)
-	DecodeReceived  func(raw []byte) (*execution.Transaction, error)
-	// VerifyHints only makes DecodeReceived faster for encodings. It is called only for messages with hints.
-	VerifyHints func(encodings [][]byte, hints []byte)
+	// DecodeReceived is execution.TransactionCache.DecodeBatch for a peer's transactions.
+	DecodeReceived func(encodings [][]byte, hints []byte) []*execution.Transaction
 	// Send must not block. The peer passes message to Machine.ReceiveMessage.
 	Send func(channel p2p.ChannelID, to quorum.ValidatorIndex, message []byte)
 	// RequestTick asks for a call of Machine.Tick. It must not block.
@@ -124,6 +123,8 @@ type Machine struct {
 	reports        []waitReport
 	sweptAt        time.Time
 	selectionCount uint64
+	// relievedUntil is when getBusyPercent is busyPercent again.
+	relievedUntil time.Time
 	// overrunCount counts the leader's proposals beyond toleratedProposalLead. Each adds a block interval to the
 	// inclusion wait, because the execution lag that they cause stops all other waits.
 	overrunCount int
@@ -140,7 +141,7 @@ func NewMachine(config Config, environment Environment) *Machine {
 		chainConfig: chainConfig,
 		signer:      types.LatestSigner(chainConfig),
 		table:       newTable(),
-		quotas:      &quotas{local: quota{limit: maxOriginWeight}},
+		quotas:      &quotas{local: quota{limit: maxOriginWeight}, ordered: quota{limit: maxOriginWeight}},
 		estimator:   newEstimator(),
 		capacity:    newCapacityModel(config),
 	}
@@ -159,6 +160,9 @@ func (m *Machine) EnterEpoch(network *protocol.Network, self quorum.ValidatorInd
 		}
 	}
 	m.payloads.payloads = slices.DeleteFunc(m.payloads.payloads, func(tracked *trackedPayload) bool { return tracked.finalizedAt.IsZero() })
+	if rules, err := protocol.GetRules(network.GetRulesVersion()); err == nil { // Execution stops at unknown rules.
+		m.capacity.rules = rules
+	}
 	m.config.Network, m.config.Self, m.capacity.limits = network, self, network.Limits
 	m.quotas.peers, m.reports = newPeerQuotas(m.countValidators()), make([]waitReport, m.countValidators())
 	m.witness, m.forwarder.recipients = newWitness(network.ValidatorSet), nil

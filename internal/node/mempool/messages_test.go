@@ -51,8 +51,7 @@ func FuzzReceiveMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, list []byte) {
 		n := newTestNetwork(t, 4)
 		machine := n.nodes[0].Machine
-		cache := execution.NewTransactionCache(n.network)
-		machine.environment.DecodeReceived, machine.environment.VerifyHints = cache.Decode, cache.VerifyHints
+		machine.environment.DecodeReceived = execution.NewTransactionCache(n.network).DecodeBatch
 		for kind := range KindWaitReport + 2 {
 			message := append([]byte{byte(kind)}, list...)
 			_ = limit.Check(t, len(message), func() error { return machine.ReceiveMessage(1, message) })

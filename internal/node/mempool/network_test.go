@@ -96,7 +96,7 @@ func (n *testNetwork) newNode(self quorum.ValidatorIndex) *networkNode {
 		GetNetworkHeight: func() protocol.Height { return chain.Head().Load().Height() },
 	}, Environment{
 		Chain: chain, GetState: func(height protocol.Height) (State, error) { return chain.GetState(height), nil },
-		DecodeSubmitted: n.ledger.DecodeSubmitted, DecodeReceived: n.ledger.Decode, RequestTick: func() {}, Random: rand.New(rand.NewPCG(uint64(self), 0)),
+		DecodeSubmitted: n.ledger.DecodeSubmitted, DecodeReceived: n.ledger.DecodeReceived, RequestTick: func() {}, Random: rand.New(rand.NewPCG(uint64(self), 0)),
 		Send: func(_ p2p.ChannelID, to quorum.ValidatorIndex, encoding []byte) {
 			n.messages = append(n.messages, testMessage{self, to, n.now.Add(linkDelay), encoding})
 		},

@@ -237,3 +237,32 @@ func TestHalfOfTheCapacityDoesNotExtendTheDeadline(t *testing.T) {
 	n.runClients(1400*time.Millisecond, client)
 	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
 }
+
+// The voters use only 40% of their time at the throughput of any leader, which alone excuses no wait.
+func TestOverloadThatEveryLeaderLimitsCausesNoSeriesOfLeaderChanges(t *testing.T) {
+	const validatorCount, duration = 16, 20 * time.Second
+	n := newTestNetwork(t, validatorCount)
+	for index, node := range n.nodes {
+		node.slowdown, node.config.GetNetworkHeight = time.Duration(3+index%3), n.nodes[validatorCount-1].config.GetNetworkHeight
+	}
+	n.nodes[0].slowdown = 10
+	changeCount, relayedCount, executedCount := 0, 0, 0
+	n.isDropped = func(message testMessage) bool {
+		if kind, items, _ := DecodeMessage(message.encoding); kind == KindRelayed {
+			relayedCount += len(items)
+		}
+		return false
+	}
+	client := newClient(200, 1, time.Millisecond/10)
+	for range duration / blockInterval {
+		n.runClients(blockInterval, client)
+		if executedCount += client.executedCount; n.nodes[validatorCount-1].computeAdoptedWait(n.now) > inclusionDeadline {
+			n.nodes[n.leaders[0]].slowdown, n.nodes[n.leaders[1]].slowdown = 4, 10
+			n.changeLeader(n.leaders[1])
+			changeCount++
+		}
+	}
+	t.Logf("%d changes of leader, %d executed, %d relayed", changeCount, executedCount, relayedCount)
+	require.LessOrEqual(t, changeCount, 3)
+	require.Less(t, relayedCount, 5*executedCount)
+}

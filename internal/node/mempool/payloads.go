@@ -56,6 +56,9 @@ func (m *Machine) trackPayload(payload *protocol.SealedPayload) *trackedPayload 
 	for _, raw := range payload.Transactions {
 		if e := m.table.findEncoding(raw); e != nil {
 			e.orderedHeight = max(e.orderedHeight, payload.Height)
+			if e.submission == nil && m.quotas.ordered.hasCapacity(e) {
+				e.setQuota(&m.quotas.ordered)
+			}
 		}
 	}
 	tracked := m.payloads.findPayload(payload.Hash)

@@ -27,23 +27,20 @@ type Pool struct {
 // New returns an empty pool. It opens channels, so it must precede mesh.Run.
 func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache) *Pool {
 	pool := &Pool{tickRequests: make(chan struct{}, 1)}
-	submitted := &recoveryQueue{decode: newCoreLimit().limitDecoder(transactions.Decode), getTime: config.Now, countByTip: make(map[int64]int)}
-	peerCores := newCoreLimit()
-	decodeReceived := peerCores.limitDecoder(transactions.Decode)
-	hints := &hintBatcher{verify: func(encodings [][]byte, hints []byte) {
-		peerCores.runCall(func() { transactions.VerifyHints(encodings, hints) })
+	clientCores, peerCores := newCoreLimit(), newCoreLimit()
+	submitted := &recoveryQueue{getTime: config.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (decoded *execution.Transaction, err error) {
+		clientCores.runCall(func() { decoded, err = transactions.Decode(raw) })
+		return decoded, err
+	}}
+	received := &hintBatcher{decode: func(encodings [][]byte, hints []byte) (decoded []*execution.Transaction) {
+		peerCores.runCall(func() { decoded = transactions.DecodeBatch(encodings, hints) })
+		return decoded
 	}}
 	pool.Machine = NewMachine(config, Environment{
 		Chain:           chain,
 		GetState:        func(height protocol.Height) (State, error) { return chain.GetState(height) },
 		DecodeSubmitted: submitted.decodeSubmission,
-		DecodeReceived: func(raw []byte) (*execution.Transaction, error) {
-			if transaction := transactions.FindDecoded(raw); transaction != nil {
-				return transaction, nil // It must not wait for a core.
-			}
-			return decodeReceived(raw)
-		},
-		VerifyHints: hints.verifyHints,
+		DecodeReceived:  received.decodeChunk,
 		Send: func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
 			(*pool.channels.Load())[id].Send(to, message)
 		},

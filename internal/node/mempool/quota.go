@@ -2,7 +2,7 @@ package mempool
 
 import (
 	"fmt"
-	"slices"
+	"sync/atomic"
 )
 
 // The weight of a transaction is its size in started KiB. It stands for memory, traffic and sender recovery.
@@ -43,12 +43,13 @@ func (e *entry) setQuota(charged *quota) {
 // peerQuotas has one quota for each kind of batch.
 type peerQuotas struct {
 	forwarded, late, relayed quota
-	// hasSentWrongHint belongs to the handler of the peer's forwarded batches.
-	hasSentWrongHint bool
+	hasSentWrongHint         atomic.Bool
 }
 
 type quotas struct {
 	local quota
+	// ordered takes over the forwarded entries that a payload holds, so that execution lag does not throttle a busy entry node.
+	ordered quota
 	// peers is indexed by validator.
 	peers []peerQuotas
 	// hasEvictionOrder means that the evictable lists date from after the last sweep.
@@ -56,11 +57,15 @@ type quotas struct {
 }
 
 func newPeerQuotas(validatorCount int) []peerQuotas {
-	return slices.Repeat([]peerQuotas{{
-		forwarded: quota{limit: computeForwardedLimit(validatorCount)},
-		late:      quota{limit: 2 * computeLateLimit(validatorCount)},
-		relayed:   quota{limit: witnessCount * computeLateLimit(validatorCount)},
-	}}, validatorCount)
+	peers := make([]peerQuotas, validatorCount)
+	for index := range peers {
+		peers[index] = peerQuotas{
+			forwarded: quota{limit: computeForwardedLimit(validatorCount)},
+			late:      quota{limit: 2 * computeLateLimit(validatorCount)},
+			relayed:   quota{limit: witnessCount * computeLateLimit(validatorCount)},
+		}
+	}
+	return peers
 }
 
 func computeForwardedLimit(validatorCount int) int {
@@ -94,7 +99,7 @@ func (m *Machine) buildEvictionOrder() {
 	m.quotas.hasEvictionOrder = true
 	var evictable []*entry
 	for e := range m.table.iterateEntries() {
-		if 2*e.quota.weight > e.quota.limit && m.isEvictable(e) {
+		if e.quota != &m.quotas.ordered && 2*e.quota.weight > e.quota.limit && m.isEvictable(e) {
 			evictable = append(evictable, e)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 
+	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -22,7 +23,6 @@ const (
 
 // ReceiveMessage handles a message of another node's Machine. It blocks for sender recovery and state reads.
 // A refusal gets no reply: the entry node retries. An error wraps errkind.ErrInvalid only if no honest node sends message.
-// The forwarded batches of one peer must not overlap.
 func (m *Machine) ReceiveMessage(from quorum.ValidatorIndex, message []byte) error {
 	kind, items, hints, err := splitMessage(message)
 	switch {
@@ -35,16 +35,18 @@ func (m *Machine) ReceiveMessage(from quorum.ValidatorIndex, message []byte) err
 	}
 	switch quotas := &m.quotas.peers[from]; kind {
 	case KindForwarded:
-		if len(hints) > 0 && !quotas.hasSentWrongHint {
-			return m.admitHintedBatch(items, hints, quotas)
+		if quotas.hasSentWrongHint.Load() {
+			hints = nil // A wrong one also makes the verification of other peers' hints fail.
 		}
-		return m.admitBatch(items, &quotas.forwarded, nil)
+		err := m.admitBatch(items, hints, &quotas.forwarded, nil)
+		quotas.hasSentWrongHint.CompareAndSwap(false, errors.Is(err, errWrongHint))
+		return err
 	case KindLate:
 		return m.receiveLateBatch(from, items)
 	case KindWaitReport:
 		return m.receiveReport(from, items)
 	default:
-		return m.admitBatch(items, &quotas.relayed, m.markRelayed)
+		return m.admitBatch(items, nil, &quotas.relayed, m.markRelayed)
 	}
 }
 
@@ -59,12 +61,16 @@ func (m *Machine) submitBatch(items [][]byte) (firstErr error) {
 
 // admitBatch charges items to charged, and returns the first refusal other than a used nonce. It stops at an invalid
 // transaction, which no honest peer sends. If markLate is not nil, it gets each pooled entry under the mutex.
-func (m *Machine) admitBatch(items [][]byte, charged *quota, markLate func(*entry)) (firstErr error) {
-	for chunk := range slices.Chunk(items, chunkSize) {
-		if chunk = m.renewPooled(chunk, charged, markLate); len(chunk) == 0 {
-			continue
-		}
-		candidates, addresses, err := m.decodeChunk(chunk)
+func (m *Machine) admitBatch(items [][]byte, hints []byte, charged *quota, markLate func(*entry)) (firstErr error) {
+	length := chunkSize
+	if len(hints) > 0 {
+		length = hintedChunkSize
+	}
+	items, hints = m.renewPooled(items, hints, charged, markLate)
+	for chunk := range slices.Chunk(items, length) {
+		chunkHints := hints[:min(len(chunk)*senderhint.Size, len(hints))]
+		hints = hints[len(chunkHints):]
+		candidates, addresses, err := m.decodeChunk(chunk, chunkHints)
 		if err != nil {
 			return err
 		}
@@ -83,33 +89,35 @@ func (m *Machine) admitBatch(items [][]byte, charged *quota, markLate func(*entr
 }
 
 // renewPooled handles the pooled transactions that no state read could unblock, and returns the others.
-func (m *Machine) renewPooled(chunk [][]byte, charged *quota, markLate func(*entry)) (unknown [][]byte) {
+func (m *Machine) renewPooled(items [][]byte, hints []byte, charged *quota, markLate func(*entry)) (others [][]byte, otherHints []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.DeleteFunc(chunk, func(raw []byte) bool {
-		e := m.table.findEncoding(raw)
-		isRenewed := e != nil && (e.rank.tip != blockedTip || e.account.readHeight == m.payloads.executedHeight)
-		if isRenewed {
+	for index, raw := range items {
+		if e := m.table.findEncoding(raw); e != nil && (e.rank.tip != blockedTip || e.account.readHeight == m.payloads.executedHeight) {
 			m.renewEntry(e, charged, markLate)
+		} else if others = append(others, raw); len(hints) > 0 {
+			otherHints = append(otherHints, hints[index*senderhint.Size:][:senderhint.Size]...)
 		}
-		return isRenewed
-	})
+	}
+	return others, otherHints
 }
 
-func (m *Machine) decodeChunk(chunk [][]byte) (candidates []*entry, addresses []common.Address, err error) {
+func (m *Machine) decodeChunk(chunk [][]byte, hints []byte) (candidates []*entry, addresses []common.Address, err error) {
 	if _, err := m.syncHead(); err != nil {
 		return nil, nil, err
 	}
-	for _, raw := range chunk {
-		transaction, err := m.environment.DecodeReceived(raw)
-		if err != nil {
-			return nil, nil, err
+	for index, transaction := range m.environment.DecodeReceived(chunk, hints) {
+		if transaction == nil {
+			return nil, nil, errkind.Invalidf("a transaction of %d bytes has an invalid encoding or signature", len(chunk[index]))
 		}
 		candidate, err := m.newCandidate(transaction)
 		if err != nil {
 			return nil, nil, err
 		}
 		candidates, addresses = append(candidates, candidate), append(addresses, candidate.Sender)
+	}
+	if hasWrongHint(candidates, hints) {
+		return nil, nil, errWrongHint
 	}
 	return candidates, addresses, nil
 }

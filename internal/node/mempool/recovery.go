@@ -31,13 +31,6 @@ func (l coreLimit) runCall(call func()) {
 	call()
 }
 
-func (l coreLimit) limitDecoder(decode decodeFunc) decodeFunc {
-	return func(raw []byte) (transaction *execution.Transaction, err error) {
-		l.runCall(func() { transaction, err = decode(raw) })
-		return transaction, err
-	}
-}
-
 // recoveryQueue applies the admission rule to the submissions that wait for sender recovery. It is safe for concurrent use.
 type recoveryQueue struct {
 	decode  decodeFunc

@@ -201,3 +201,14 @@ func TestSelectionFromALargeBacklogEqualsThatOfAFullRanking(t *testing.T) {
 		require.Equal(r, expected, leader.SelectTransactions(n.tip, timestamp))
 	})
 }
+
+func TestOrderedTransactionsLeaveTheQuotaOfTheirEntryNode(t *testing.T) {
+	node := newTestNode(t)
+	node.pool.quotas.peers[1].forwarded.limit = 1
+	parent := node.GetHeadPayload()
+	for nonce := range uint64(3) {
+		node.forwardTransactions(1, node.signTransfer(0, nonce))
+		parent = node.proposePayload(parent)
+		require.Len(t, parent.Transactions, 1)
+	}
+}

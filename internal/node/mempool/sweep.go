@@ -27,8 +27,9 @@ type sweep struct {
 	*Machine
 	now time.Time
 	// Waits advance over the time from start to end.
-	start, end time.Time
-	isRetryDue bool
+	start, end  time.Time
+	isRetryDue  bool
+	busyPercent int64
 
 	// queued has the submissions that follow the ordered ones, and waiting those that count against the leader.
 	ranked, queued, waiting []rankedEntry
@@ -44,7 +45,7 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address) {
 	s := &sweep{Machine: m, now: now, end: m.payloads.getExecutedUntil(now, m.config.BlockInterval+maxFinalizationDelay), highestWaitingTip: blockedTip}
 	s.end = selectLater(s.end, m.judgedUntil)
 	s.start = selectLater(m.judgedUntil, s.end.Add(-maxWaitStep))
-	s.isRetryDue = now.Sub(m.forwarder.retriedAt) >= retryInterval
+	s.isRetryDue, s.busyPercent = now.Sub(m.forwarder.retriedAt) >= retryInterval, m.getBusyPercent(now)
 	m.sweptAt, m.judgedUntil = now, s.end
 	m.capacity.moveWindow(selectLater(s.end, now.Add(-peerLifetime)))
 	m.quotas.discardEvictionOrder()
@@ -138,7 +139,7 @@ func (s *sweep) detectCongestion(e *entry) {
 	case age >= maxQueueDelay && !s.isCongested(s.now) && !s.capacity.hasExecutedSince(tip, s.now.Add(-outageTime)):
 		s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(min(age, slowLeaderWait)))
 	case s.now.After(s.catchingUpUntil):
-		isFull := s.capacity.computeUsedPercent(tip) >= busyPercent || s.capacity.isOccupied(tip, s.end)
+		isFull := s.capacity.computeUsedPercent(tip) >= s.busyPercent || s.capacity.isOccupied(tip, s.end)
 		if isFull {
 			s.highestWaitingTip = max(s.highestWaitingTip, tip)
 		}
@@ -154,7 +155,7 @@ func (s *sweep) computeCongestionWait(tip int64, isFull bool) time.Duration {
 	switch isCongested := s.isCongested(s.now); {
 	case isFull && (isCongested || s.capacity.computeUsedPercent(0) >= saturatedPercent):
 		return congestionWait
-	case isCongested || s.capacity.computeUsedPercent(tip) >= busyPercent:
+	case isCongested || s.capacity.computeUsedPercent(tip) >= s.busyPercent:
 		return maxQueueDelay
 	case isFull:
 		return backlogWait

@@ -6,16 +6,38 @@ import (
 )
 
 const (
-	// A wait stands still at busyPercent of the capacity. It grows in real time from rampPercent below that, and shrinks above it.
-	rampPercent = 10
+	// A wait stands still at getBusyPercent of the capacity. It grows in real time from rampPercent of that less, and shrinks above it.
+	rampPercent = 15
+	// A term that ends with late transactions lowers getBusyPercent by a quarter, for reliefTime and at most maxReliefCount times.
+	reliefTime     = 20 * time.Second
+	maxReliefCount = 4
 	// maxBurstTime is how long single full blocks excuse a leader, until the usage window shows them.
 	maxBurstTime = 300 * time.Millisecond
 )
 
+// getBusyPercent returns the use of the capacity that excuses a leader. If one leader after another falls behind, the
+// network is slower than this validator's execution time suggests, and each change of leader only adds to the backlog.
+func (m *Machine) getBusyPercent(now time.Time) int64 {
+	percent := int64(busyPercent)
+	for remaining := m.relievedUntil.Sub(now); remaining > 0; remaining -= reliefTime {
+		percent = percent * 3 / 4
+	}
+	return percent
+}
+
+// recordTermEnd must precede the reset of the waits.
+func (m *Machine) recordTermEnd(now time.Time) {
+	if wait := m.computeAdoptedWait(now); wait > 0 {
+		m.config.Logger.Info("a term ended with late transactions", "wait", wait, "used_percent", m.capacity.computeUsedPercent(0),
+			"excusing_percent", m.getBusyPercent(now), "slowdown_percent", m.capacity.slowdownPercent, "submitted_kib", m.quotas.local.weight)
+		m.relievedUntil = selectEarlier(selectLater(m.relievedUntil, now).Add(reliefTime), now.Add(maxReliefCount*reliefTime))
+	}
+}
+
 // computeWaitStep returns what this sweep adds to a wait that started at since. Only paid work with at least tip excuses the leader.
 func (s *sweep) computeWaitStep(since time.Time, tip int64) time.Duration {
 	elapsed := max(s.end.Sub(selectLater(s.start, since)), 0)
-	sparePercent := min(max(busyPercent-s.capacity.computeUsedPercent(tip), -rampPercent), rampPercent)
+	sparePercent := min(max(100-100*s.capacity.computeUsedPercent(tip)/s.busyPercent, -rampPercent), rampPercent)
 	return elapsed * time.Duration(sparePercent) / rampPercent
 }
 

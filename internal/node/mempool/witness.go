@@ -88,7 +88,7 @@ func (m *Machine) receiveLateBatch(from quorum.ValidatorIndex, items [][]byte) e
 		return errLateRateExceeded
 	}
 	defer m.environment.RequestTick()
-	return m.admitBatch(items, &m.quotas.peers[from].late, func(e *entry) { m.witnessEntry(e, from) })
+	return m.admitBatch(items, nil, &m.quotas.peers[from].late, func(e *entry) { m.witnessEntry(e, from) })
 }
 
 // limitLateItems returns the items that the budget covers, so that the others cost no sender recovery.

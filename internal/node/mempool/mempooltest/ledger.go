@@ -101,17 +101,20 @@ func (l *Ledger) NewTransaction(spec Transaction) []byte {
 	return transaction.Raw
 }
 
-// Decode accepts only the results of NewTransaction.
-func (l *Ledger) Decode(raw []byte) (*execution.Transaction, error) {
+// DecodeSubmitted implements mempool.Environment. It accepts only the results of NewTransaction.
+func (l *Ledger) DecodeSubmitted(raw []byte, _ int64) (*execution.Transaction, error) {
 	if transaction := l.transactions[string(raw)]; transaction != nil {
 		return transaction, nil
 	}
 	return nil, errkind.ErrInvalid
 }
 
-// DecodeSubmitted is Decode for mempool.Environment.
-func (l *Ledger) DecodeSubmitted(raw []byte, _ int64) (*execution.Transaction, error) {
-	return l.Decode(raw)
+// DecodeReceived implements mempool.Environment likewise.
+func (l *Ledger) DecodeReceived(encodings [][]byte, _ []byte) (transactions []*execution.Transaction) {
+	for _, raw := range encodings {
+		transactions = append(transactions, l.transactions[string(raw)])
+	}
+	return transactions
 }
 
 // DeriveBlock returns the block of payload, or nil if that of its parent has not been derived.

@@ -26,6 +26,8 @@ const (
 	maxReleaseTimes = 1 << 16
 	// maxQueuedBatches bounds the late batches whose delay has not started.
 	maxQueuedBatches = 4096
+	// A delay grows over rampTime, so that reports of long waits can limit it before it ends the term.
+	rampTime = 3 * time.Second
 	// latencySampleCount is the inverse weight of one block in the mean finalization latency.
 	latencySampleCount = 4
 )
@@ -44,8 +46,6 @@ func (l *liar) addLeaderFilter(channel p2p.ChannelID, filter receiveFilter) {
 		}
 	})
 }
-
-func dropMessage(quorum.ValidatorIndex, []byte, func()) {}
 
 // termTarget holds one value for each term. It is safe for concurrent use.
 type termTarget[T any] struct {
@@ -84,16 +84,39 @@ func installCensoredEntry(l *liar, told *counter) {
 	})
 }
 
-// installDelayedTransactions makes a leader accept only the relays of witnesses. It holds each for the inclusion deadline,
-// less the time that it needs to propose and finalize a block.
+// installDelayedTransactions holds a forwarded transaction until its entry node declares it late, and then delays it.
 func installDelayedTransactions(l *liar, told *counter) {
+	l.delayBatches(map[mempool.MessageKind]time.Duration{mempool.KindForwarded: localDelay, mempool.KindRelayed: 0}, told)
+}
+
+// installFalseRequests ignores forwarded transactions, and so requests relays, which it delays.
+func installFalseRequests(l *liar, told *counter) {
+	l.delayBatches(map[mempool.MessageKind]time.Duration{mempool.KindRelayed: 0}, told)
+}
+
+// delayingTerm is what a delaying leader knows of its current term.
+type delayingTerm struct {
+	startedAt     time.Time
+	reporters     sync.Map
+	reporterCount atomic.Int64
+}
+
+// delayBatches makes a leader accept only the kinds in baseDelays. It holds a batch for its base delay and the inclusion
+// deadline, less the time that it needs to propose and finalize a block, and less as more validators report a long wait.
+func (l *liar) delayBatches(baseDelays map[mempool.MessageKind]time.Duration, told *counter) {
+	var terms termTarget[*delayingTerm]
+	getTerm := func() *delayingTerm { return terms.selectTarget(l, &delayingTerm{startedAt: time.Now()}) }
 	var finalizationLatency atomic.Int64
+	finalizationLatency.Store(int64(leadership.InclusionDeadline)) // The first delays must not be too long.
 	l.proposer.addDeliveryObserver(func(payload *protocol.SealedPayload) {
 		sample := min(time.Since(time.UnixMilli(int64(payload.Timestamp))), leadership.InclusionDeadline)
 		finalizationLatency.Add((int64(sample) - finalizationLatency.Load()) / latencySampleCount)
 	})
 	computeDelay := func() time.Duration {
-		return leadership.InclusionDeadline - deadlineMargin - l.config.Consensus.BlockInterval.Duration - time.Duration(finalizationLatency.Load())
+		term := getTerm()
+		maxDelay := max(leadership.InclusionDeadline-deadlineMargin-l.config.Consensus.BlockInterval.Duration-time.Duration(finalizationLatency.Load()), 0)
+		reportedShare := float64(term.reporterCount.Load()) / float64(mempool.CountRequiredReports(l.network.ValidatorSet))
+		return time.Duration(float64(maxDelay) * (min(time.Since(term.startedAt).Seconds()/rampTime.Seconds(), 1) - reportedShare))
 	}
 	// Clients would move to the leader if it did not delay their transactions too.
 	releaseTimes := lru.NewCache[string, time.Time](maxReleaseTimes)
@@ -107,26 +130,34 @@ func installDelayedTransactions(l *liar, told *counter) {
 			return !found || time.Now().Before(releaseTime)
 		})
 	})
-	queue := make(chan func(), maxQueuedBatches)
-	l.addLeaderFilter(p2p.ChannelTransactions, dropMessage)
-	l.addLeaderFilter(p2p.ChannelLateTransactions, func(_ quorum.ValidatorIndex, message []byte, handle func()) {
-		kind, items, _ := mempool.DecodeMessage(message)
-		if kind != mempool.KindRelayed {
-			return
-		}
-		releaseBatch := func() {
-			for _, raw := range items {
-				releaseTimes.Add(string(raw), time.Time{})
-				told.countLie()
+	queue := make(chan func(context.Context), maxQueuedBatches)
+	for _, channel := range batchChannels {
+		l.addLeaderFilter(channel, func(from quorum.ValidatorIndex, message []byte, handle func()) {
+			kind, items, _ := mempool.DecodeMessage(message)
+			if term := getTerm(); kind == mempool.KindWaitReport {
+				if _, isKnown := term.reporters.LoadOrStore(from, nil); !isKnown {
+					term.reporterCount.Add(1)
+				}
 			}
-			handle()
-		}
-		select {
-		case queue <- releaseBatch:
-		default:
-			releaseBatch()
-		}
-	})
+			baseDelay, isAccepted := baseDelays[kind]
+			if !isAccepted {
+				return
+			}
+			select {
+			case queue <- func(ctx context.Context) {
+				if concurrency.Sleep(ctx, baseDelay+computeDelay()) {
+					for _, raw := range items {
+						releaseTimes.Add(string(raw), time.Time{})
+						told.countLie()
+					}
+					handle()
+				}
+			}:
+			default:
+				handle()
+			}
+		})
+	}
 	l.services = append(l.services, func(ctx context.Context, _ node.Parts) error {
 		var group sync.WaitGroup
 		defer group.Wait()
@@ -135,11 +166,7 @@ func installDelayedTransactions(l *liar, told *counter) {
 			case <-ctx.Done():
 				return ctx.Err()
 			case releaseBatch := <-queue:
-				group.Go(func() {
-					if concurrency.Sleep(ctx, computeDelay()) {
-						releaseBatch()
-					}
-				})
+				group.Go(func() { releaseBatch(ctx) })
 			}
 		}
 	})

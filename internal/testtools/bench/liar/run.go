@@ -62,7 +62,7 @@ var installers = map[string]func(*liar, *counter){
 	"leading_junk":           installLeadingJunk,
 	"padded_payloads":        installPaddedPayloads,
 	"withheld_payloads":      installWithheldPayloads,
-	"false_requests":         installDelayedTransactions, // A leader that ignores an entry node thereby requests relays.
+	"false_requests":         installFalseRequests,
 	"silent_collector":       installSilentCollector,
 	"selective_collector":    installSelectiveCollector,
 	"false_complaints":       installFalseComplaints,

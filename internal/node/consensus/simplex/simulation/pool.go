@@ -24,9 +24,9 @@ func (p *process) newPool() *mempool.Machine {
 	}, mempool.Environment{
 		Chain: p.chain, GetState: func(height protocol.Height) (mempool.State, error) { return p.chain.GetState(height), nil },
 		DecodeSubmitted: p.ledger.DecodeSubmitted, Random: rand.New(rand.NewPCG(p.config.Seed, uint64(p.self))),
-		DecodeReceived: func(raw []byte) (*execution.Transaction, error) {
-			p.workload.getCost(p.host).RecoveryCount++
-			return p.ledger.Decode(raw)
+		DecodeReceived: func(encodings [][]byte, hints []byte) []*execution.Transaction {
+			p.workload.getCost(p.host).RecoveryCount += len(encodings)
+			return p.ledger.DecodeReceived(encodings, hints)
 		},
 		Send: func(_ p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
 			h.process.sendPoolMessage(to, message)
