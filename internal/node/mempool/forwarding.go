@@ -104,8 +104,7 @@ func (m *Machine) resetWaits(now time.Time) {
 			e.submission.wait, e.submission.declaredLateAt = 0, time.Time{}
 		}
 		if e.late != nil {
-			e.refundRelay(now)
-			*e.late = lateState{declaredAt: e.late.declaredAt}
+			*e.late = lateState{declaredAt: e.late.declaredAt, budget: e.late.budget}
 		}
 	}
 }

@@ -131,7 +131,7 @@ func (m *Machine) applyBlock(block *execution.Block) {
 			executed.refundRelay(now)
 			t.removeEntry(executed, nil)
 		}
-		t.advanceNonce(a, transaction.Nonce()+1)
+		t.advanceNonce(a, transaction.Nonce()+1, now)
 		a.advancedAt = now
 	}
 	for _, skipped := range block.Skipped {
@@ -169,7 +169,7 @@ func (m *Machine) accessSenders(addresses []common.Address, access func(map[comm
 			for _, address := range addresses {
 				if a := m.table.accountByAddress[address]; a != nil {
 					a.balance, a.readHeight, a.isStale = senders[address].balance, head.Height(), false
-					m.table.advanceNonce(a, senders[address].nonce)
+					m.table.advanceNonce(a, senders[address].nonce, m.config.Now())
 				}
 			}
 			return access(senders)

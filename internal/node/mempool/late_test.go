@@ -189,7 +189,7 @@ func TestByzantineEntryNodeCannotFrameAnHonestLeader(t *testing.T) {
 			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
 			for _, node := range n.nodes {
 				require.Empty(t, node.table.accounts)
-				require.Empty(t, node.witness.queue)
+				require.Empty(t, node.table.timed)
 			}
 		})
 	}
@@ -257,10 +257,10 @@ func TestWitnessRelaysABoundedWeightOfUnpaidTransactions(t *testing.T) {
 		if kind, items, _ := DecodeMessage(message.encoding); kind == KindRelayed {
 			relayedCount += len(items)
 		}
-		return false
+		return message.to == 0
 	}
 	for range 10 {
-		n.declareLate(listValidators(1, 2), n.repeatWithNewSenders(mempooltest.Transaction{Nonce: 1}, 200)...)
+		n.declareLate(listValidators(1, 2), n.repeatWithNewSenders(mempooltest.Transaction{}, 200)...)
 		n.runFor(blockInterval)
 	}
 	require.InDelta(t, computeLateLimit(150), relayedCount, 40)

@@ -191,7 +191,7 @@ func (m *Machine) Tick() (deadline time.Time, err error) {
 	if !now.Before(m.getSweepTime()) {
 		staleSenders = m.sweepEntries(now)
 	}
-	deadline = m.relayQueued(now, m.sendQueued(now, m.getSweepTime()))
+	deadline = m.sendQueued(now, m.getSweepTime())
 	m.mutex.Unlock()
 
 	if len(staleSenders) == 0 {

@@ -58,12 +58,7 @@ func (p *Pool) EnterEpoch(network *protocol.Network, self quorum.ValidatorIndex,
 		channels[id] = mesh.OpenChannel(p2p.ChannelConfig{
 			ID: id, MaxMessageBytes: maxBatchMessageBytes, Bulk: true, IsOpenToFollowers: id == p2p.ChannelTransactions,
 			Handle: func(from quorum.ValidatorIndex, message []byte) {
-				p.epochMutex.RLock()
-				defer p.epochMutex.RUnlock()
-				if p.channels.Load() != &channels {
-					return
-				}
-				if err := p.ReceiveMessage(from, message); errors.Is(err, errkind.ErrInvalid) {
+				if err := p.receiveOnChannels(&channels, from, message); errors.Is(err, errkind.ErrInvalid) {
 					channels[id].ReportInvalid(from, err)
 				} else if err != nil {
 					p.config.Logger.Debug("refused a peer's transactions", "peer", from, "first_error", err)
@@ -75,6 +70,15 @@ func (p *Pool) EnterEpoch(network *protocol.Network, self quorum.ValidatorIndex,
 	defer p.epochMutex.Unlock()
 	p.channels.Store(&channels)
 	p.Machine.EnterEpoch(network, self)
+}
+
+func (p *Pool) receiveOnChannels(channels *map[p2p.ChannelID]*p2p.Channel, from quorum.ValidatorIndex, message []byte) error {
+	p.epochMutex.RLock()
+	defer p.epochMutex.RUnlock()
+	if p.channels.Load() != channels {
+		return nil
+	}
+	return p.ReceiveMessage(from, message)
 }
 
 func (p *Pool) requestTick() {

@@ -62,7 +62,7 @@ func newPeerQuotas(validatorCount int) []peerQuotas {
 		peers[index] = peerQuotas{
 			forwarded: quota{limit: computeForwardedLimit(validatorCount)},
 			late:      quota{limit: 2 * computeLateLimit(validatorCount)},
-			relayed:   quota{limit: witnessCount * computeLateLimit(validatorCount)},
+			relayed:   quota{limit: computeRelayedLimit(validatorCount)},
 		}
 	}
 	return peers

@@ -124,7 +124,8 @@ func (m *Machine) decodeChunk(chunk [][]byte, hints []byte) (candidates []*entry
 
 // admitReceived adds candidate, or renews the entry that equals it.
 func (m *Machine) admitReceived(candidate *entry, sender senderState, charged *quota, markLate func(*entry)) error {
-	if err := checkSender(candidate, sender); err != nil {
+	// A witness may already have executed the transfer that funds the sender.
+	if err := checkSender(candidate, sender); err != nil && (markLate == nil || !errors.Is(err, core.ErrInsufficientFunds)) {
 		return err
 	}
 	e := m.table.entryByHash[candidate.Hash()]

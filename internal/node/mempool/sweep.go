@@ -33,6 +33,8 @@ type sweep struct {
 
 	// queued has the submissions that follow the ordered ones, and waiting those that count against the leader.
 	ranked, queued, waiting []rankedEntry
+	dueForRelay             []*entry
+	relayedWeight           int
 	staleAccounts           []*account
 	longestWait             time.Duration
 	// highestWaitingTip covers the submissions that full blocks delay.
@@ -74,6 +76,7 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address) {
 	m.inclusionWait.Store(int64(max(s.longestWait, m.computeAdoptedWait(now), time.Duration(m.overrunCount)*m.config.BlockInterval)))
 	m.competingTip.Store(s.getCompetingTip())
 
+	m.relayEntries(now, s.dueForRelay, s.relayedWeight)
 	m.sendLateBatches(now, s.waiting)
 	if s.isRetryDue {
 		m.retrySubmissions(now, retryInterval/2)

@@ -180,10 +180,11 @@ func (t *table) removeEntry(e *entry, outcome error) {
 }
 
 // advanceNonce records that every nonce of a below nonce is used, and drops their entries.
-func (t *table) advanceNonce(a *account, nonce uint64) {
+func (t *table) advanceNonce(a *account, nonce uint64, now time.Time) {
 	a.nonce = max(a.nonce, nonce)
 	conflicting := slices.Clone(a.entries[:a.findNonce(nonce)])
 	for _, e := range conflicting {
+		e.chargeConflict(now)
 		t.removeEntry(e, fmt.Errorf("%w: another transaction used nonce %d", core.ErrNonceTooLow, e.nonce))
 	}
 	if len(conflicting) > 0 {

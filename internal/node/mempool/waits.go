@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -72,27 +73,29 @@ func (s *sweep) advanceSubmissionWaits(a *account) {
 
 // advanceLateWaits applies the same rules to the relayed entries.
 func (s *sweep) advanceLateWaits(a *account) {
-	isRelayed := func(e *entry) bool { return e.late != nil && !e.late.waitingSince.IsZero() }
-	if !slices.ContainsFunc(a.entries, isRelayed) {
-		return
-	}
+	isTimed := func(e *entry) bool { return e.isWitnessed() || (e.late != nil && !e.late.waitingSince.IsZero()) }
 	var previous *lateState
 	nonce := a.nonce
-	for e, tip := range a.iterateExecutable(nonce, s.head.Load().nextBaseFee, isRelayed) {
+	for e, tip := range a.iterateExecutable(nonce, s.head.Load().nextBaseFee, isTimed) {
 		state := e.late
-		step := s.computeWaitStep(state.waitingSince, tip)
+		if e.needsRelay(s.now) {
+			s.dueForRelay = append(s.dueForRelay, e)
+		}
+		step := s.computeWaitStep(cmp.Or(state.waitingSince, s.end), tip)
 		if step > 0 && state.burstTime < maxBurstTime && s.capacity.isOccupied(tip, s.end) {
 			state.burstTime, step = state.burstTime+step, 0
 		}
 		if state.wait = max(state.wait+step, 0); previous != nil {
 			state.wait = min(state.wait, previous.wait)
 		}
-		s.renewRelay(e, s.now)
 		s.longestWait, previous, nonce = max(s.longestWait, state.wait), state, nonce+1
 	}
-	for _, e := range a.entries[a.findNonce(nonce):] {
-		if e.late != nil {
+	for _, e := range a.entries {
+		if e.late != nil && e.nonce >= nonce {
 			e.late.wait = 0
+		}
+		if e.isWitnessed() && !e.late.waitingSince.IsZero() {
+			s.relayedWeight += computeWeight(e.Raw)
 		}
 	}
 }

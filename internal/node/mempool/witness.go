@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +17,8 @@ const (
 	unpaidRelayRate = 1 << 14
 	// Each entry node has 1/n of maxLateWeight. With 150 validators, that covers a second of a sender of 500 a second.
 	maxLateWeight = 80_000
+	// A transaction costs conflictPenalty times its weight again if another one uses its nonce.
+	conflictPenalty = 16
 	// relayInterval is the least time between two relays of a witness.
 	relayInterval = 150 * time.Millisecond
 	// maxLateMessageRate bounds the late batches of one peer in a second. An honest one sends about half as many at most.
@@ -33,8 +34,7 @@ type lateState struct {
 	// declaredAt is peerLifetime before the state expires.
 	declaredAt time.Time
 	// budget has paid for the relay. It is nil unless this validator is a witness.
-	budget    *rate.Limiter
-	relayedAt time.Time
+	budget *rate.Limiter
 	// wait counts from waitingSince, unless that is zero. burstTime is what single full blocks have excused.
 	waitingSince    time.Time
 	wait, burstTime time.Duration
@@ -53,10 +53,17 @@ func (e *entry) resetWaits() {
 	}
 }
 
-// refundRelay follows the execution of e, or a change of leader.
+// refundRelay follows the execution of e.
 func (e *entry) refundRelay(now time.Time) {
 	if e.isWitnessed() {
 		e.late.budget.ReserveN(now, -computeWeight(e.Raw)) // A negative reservation adds tokens.
+	}
+}
+
+// chargeConflict follows the use of the nonce of e by another transaction.
+func (e *entry) chargeConflict(now time.Time) {
+	if e.isWitnessed() {
+		e.late.budget.ReserveN(now, min(conflictPenalty*computeWeight(e.Raw), int(e.late.budget.TokensAt(now))))
 	}
 }
 
@@ -65,7 +72,6 @@ type originLimiters struct{ messages, budget *rate.Limiter }
 type witness struct {
 	// origins is indexed by validator.
 	origins   []originLimiters
-	queue     []*entry
 	relayedAt time.Time
 }
 
@@ -83,11 +89,15 @@ func computeLateLimit(validatorCount int) int {
 	return min(max(maxLateWeight/validatorCount, maxBatchWeight), maxSenderNonces)
 }
 
+// computeRelayedLimit returns the weight that a leader keeps for one witness.
+func computeRelayedLimit(validatorCount int) int {
+	return witnessCount * computeLateLimit(validatorCount)
+}
+
 func (m *Machine) receiveLateBatch(from quorum.ValidatorIndex, items [][]byte) error {
 	if items = m.limitLateItems(from, items); len(items) == 0 {
 		return errLateRateExceeded
 	}
-	defer m.environment.RequestTick()
 	return m.admitBatch(items, nil, &m.quotas.peers[from].late, func(e *entry) { m.witnessEntry(e, from) })
 }
 
@@ -106,11 +116,10 @@ func (m *Machine) limitLateItems(from quorum.ValidatorIndex, items [][]byte) [][
 	return items
 }
 
-// witnessEntry queues e for a relay.
+// witnessEntry makes a sweep relay e once it is executable.
 func (m *Machine) witnessEntry(e *entry, origin quorum.ValidatorIndex) {
-	w, now := &m.witness, m.config.Now()
-	if budget := w.origins[origin].budget; !e.isWitnessed() && budget.AllowN(now, computeWeight(e.Raw)) {
-		e.late, w.queue = &lateState{declaredAt: now, budget: budget}, append(w.queue, e)
+	if budget, now := m.witness.origins[origin].budget, m.config.Now(); !e.isWitnessed() && budget.AllowN(now, computeWeight(e.Raw)) {
+		e.late = &lateState{declaredAt: now, budget: budget}
 	}
 }
 
@@ -127,37 +136,29 @@ func (m *Machine) markRelayed(e *entry) {
 	}
 }
 
-// relayQueued starts the waits of the queued entries. It returns the earlier of deadline and the time of the next relay.
-func (m *Machine) relayQueued(now, deadline time.Time) time.Time {
-	w := &m.witness
-	if len(w.queue) == 0 {
-		return deadline
-	}
-	if dueAt := w.relayedAt.Add(relayInterval); now.Before(dueAt) {
-		return selectEarlier(deadline, dueAt)
-	}
-	queue := slices.DeleteFunc(w.queue, func(e *entry) bool { return e.account == nil || !e.isWitnessed() })
-	if w.queue = nil; len(m.forwarder.recipients) == 0 {
-		return deadline
-	}
-	var items [][]byte
-	for _, e := range queue {
-		if e.late.waitingSince.IsZero() {
-			e.late.waitingSince = now
-		}
-		if m.needsProposal(e) && !e.late.relayedAt.Equal(now) { // A proposal proves that the leader has e.
-			items, w.relayedAt = append(items, e.Raw), now
-		}
-		e.late.relayedAt = now
-	}
-	m.sendItems(KindRelayed, items, m.forwarder.recipients[0].index)
-	return deadline
+// needsRelay takes an executable entry. Repeated relays keep the leader's copy alive for as long as the wait counts.
+func (e *entry) needsRelay(now time.Time) bool {
+	return e.isWitnessed() && (e.late.waitingSince.IsZero() || (e.isOverdue() && now.Sub(e.late.declaredAt) >= retryInterval))
 }
 
-// renewRelay keeps the leader's copy of an overdue entry alive, for as long as the wait counts against the leader.
-func (m *Machine) renewRelay(e *entry, now time.Time) {
-	if e.isWitnessed() && e.isOverdue() && now.Sub(e.late.relayedAt) >= retryInterval {
-		e.late.declaredAt = now
-		e.expiresAt, m.witness.queue = selectLater(e.expiresAt, now.Add(peerLifetime)), append(m.witness.queue, e)
+// relayEntries starts the waits of due, as far as the leader has room for them beside relayedWeight.
+func (m *Machine) relayEntries(now time.Time, due []*entry, relayedWeight int) {
+	f := &m.forwarder
+	if len(f.recipients) == 0 || now.Sub(m.witness.relayedAt) < relayInterval || now.Sub(f.leaderChangedAt) < handoverTime+proposalTimeout {
+		return
 	}
+	var items [][]byte
+	for _, e := range due {
+		if e.late.waitingSince.IsZero() {
+			if relayedWeight += computeWeight(e.Raw); relayedWeight > computeRelayedLimit(m.countValidators()) {
+				continue
+			}
+			e.late.waitingSince = now
+		}
+		e.late.declaredAt, e.expiresAt = now, selectLater(e.expiresAt, now.Add(peerLifetime))
+		if m.needsProposal(e) { // A proposal proves that the leader has e.
+			items, m.witness.relayedAt = append(items, e.Raw), now
+		}
+	}
+	m.sendItems(KindRelayed, items, f.recipients[0].index)
 }
