@@ -130,7 +130,7 @@ func (l *liar) delayBatches(baseDelays map[mempool.MessageKind]time.Duration, to
 			return !found || time.Now().Before(releaseTime)
 		})
 	})
-	queue := make(chan func(context.Context), maxQueuedBatches)
+	queue := l.addTaskQueue()
 	for _, channel := range batchChannels {
 		l.addLeaderFilter(channel, func(from quorum.ValidatorIndex, message []byte, handle func()) {
 			kind, items, _ := mempool.DecodeMessage(message)
@@ -158,6 +158,11 @@ func (l *liar) delayBatches(baseDelays map[mempool.MessageKind]time.Duration, to
 			}
 		})
 	}
+}
+
+// addTaskQueue runs each task of the returned queue in its own goroutine.
+func (l *liar) addTaskQueue() chan<- func(context.Context) {
+	queue := make(chan func(context.Context), maxQueuedBatches)
 	l.services = append(l.services, func(ctx context.Context, _ node.Parts) error {
 		var group sync.WaitGroup
 		defer group.Wait()
@@ -165,9 +170,10 @@ func (l *liar) delayBatches(baseDelays map[mempool.MessageKind]time.Duration, to
 			select {
 			case <-ctx.Done():
 				return ctx.Err()
-			case releaseBatch := <-queue:
-				group.Go(func() { releaseBatch(ctx) })
+			case runTask := <-queue:
+				group.Go(func() { runTask(ctx) })
 			}
 		}
 	})
+	return queue
 }
