@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -28,7 +30,7 @@ var payloadFieldLimits = []struct {
 	{"anchor claim", maxScalarBytes + MaxAnchorScriptBytes},
 }
 
-// DecodePayload parses encoding, which it retains, within the limits of any network. For the input of a peer, use
+// DecodePayload parses encoding, which the result and its transactions alias, within the limits of any network. For the input of a peer, use
 // Network.DecodePayload. Every error wraps errkind.ErrInvalid.
 func DecodePayload(encoding []byte) (*SealedPayload, error) {
 	return decodePayload(encoding, maxTransactionCount)
@@ -43,58 +45,90 @@ func (n *Network) DecodePayload(encoding []byte) (*SealedPayload, error) {
 }
 
 func decodePayload(encoding []byte, maxCount uint64) (*SealedPayload, error) {
-	if err := checkFieldSizes(encoding, maxCount, func([]byte) {}); err != nil {
+	parts, err := splitPayload(encoding, maxCount)
+	if err != nil {
 		return nil, err
 	}
 	sealed := &SealedPayload{Encoding: encoding}
-	if err := rlp.DecodeBytes(encoding[1:], &sealed.Payload); err != nil {
+	if err := rlp.DecodeBytes(parts.encodeWithoutTransactions(), &sealed.Payload); err != nil {
 		return nil, errkind.Invalidf("decode payload: %w", err)
 	}
 	if bitCount := sealed.Pin.Work.BitLen(); bitCount > maxWorkBits {
 		return nil, errkind.Invalidf("pin work has %d bits, the limit is %d", bitCount, maxWorkBits)
 	}
-	sealed.Hash = sha256.Sum256(encoding)
+	sealed.Transactions, sealed.Hash = parts.transactions, sha256.Sum256(encoding)
 	return sealed, nil
 }
 
-// SplitTransactions returns the Transactions of an encoded payload as slices of encoding. It hashes and copies nothing.
-func SplitTransactions(encoding []byte) (transactions [][]byte, err error) {
-	err = checkFieldSizes(encoding, maxTransactionCount, func(transaction []byte) { transactions = append(transactions, transaction) })
-	return transactions, err
+// SplitTransactions returns the Transactions of an encoded payload as slices of encoding. It hashes nothing.
+func SplitTransactions(encoding []byte) ([][]byte, error) {
+	parts, err := splitPayload(encoding, maxTransactionCount)
+	return parts.transactions, err
 }
 
-// checkFieldSizes reads only the length prefixes in the encoding of a Payload, of at most maxCount transactions.
-func checkFieldSizes(encoding []byte, maxCount uint64, visitTransaction func([]byte)) error {
+// payloadParts has slices of the encoding of a Payload.
+type payloadParts struct {
+	// leadingFields and change are the RLP items before and after the list of transactions.
+	leadingFields, change []byte
+	transactions          [][]byte
+}
+
+// encodeWithoutTransactions returns the RLP of the Payload with an empty list of transactions.
+func (p payloadParts) encodeWithoutTransactions() []byte {
+	return MustEncodeRLP([]rlp.RawValue{p.leadingFields, rlp.EmptyList, p.change})
+}
+
+// splitPayload reads only the length prefixes in the encoding of a Payload, of at most maxCount transactions.
+func splitPayload(encoding []byte, maxCount uint64) (payloadParts, error) {
 	if len(encoding) == 0 || encoding[0] != payloadFormatVersion {
-		return errkind.Invalidf("payload does not start with format version %d", payloadFormatVersion)
+		return payloadParts{}, errkind.Invalidf("payload does not start with format version %d", payloadFormatVersion)
 	}
-	fields, _, err := rlp.SplitList(encoding[1:])
+	allFields, trailing, err := rlp.SplitList(encoding[1:])
+	if err == nil && len(trailing) > 0 {
+		err = rlp.ErrMoreThanOneValue
+	}
 	if err != nil {
-		return errkind.Invalidf("decode payload: %w", err)
+		return payloadParts{}, errkind.Invalidf("decode payload: %w", err)
 	}
+	fields := allFields
 	for _, limit := range payloadFieldLimits {
 		var content []byte
 		if _, content, fields, err = rlp.Split(fields); err != nil {
-			return errkind.Invalidf("decode payload %s: %w", limit.name, err)
+			return payloadParts{}, errkind.Invalidf("decode payload %s: %w", limit.name, err)
 		}
 		if len(content) > limit.maxBytes {
-			return errkind.Invalidf("payload %s has %d bytes, the limit is %d", limit.name, len(content), limit.maxBytes)
+			return payloadParts{}, errkind.Invalidf("payload %s has %d bytes, the limit is %d", limit.name, len(content), limit.maxBytes)
 		}
 	}
-	transactions, change, err := rlp.SplitList(fields)
+	list, change, err := rlp.SplitList(fields)
 	if err == nil && len(change) > MaxChangeBytes {
-		return errkind.Invalidf("payload change has %d bytes, the limit is %d", len(change), MaxChangeBytes)
+		return payloadParts{}, errkind.Invalidf("payload change has %d bytes, the limit is %d", len(change), MaxChangeBytes)
 	}
-	for count := uint64(0); err == nil && len(transactions) > 0; count++ {
-		if count == maxCount {
-			return errkind.Invalidf("payload has more than %d transactions", maxCount)
-		}
-		var transaction []byte
-		transaction, transactions, err = rlp.SplitString(transactions)
-		visitTransaction(transaction)
+	var transactions [][]byte
+	if err == nil {
+		transactions, err = splitStrings(list, maxCount)
 	}
 	if err != nil {
-		return errkind.Invalidf("decode payload transactions: %w", err)
+		return payloadParts{}, errkind.Invalidf("decode payload transactions: %w", err)
 	}
-	return nil
+	return payloadParts{leadingFields: allFields[:len(allFields)-len(fields)], change: change, transactions: transactions}, nil
+}
+
+// splitStrings allocates nothing unless list has only strings, and at most maxCount.
+func splitStrings(list []byte, maxCount uint64) (contents [][]byte, err error) {
+	var count uint64
+	for rest := list; len(rest) > 0; count++ {
+		if count == maxCount {
+			return nil, fmt.Errorf("more than %d transactions", maxCount)
+		}
+		if _, rest, err = rlp.SplitString(rest); err != nil {
+			return nil, err
+		}
+	}
+	contents = make([][]byte, count)
+	for index := range contents {
+		contents[index], list, _ = rlp.SplitString(list) // The first pass has checked it.
+		contents[index] = slices.Clip(contents[index])
+	}
+	return contents, nil
 }

@@ -73,3 +73,15 @@ func FuzzDecodePayload(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkDecodePayload decodes a block of the mission mix at 7,000 tx/s.
+func BenchmarkDecodePayload(b *testing.B) {
+	payload := protocoltest.NewFixture(b, 4).Network.GenesisPayload().NewChild(1)
+	payload.Transactions = slices.Repeat([][]byte{make([]byte, 900)}, 700)
+	encoding := payload.Seal().Encoding
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := protocol.DecodePayload(encoding)
+		require.NoError(b, err)
+	}
+}

@@ -67,6 +67,8 @@ type Application struct {
 
 	// verifiedHashes holds recent payloads that this node built or verified, by height modulo its length.
 	verifiedHashes [16]atomic.Pointer[common.Hash]
+	// recentPayloads has the last verified payload of each recent height, which consensus passes again as a parent and for delivery.
+	recentPayloads [8]atomic.Pointer[protocol.SealedPayload]
 }
 
 // BuildPayload implements consensus.Application.
@@ -131,7 +133,7 @@ func (a *Application) DeliverPayload(_ context.Context, encoding []byte) error {
 	if last := a.Log.Last().Load(); a.Network.IsEndedBy(last) {
 		return checkRepetition(last, encoding)
 	}
-	sealed, err := protocol.DecodePayload(encoding)
+	sealed, err := a.decodeKnownPayload(encoding)
 	if err != nil {
 		return err
 	}
@@ -185,6 +187,7 @@ func (a *Application) ReadPayload(height protocol.Height) ([]byte, error) {
 
 func (a *Application) announceProposal(payload *protocol.SealedPayload) {
 	a.getVerifiedHash(payload.Height).Store(new(payload.Hash))
+	a.recentPayloads[payload.Height%protocol.Height(len(a.recentPayloads))].Store(payload)
 	a.Executor.Speculate(payload)
 	a.Mempool.ObservePayload(payload)
 	a.ObserveProposal(&payload.Payload)
@@ -196,6 +199,16 @@ func (a *Application) decodeParent(encoding []byte) (*protocol.SealedPayload, er
 	}
 	if last := a.Log.Last().Load(); bytes.Equal(encoding, last.Encoding) {
 		return last, nil
+	}
+	return a.decodeKnownPayload(encoding)
+}
+
+// decodeKnownPayload is protocol.DecodePayload for a payload that has probably been verified.
+func (a *Application) decodeKnownPayload(encoding []byte) (*protocol.SealedPayload, error) {
+	for index := range a.recentPayloads {
+		if recent := a.recentPayloads[index].Load(); recent != nil && bytes.Equal(encoding, recent.Encoding) {
+			return recent, nil
+		}
 	}
 	return protocol.DecodePayload(encoding)
 }
