@@ -49,6 +49,8 @@ type Log struct {
 // Open opens or creates the log in directory. coldDirectory is coldstore.Config.Directory.
 func Open(filesystem vfs.FS, directory, coldDirectory string, network *protocol.Network, logger *slog.Logger) (*Log, error) {
 	options := &pebble.Options{FS: filesystem, MemTableSize: memTableBytes}
+	// A flush writes one table. Compactions only move tables, so the default of 2 MiB would leave 60,000 files a day.
+	options.TargetFileSizes[0] = 2 * memTableBytes
 	// A flush compresses in the background. Deeper levels inherit the setting.
 	compression := *sstable.ZstdCompression
 	compression.DataBlocks = sstable.BalancedCompression.DataBlocks // Zstandard level 1
