@@ -52,7 +52,7 @@ The first version collapsed on 150 VMs at 7,000 tx/s: 4,326 receipts a second, a
 Relays could also have filled its link: 8 copies of a 2 s backlog, twice a second. And peers took turns for each signature, so with 150 backlogs no chunk was admitted before about 4,800 recoveries.
 
 Now each such term lowers the excusing load by a quarter, a backlog uses 3 witnesses, and peers take turns by chunk. In a test of 16 pools whose leader is 2.5 times slower than its voters,
-the first two changes together cut 8 changes of leader in 20 s to 2, and 145,000 relayed transactions to 59,000. The price is that a run of Byzantine leaders lowers the threshold too.
+the first two changes together cut 8 changes of leader in 20 s to 2, and 145,000 relayed transactions to 59,000. The price is that a run of Byzantine leaders lowers the threshold too. At 50% load one was enough, so the first two steps now stay a quarter above the usual load.
 A smaller forwarding window would need no excuse, but a delaying leader could then shrink the throughput for its whole term.
 
 Two other faults appeared:

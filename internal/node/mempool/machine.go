@@ -125,6 +125,8 @@ type Machine struct {
 	selectionCount uint64
 	// relievedUntil is when getBusyPercent is busyPercent again.
 	relievedUntil time.Time
+	// usualPercent is the mean use of the capacity while nothing is late.
+	usualPercent float64
 	// overrunCount counts the leader's proposals beyond toleratedProposalLead. Each adds a block interval to the
 	// inclusion wait, because the execution lag that they cause stops all other waits.
 	overrunCount int

@@ -72,6 +72,7 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address) {
 	}
 	m.backlog = newBacklog(s.queued)
 	m.updateWindow(now)
+	s.updateUsualLoad()
 	m.reportWait(now, s.longestWait)
 	m.inclusionWait.Store(int64(max(s.longestWait, m.computeAdoptedWait(now), time.Duration(m.overrunCount)*m.config.BlockInterval)))
 	m.competingTip.Store(s.getCompetingTip())

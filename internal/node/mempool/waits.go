@@ -12,6 +12,10 @@ const (
 	// A term that ends with late transactions lowers getBusyPercent by a quarter, for reliefTime and at most maxReliefCount times.
 	reliefTime     = 20 * time.Second
 	maxReliefCount = 4
+	// The first cautiousReliefCount such terms may be Byzantine, so they leave a quarter more than the usual load as the excuse.
+	cautiousReliefCount = 2
+	// usualLoadTime is the time constant of Machine.usualPercent.
+	usualLoadTime = 5 * time.Second
 	// maxBurstTime is how long single full blocks excuse a leader, until the usage window shows them.
 	maxBurstTime = 300 * time.Millisecond
 )
@@ -23,7 +27,16 @@ func (m *Machine) getBusyPercent(now time.Time) int64 {
 	for remaining := m.relievedUntil.Sub(now); remaining > 0; remaining -= reliefTime {
 		percent = percent * 3 / 4
 	}
+	if m.relievedUntil.Sub(now) <= cautiousReliefCount*reliefTime {
+		return min(max(percent, int64(m.usualPercent*5/4)), busyPercent)
+	}
 	return percent
+}
+
+func (s *sweep) updateUsualLoad() {
+	if s.longestWait == 0 && s.now.After(s.relievedUntil) {
+		s.usualPercent += (float64(s.capacity.computeUsedPercent(0)) - s.usualPercent) * s.end.Sub(s.start).Seconds() / usualLoadTime.Seconds()
+	}
 }
 
 // recordTermEnd must precede the reset of the waits.
