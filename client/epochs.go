@@ -2,14 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
@@ -30,26 +31,11 @@ func (c *Client) fetchEpochs(ctx context.Context, trust *trustState, epoch quoru
 		return err
 	}
 	defer c.epochFetch.Release(1)
-	for {
-		latest := epochs.Latest().Load().Epoch()
-		if latest >= epoch {
-			return nil
-		}
-		encodings, err := c.GetEpochProofs(ctx, uint64(latest), 1)
-		if err != nil {
-			return err
-		}
-		if len(encodings) == 0 {
-			return fmt.Errorf("%w: the node does not prove the end of epoch %d", ErrInvalidProof, latest)
-		}
-		end := new(protocol.EpochEnd)
-		if err = rlp.DecodeBytes(encodings[0], end); err == nil {
-			err = epochs.AppendEndOf(latest, end)
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidProof, err)
-		}
+	err := epochs.FetchEnds(ctx, epoch, c.GetEpochProofs)
+	if errors.Is(err, errkind.ErrInvalid) {
+		return fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
+	return err
 }
 
 // verifyReceipt accepts the signers of an epoch below firstEpoch only if the node links their block to the end of that epoch.

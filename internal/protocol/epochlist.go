@@ -3,8 +3,10 @@ package protocol
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -32,6 +34,25 @@ func (e *Epochs) AppendEncoded(encoding []byte) error {
 	}
 	if err != nil {
 		return errkind.Invalidf("epoch ends: %w", err)
+	}
+	return nil
+}
+
+// FetchEnds extends e to epoch with the results of getProofs, which is pin_getEpochProofs. Every error but those of
+// getProofs wraps errkind.ErrInvalid.
+func (e *Epochs) FetchEnds(ctx context.Context, epoch quorum.Epoch, getProofs func(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error)) error {
+	for latest := e.latest.Load().Epoch(); latest < epoch; latest = e.latest.Load().Epoch() {
+		encodings, err := getProofs(ctx, uint64(latest), 1)
+		if err != nil {
+			return err
+		}
+		end := new(EpochEnd)
+		if len(encodings) == 0 || rlp.DecodeBytes(encodings[0], end) != nil {
+			return errkind.Invalidf("the node does not prove the end of epoch %d", latest)
+		}
+		if err := e.AppendEndOf(latest, end); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rlp"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client"
@@ -87,22 +86,8 @@ func (o *Operator) readEpoch(ctx context.Context) error {
 
 // fetchEpoch verifies the node's proofs up to epoch.
 func (o *Operator) fetchEpoch(ctx context.Context, epoch quorum.Epoch) (*protocol.Network, error) {
-	for epochs := o.Network.Epochs; epochs.Latest().Load().Epoch() < epoch; {
-		latest := epochs.Latest().Load().Epoch()
-		encodings, err := o.client.GetEpochProofs(ctx, uint64(latest), 1)
-		if err != nil {
-			return nil, err
-		}
-		if len(encodings) == 0 {
-			break
-		}
-		var end protocol.EpochEnd
-		if err = rlp.DecodeBytes(encodings[0], &end); err == nil {
-			err = epochs.AppendEndOf(latest, &end)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if err := o.Network.Epochs.FetchEnds(ctx, epoch, o.client.GetEpochProofs); err != nil {
+		return nil, err
 	}
 	return o.Network.Epochs.Get(epoch)
 }

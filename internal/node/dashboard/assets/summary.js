@@ -14,7 +14,10 @@ export function renderHeader({ status, validators, externalNetwork, version }) {
   const { firstRetainedHeight } = status.sync;
   const history = firstRetainedHeight > 0 ? ` · pruned below block ${formatNumber(firstRetainedHeight)}` : "";
   document.title = `Pinchain: ${name}`;
-  setContent("identity", `${name} · chain ID ${status.chainId} · epoch ${status.epoch} · ${externalNetwork} · v${version}${history}`);
+  setContent(
+    "identity",
+    `${name} · chain ID ${status.chainId} · epoch ${status.epoch} · ${externalNetwork} · v${version}${history}`,
+  );
 }
 
 /** @type {(label: string, value: string, note: string, isHighlighted?: boolean) => HTMLElement} */
