@@ -64,5 +64,5 @@ so a file that changes between the review and the signature is refused.
 
 ## Simulation
 
-3,000 seeds with about 36,000 epochs found no fault in the boundary rules. The first 1,000 had 11 stalls, all from the simulator: it let the empty last block finish executing before its parent.
+3,000 seeds with over 34,000 epochs found no fault in the boundary rules. The first 1,000 had 11 stalls, all from the simulator: it let the empty last block finish executing before its parent.
 The halt after a full replacement, the ground seed and the empty disk above were found by reading. The simulator models the exchange of ends and the backfill, so only the tests on real processes cover that code.
