@@ -11,6 +11,7 @@ import (
 )
 
 func TestByzantineEntryNodesTogetherCannotOverflowAWitnessQuotaAtTheLeader(t *testing.T) {
+	t.Parallel()
 	n, witnesses := newTestNetwork(t, 150), listValidators(1, 19)
 	for origin := 140; origin < 149; origin++ {
 		for index := range witnesses {
@@ -33,6 +34,7 @@ func TestByzantineEntryNodesTogetherCannotOverflowAWitnessQuotaAtTheLeader(t *te
 
 // The leader reads the sender's balance one block before the transfer that the witnesses have already executed.
 func TestRelayThatArrivesBeforeTheLeaderSeesItsFundsDoesNotFrameIt(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 7)
 	n.declareLate(listValidators(1, 6), mempooltest.Transaction{})
 	n.runFor(2*linkDelay - stepDuration)

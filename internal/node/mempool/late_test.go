@@ -25,6 +25,7 @@ func (n *testNetwork) buildFullBlock(tip int64) [][]byte {
 }
 
 func TestOnlyPaidWorkThatIsNotOutbidExcusesALeader(t *testing.T) {
+	t.Parallel()
 	const tip = 5
 	for name, lie := range map[string]struct {
 		buildFiller func(n *testNetwork, censored []byte) [][]byte
@@ -58,6 +59,7 @@ func TestOnlyPaidWorkThatIsNotOutbidExcusesALeader(t *testing.T) {
 }
 
 func TestLeaderThatIgnoresEveryMessageCannotCensor(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 7)
 	n.isDropped = func(message testMessage) bool { return message.to == 0 }
 	n.submitTransaction(6, mempooltest.Transaction{})
@@ -68,6 +70,7 @@ func TestLeaderThatIgnoresEveryMessageCannotCensor(t *testing.T) {
 }
 
 func TestBackloggedNodeForwardsAWindowAndDeclaresItLate(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 7)
 	var transactions [][]byte
 	for nonce := range uint64(60) {
@@ -93,6 +96,7 @@ func TestBackloggedNodeForwardsAWindowAndDeclaresItLate(t *testing.T) {
 }
 
 func TestExecutionLagOfAVoterIsNoWait(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	n.nodes[2].busyUntil = n.now.Add(1500 * time.Millisecond)
 	n.declareLate(listValidators(0, 3), mempooltest.Transaction{})
@@ -132,6 +136,7 @@ func (n *testNetwork) repeatWithNewSenders(spec mempooltest.Transaction, count i
 }
 
 func TestByzantineEntryNodeCannotFrameAnHonestLeader(t *testing.T) {
+	t.Parallel()
 	type transaction = mempooltest.Transaction
 	leader, voters, all := listValidators(0, 1), listValidators(1, 6), listValidators(0, 6)
 	for name, attack := range map[string]func(n *testNetwork){
@@ -196,6 +201,7 @@ func TestByzantineEntryNodeCannotFrameAnHonestLeader(t *testing.T) {
 }
 
 func TestLateBatchesOfOnePeerHaveARate(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	message := EncodeMessages(KindLate, [][]byte{n.ledger.NewTransaction(mempooltest.Transaction{})})[0]
 	for range maxLateMessageRate {
@@ -206,6 +212,7 @@ func TestLateBatchesOfOnePeerHaveARate(t *testing.T) {
 }
 
 func TestLeaderThatOutrunsExecutionIsLate(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	for _, node := range n.nodes {
 		node.slowdown = 7
@@ -224,6 +231,7 @@ func TestLeaderThatOutrunsExecutionIsLate(t *testing.T) {
 }
 
 func TestByzantineValidatorsAndOneOtherCannotImposeTheirWait(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 7)
 	for reporter, expected := range []time.Duration{0, 0, 0, time.Hour} {
 		n.nodes[3+reporter].reportWait(n.now, time.Hour)
@@ -235,6 +243,7 @@ func TestByzantineValidatorsAndOneOtherCannotImposeTheirWait(t *testing.T) {
 }
 
 func TestByzantineEntryNodesCannotUseUpTheRelaysOfAnHonestOne(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 150)
 	var junk [][]byte
 	for _, spec := range n.repeatWithNewSenders(mempooltest.Transaction{Nonce: 1}, 600) {
@@ -251,6 +260,7 @@ func TestByzantineEntryNodesCannotUseUpTheRelaysOfAnHonestOne(t *testing.T) {
 }
 
 func TestWitnessRelaysABoundedWeightOfUnpaidTransactions(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 150)
 	relayedCount := 0
 	n.isDropped = func(message testMessage) bool {

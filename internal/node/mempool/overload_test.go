@@ -19,6 +19,7 @@ func newClient(percent int, tip int64, duration time.Duration) *testClient {
 }
 
 func TestOverloadIsRefusedAtPeakThroughputWithoutComplaints(t *testing.T) {
+	t.Parallel()
 	for _, slowdown := range []time.Duration{0, 1, 8} {
 		t.Run(fmt.Sprintf("slowdown %d", slowdown), func(t *testing.T) {
 			n := newTestNetwork(t, 7)
@@ -52,6 +53,7 @@ func TestOverloadIsRefusedAtPeakThroughputWithoutComplaints(t *testing.T) {
 }
 
 func TestOverloadIsRefusedBeforeSenderRecovery(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	client := newClient(400, 1, time.Millisecond)
 	n.runClients(2*time.Second, client)
@@ -61,6 +63,7 @@ func TestOverloadIsRefusedBeforeSenderRecovery(t *testing.T) {
 }
 
 func TestNeitherHighLoadNorAStallNorBlockedTransactionsCauseRefusals(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 7)
 	client := newClient(90, 1, time.Millisecond)
 	n.runClients(3*time.Second, client)
@@ -80,6 +83,7 @@ func TestNeitherHighLoadNorAStallNorBlockedTransactionsCauseRefusals(t *testing.
 }
 
 func TestHostileTransactionsHardlyDelayOtherUsers(t *testing.T) {
+	t.Parallel()
 	heavy, cheap := protocol.Work{Total: int64(params.MaxTxGas), Serial: int64(params.MaxTxGas)}, computeWork(20*time.Microsecond)
 	for name, attack := range map[string]struct {
 		count, senderCount, calleeCount uint64
@@ -115,6 +119,7 @@ func TestHostileTransactionsHardlyDelayOtherUsers(t *testing.T) {
 }
 
 func TestHigherTipsLeaveAShareForTheOldestTransactions(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	users := newClient(10, 1, time.Millisecond)
 	for nonce := range uint64(284) {
@@ -127,6 +132,7 @@ func TestHigherTipsLeaveAShareForTheOldestTransactions(t *testing.T) {
 }
 
 func TestGappedTransactionIsRefusedWhileItsTipIs(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	n.runClients(5*time.Second, newClient(200, 1, time.Millisecond))
 	n.runFor(maxQueueDelay / 2)
@@ -137,6 +143,7 @@ func TestGappedTransactionIsRefusedWhileItsTipIs(t *testing.T) {
 }
 
 func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	client := newClient(200, 100, time.Millisecond)
 	for ; client.spec.Tip < 140; client.spec.Tip++ {
@@ -147,6 +154,7 @@ func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
 }
 
 func TestCongestionRefusesAHotSenderButNoOther(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	cold, hot := newClient(10, 1, time.Millisecond), mempooltest.Transaction{Tip: 1, Work: computeWork(time.Millisecond)}
 	refusedCount := 0
@@ -165,6 +173,7 @@ func TestCongestionRefusesAHotSenderButNoOther(t *testing.T) {
 }
 
 func TestLeaderThatIsSlowerThanTheNetworkKeepsItsBlocksLarge(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	leader := n.nodes[0]
 	for range 1000 {
@@ -177,6 +186,7 @@ func TestLeaderThatIsSlowerThanTheNetworkKeepsItsBlocksLarge(t *testing.T) {
 }
 
 func TestCutTailIsProposedAgainInTheNextBlock(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	n.submitTransaction(0, mempooltest.Transaction{Callee: 1, Work: protocol.GetCurrentRules().MaxBudget})
 	cut := n.submitTransaction(0, mempooltest.Transaction{Nonce: 1})
@@ -186,6 +196,7 @@ func TestCutTailIsProposedAgainInTheNextBlock(t *testing.T) {
 }
 
 func TestUserWhoJustOutbidsABurstIsAdmitted(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 4)
 	n.runClients(time.Second, newClient(10, 10, time.Millisecond))
 	n.runClients(time.Second, newClient(1000, 10, time.Millisecond))
@@ -195,6 +206,7 @@ func TestUserWhoJustOutbidsABurstIsAdmitted(t *testing.T) {
 }
 
 func TestOverloadBehindALeaderThatIsSlowerThanItsVotersIsRefusedWithoutComplaints(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 7)
 	for _, node := range n.nodes {
 		node.slowdown, node.config.GetNetworkHeight = 7, n.nodes[6].config.GetNetworkHeight
@@ -212,6 +224,7 @@ func TestOverloadBehindALeaderThatIsSlowerThanItsVotersIsRefusedWithoutComplaint
 }
 
 func TestLeaderThatDelaysEveryTransactionCausesNoRefusalBelowCapacity(t *testing.T) {
+	t.Parallel()
 	for _, percent := range []int{50, 80} {
 		n := newTestNetwork(t, 7)
 		client := newClient(percent, 1, time.Millisecond)
@@ -230,6 +243,7 @@ func TestLeaderThatDelaysEveryTransactionCausesNoRefusalBelowCapacity(t *testing
 }
 
 func TestHalfOfTheCapacityDoesNotExtendTheDeadline(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 7)
 	client := newClient(50, 1, time.Millisecond)
 	n.runClients(time.Second, client)
@@ -240,6 +254,7 @@ func TestHalfOfTheCapacityDoesNotExtendTheDeadline(t *testing.T) {
 
 // The voters use only 40% of their time at the throughput of any leader, which alone excuses no wait.
 func TestOverloadThatEveryLeaderLimitsCausesNoSeriesOfLeaderChanges(t *testing.T) {
+	t.Parallel()
 	const validatorCount, duration = 16, 20 * time.Second
 	n := newTestNetwork(t, validatorCount)
 	for index, node := range n.nodes {
@@ -268,6 +283,7 @@ func TestOverloadThatEveryLeaderLimitsCausesNoSeriesOfLeaderChanges(t *testing.T
 }
 
 func TestTwoCensoringLeadersGainTheThirdNoExcuse(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, 7)
 	client := newClient(50, 1, time.Millisecond)
 	n.runClients(15*time.Second, client)
