@@ -26,6 +26,8 @@ All figures are from one shared 32-core machine, with all nodes of a network on 
 - The first leaders were seeded by the last payload's hash, which its proposer can grind. They now follow from the pin's hash.
 - An empty disk restarts in epoch 0, whose quorum may be a single validator. So the ends are also stored beside the key, and a node with an empty log asks other nodes before it starts consensus.
 - Ending a checkpoint tracker ended the node's lease for good, so every node refused clients after the first change.
+- Once validators voted without a poll, a first leader could propose while few of its links were up. One run of `scenarios/epochs.toml` lost a first term to a timeout, probably this way.
+  The first proposal now waits for links to a quorum. That run, at a load average of 100, also failed: 17 transactions were refused as overload after four leader changes under liars, 3 s before a change.
 - Followers could only replay, so nobody could join a pruned network. A joining validator may now install a snapshot.
 
 ## Latency

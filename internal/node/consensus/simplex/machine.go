@@ -48,7 +48,7 @@ type Machine struct {
 	random          *rand.Rand
 	getTopology     func() collectors.Topology
 
-	now time.Duration
+	startedAt, now time.Duration
 	// deadline is when applyRules must run next. An event that may enable a rule sets it to now.
 	deadline time.Duration
 	effects  []Effect
@@ -86,7 +86,7 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 	m := &Machine{
 		set: set, signer: config.Signer, self: config.Signer.Index(), maxDirectBytes: config.MaxDirectBytes, maxContentBytes: config.Network.MaxPayloadBytes(),
 		codec: config.Codec, aggregator: quorum.NewAggregator(set), random: random, getTopology: config.GetTopology,
-		now: now, deadline: now,
+		startedAt: now, now: now, deadline: now,
 		rounds: make(map[View]*round), blocks: make(map[BlockRef]*Block),
 		finalized: &Certificate{}, notarized: &Certificate{}, nullification: &Certificate{}, complaints: &Certificate{},
 		tallies:    make(map[Ballot]*quorum.Tally),
@@ -114,7 +114,8 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case Received:
 		m.handleMessage(event.From, event.Message)
 	case Connected:
-		m.peers[event.Peer].isDisconnected = false
+		m.peers[event.Peer].isDisconnected, m.peers[event.Peer].hasConnected = false, true
+		m.scheduleRules()
 		m.emit(Send{event.Peer, m.buildResendUpdate()})
 		m.sendRecoveryRequest(event.Peer)
 	case Disconnected:

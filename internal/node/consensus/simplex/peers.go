@@ -22,6 +22,8 @@ type peerState struct {
 	// heardAt is the time of the peer's last message.
 	heardAt        time.Duration
 	isDisconnected bool
+	// hasConnected is set by the first Connected event.
+	hasConnected bool
 	// lastVotes holds the peer's latest vote of each kind, unverified.
 	lastVotes [voteKindCount]*Vote
 	// deferred holds the peer's latest proposals and shards whose leader could not be checked yet.
@@ -85,4 +87,19 @@ func (m *Machine) isQuorumConnected() bool {
 		}
 	}
 	return connectedCount >= m.set.Quorum()
+}
+
+// areFirstLinksOpening delays the first proposal of an epoch, which peers that connect later would never receive.
+// The poll of the links covers a lost Connected event.
+func (m *Machine) areFirstLinksOpening() bool {
+	if !m.recovery.hasCompleteLog || m.notarized.View > 0 || m.pace.requestedView > 0 {
+		return false
+	}
+	connectedCount := 1
+	for _, peer := range m.peers {
+		if peer.hasConnected {
+			connectedCount++
+		}
+	}
+	return connectedCount < m.set.Quorum() && (!m.isDue(m.startedAt+2*DutyPollInterval) || !m.isQuorumConnected())
 }

@@ -23,7 +23,7 @@ func (m *Machine) recordPacedVote() {
 // requestPayload starts this validator's next proposal, without waiting for a notarization of its last one.
 func (m *Machine) requestPayload() {
 	term := m.getTerm()
-	if m.isTermEnded() || m.recovery.isActive || !m.isExpectedLeader(Header{View: GetFirstView(term), Leader: m.self}) {
+	if m.isTermEnded() || m.recovery.isActive || !m.isExpectedLeader(Header{View: GetFirstView(term), Leader: m.self}) || m.areFirstLinksOpening() {
 		return
 	}
 	header := Header{View: GetFirstView(term), Parent: m.notarized.BlockRef}
