@@ -89,7 +89,7 @@ func computeLateLimit(validatorCount int) int {
 	return min(max(maxLateWeight/validatorCount, maxBatchWeight), maxSenderNonces)
 }
 
-// computeRelayedLimit returns the weight that a leader keeps for one witness.
+// computeRelayedLimit returns the weight that a leader keeps for one witness. The witness uses half, because the leader frees it later.
 func computeRelayedLimit(validatorCount int) int {
 	return witnessCount * computeLateLimit(validatorCount)
 }
@@ -150,7 +150,7 @@ func (m *Machine) relayEntries(now time.Time, due []*entry, relayedWeight int) {
 	var items [][]byte
 	for _, e := range due {
 		if e.late.waitingSince.IsZero() {
-			if relayedWeight += computeWeight(e.Raw); relayedWeight > computeRelayedLimit(m.countValidators()) {
+			if relayedWeight += computeWeight(e.Raw); relayedWeight > computeRelayedLimit(m.countValidators())/2 {
 				continue
 			}
 			e.late.waitingSince = now
