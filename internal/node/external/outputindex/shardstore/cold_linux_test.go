@@ -63,7 +63,7 @@ func fillColdStore(b *testing.B, store *Store) {
 }
 
 // evictTable removes evicted from the page cache.
-func evictTable(b *testing.B, store *Store, evicted *table) {
+func evictTable(b testing.TB, store *Store, evicted *table) {
 	file, err := os.Open(store.directory.getPath(evicted.description.Number.getFileName()))
 	require.NoError(b, err)
 	defer file.Close()
@@ -100,6 +100,19 @@ func BenchmarkCold(b *testing.B) {
 			b.StartTimer()
 			store = openStore(b, config)
 			b.ReportMetric((countDiskReadBytes(b)-startBytes)/1e6, "MB-read")
+		}
+	})
+	b.Run("scan", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			store.directory.adviseReadahead(store.current.listTables(), 0)
+			for _, member := range store.current.listTables() {
+				evictTable(b, store, member)
+			}
+			b.StartTimer()
+			for firstByte := range byte(getGroupSize(coldShardCount)) {
+				require.NoError(b, store.current.ScanRange(recordstore.NewPrefixRange([]byte{firstByte}), func([]recordstore.Version) bool { return true }))
+			}
 		}
 	})
 	measureLookups := measureHalfCachedLookups

@@ -2,6 +2,7 @@ package shardstore
 
 import (
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,5 +36,24 @@ func (t *table) setReadahead(isEnabled bool) {
 func (t *table) startRead(start, end int) {
 	if t.isMapped && start < end {
 		_ = unix.Madvise(t.data[start-start%os.Getpagesize():end], unix.MADV_WILLNEED) // No result depends on it.
+	}
+}
+
+// startRunReads calls startRead for the records of entries in each run without readahead. A scan would otherwise wait for one page at a time.
+func (s *shard) startRunReads(entries []runEntry) {
+	if !slices.ContainsFunc(s.runs, func(run *table) bool { return run.lacksReadahead.Load() }) {
+		return
+	}
+	var ranges [maxRunsPerShard]struct{ start, end int }
+	for _, entry := range entries {
+		_, index := s.locateRunRecords(entry)
+		records := &ranges[entry.getRunIndex()]
+		if records.end == 0 {
+			records.start = index
+		}
+		records.end = index + 1
+	}
+	for index, run := range s.runs {
+		run.startRead(ranges[index].start*recordBytes, ranges[index].end*recordBytes)
 	}
 }

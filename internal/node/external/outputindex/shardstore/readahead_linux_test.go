@@ -6,12 +6,14 @@ import (
 	"math"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
@@ -59,4 +61,35 @@ func TestOverlappedReadsReturnTheSameVersions(t *testing.T) {
 	actual, err := readOutputs(store.current, slices.Collect(maps.Keys(expected))...)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestScanWithoutReadaheadDoesNotFaultForEachPageOfARun(t *testing.T) {
+	const recordCount = 10_000
+	config := newConfig()
+	config.FileSystem, config.Directory, config.ShardCount = vfs.Default, t.TempDir(), 16
+	store := openStore(t, config)
+	defer store.Close()
+	records := make([]*recordstore.Record, recordCount)
+	for index := range records {
+		records[index] = &recordstore.Record{ID: deriveColdID(index, recordCount, 0)}
+	}
+	require.NoError(t, store.Commit(0, records, nil))
+	store.directory.adviseReadahead(store.current.listTables(), 0)
+	for _, member := range store.current.listTables() {
+		if member.isMapped {
+			evictTable(t, store, member)
+		}
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var before, after unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &before))
+	visitedCount := 0
+	require.NoError(t, store.current.ScanRange(recordstore.NewPrefixRange(nil), func([]recordstore.Version) bool {
+		visitedCount++
+		return true
+	}))
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &after))
+	require.Equal(t, recordCount, visitedCount)
+	require.Less(t, int(after.Majflt-before.Majflt), recordCount*recordBytes/os.Getpagesize()/2)
 }

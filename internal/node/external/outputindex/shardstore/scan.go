@@ -70,7 +70,9 @@ func (s *shard) scanRange(buffers *readBuffers, ids recordstore.IDRange, visit f
 		readBuffers: buffers, shard: s, ids: ids, base: cursor{table: s.base},
 		runEntries: s.seekRunEntries(firstKey), lastTag: getTag(lastKey),
 	}
-	if txid := ids.First[:external.OutputIDPrefixBytes]; bytes.HasPrefix(ids.Last[:], txid) {
+	txid := ids.First[:external.OutputIDPrefixBytes]
+	isTransaction := bytes.HasPrefix(ids.Last[:], txid)
+	if isTransaction {
 		var err error
 		if buffers.runEntries, err = s.appendRunEntries(buffers.runEntries[:0], firstKey, txid, math.MaxUint8); err != nil {
 			return false, err
@@ -79,6 +81,9 @@ func (s *shard) scanRange(buffers *readBuffers, ids recordstore.IDRange, visit f
 	} else if s.base.lacksReadahead.Load() { // A merge or an export reads sequentially.
 		s.base.setReadahead(true)
 		defer s.base.setReadahead(false)
+	}
+	if !isTransaction {
+		s.startRunReads(scan.runEntries)
 	}
 	scan.base.index, _ = s.baseBuckets.getBounds(firstKey)
 	_, scan.base.end = s.baseBuckets.getBounds(max(firstKey, lastKey))
