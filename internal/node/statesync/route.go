@@ -87,6 +87,16 @@ func (r *routeSelector) prefersSnapshot(delay time.Duration) bool {
 	return r.route == RouteSnapshot || r.observed.needsSkippedPayload || isFaster
 }
 
+// shouldInstall counts only the blocks that selected skips. The state that follows an index is selected later.
+func (r *routeSelector) shouldInstall(selected *manifest) bool {
+	skipping, executed := *r, r.observed.executed
+	if selected.Part == statePart && r.replayDuration != stalledDuration && r.isBehind() {
+		skippedCount := progress{executed.done, min(uint64(selected.Height), executed.total)}.countRemaining()
+		skipping.replayDuration = r.replayDuration / time.Duration(executed.countRemaining()) * time.Duration(skippedCount)
+	}
+	return selected.Part == r.selectFirstPart() && skipping.prefersSnapshot(0)
+}
+
 // selectFirstPart returns the part with which a download starts.
 func (r *routeSelector) selectFirstPart() part {
 	if r.needsIndex {

@@ -59,6 +59,14 @@ func TestPreloadDoesNotCountAsSlowReplay(t *testing.T) {
 	require.Equal(t, 20*time.Second, selector.replayDuration)
 }
 
+func TestStateThatSkipsFewBlocksIsNotInstalled(t *testing.T) {
+	var selector routeSelector
+	selector.observeReplay(time.Unix(0, 0), replayProgress{executed: progress{7590, 7950}, indexed: progress{9, 9}})
+	selector.observeReplay(time.Unix(5, 0), replayProgress{executed: progress{7640, 8000}, indexed: progress{9, 9}})
+	require.False(t, selector.shouldInstall(&manifest{Height: 7680, Part: statePart}))
+	require.True(t, selector.shouldInstall(&manifest{Height: 7936, Part: statePart}))
+}
+
 func TestPauseDoesNotCountAsSlowReplay(t *testing.T) {
 	var selector routeSelector
 	selector.observeReplay(time.Unix(0, 0), replayProgress{executed: progress{1000, 1000}})

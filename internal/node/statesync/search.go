@@ -100,7 +100,7 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 		}
 		s.selector.snapshotBytes = selected.estimateSnapshotBytes()
 		s.selector.observeReplay(time.Now(), s.measureReplay(!isPreloaded.Load())) // Only now are the headers sure to reach the snapshot's pin.
-		if s.selector.prefersSnapshot(0) && s.selector.selectFirstPart() == selected.Part {
+		if s.selector.shouldInstall(&selected.manifest) {
 			return selected, nil
 		}
 	}
