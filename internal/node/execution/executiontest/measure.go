@@ -25,7 +25,7 @@ func MeasureExecution(b *testing.B, chain *execution.Chain, payloads []*protocol
 	)
 	chain.WaitForPreload()
 	b.ResetTimer()
-	initialCPUTime := readCPUTime(b)
+	initialCPUTime, initialBytes := readUsage(b)
 	pprof.Do(b.Context(), pprof.Labels("phase", "execute"), func(ctx context.Context) {
 		for index, payload := range payloads {
 			start := time.Now()
@@ -48,7 +48,9 @@ func MeasureExecution(b *testing.B, chain *execution.Chain, payloads []*protocol
 	blockCount := float64(len(payloads))
 	b.ReportMetric(1000*durations[len(durations)/2].Seconds(), "p50-ms")
 	b.ReportMetric(1000*durations[len(durations)-1].Seconds(), "max-ms")
-	cpuTime := readCPUTime(b) - initialCPUTime
+	cpuTime, writtenBytes := readUsage(b)
+	cpuTime -= initialCPUTime
+	b.ReportMetric(float64(writtenBytes-initialBytes)/1024/blockCount, "written-KiB")
 	b.ReportMetric(1000*cpuTime.Seconds()/blockCount, "cpu-ms")
 	b.ReportMetric(float64(cpuTime)/float64(work.Total), "cpu-ns/work")
 	b.ReportMetric(float64(b.Elapsed())/float64(work.Serial), "ns/serial-work")
@@ -63,8 +65,9 @@ func MeasureExecution(b *testing.B, chain *execution.Chain, payloads []*protocol
 	b.ReportMetric(float64(b.Elapsed())/float64(gasUsed), "ns/gas")
 }
 
-func readCPUTime(b *testing.B) time.Duration {
+func readUsage(b *testing.B) (cpuTime time.Duration, writtenBytes int64) {
+	const blockBytes = 512
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * blockBytes
 }
