@@ -3,23 +3,31 @@ package meter_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/node/execution/meter"
+	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
 // executeCalls executes a block of 100 ms with one call of target for each gas limit. Later blocks reuse the nonces of cut entries.
@@ -158,4 +166,40 @@ func TestLongPrecompileCallIsSerialWork(t *testing.T) {
 		blockHashes = append(blockHashes, block.Hash())
 	}
 	require.Equal(t, blockHashes[0], blockHashes[1])
+}
+
+func newEmptyOverlay(t *testing.T) *state.Overlay {
+	config := state.Config{FS: vfs.NewMem(), Directory: "state", Logger: slog.New(slog.DiscardHandler)}
+	importer, err := state.OpenImporter(config)
+	require.NoError(t, err)
+	_, err = importer.Commit(0)
+	require.NoError(t, errors.Join(err, importer.Close()))
+	database, err := state.Open(config, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, database.Close()) })
+	return database.GetHead().NewOverlay()
+}
+
+// BLOCKHASH does not call the meter, so only the check at each opcode can stop this code.
+func TestCancellationChecksStopCodeWithoutJumps(t *testing.T) {
+	t.Parallel()
+	const opcodeCount = 10
+	code := bytes.Repeat(program.New().Op(vm.PUSH0, vm.BLOCKHASH).Bytes(), opcodeCount)
+	chainConfig := execution.NewChainConfig(protocoltest.NewFixture(t, 1).Network)
+	for checksEachOpcode, expectedCount := range map[bool]int{false: opcodeCount, true: 1} {
+		m, executedCount, zero := meter.New(protocol.GetCurrentRules().Rates, newEmptyOverlay(t)), 0, new(uint256.Int)
+		evm := vm.NewEVM(vm.BlockContext{
+			CanTransfer: core.CanTransfer, Transfer: core.Transfer, BlockNumber: common.Big1, BaseFee: common.Big0, Random: &common.Hash{},
+		}, m, chainConfig, vm.Config{})
+		evm.Context.GetHash = func(uint64) common.Hash {
+			executedCount++
+			evm.Cancel()
+			return common.Hash{}
+		}
+		m.Attach(evm, nil)
+		m.PrepareOptimisticRun(checksEachOpcode)
+		_, _, err := m.ApplyMessage(&core.Message{GasLimit: 100_000, Data: code, Value: zero, GasPrice: zero, GasFeeCap: zero, GasTipCap: zero}, nil)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, executedCount, "checksEachOpcode is %t", checksEachOpcode)
+	}
 }
