@@ -110,7 +110,7 @@ func BenchmarkCodec(b *testing.B) {
 	})
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
-			_, err := decodeFromPrefix(codec, commitment, shards[70:])
+			_, err := decodeFromPrefix(codec, commitment, shards[len(shards)-codec.DataShardCount():])
 			require.NoError(b, err)
 		}
 	})
