@@ -65,4 +65,4 @@ Lending cannot be priced lower instead, because the meter cannot tell its cheap 
 - With the base fee constant at half of the smaller budget, a minute at 7,000 tx/s would have raised it tenfold. It is now constant at two thirds, and rises fourfold.
 - Keeping the old caps made a burst 200 ms long, and a mempool test then missed its inclusion deadline. So the caps fell in proportion.
 
-While the [limit on unpaid runs](execution-cpu.md#unpaid-optimistic-runs) is exhausted, a block runs on one thread. The costliest one then has 65 million units, or an estimated 520 ms. That remains.
+The limit on unpaid runs could then still make blocks run on one thread. [A later change](unpaid-runs.md) removed that.
