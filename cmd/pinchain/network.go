@@ -64,7 +64,7 @@ func newNextKeyCommand() *cobra.Command {
 			table := newTable(command)
 			fmt.Fprintf(table, "Secret key\t%s (back it up, and send it to nobody)\n", keyPath)
 			fmt.Fprintf(table, "Validator file\t%s (for `pinchain network propose --replace %s=%[1]s`)\n", args[0], file.Name)
-			fmt.Fprintf(table, "Anchor wallet\t%s (fund it once the change has taken effect)\n", file.AnchorAddress)
+			fmt.Fprintf(table, "Anchor wallet\t%s (the node uses it once you have made this key its key_file)\n", file.AnchorAddress)
 			return table.Flush()
 		})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -32,6 +33,7 @@ type fakeNode struct {
 	// lastState is that of all proposed validators but the first two, which are ready.
 	lastState   watch.Value[pinapi.ValidatorReadiness]
 	submitCount atomic.Int64
+	server      *httptest.Server
 }
 
 var readyState = pinapi.ValidatorReadiness{Current: true, MaxRulesVersion: protocol.RulesVersion, CanSkipRecovery: true}
@@ -79,12 +81,12 @@ func connectOperators(t testing.TB) (fake *fakeNode, operators []*Operator) {
 	fake, methods := &fakeNode{fixture: protocoltest.NewEpochFixture(t, network, protocoltest.DeriveKeys(1, 4))}, ethrpc.NewServer()
 	fake.lastState.Store(readyState)
 	require.NoError(t, methods.RegisterName("pin", fake))
-	server := httptest.NewServer(methods)
-	t.Cleanup(server.Close)
+	fake.server = httptest.NewServer(methods)
+	t.Cleanup(fake.server.Close)
 	for index := range fake.fixture.Keys {
 		directory := t.TempDir()
 		config := node.Config{GenesisFile: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory, "key.json")}
-		config.RPC.ListenAddress = server.Listener.Addr().String()
+		config.RPC.ListenAddress = fake.server.Listener.Addr().String()
 		require.NoError(t, configfile.WriteJSON(config.GenesisFile, fake.fixture.Network.Genesis, 0o600))
 		_, err := node.WriteKeyFile(config.KeyFile, [32]byte{byte(index + 1)}) // A key file cannot have seed 0.
 		require.NoError(t, err)
@@ -215,6 +217,18 @@ func TestSubmitNeedsAQuorumOfValidSignaturesAndIsRepeatable(t *testing.T) {
 	require.Contains(t, later.DescribeChange(reversal), "REUSED: a validator of epoch 0")
 	_, err := connectOperator(t, operators[1].config).SignChange(t.Context(), reversal, true)
 	require.ErrorIs(t, err, ErrNotValidator)
+}
+
+func TestSubmitTimeoutNamesAnUnreachableNode(t *testing.T) {
+	fake, operators := connectOperators(t)
+	change := proposeKeyReplacement(t, operators[0], 9)
+	signatures := collectSignatures(t, operators, change)
+	fake.server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 8*pollInterval)
+	defer cancel()
+	err := operators[0].SubmitChange(ctx, change, signatures, true)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 }
 
 func TestChangeFileSurvivesAnEditorAndReplacesNoFile(t *testing.T) {

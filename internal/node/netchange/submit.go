@@ -37,10 +37,14 @@ func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkCha
 	if err != nil {
 		return err
 	}
+	var lastStatusErr error
 	// A node keeps a submitted change only in memory, and may restart.
 	isDone := concurrency.PollUntil(ctx, pollInterval, func() bool {
 		err = o.client.Client.Client().CallContext(ctx, nil, "pin_submitNetworkChange", hexutil.Bytes(protocol.MustEncodeRLP(signed)))
 		status, statusErr := o.client.GetStatus(ctx)
+		if !errors.Is(statusErr, context.DeadlineExceeded) && ctx.Err() == nil {
+			lastStatusErr = statusErr
+		}
 		if statusErr == nil && status.Epoch >= uint32(change.Epoch) {
 			err = o.checkAppliedChange(ctx, change)
 			return !client.IsRetryable(err)
@@ -48,6 +52,9 @@ func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkCha
 		refusal, isRefusal := errors.AsType[ethrpc.Error](err)
 		return statusErr == nil && isRefusal && refusal.ErrorCode() == pinapi.CodeInvalidParams
 	})
+	if !isDone && lastStatusErr != nil {
+		return fmt.Errorf("%w: the node does not answer, so epoch %d may have started: see its log: %w", ctx.Err(), change.Epoch, lastStatusErr)
+	}
 	if !isDone {
 		return fmt.Errorf("epoch %d has not started, but the change may still take effect: %w", change.Epoch, ctx.Err())
 	}
