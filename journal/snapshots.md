@@ -97,19 +97,22 @@ Writing the chunk files is a fifth of the returning node's CPU time. They stay, 
 
 ## A failed run at full size
 
-`catchup-full.toml` ran once on 7 four-core VMs at commit `46e174c`, and was far slower than release 0.1.0. These figures are from the logs and `/proc/stat`. We have no profile and no memory figures.
+`catchup-full.toml` ran once on 7 four-core VMs at commit `46e174c`, and was far slower than release 0.1.0. These figures are from its report, the logs and `/proc/stat`. We have no profile.
 
 | Observation | Value |
 |---|---|
 | External blocks a second during the gap | 30 for the first 3,000, and then 17. So 13,600 had been mined at the return, and the rest during the catch-up. |
 | CPU of a serving validator | 1.7 cores in user mode, and 1.3 in the kernel |
+| Network during the gap | 2,021 of 3,000 transactions a second, a pin delay of 42 s, and 38 terms |
+| Highest memory of a validator | 6.6 GiB, which leaves about 8 for an index of 8 to 9 GB |
+| Votes counted again | After 4.1 and 4.3 s |
 | Hashing the index | 155 to 293 s, where the release took 21 to 25 s |
-| Snapshot route | Installed after 268 s; answered after 550 s |
-| Replay route | 43 external blocks a second at first, and then 20, also without load. It was 3,800 local blocks behind after 810 s. |
+| Snapshot route | Installed after 268 s; answered after 552 s |
+| Replay route | 43 external blocks a second at first, and then 20, also without load. It was 3,800 local blocks behind after 810 s, and never answered. Its log has no error, but the last status request got no valid reply, for an unknown reason. |
 
 Both slowdowns began once the runs had grown by a few GB. So the tables probably exceeded the available memory, which disables readahead. A scan then enabled it again only for the base,
 and read the runs with one page fault for each 4 KiB. At 250 µs each, 3.6 GB of runs would take 225 s. Merges use the same scan, and indexing waits for them.
 A scan now starts the reads of its part of every run. On the development VM, a cold scan of 32 shards with 16 runs took 3.1 to 3.3 s before, and 0.26 to 0.29 s after, in three alternating pairs.
-**Whether that was the cause on the VMs is not confirmed.** If the next run is still slow, check the cost of `madvise` for each lookup in that mode, and merge sooner when memory is short.
+**Whether that was the cause on the VMs is not confirmed.** If the next run is still slow, check the cost of `madvise` for each lookup in that mode, merge sooner when memory is short, and stop doubling GOGC in a long replay, which takes memory from the page cache.
 
 The run also showed a validator that spent 11 s to install a state only 40 blocks above its own. The decision now counts only the blocks that a state skips.
