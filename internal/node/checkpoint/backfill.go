@@ -83,6 +83,19 @@ func (t *Tracker) scanSpans(ctx context.Context, certifiedHeight protocol.Height
 		covered := getSpan(nearest.Height)
 		next = coverage{covered.Last, next.uncovered.AddRange(gaps.Range{First: next.scannedHeight + 1, Last: covered.First - 1})}
 	}
+	if next.scannedHeight == t.coverage.Load().scannedHeight {
+		t.coverage.Store(next)
+		return nil
+	}
+	return t.commitCoverage(next)
+}
+
+// commitCoverage publishes next once its certificates are durable. No validator signs a block of an
+// earlier epoch, so a crash of all nodes would otherwise leave a span without a certificate permanently.
+func (t *Tracker) commitCoverage(next coverage) error {
+	if err := t.store.Sync(); err != nil {
+		return err
+	}
 	t.coverage.Store(next)
 	return nil
 }
@@ -104,7 +117,9 @@ func (t *Tracker) coverSpans(ctx context.Context) (failure error) {
 				return err
 			}
 			current.uncovered = current.uncovered.RemoveRange(getSpan(last))
-			t.coverage.Store(current)
+			if err := t.commitCoverage(current); err != nil {
+				return err
+			}
 		}
 	}
 	return failure

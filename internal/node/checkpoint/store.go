@@ -30,8 +30,8 @@ func classifyStoreError(err error) error {
 	return err
 }
 
-// Store keeps f+1 certificates under the key | 'c' | height, 8 big-endian |, in RLP. Writes are
-// not synced: any later certificate replaces a lost one.
+// Store keeps f+1 certificates under the key | 'c' | height, 8 big-endian |, in RLP. A crash
+// may lose all writes since the last Sync.
 type Store struct {
 	db *pebble.DB
 }
@@ -54,6 +54,9 @@ func encodeKey(height protocol.Height) []byte {
 func (s Store) Put(certified protocol.CertifiedCheckpoint) error {
 	return s.db.Set(encodeKey(certified.Height), protocol.MustEncodeRLP(&certified), pebble.NoSync)
 }
+
+// Sync makes all stored certificates durable.
+func (s Store) Sync() error { return s.db.LogData(nil, pebble.Sync) }
 
 // FindAtOrAbove returns the lowest stored certificate that covers height.
 func (s Store) FindAtOrAbove(height protocol.Height) (certified protocol.CertifiedCheckpoint, err error) {

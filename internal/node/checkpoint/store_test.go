@@ -56,3 +56,24 @@ func TestDiskFaults(t *testing.T) {
 		},
 	})
 }
+
+// Once an epoch has ended, no validator signs its blocks again.
+func TestProvableSpansSurviveACrash(t *testing.T) {
+	fixture, filesystem := protocoltest.NewFixture(t, 4), vfs.NewCrashableMem()
+	openStore := func(filesystem vfs.FS) Store {
+		store, err := OpenStore("/data/checkpoints", fixture.Network, &pebble.Options{FS: filesystem}, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
+		return store
+	}
+	tracker := &Tracker{certifiedState: &certifiedState{store: openStore(filesystem)}}
+	for height := protocol.Height(1); height < 3*SpanBlocks; height += SpanBlocks {
+		checkpoint := protocol.Checkpoint{Height: height}
+		expected := protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: fixture.SignCertificate(checkpoint.Statement(), 2)}
+		require.NoError(t, tracker.store.Put(expected))
+		require.NoError(t, tracker.scanSpans(t.Context(), height))
+		found, err := openStore(filesystem.CrashClone(vfs.CrashCloneCfg{})).FindAtOrAbove(height)
+		require.NoError(t, err)
+		require.Equal(t, expected, found)
+	}
+}
