@@ -148,6 +148,9 @@ func (m *Machine) estimateLoad() int {
 // sendQueued returns the earlier of deadline and the time at which the next batch is due.
 func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
 	interval := max(time.Duration(m.countValidators()*m.estimateLoad())*time.Second/(leaderMessageRate*fullBatchingRate), minBatchInterval)
+	if m.estimateLoad() >= minBatchedRate {
+		interval = max(interval, maxHintDelay*3/2)
+	}
 	for _, r := range m.forwarder.recipients {
 		if dueAt := r.sentAt.Add(interval); now.Before(dueAt) {
 			if len(r.queue) > 0 && dueAt.Before(deadline) {

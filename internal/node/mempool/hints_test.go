@@ -13,13 +13,14 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-func TestLeaderUsesTheHintsOfAPeerUntilOneIsWrong(t *testing.T) {
+func TestLeaderUsesTheHintsOfAPeerUnlessOneWasWrongOrItsMessagesQueue(t *testing.T) {
 	const batchLength = 50
 	node := newTestNode(t)
 	var transfers, messages [][]byte
-	for nonce := range uint64(4 * batchLength) {
+	for nonce := range uint64(5 * batchLength) {
 		transfers = append(transfers, node.signTransfer(0, nonce))
 		node.submitTransaction(transfers[nonce])
 	}
@@ -34,16 +35,22 @@ func TestLeaderUsesTheHintsOfAPeerUntilOneIsWrong(t *testing.T) {
 		hintCount += len(hints) / senderhint.Size
 		return cache.DecodeBatch(encodings, hints)
 	}
+	receiveMessage := func(from quorum.ValidatorIndex, message []byte) error {
+		node.advanceTime(queuedMessageGap)
+		return node.pool.ReceiveMessage(from, message)
+	}
 
-	require.NoError(t, node.pool.ReceiveMessage(1, messages[0]))
+	require.NoError(t, receiveMessage(1, messages[0]))
 	require.Equal(t, batchLength, hintCount)
 	corrupted := slices.Clone(messages[1])
 	corrupted[len(corrupted)-1]++
-	require.ErrorIs(t, node.pool.ReceiveMessage(1, corrupted), errkind.ErrInvalid)
-	require.NoError(t, node.pool.ReceiveMessage(1, messages[1]))
-	require.NoError(t, node.pool.ReceiveMessage(1, messages[2]))
-	require.NoError(t, node.pool.ReceiveMessage(2, messages[3]))
+	require.ErrorIs(t, receiveMessage(1, corrupted), errkind.ErrInvalid)
+	require.NoError(t, receiveMessage(1, messages[1]))
+	require.NoError(t, receiveMessage(1, messages[2]))
+	require.NoError(t, receiveMessage(2, messages[3]))
 	require.Equal(t, 3*batchLength, hintCount, "only the later hints of peer 1 are ignored")
+	require.NoError(t, node.pool.ReceiveMessage(2, messages[4]))
+	require.Equal(t, 3*batchLength, hintCount, "a queued message must not wait for a batch")
 	require.Equal(t, transfers, node.selectTransactions(node.GetHeadPayload()))
 }
 

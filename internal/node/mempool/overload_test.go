@@ -282,13 +282,13 @@ func TestOverloadThatEveryLeaderLimitsCausesNoSeriesOfLeaderChanges(t *testing.T
 	require.Less(t, relayedCount, 5*executedCount)
 }
 
-func TestTwoCensoringLeadersGainTheThirdNoExcuse(t *testing.T) {
+func TestCensoringLeadersGainTheirSuccessorsNoExcuse(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 7)
 	client := newClient(50, 1, time.Millisecond)
 	n.runClients(15*time.Second, client)
 	n.censorTransaction(n.submitTransaction(6, mempooltest.Transaction{Tip: 1}), func() [][]byte { return nil })
-	for range 3 {
+	for range 6 {
 		n.runClients(handoverTime+1400*time.Millisecond, client)
 		require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
 		n.changeLeader(n.leaders[1])

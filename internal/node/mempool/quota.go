@@ -44,6 +44,7 @@ func (e *entry) setQuota(charged *quota) {
 type peerQuotas struct {
 	forwarded, late, relayed quota
 	hasSentWrongHint         atomic.Bool
+	forwardHandledAtNanos    atomic.Int64
 }
 
 type quotas struct {

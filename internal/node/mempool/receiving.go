@@ -19,6 +19,8 @@ const (
 	chunkSize = 32
 	// peerLifetime is that of a peer's transaction. Each batch that repeats the transaction renews it.
 	peerLifetime = 5 * time.Second
+	// A message that starts within queuedMessageGap after its peer's last one has waited in a queue.
+	queuedMessageGap = time.Millisecond
 )
 
 // ReceiveMessage handles a message of another node's Machine. It blocks for sender recovery and state reads.
@@ -35,10 +37,13 @@ func (m *Machine) ReceiveMessage(from quorum.ValidatorIndex, message []byte) err
 	}
 	switch quotas := &m.quotas.peers[from]; kind {
 	case KindForwarded:
-		if quotas.hasSentWrongHint.Load() {
-			hints = nil // A wrong one also makes the verification of other peers' hints fail.
+		// A wrong hint also makes the verification of other peers' hints fail. And hints wait for a batch, so a
+		// peer whose messages already queue would fall further behind with each.
+		if quotas.hasSentWrongHint.Load() || time.Duration(m.config.Now().UnixNano()-quotas.forwardHandledAtNanos.Load()) < queuedMessageGap {
+			hints = nil
 		}
 		err := m.admitBatch(items, hints, &quotas.forwarded, nil)
+		quotas.forwardHandledAtNanos.Store(m.config.Now().UnixNano())
 		quotas.hasSentWrongHint.CompareAndSwap(false, errors.Is(err, errWrongHint))
 		return err
 	case KindLate:

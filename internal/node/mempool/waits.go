@@ -12,8 +12,8 @@ const (
 	// A term that ends with late transactions lowers getBusyPercent by a quarter, for reliefTime and at most maxReliefCount times.
 	reliefTime     = 20 * time.Second
 	maxReliefCount = 4
-	// The first cautiousReliefCount such terms may be Byzantine, so they leave a quarter more than the usual load as the excuse.
-	cautiousReliefCount = 2
+	// Meanwhile the waits of outbidding transactions grow busySlowdown times more slowly in a busy network, whose blocks take longer.
+	busySlowdown = 3
 	// usualLoadTime is the time constant of Machine.usualPercent.
 	usualLoadTime = 5 * time.Second
 	// maxBurstTime is how long single full blocks excuse a leader, until the usage window shows them.
@@ -27,10 +27,8 @@ func (m *Machine) getBusyPercent(now time.Time) int64 {
 	for remaining := m.relievedUntil.Sub(now); remaining > 0; remaining -= reliefTime {
 		percent = percent * 3 / 4
 	}
-	if m.relievedUntil.Sub(now) <= cautiousReliefCount*reliefTime {
-		return min(max(percent, int64(m.usualPercent*5/4)), busyPercent)
-	}
-	return percent
+	// Those leaders may have been Byzantine, so the load that others have served is never an excuse.
+	return min(max(percent, int64(m.usualPercent*4/3)), busyPercent)
 }
 
 func (s *sweep) updateUsualLoad() {
@@ -51,6 +49,9 @@ func (m *Machine) recordTermEnd(now time.Time) {
 // computeWaitStep returns what this sweep adds to a wait that started at since. Only paid work with at least tip excuses the leader.
 func (s *sweep) computeWaitStep(since time.Time, tip int64) time.Duration {
 	elapsed := max(s.end.Sub(selectLater(s.start, since)), 0)
+	if s.now.Before(s.relievedUntil) && s.capacity.computeUsedPercent(0) >= s.busyPercent && s.capacity.computeUsedPercent(tip) < s.busyPercent {
+		elapsed /= busySlowdown
+	}
 	sparePercent := min(max(100-100*s.capacity.computeUsedPercent(tip)/s.busyPercent, -rampPercent), rampPercent)
 	return elapsed * time.Duration(sparePercent) / rampPercent
 }
