@@ -28,7 +28,7 @@ validator leads while its index is behind, and added one that it then resigns.
 - 16 validators on 6 cores cannot meet the latency bounds under `junk_payloads`, `leading_junk` (p99 6 s), `costly_payloads` (over 13 s) or `extreme_messages` beside forged votes (a block gap of 13.6 s,
   with a send lag of 2 s in the process that also proxies the links). Whether more cores suffice was not measured here.
 - With 4 validators on 6 cores, 4 s of `costly_payloads` stopped users' receipts for 9 s, and 415 transactions were refused. The leader kept its term for 3 s, probably because a voter does not count its own
-  execution lag against a leader. The test of `failover.toml` therefore requires only that every transaction of that last fault gets a receipt.
+  execution lag against a leader. A node now refuses for that reason only if others are ahead of it.
 
 ## Cost of the harness
 

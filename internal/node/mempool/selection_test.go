@@ -94,7 +94,7 @@ func TestSelectionRespectsCountAndByteLimits(t *testing.T) {
 	}
 }
 
-func TestLongBacklogIsBoundedAndCountsAsOverload(t *testing.T) {
+func TestLongBacklogIsBoundedAndCountsAsOverloadIfOthersAreAhead(t *testing.T) {
 	node := newTestNode(t)
 	first := node.finalizeChild(node.GetHeadPayload())
 	tip := first
@@ -105,6 +105,8 @@ func TestLongBacklogIsBoundedAndCountsAsOverload(t *testing.T) {
 		node.pool.ObservePayload(tip.NewChild(tip.Timestamp + 1 + offset).Seal())
 	}
 	require.Len(t, node.pool.payloads.payloads, 2*maxTrackedPayloads)
+	node.submitTransaction(node.signTransfer(1, 0))
+	node.pool.config.GetNetworkHeight = func() protocol.Height { return tip.Height }
 	node.requireRefusal(node.signTransfer(0, 0), ErrOverloaded)
 	node.ExecutePayload(first)
 	node.submitTransaction(node.signTransfer(0, 0))
