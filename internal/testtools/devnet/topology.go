@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 
@@ -17,6 +18,8 @@ const PortsPerValidator = 3
 type Topology struct {
 	MeshAddresses, ConsensusAddresses, RPCAddresses []string
 	ExternalPeers                                   []string
+	// MeshListenAddress, unless empty, is where the only local validator listens instead of its mesh address.
+	MeshListenAddress string
 }
 
 // NewTopology takes PortsPerValidator consecutive elements of addresses for each validator.
@@ -41,7 +44,7 @@ func (t Topology) ConfigureValidator(index int) node.Config {
 	config := node.DefaultConfig()
 	config.Name = layout.ValidatorName(index)
 	config.GenesisFile = layout.Directory("..").GenesisPath()
-	config.Validators = node.PeerConfig{ListenAddress: t.MeshAddresses[index], PeerAddresses: slices.Clone(t.MeshAddresses)}
+	config.Validators = node.PeerConfig{ListenAddress: cmp.Or(t.MeshListenAddress, t.MeshAddresses[index]), PeerAddresses: slices.Clone(t.MeshAddresses)}
 	config.External.Peers = slices.Clone(t.ExternalPeers)
 	config.RPC.ListenAddress = t.RPCAddresses[index]
 	return config

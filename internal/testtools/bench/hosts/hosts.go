@@ -151,5 +151,10 @@ func (f *File) BuildTopology(role Role) devnet.Topology {
 	if role.Kind == Validator && len(f.Relays) > 0 {
 		externalHost = f.Relays[role.Index*len(f.Relays)/len(f.Validators)]
 	}
-	return devnet.NewTopology(addresses, externalHost.ListServiceAddresses(SimulatorNodeCount))
+	topology := devnet.NewTopology(addresses, externalHost.ListServiceAddresses(SimulatorNodeCount))
+	if role.Kind == Validator { // A network change publishes the validator's own mesh address.
+		public := devnet.NewTopology(role.Address.ListServiceAddresses(devnet.PortsPerValidator), nil)
+		topology.MeshListenAddress, topology.MeshAddresses[role.Index] = topology.MeshAddresses[role.Index], public.MeshAddresses[0]
+	}
+	return topology
 }

@@ -26,6 +26,7 @@ func TestValidatorListensOnEveryInterfaceUnlessOnLoopback(t *testing.T) {
 		role, err := file.FindRole(name)
 		require.NoError(t, err)
 		require.Equal(t, expected, file.BuildTopology(role).RPCAddresses)
+		require.Equal(t, []string{"first.example:9002", "127.0.0.1:9002"}, file.BuildTopology(role).MeshAddresses)
 	}
 	_, err = file.FindRole("validator-2")
 	require.ErrorContains(t, err, "validator-0..1")
