@@ -57,6 +57,8 @@ func TestRefusedTransactionIsReplacedOnceWhenTheSuggestionRises(t *testing.T) {
 		require.NoError(t, transaction.UnmarshalBinary(submission.Transaction))
 		offers = append(offers, [3]uint64{transaction.Nonce() - plan.dataset.OperatorNonce, transaction.GasTipCap().Uint64(), transaction.GasFeeCap().Uint64()})
 	}
+	// An attempt is recorded when it ends, which can be after its replacement was sent.
+	slices.SortFunc(offers, func(a, b [3]uint64) int { return slices.Compare(a[:], b[:]) })
 	require.Equal(t, [][3]uint64{{0, 7, 107}, {0, 14, 120}}, slices.Compact(offers))
 }
 
