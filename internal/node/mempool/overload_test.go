@@ -284,14 +284,16 @@ func TestOverloadThatEveryLeaderLimitsCausesNoSeriesOfLeaderChanges(t *testing.T
 
 func TestCensoringLeadersGainTheirSuccessorsNoExcuse(t *testing.T) {
 	t.Parallel()
-	n := newTestNetwork(t, 7)
-	client := newClient(50, 1, time.Millisecond)
-	n.runClients(15*time.Second, client)
-	n.censorTransaction(n.submitTransaction(6, mempooltest.Transaction{Tip: 1}), func() [][]byte { return nil })
-	for range 6 {
-		n.runClients(handoverTime+1400*time.Millisecond, client)
-		require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
-		n.changeLeader(n.leaders[1])
-		clear(n.maxWaits)
+	for percent, leaderCount := range map[int]int{50: 3, 30: 6} {
+		n := newTestNetwork(t, 7)
+		client := newClient(percent, 1, time.Millisecond)
+		n.runClients(15*time.Second, client)
+		n.censorTransaction(n.submitTransaction(6, mempooltest.Transaction{Tip: 1}), func() [][]byte { return nil })
+		for range leaderCount {
+			n.runClients(handoverTime+1400*time.Millisecond, client)
+			require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline, "at %d%% of the capacity", percent)
+			n.changeLeader(n.leaders[1])
+			clear(n.maxWaits)
+		}
 	}
 }

@@ -12,6 +12,9 @@ const (
 	// A term that ends with late transactions lowers getBusyPercent by a quarter, for reliefTime and at most maxReliefCount times.
 	reliefTime     = 20 * time.Second
 	maxReliefCount = 4
+	// After more than cautiousReliefCount such terms, the usual load is an excuse too if it exceeds lightLoadPercent.
+	cautiousReliefCount = 2
+	lightLoadPercent    = 42
 	// Meanwhile the waits of outbidding transactions grow busySlowdown times more slowly in a busy network, whose blocks take longer.
 	busySlowdown = 3
 	// usualLoadTime is the time constant of Machine.usualPercent.
@@ -27,8 +30,12 @@ func (m *Machine) getBusyPercent(now time.Time) int64 {
 	for remaining := m.relievedUntil.Sub(now); remaining > 0; remaining -= reliefTime {
 		percent = percent * 3 / 4
 	}
-	// Those leaders may have been Byzantine, so the load that others have served is never an excuse.
-	return min(max(percent, int64(m.usualPercent*4/3)), busyPercent)
+	// Those leaders may have been Byzantine, so the load that others have served is no excuse at first, and a light one never.
+	limit := int64(busyPercent)
+	if m.relievedUntil.Sub(now) > cautiousReliefCount*reliefTime {
+		limit = lightLoadPercent
+	}
+	return max(percent, min(int64(m.usualPercent*4/3), limit))
 }
 
 func (s *sweep) updateUsualLoad() {
