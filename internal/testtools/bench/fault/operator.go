@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -69,12 +68,12 @@ func (i *Injector) prepareOperators() error {
 // address at which its peers reach it, because a change lists that.
 func (i *Injector) prepareIdentity(validator *supervisor.Validator) error {
 	config, directory := &validator.Config, getIdentityDirectory(validator)
-	endpoint, urlErr := url.Parse(i.URLs[validator.Index])
+	host, _, hostErr := net.SplitHostPort(config.Validators.PeerAddresses[validator.Index])
 	_, port, portErr := net.SplitHostPort(config.Validators.ListenAddress)
-	if err := cmp.Or(urlErr, portErr, os.MkdirAll(directory, 0o700)); err != nil {
+	if err := cmp.Or(hostErr, portErr, os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
-	address, genesisKeyPath := net.JoinHostPort(endpoint.Hostname(), port), config.KeyFile
+	address, genesisKeyPath := net.JoinHostPort(host, port), config.KeyFile
 	config.Validators.PeerAddresses[validator.Index] = address
 	config.Validators.PeerAddresses = config.Validators.PeerAddresses[:i.Schedule.CountGenesisValidators()]
 	config.KeyFile = filepath.Join(directory, filepath.Base(genesisKeyPath))
