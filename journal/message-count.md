@@ -17,7 +17,7 @@ A validator sent 233 messages for each block: 149 copies of its shard, 36 votes 
 | A leader that is far from every quorum resigns after eleven blocks | The simulated healthy p99 fell from 362 to 331 ms, together with the rows above. A leader in region c, which is one in four, cannot reach a p50 of 270 ms even on an idle network. |
 | A block shares the fsync of its vote | A Go trace on 7 VMs showed six fsyncs of 3 to 15 ms on a receipt's path, and 1 ms for the verification that the first one overlapped. Its gain alone was not timed. |
 
-Together with the [sender hints](execution-cpu.md), on 150 VMs with the small dataset, one run each:
+Together with the [sender hints](sender-hints.md), on 150 VMs with the small dataset, one run each:
 
 | Commit | p50 / p99, ms | Verification to finalization in a, b and c | Busy cores of the median VM | Of which outside the node |
 |---|---|---|---|---|

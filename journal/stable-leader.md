@@ -70,9 +70,9 @@ about 2,000 receipts a second, and 20 terms in 28 s. The overloaded leader made 
 200 ms, and each successor received that whole backlog again. 16 VMs at 10,000 tx/s did not show this: they changed the leader three times and recovered within 5 s.
 
 **150 VMs, third run** (`f0f2013`), with the backlog kept at the entry nodes, refusals behind a slow leader, and a longer deadline at the start of a term after failures.
-An overload then cost one change of leader. [The manual](../docs/performance.md#the-stable-leader-on-150-machines) has the figures.
+An overload then cost one change of leader. Healthy gave 316 and 500 ms, and a dense window had a tenth refused.
 
-**150 VMs, fourth run** (`667bccc`): a split, a reorg, 49 liars and an overload. Honest leaders were restarted until a liar led. Liars that delayed every transaction kept terms of 10 and 15 s,
+**150 VMs, fourth run** (`667bccc`): 323 and 533 ms when healthy, a p99 of 1,006 ms in a split and 482 ms in a reorg, and at most 5,794 receipts a second in an overload. Honest leaders were restarted until a liar led. Liars that delayed every transaction kept terms of 10 and 15 s,
 in which 15 to 40% of the transactions failed. The simulator gives the same lie a p99 of 1.2 s. Every transaction is then late and goes to every validator, so we suspect CPU time, but we took no profile.
 One validator exited after it had installed a snapshot one block above its head: a speculative child of that block had its state in the replaced database. That is fixed.
 
@@ -88,7 +88,9 @@ CI runs 200 seeds, and its tests of lying leaders have 10 validators. Both of th
 The scenario tests found a third. With blocks of 1 s that were over 70% full, the ordinary wait for a proposal counted as congestion, and up to 5% of the transactions were refused.
 The admission rule now allows for the interval, and three repeats refused none.
 
-## What remains
+## What remained
+
+[Fewer messages](message-count.md), [witnesses](witnesses.md) and [the later runs](saturation.md) continue from here.
 
 - The p50 is about 100 ms above the probe's. In the third run it fell from 316 to about 280 ms after a change of leader, so the leader's region or machine matters. We did not separate the two.
 - 500,000 queries a second need more CPU time than these VMs have. Release 0.1.0 saturated at about 450,000.
