@@ -115,11 +115,20 @@ func (s *Scanner) CheckEpochs() error {
 	status := s.config.Observer.GetStatus()
 	if status.Tip.Height == 0 && time.Since(s.startTime) < firstTipTimeout ||
 		published.Scanned.Height+external.Height(s.config.Network.External.SuperfinalDepth()) <= status.Tip.Height ||
-		status.HeaderHeight > max(status.Tip.Height, s.config.GetPinHeight())+maxUnindexedBlocks {
+		s.isIndexingChain(status.Tip) {
 		return errkind.Unavailablef("this node has searched for changes of validators up to external block %d of %d", published.Scanned.Height, status.HeaderHeight)
 	}
 	s.hasCaughtUp.Store(true)
 	return nil
+}
+
+// isIndexingChain reports whether many known headers extend tip. A branch that forks below tip does
+// not count, because its bodies may never arrive.
+func (s *Scanner) isIndexingChain(tip external.BlockRef) bool {
+	minHeight := max(tip.Height, s.config.GetPinHeight()) + maxUnindexedBlocks + 1
+	return slices.ContainsFunc(s.config.Observer.Headers().ListTips(minHeight), func(header *headertree.Node) bool {
+		return header.Ancestor(tip.Height).Hash() == tip.Hash
+	})
 }
 
 // CheckEnd is CheckEpochs without the wait for the scan.

@@ -1,6 +1,7 @@
 package endscan
 
 import (
+	"cmp"
 	"log/slog"
 	"testing"
 
@@ -27,6 +28,8 @@ type harness struct {
 	chain   *anchortest.Chain
 	network *protocol.Network
 	tip     watch.Value[*headertree.Node]
+	// indexedTip, unless zero, replaces the tip of chain in the status.
+	indexedTip external.BlockRef
 	// firstBodyHeight is the first external block that the node holds.
 	firstBodyHeight external.Height
 	fileSystem      vfs.FS
@@ -44,7 +47,7 @@ func (h *harness) Headers() *headertree.Tree           { return h.chain.Headers 
 func (h *harness) Tip() *watch.Value[*headertree.Node] { return &h.tip }
 
 func (h *harness) GetStatus() observer.Status {
-	return observer.Status{HeaderHeight: h.chain.Tip.Ref.Height, Tip: h.chain.Tip.Ref}
+	return observer.Status{HeaderHeight: h.chain.Tip.Ref.Height, Tip: cmp.Or(h.indexedTip, h.chain.Tip.Ref)}
 }
 
 func (h *harness) FilterBlock(hash chainhash.Hash, _ func([]byte) bool) (*wire.MsgBlock, error) {
@@ -125,4 +128,21 @@ func TestSkippedBlocksAreDownloadedOnlyForAnUnverifiableAnchor(t *testing.T) {
 			require.NotZero(t, h.scanner.BeforeGap)
 		}
 	}
+}
+
+func TestStartingNodeWaitsForItsOwnChainButNotForABranchWithoutBodies(t *testing.T) {
+	h := newHarness(t)
+	h.chain.MineEmptyBlocks(2)
+	require.NoError(t, h.scanner.ScanChain(t.Context(), h.chain.GetTipNode()))
+	h.indexedTip = h.chain.Tip.Ref
+	h.chain.MineEmptyBlocks(maxUnindexedBlocks + 1)
+	require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
+
+	h = newHarness(t)
+	h.chain.MineEmptyBlocks(2)
+	require.NoError(t, h.scanner.ScanChain(t.Context(), h.chain.GetTipNode()))
+	h.indexedTip = h.chain.Tip.Ref
+	h.chain.ReplaceBlocks(1)
+	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
+	require.NoError(t, h.scanner.CheckEpochs())
 }
