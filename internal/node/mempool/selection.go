@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -125,7 +126,11 @@ func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) 
 // are too high, the voters see no paid work that excuses an omission.
 func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime time.Duration) (selected [][]byte) {
 	sum, limits := m.capacity.newLoad(), m.config.Network.Limits
-	allowance := expected.budget.Subtract(m.computeReserve())
+	// Overdue entries would use up a reserve in each block, and so take that share from higher tips.
+	allowance := expected.budget
+	if !slices.ContainsFunc(ranked, func(next rankedEntry) bool { return next.entry.isOverdue() }) {
+		allowance = allowance.Subtract(m.computeReserve())
+	}
 	// A budget at its cap accrues no further, so an entry that does not fit gains nothing by waiting.
 	mayOverdraw, isFull := expected.budget == m.capacity.rules.MaxBudget, false
 	remainingBytes := int(limits.TransactionBytes)
