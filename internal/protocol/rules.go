@@ -53,7 +53,7 @@ var rulesByVersion = map[uint32]*Rules{
 		IsMetered:               true,
 		Rates:                   &version2Rates,
 		WorkPerMillisecond:      Work{Total: 320_000, Serial: 75_000, Bytes: 16 << 10},
-		MaxBudget:               Work{Total: 48_000_000, Serial: 12_000_000, Bytes: 3 << 20},
+		MaxBudget:               Work{Total: 56_000_000, Serial: 15_000_000, Bytes: 3 << 20},
 		ParallelWorkerCount:     3,
 		MinParallelGain:         4000,
 		ConflictPenalty:         8,
