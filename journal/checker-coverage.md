@@ -40,3 +40,13 @@ the nearest certificate for block 18 was at height 1,922.
 
 That first run did not show the stale follower, although it paused followers for 15 and 25 s and probed them every 100 ms. With a probe every 10 ms, three
 pauses of both followers gave 133 stale answers with blocks of 200 ms, and 1,349 with blocks of 40 ms.
+
+## Checks that are weaker than they should be
+
+An independent review of changed tests left these open.
+
+- `failover.toml` ends `extreme_messages` with a restart. Without one, the repaired validator stayed syncing for over two minutes, probably because its peers throttle the invalid messages that it had queued. No test covers that case.
+- It requires 3 junk payloads instead of 10, and bounds invalid proposals at 4 s for each short lie instead of 1.5 s over 35 s. `mission-faults.toml` has no invalid proposals or empty disk.
+- An invalid receipt proof is not held against a validator within 200 ms before its own lie starts. On separate machines such proofs were recorded 52 to 77 ms early. That fits clock skew, which was not measured.
+- The test of a replaced transaction compares its offers in any order, so it would miss a resend of the older one.
+- `mission-faults.toml` and `capacity.toml` have not passed at any size.

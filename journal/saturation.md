@@ -32,6 +32,14 @@ An entry node that sent more than 50 a second fell behind without bound, and it 
 **Third.** The dense window had at most 488 ms for 12 s. Then no block came for 702 ms and the leader was replaced; its log shows no cause.
 The floor of the excuse had no upper limit in this run, so it cancelled every step under a heavy load, and the overload changed leaders until 2 s after its end. The limit of 42% came later and has not run at this size.
 
+## What the smaller runs showed
+
+- The smaller work budget had also lowered the caps of a block, to 48 and 12 million. With blocks of 1 s, `reorg.toml` needs up to 15 million of serial work, and three runs of three had refusals. The caps are 56 and 15 million again.
+  The figures for hostile users were measured with the lower ones.
+- With the higher caps, the pool's test of rising tips made an honest leader miss the deadline. It kept a reserve of budget from the ranked transactions, and then spent it on overdue ones with lower tips, in every block.
+  Without a reserve beside overdue transactions, the longest wait fell from 903 to 490 ms; it was 630 ms with the lower caps. This may be a cause of the leader changes below, and has not run on 150 machines.
+- A restarted node waited until every known external header was indexed, to find changes of the validator set. Beside a long branch without bodies, a rolling restart in `faults.toml` left no node serving. It now waits only for headers that extend its own tip.
+
 ## Why an overload still changes leaders
 
 This is not solved, and what follows is inferred from the code and the logs of term ends.
