@@ -116,3 +116,14 @@ A scan now starts the reads of its part of every run. On the development VM, a c
 **Whether that was the cause on the VMs is not confirmed.** If the next run is still slow, check the cost of `madvise` for each lookup in that mode, merge sooner when memory is short, and stop doubling GOGC in a long replay, which takes memory from the page cache.
 
 The run also showed a validator that spent 11 s to install a state only 40 blocks above its own. The decision now counts only the blocks that a state skips.
+
+## A partial run with faster scans
+
+The same scenario ran on 7 new VMs at `e065d5e`, without a cap on bandwidth. We stopped it 8 minutes after the return, so its record was not checked. Both runs reserved 1.2 GB of each VM with `vm.min_free_kbytes`.
+
+- The serving validators indexed 30 blocks a second for 2 minutes, and then 23.
+- The first snapshot was installed 68 s after the start, instead of 268 s. That validator then executed more slowly than the network, hashed its own index for a peer, took a second state snapshot, and never answered.
+- The replaying validator indexed about 25 blocks a second, and was still 5,500 local blocks behind.
+- A serving validator and the returning one each read 45 to 85 MB/s from disk, and spent over 40% of the VM's CPU time in the kernel. `madvise` for single lookups was 17 and 20% of their profiles.
+- The page cache had 7 to 9 GB. So the next step is less anonymous memory, not faster scans.
+- The returning validator also spent 11% of its profile on messages of its peers, probably as a witness for late transactions.
