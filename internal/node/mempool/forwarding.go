@@ -147,8 +147,9 @@ func (m *Machine) estimateLoad() int {
 
 // sendQueued returns the earlier of deadline and the time at which the next batch is due.
 func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
-	interval := max(time.Duration(m.countValidators()*m.estimateLoad())*time.Second/(leaderMessageRate*fullBatchingRate), minBatchInterval)
-	if m.estimateLoad() >= minBatchedRate {
+	transactionRate := m.estimateLoad()
+	interval := max(time.Duration(m.countValidators()*transactionRate)*time.Second/(leaderMessageRate*fullBatchingRate), minBatchInterval)
+	if transactionRate >= minBatchedRate {
 		interval = max(interval, maxHintDelay*3/2)
 	}
 	for _, r := range m.forwarder.recipients {
