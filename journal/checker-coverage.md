@@ -49,4 +49,6 @@ An independent review of changed tests left these open.
 - It requires 3 junk payloads instead of 10, and bounds invalid proposals at 4 s for each short lie instead of 1.5 s over 35 s. `mission-faults.toml` has no invalid proposals or empty disk.
 - An invalid receipt proof is not held against a validator within 200 ms before its own lie starts. On separate machines such proofs were recorded 52 to 77 ms early. That fits clock skew, which was not measured.
 - The test of a replaced transaction compares its offers in any order, so it would miss a resend of the older one.
+- `mission-faults.toml` was cut from 675 to 480 s. It requires 2 junk payloads instead of 10, and lost the 16-block reorg. Its power loss and partition are 5 s shorter, their steady windows last 13 s instead of 18, and the healthy one 30 s instead of 40.
+- At half of the capacity, the pool's censoring test covers three leaders in a row. It covered six until the excuse was lowered again, which excuses the later ones.
 - `mission-faults.toml` and `capacity.toml` have not passed at any size.
