@@ -10,7 +10,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -92,10 +94,15 @@ func (c *Client) Verifier() *Verifier { return c.verifier }
 // A reverted transaction has a receipt too: check its Status. Verifier.VerifyReceipt describes the
 // receipt's fields.
 //
-// It makes one attempt. An error does not prove that the transaction will not execute. If
+// It makes one attempt. Every error of that attempt wraps ErrOutcomeUnknown. If
 // IsRetryable reports true, send the same signed transaction again, to this node or another: it
 // executes at most once, and a repeated send returns the same receipt.
 func (c *Client) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	receipt, err := c.requestReceipt(ctx, transaction)
+	return receipt, markOutcomeUnknown(transaction, err)
+}
+
+func (c *Client) requestReceipt(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
 	raw, err := transaction.MarshalBinary()
 	if err != nil {
 		return nil, err
@@ -130,8 +137,12 @@ func (c *Client) GetReceiptProof(ctx context.Context, transactionHash common.Has
 
 // callMethod returns the result of a JSON-RPC method, or ethereum.NotFound if it is null.
 func callMethod[Result any](ctx context.Context, c *Client, method string, parameters ...any) (Result, error) {
+	var encoding json.RawMessage
 	var result *Result
-	err := c.Client.Client().CallContext(ctx, &result, method, parameters...)
+	err := c.Client.Client().CallContext(ctx, &encoding, method, parameters...)
+	if err = cmp.Or(err, checkValueCount("result", encoding, maxResultValues)); err == nil {
+		err = json.Unmarshal(encoding, &result)
+	}
 	if err == nil && result != nil {
 		return *result, nil
 	}

@@ -32,8 +32,9 @@ type endpoint struct {
 	// failedAtNanos is the Unix time of the last call of suspend.
 	failedAtNanos atomic.Int64
 
-	index int
-	dial  dialFunc
+	// firstIndex is the lowest index with the same URL, and identifies the node.
+	index, firstIndex int
+	dial              dialFunc
 	// connections are set once, by the holder of dialSlot. Each reconnects by itself.
 	connections []atomic.Pointer[Client]
 	dialSlot    *semaphore.Weighted
@@ -58,7 +59,7 @@ type endpoint struct {
 }
 
 func newEndpoint(index int, dial dialFunc, connectionCount int) *endpoint {
-	return &endpoint{index: index, dial: dial, connections: make([]atomic.Pointer[Client], connectionCount), dialSlot: semaphore.NewWeighted(1)}
+	return &endpoint{index: index, firstIndex: index, dial: dial, connections: make([]atomic.Pointer[Client], connectionCount), dialSlot: semaphore.NewWeighted(1)}
 }
 
 // maintainAvailability makes e available whenever it is not suspended and has passed a probe.

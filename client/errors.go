@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
 
@@ -25,10 +26,21 @@ var (
 	// ErrSenderBacklog means that a MultiClient holds a transaction back, because the network has
 	// refused its sender for overload, or because 4,096 are unfinished.
 	ErrSenderBacklog = errors.New("the sender's earlier transactions wait for an overloaded network")
+	// ErrOutcomeUnknown is wrapped by every error of a send that has made a request, beside the cause. Even after a refusal,
+	// whoever received the transaction can submit it once it is valid. Only a receipt for its nonce decides the outcome.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
 
 	// errNoReply marks a call that ended without a well-formed reply.
 	errNoReply = errors.New("no valid reply")
 )
+
+// markOutcomeUnknown returns nil if err is nil.
+func markOutcomeUnknown(transaction *types.Transaction, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w (%w: transaction %s with nonce %d may execute unless another uses that nonce)", err, ErrOutcomeUnknown, transaction.Hash(), transaction.Nonce())
+}
 
 // IsRetryable reports whether the same request may succeed later or at another node: the node is
 // syncing, overloaded, unreachable or faulty, or the request timed out. It reports false for nil,

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -47,7 +48,11 @@ func NewMultiClient(urls []string, verifier *Verifier, connectionsPerNode int) (
 	for _, url := range urls {
 		dials = append(dials, func(ctx context.Context) (*Client, error) { return DialWithVerifier(ctx, url, verifier) })
 	}
-	return newMultiClient(dials, verifier, connectionsPerNode), nil
+	m := newMultiClient(dials, verifier, connectionsPerNode)
+	for index, node := range m.endpoints {
+		node.firstIndex = slices.Index(urls, urls[index])
+	}
+	return m, nil
 }
 
 func newMultiClient(dials []dialFunc, verifier *Verifier, connectionsPerNode int) *MultiClient {

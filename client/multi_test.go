@@ -244,9 +244,10 @@ func TestSendEndsWithAConfirmedErrorABadRouteOrClose(t *testing.T) {
 			_, err := network.client.SendTransactionVerified(t.Context(), network.transactions[0], options)
 			return err
 		}
-		require.EqualError(t, sendTransaction(nodeBehavior{err: errors.New("nonce too low")}, SendOptions{}), "nonce too low")
+		require.EqualError(t, sendTransaction(nodeBehavior{err: errors.New("nonce too low")}, SendOptions{}),
+			"nonce too low (outcome unknown: transaction "+network.transactions[0].Hash().Hex()+" with nonce 0 may execute unless another uses that nonce)")
 		counts, _ := network.takeRequestCounts()
-		require.ElementsMatch(t, []int{0, 1, 1}, counts)
+		require.ElementsMatch(t, []int{1, 1, 1}, counts)
 
 		require.EqualError(t, sendTransaction(nodeBehavior{}, preferNode(3)), "route has a node index outside 0 to 2")
 

@@ -83,17 +83,17 @@ type send struct {
 	resumeAt time.Time
 	// hedgeDue and pauseEnded are nil or fire once.
 	hedgeDue, pauseEnded <-chan time.Time
-	// rejectedBy is the node that returned an error that is not retryable.
-	rejectedBy *endpoint
+	// rejections holds the attempts whose errors are not retryable.
+	rejections []*attempt
 	// wasRefused is set by an overload refusal of a primary attempt.
 	wasRefused    bool
 	mayBeAccepted bool
 	lastErr       error
 }
 
-// SendTransactionVerified is Client.SendTransactionVerified with retries. It returns a receipt, an
-// error that is not retryable once two nodes have returned one, or the error of ctx joined with the
-// last failure. Call it concurrently for consecutive nonces.
+// SendTransactionVerified is Client.SendTransactionVerified with retries. It returns a receipt, a refusal,
+// or the error of ctx joined with the last failure. It returns a refusal only after it has tried every node of
+// the route, and f+1 or all of them have refused. Call it concurrently for consecutive nonces.
 //
 // The unfinished transactions of one sender go to one node. After an overload refusal the sender moves
 // to another. If that refuses too, it pauses, and then sends only its lowest nonces until their receipts arrive.
@@ -118,6 +118,9 @@ func (m *MultiClient) SendTransactionVerified(ctx context.Context, transaction *
 	receipt, err = s.waitForReceipt(ctx)
 	s.primary.cancelRequest()
 	s.hedge.cancelRequest()
+	if s.primaryCount > 0 {
+		err = markOutcomeUnknown(transaction, err)
+	}
 
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -129,11 +132,11 @@ func (m *MultiClient) SendTransactionVerified(ctx context.Context, transaction *
 
 func (s *send) waitForReceipt(ctx context.Context) (*types.Receipt, error) {
 	for {
-		if err := ctx.Err(); err != nil {
-			return nil, errors.Join(err, s.lastErr)
+		if err := s.checkInterruption(ctx); err != nil {
+			return nil, err
 		}
-		if s.shard.lifetime.Err() != nil {
-			return nil, errors.Join(rpc.ErrClientQuit, s.lastErr)
+		if len(s.rejections) > 1 {
+			return s.confirmRefusal(ctx)
 		}
 		availabilityChanged, isHeldBack := s.updatePrimary()
 		if isHeldBack && !s.mayBeAccepted && s.hedge == nil && s.recordFailure(ErrSenderBacklog) {
@@ -145,8 +148,13 @@ func (s *send) waitForReceipt(ctx context.Context) (*types.Receipt, error) {
 			if s.primary = nil; finished.err == nil {
 				return s.acceptReceipt(finished, finished.node), nil
 			}
-			if s.handlePrimaryError(finished) {
+			s.mayBeAccepted = s.mayBeAccepted || !isRefusal(finished.err)
+			switch {
+			case s.shard.lifetime.Err() != nil:
+			case s.recordFailure(finished.err):
 				return nil, finished.err
+			case !s.handlePrimaryError(finished):
+				return s.confirmRefusal(ctx)
 			}
 		case <-s.hedge.getDone():
 			finished := s.hedge
@@ -207,8 +215,8 @@ func (s *send) selectPrimaryNode() *endpoint {
 	if q.node == nil || !q.node.isAvailable.Load() || !s.permitsNode(q.node) {
 		q.node = s.client.selectEndpoint(s.Route, nil)
 	}
-	if q.node == s.rejectedBy {
-		return s.client.selectEndpoint(s.Route, s.rejectedBy)
+	if s.isRejectedBy(q.node) {
+		return s.client.selectEndpoint(s.Route, q.node)
 	}
 	return q.node
 }
@@ -225,7 +233,7 @@ func (s *send) startAttempt(node *endpoint) *attempt {
 		requestContext, cancelTimeout := context.WithTimeout(ctx, attemptTimeout)
 		defer cancelTimeout()
 		a.err = node.runCall(requestContext, func(connection *Client) (err error) {
-			a.receipt, err = connection.SendTransactionVerified(requestContext, s.transaction)
+			a.receipt, err = connection.requestReceipt(requestContext, s.transaction)
 			return err
 		})
 		switch {
@@ -275,28 +283,28 @@ func (s *send) handleLatePrimary() {
 	s.hedgeDue = time.After(s.hedgeDelay)
 }
 
-// handlePrimaryError reports whether the send ends with the error of failed.
-func (s *send) handlePrimaryError(failed *attempt) (isFinal bool) {
-	s.mayBeAccepted = s.mayBeAccepted || !isRefusal(failed.err)
-	if s.shard.lifetime.Err() != nil {
-		return false
-	}
-	if s.recordFailure(failed.err) {
-		return true
-	}
-	m := s.client
+// handlePrimaryError prepares the next primary attempt, and reports whether a node remains for it.
+func (s *send) handlePrimaryError(failed *attempt) (hasNode bool) {
+	m, q := s.client, s.queue
 	s.shard.mutex.Lock()
 	defer s.shard.mutex.Unlock()
 	switch alternative := m.selectEndpoint(s.Route, failed.node); {
 	case IsOverloaded(failed.err):
 		s.handleOverloadRefusal(failed.node, alternative)
 	case !IsRetryable(failed.err):
-		isFinal = s.rejectedBy != nil || alternative == failed.node
-		s.rejectedBy = failed.node
-	case failed.node.isAvailable.Load() || !alternative.isAvailable.Load():
-		s.queue.pauseSends()
+		s.recordRejection(failed)
+		return !s.isRejectedBy(alternative)
+	case failed.node.isAvailable.Load():
+		// A timeout suspends no node, and a faulty one can report it before any hedge is due.
+		m.recordNodeLatency(failed.node, m.latencies.getMean()+maxRetryDelay)
+		if q.node == failed.node {
+			q.node = alternative
+		}
+		q.pauseSends()
+	case !alternative.isAvailable.Load() || s.isRejectedBy(alternative):
+		q.pauseSends()
 	}
-	return isFinal
+	return true
 }
 
 // handleOverloadRefusal moves the sender to alternative unless the overload extends beyond node. One node may
@@ -308,7 +316,9 @@ func (s *send) handleOverloadRefusal(node, alternative *endpoint) {
 	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow || alternative.refusedAt.isAfter(time.Now().Add(-minRetryDelay))
 	s.wasRefused = true
 	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() || !m.moveTokens.takeToken() {
-		q.recordRefusal(s)
+		if q.recordRefusal(s); q.node == nil {
+			q.node = alternative
+		}
 		return
 	}
 	if q.node == node {
@@ -343,8 +353,10 @@ func (s *send) acceptHedgeReceipt(finished *attempt) *types.Receipt {
 // the transaction executed.
 func (s *send) acceptReceipt(finished *attempt, primaryNode *endpoint) *types.Receipt {
 	m := s.client
-	if s.rejectedBy != nil && s.rejectedBy != finished.node {
-		s.rejectedBy.suspend(minSuspension)
+	for _, rejection := range s.rejections {
+		if rejection.node != finished.node {
+			rejection.node.suspend(minSuspension)
+		}
 	}
 	m.hedgeTokens.addReceipt()
 	m.moveTokens.addReceipt()

@@ -79,6 +79,9 @@ func decodeProofReply(reply []byte) ([]byte, error) {
 			return proof, nil
 		}
 	}
+	if err := checkReply(reply); err != nil {
+		return nil, err
+	}
 	var members struct {
 		Result json.RawMessage
 		Error  *nodeError

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,7 +21,7 @@ const (
 	maxIdleConnections = 16384
 	// idleConnectionTimeout is below the node's, so that no request races with the node's close.
 	idleConnectionTimeout = 90 * time.Second
-	// maxReplyBytes bounds the memory that a node can make one call consume.
+	// maxReplyBytes bounds what a node can make one call read.
 	maxReplyBytes = 256 << 20
 )
 
@@ -39,17 +42,14 @@ func dialRPC(ctx context.Context, rawURL string, transport http.RoundTripper) (*
 	if err != nil {
 		return nil, nil, err
 	}
-	httpClient := &http.Client{
-		Transport: replyLimiter{transport},
-		// A node is not trusted to direct requests to another host.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	if strings.HasPrefix(address.Scheme, "http") {
+		limiter := replyLimiter{transport}
+		connection, err := rpc.DialOptions(ctx, rawURL, rpc.WithHTTPClient(newHTTPClient(replyChecker{limiter})))
+		return connection, httpTransport{url: rawURL, client: newHTTPClient(limiter)}, err
 	}
-	connection, err := rpc.DialOptions(ctx, rawURL, rpc.WithHTTPClient(httpClient), rpc.WithWebsocketMessageSizeLimit(maxReplyBytes))
+	connection, err := dialThroughRelay(ctx, *address)
 	if err != nil {
 		return nil, nil, err
-	}
-	if strings.HasPrefix(address.Scheme, "http") {
-		return connection, httpTransport{url: rawURL, client: httpClient}, nil
 	}
 	proofs, err := dialWebSocket(ctx, address)
 	if err != nil {
@@ -57,6 +57,30 @@ func dialRPC(ctx context.Context, rawURL string, transport http.RoundTripper) (*
 		return nil, nil, err
 	}
 	return connection, proofs, nil
+}
+
+func newHTTPClient(transport http.RoundTripper) *http.Client {
+	// A node is not trusted to direct requests to another host.
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+// replyChecker applies checkReply to each response that go-ethereum's client would decode.
+type replyChecker struct {
+	next http.RoundTripper
+}
+
+func (c replyChecker) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := c.next.RoundTrip(request)
+	if err != nil || response.StatusCode >= http.StatusMultipleChoices {
+		return response, err
+	}
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	if err := cmp.Or(err, checkReply(reply)); err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(reply))
+	return response, nil
 }
 
 // replyLimiter fails the read of a response body at maxReplyBytes.

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -56,18 +55,10 @@ func (t *webSocketTransport) connectSocket(ctx context.Context) (*socket, error)
 	if s := t.getOpenSocket(); s != nil || t.lifetime.Err() != nil {
 		return s, context.Cause(t.lifetime)
 	}
-	address, handshake := t.url, http.Request{Header: make(http.Header)}
-	if address.User != nil {
-		password, _ := address.User.Password()
-		handshake.SetBasicAuth(address.User.Username(), password)
-		address.User = nil
-	}
-	dialer := websocket.Dialer{Proxy: http.ProxyFromEnvironment, ReadBufferSize: socketReadBufferBytes}
-	connection, _, err := dialer.DialContext(ctx, address.String(), handshake.Header) //nolint:bodyclose // the dialer has buffered the body
+	connection, err := openWebSocket(ctx, t.url)
 	if err != nil {
 		return nil, err
 	}
-	connection.SetReadLimit(maxReplyBytes)
 	s := &socket{connection: connection, requests: make(chan []byte, requestQueueLength)}
 	lifetime, endLifetime := context.WithCancelCause(t.lifetime)
 	s.lifetime = lifetime
