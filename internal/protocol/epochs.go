@@ -53,7 +53,7 @@ func (n *Network) GetFirstHeight() Height {
 // GetRulesVersion returns the version of the payloads that are proposed in the epoch. GetRules may lack it.
 func (n *Network) GetRulesVersion() uint32 {
 	if n.parent == nil {
-		return RulesVersion
+		return max(n.InitialRulesVersion, RulesVersion)
 	}
 	return n.parent.Change.RulesVersion
 }

@@ -37,6 +37,8 @@ type Genesis struct {
 	Accounts []Account `json:"accounts"`
 	// AccountFile holds further accounts, for a state that is too large for JSON.
 	AccountFile *AccountFile `json:"account_file,omitempty" rlp:"nil"`
+	// InitialRulesVersion is the rules version of epoch 0. Zero, which the genesis hash omits, selects RulesVersion.
+	InitialRulesVersion uint32 `json:"rules_version,omitempty" rlp:"optional"`
 }
 
 // ExternalRules fixes how the network reads the external chain.
@@ -93,6 +95,8 @@ func NewGenesis(chainID uint64, timestamp Timestamp, network external.Network, p
 		External:      ExternalRules{Network: network, PinLag: 3, ConfirmationDepth: 6, SpentWindow: 1024},
 		Limits:        BlockLimits{Gas: 1_200_000_000, TransactionCount: 16384, TransactionBytes: 4 << 20},
 		Validators:    validators,
+
+		InitialRulesVersion: CurrentRulesVersion,
 	}
 	genesis.External.SetPin(pin)
 	return genesis
@@ -109,6 +113,9 @@ func (g *Genesis) validate() error {
 	}
 	if g.EVMFork != EVMForkOsaka {
 		return fmt.Errorf("evm_fork is %q, expected %q", g.EVMFork, EVMForkOsaka)
+	}
+	if g.InitialRulesVersion != 0 && g.InitialRulesVersion < RulesVersion {
+		return fmt.Errorf("rules_version is %d, expected at least %d", g.InitialRulesVersion, RulesVersion)
 	}
 	if g.External.PinHash == (common.Hash{}) {
 		return errors.New("external.pin_hash is missing or zero")

@@ -68,7 +68,7 @@ func LoadNetwork(path string) (*Network, error) {
 func (n *Network) GenesisPayload() *SealedPayload {
 	set := n.getGenesisEpoch().ValidatorSet
 	return &SealedPayload{Hash: n.GenesisHash, Payload: Payload{PayloadHeader: PayloadHeader{
-		RulesVersion:       GenesisRulesVersion,
+		RulesVersion:       max(n.InitialRulesVersion, GenesisRulesVersion),
 		Epoch:              set.Epoch(),
 		NextValidatorsHash: set.Hash(),
 		Timestamp:          n.Timestamp,

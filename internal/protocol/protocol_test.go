@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -21,8 +22,8 @@ import (
 )
 
 func newFullPayload(t testing.TB) *protocol.Payload {
-	// The payload covers the genesis hash, which must not follow the default gas limit.
-	fixture := protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.Limits.Gas = 1_500_000_000 })
+	// The payload covers the genesis hash, which must not follow the default gas limit and rules version.
+	fixture := protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.Limits.Gas, genesis.InitialRulesVersion = 1_500_000_000, 0 })
 	payload := fixture.Network.GenesisPayload().NewChild(fixture.Network.Timestamp + 1)
 	payload.PinProof = &protocol.PinProof{Slot: 7, Certificate: fixture.SignCertificate(protocol.PinAttestation{}.Statement(), 3)}
 	payload.PinProof.AppendHeader(chaincfg.MainNetParams.GenesisBlock.Header)
@@ -55,6 +56,19 @@ func loadEditedGenesis(t *testing.T, network *protocol.Network, edit func(string
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, []byte(edit(string(text))), 0o600))
 	return protocol.LoadNetwork(path)
+}
+
+func TestGenesisSelectsTheRulesOfEpochZero(t *testing.T) {
+	current := protocoltest.NewFixture(t, 4).Network
+	released, err := loadEditedGenesis(t, current, func(text string) string {
+		return regexp.MustCompile(`,\s*"rules_version": 3`).ReplaceAllString(text, "")
+	})
+	require.NoError(t, err)
+	require.NotEqual(t, current.GenesisHash, released.GenesisHash)
+	for expectedVersion, network := range map[uint32]*protocol.Network{2: released, 3: current} {
+		require.Equal(t, expectedVersion, network.GetRulesVersion())
+		require.Equal(t, expectedVersion, network.GenesisPayload().NewChild(1).RulesVersion)
+	}
 }
 
 func TestGenesisHashIgnoresFormatting(t *testing.T) {

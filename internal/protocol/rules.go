@@ -7,10 +7,12 @@ import (
 )
 
 const (
-	// GenesisRulesVersion is the version of every genesis payload, and of all payloads of release 0.1.0.
+	// GenesisRulesVersion is the version of all payloads of release 0.1.0, and of the genesis payload of a genesis file without rules_version.
 	GenesisRulesVersion = 1
-	// RulesVersion is the version of the payloads that are proposed in epoch 0. Only a NetworkChange activates a later one.
+	// RulesVersion is the lowest version in which payloads are proposed, and that of epoch 0 for a genesis file without rules_version.
 	RulesVersion = 2
+	// CurrentRulesVersion is the version with which a new network starts.
+	CurrentRulesVersion = 3
 )
 
 // Rules has the consensus constants of one version, apart from those that a genesis file chooses and
@@ -46,20 +48,29 @@ type Rules struct {
 
 var rulesByVersion = map[uint32]*Rules{
 	1: {Version: 1, MaxExcessSkips: 1024, MinParallelGas: 1_000_000},
-	2: {
-		Version:                 2,
-		MinParallelGas:          1_000_000,
-		SystemTransactionGas:    30_000,
-		IsMetered:               true,
-		Rates:                   &version2Rates,
-		WorkPerMillisecond:      Work{Total: 320_000, Serial: 75_000, Bytes: 16 << 10},
-		MaxBudget:               Work{Total: 56_000_000, Serial: 15_000_000, Bytes: 3 << 20},
-		ParallelWorkerCount:     3,
-		MinParallelGain:         4000,
-		ConflictPenalty:         8,
-		MinBaseFee:              params.GWei,
-		FeeDoublingMilliseconds: 10_000,
-	},
+	2: &version2Rules,
+	3: newVersion3Rules(),
+}
+
+var version2Rules = Rules{
+	Version:                 2,
+	MinParallelGas:          1_000_000,
+	SystemTransactionGas:    30_000,
+	IsMetered:               true,
+	Rates:                   &version2Rates,
+	WorkPerMillisecond:      Work{Total: 320_000, Serial: 75_000, Bytes: 16 << 10},
+	MaxBudget:               Work{Total: 56_000_000, Serial: 15_000_000, Bytes: 3 << 20},
+	ParallelWorkerCount:     3,
+	MinParallelGain:         4000,
+	ConflictPenalty:         8,
+	MinBaseFee:              params.GWei,
+	FeeDoublingMilliseconds: 10_000,
+}
+
+func newVersion3Rules() *Rules {
+	rules := version2Rules
+	rules.Version = 3
+	return &rules
 }
 
 // GetRules returns the rules of version. The error for an unknown version wraps errkind.ErrInvalid.
@@ -79,5 +90,5 @@ func (h *PayloadHeader) GetActiveRules() *Rules {
 // GetMaxRulesVersion returns the highest version that this binary implements.
 func GetMaxRulesVersion() uint32 { return uint32(len(rulesByVersion)) }
 
-// GetCurrentRules returns the rules of RulesVersion.
-func GetCurrentRules() *Rules { return rulesByVersion[RulesVersion] }
+// GetCurrentRules returns the rules of CurrentRulesVersion.
+func GetCurrentRules() *Rules { return rulesByVersion[CurrentRulesVersion] }

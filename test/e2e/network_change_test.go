@@ -29,7 +29,7 @@ const nextRulesSource = `package protocol
 
 func init() {
 	rules := *rulesByVersion[GetMaxRulesVersion()]
-	rules.Version, rules.MinBaseFee = 3, 2*rules.MinBaseFee
+	rules.Version, rules.MinBaseFee = 4, 2*rules.MinBaseFee
 	rulesByVersion[rules.Version] = &rules
 }`
 
@@ -210,10 +210,10 @@ func exchangeValidators(t *testing.T, remaining []*operator, leaving, joining *o
 
 func upgradeValidators(t *testing.T, validators []*operator, follower *operator, programPath string) {
 	proposer := validators[0]
-	change := proposer.proposeChange("--rules-version", "3")
+	change := proposer.proposeChange("--rules-version", "4")
 	for index, o := range validators {
 		if index == 2 {
-			require.Contains(t, proposer.runFailingNetworkCommand("check", change.path), "carol: implements rules up to version 2")
+			require.Contains(t, proposer.runFailingNetworkCommand("check", change.path), "carol: implements rules up to version 3")
 		}
 		o.programPath = programPath
 		o.restartNode()
@@ -222,15 +222,15 @@ func upgradeValidators(t *testing.T, validators []*operator, follower *operator,
 	change.addSignatures(validators[1:]...)
 	proposer.runNetworkCommand(change.listSubmitArguments()...)
 	for _, o := range validators {
-		require.EqualValues(t, 3, o.waitForEpoch(3).RulesVersion)
+		require.EqualValues(t, 4, o.waitForEpoch(3).RulesVersion)
 	}
 
 	select {
 	case <-follower.node.Exited():
 	case <-time.After(waitTimeout):
-		require.FailNow(t, "the node without rules version 3 still runs")
+		require.FailNow(t, "the node without rules version 4 still runs")
 	}
-	require.Contains(t, follower.readFile("node.log"), "activated rules version 3")
+	require.Contains(t, follower.readFile("node.log"), "activated rules version 4")
 	follower.programPath = programPath
 	follower.restartNode()
 }

@@ -36,7 +36,7 @@ type fakeNode struct {
 	server      *httptest.Server
 }
 
-var readyState = pinapi.ValidatorReadiness{Current: true, MaxRulesVersion: protocol.RulesVersion, CanSkipRecovery: true}
+var readyState = pinapi.ValidatorReadiness{Current: true, MaxRulesVersion: protocol.CurrentRulesVersion, CanSkipRecovery: true}
 
 func newValidator(name string, keyIndex int) protocol.NamedValidator {
 	return protocol.NamedValidator{Name: name, Address: name + ".invalid:1", Validator: protocoltest.DeriveKeys(keyIndex+1, 1)[0].Validator()}
@@ -128,7 +128,7 @@ func TestEditsChangeOnlyWhatTheyName(t *testing.T) {
 	limits := operator.Network.Limits
 	limits.TransactionCount = 7
 	require.Equal(t, &protocol.NetworkChange{
-		Epoch: 1, RulesVersion: protocol.RulesVersion, Limits: limits,
+		Epoch: 1, RulesVersion: protocol.CurrentRulesVersion, Limits: limits,
 		Validators: []protocol.NamedValidator{operator.Validators[1], replacement, operator.Validators[3], added},
 	}, change)
 
@@ -149,7 +149,7 @@ func TestDescriptionShowsEachSignedDifference(t *testing.T) {
 	_, operators := connectOperators(t)
 	other := newValidator("other", 9)
 	for expected, edit := range map[string]func(*protocol.NetworkChange){
-		`Rules version +9 \(CHANGED from 2\)`:                func(c *protocol.NetworkChange) { c.RulesVersion = 9 },
+		`Rules version +9 \(CHANGED from 3\)`:                func(c *protocol.NetworkChange) { c.RulesVersion = 9 },
 		`Gas limit +9 \(CHANGED`:                             func(c *protocol.NetworkChange) { c.Limits.Gas = 9 },
 		`Transaction count +9 \(CHANGED`:                     func(c *protocol.NetworkChange) { c.Limits.TransactionCount = 9 },
 		`Transaction bytes +9 \(CHANGED`:                     func(c *protocol.NetworkChange) { c.Limits.TransactionBytes = 9 },
@@ -172,7 +172,7 @@ func TestDescriptionShowsEachSignedDifference(t *testing.T) {
 func TestChangeWithoutAReadyQuorumIsNeitherSignedNorSubmitted(t *testing.T) {
 	fake, operators := connectOperators(t)
 	change := proposeKeyReplacement(t, operators[0], 9)
-	for _, state := range []pinapi.ValidatorReadiness{{Error: "refused\x1b[2K"}, {MaxRulesVersion: 2}, {Current: true, MaxRulesVersion: 1}} {
+	for _, state := range []pinapi.ValidatorReadiness{{Error: "refused\x1b[2K"}, {MaxRulesVersion: 3}, {Current: true, MaxRulesVersion: 2}} {
 		fake.lastState.Store(state)
 		_, err := operators[0].SignChange(t.Context(), change, false)
 		require.ErrorIs(t, err, ErrNoQuorum)

@@ -52,8 +52,11 @@ func (f *fakeServices) Speculate(payload *protocol.SealedPayload) {
 }
 
 // newApplication returns an application whose clock is clockOffset after the genesis timestamp.
+func omitRulesVersion(genesis *protocol.Genesis) { genesis.InitialRulesVersion = 0 }
+
 func newApplication(t testing.TB, clockOffset time.Duration) (*Application, *fakeServices) {
-	network := protocoltest.NewFixture(t, 4).Network
+	// Only a genesis without rules_version has children of earlier rules.
+	network := protocoltest.NewFixture(t, 4, omitRulesVersion).Network
 	log, err := payloadlog.Open(vfs.NewMem(), "payloads", "", network, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })

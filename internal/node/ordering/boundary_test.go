@@ -12,7 +12,7 @@ import (
 
 func TestDescendantsOfTheLastPayloadOrderNothing(t *testing.T) {
 	application, services := newApplication(t, 0)
-	signed := protocoltest.NewFixture(t, 4).SignChange(protocoltest.DeriveKeys(1, 4))
+	signed := protocoltest.NewFixture(t, 4, omitRulesVersion).SignChange(protocoltest.DeriveKeys(1, 4))
 	application.GetPendingChange = func() *protocol.SignedChange { return signed }
 	services.transactions = [][]byte{encodeTransaction(t, 21000, 0)}
 	last, err := application.BuildPayload(t.Context(), nil)
@@ -49,7 +49,7 @@ func TestDescendantsOfTheLastPayloadOrderNothing(t *testing.T) {
 
 func TestLastPayloadHasOnlyAValidChange(t *testing.T) {
 	application, _ := newApplication(t, 0)
-	fixture, parent := protocoltest.NewFixture(t, 4), application.Network.GenesisPayload()
+	fixture, parent := protocoltest.NewFixture(t, 4, omitRulesVersion), application.Network.GenesisPayload()
 	for name, edit := range map[string]func(*protocol.Payload){
 		"transaction":         func(p *protocol.Payload) { p.Transactions = [][]byte{encodeTransaction(t, 21000, 0)} },
 		"anchor claim":        func(p *protocol.Payload) { p.AnchorClaim = &protocol.AnchorClaim{} },

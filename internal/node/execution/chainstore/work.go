@@ -6,18 +6,18 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// GetWorkReport returns the paid work of b and the budget after it. Both are zero under rules version 1.
+// GetWorkReport returns the paid work of b and the budget after it. Both are zero in block 0 and under rules version 1.
 func (b *Block) GetWorkReport() protocol.WorkReport {
-	return decodeWorkReport(b.Payload.RulesVersion, b.RequestsHash())
+	return decodeWorkReport(&b.Payload, b.RequestsHash())
 }
 
 // GetWorkReport is like Block.GetWorkReport.
 func (h *Header) GetWorkReport() protocol.WorkReport {
-	return decodeWorkReport(h.Payload.RulesVersion, h.RequestsHash)
+	return decodeWorkReport(&h.Payload, h.RequestsHash)
 }
 
-func decodeWorkReport(rulesVersion uint32, requestsHash *common.Hash) protocol.WorkReport {
-	if rulesVersion <= protocol.GenesisRulesVersion || requestsHash == nil {
+func decodeWorkReport(payload *protocol.PayloadHeader, requestsHash *common.Hash) protocol.WorkReport {
+	if payload.Height == 0 || payload.RulesVersion <= protocol.GenesisRulesVersion || requestsHash == nil {
 		return protocol.WorkReport{}
 	}
 	return protocol.DecodeWorkReport(*requestsHash)
