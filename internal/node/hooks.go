@@ -17,6 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/rpc"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -53,6 +54,7 @@ type Parts struct {
 	FindOldestDuty      func() consensus.Duty
 	IsUnfitToLead       func() bool
 	ObserveLeaderChange func()
+	Readiness           *readiness.Monitor
 	// Server is nil in the first call of Hooks.NewEngine.
 	Server *rpc.Server
 	Logger *slog.Logger
@@ -71,6 +73,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		return simplex.NewFollower(config), nil
 	}
 	config.HasCompleteLog = parts.Changes.HasCompleteLog()
+	config.Recovery, config.HasEarlierEpoch = parts.Readiness, parts.Readiness.HasDataOnlyBelow(parts.Network.GetFirstHeight())
 	return simplex.Open(config)
 }
 
@@ -80,7 +83,7 @@ func (v *validator) getParts(e *epoch) Parts {
 		Config: v.config, Network: e.network, Keys: e.keys, Signer: e.signer, Mesh: e.mesh, Observer: v.observer,
 		Application: e.application, Pool: v.pool, Chain: v.chain, Checkpoints: e.checkpoints, Server: v.server, Logger: v.logger,
 		Collectors: e.collectors, FindOldestDuty: func() consensus.Duty { return e.duties.FindOldestDuty(time.Since(start)) },
-		IsUnfitToLead: v.readiness.IsUnfitToLead, Changes: e.changes,
+		IsUnfitToLead: v.readiness.IsUnfitToLead, Changes: e.changes, Readiness: v.readiness,
 		ObserveLeaderChange: func() {
 			v.pool.ObserveLeaderChange()
 			v.metrics.ObserveLeadership(e.engine.GetLeadership())

@@ -26,7 +26,9 @@ const (
 // followCertificates is Run for a follower, which receives no votes. It polls the latest certificate,
 // and compares it with its own block once that is executed.
 func (t *Tracker) followCertificates(ctx context.Context) error {
-	for newer := (gaps.Range{First: 1, Last: math.MaxUint64}); ctx.Err() == nil; {
+	t.config.Readiness.ResetLag()
+	// The certified height outlasts an epoch, and must not fall.
+	for newer := (gaps.Range{First: t.certified.Load().Height + 1, Last: math.MaxUint64}); ctx.Err() == nil; {
 		requestedAt := t.config.Now()
 		latest, err := t.fetchCertificate(ctx, t.latestFetcher, newer)
 		if err != nil {

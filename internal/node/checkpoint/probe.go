@@ -69,9 +69,14 @@ func (p *prober) sendProbes(ctx context.Context) {
 		height := p.config.Readiness.GetHeights().Certified
 		if time.Since(probedAt) >= probeInterval || height > probedHeight && p.config.Readiness.CheckCurrent() != nil {
 			probedHeight, probedAt = height, time.Now()
-			p.channel.Broadcast(protocol.MustEncodeRLP(&probeMessage{ID: p.openProbe(height)}))
+			p.channel.Broadcast(protocol.MustEncodeRLP(&probeMessage{ID: p.openProbe(p.getMinHeight())}))
 		}
 	}
+}
+
+// getMinHeight returns this validator's reply to a probe: the height below which no node may get a lease from it.
+func (p *prober) getMinHeight() protocol.Height {
+	return max(p.config.Readiness.GetMaxShownHeight(), p.config.Network.GetFirstHeight()-1)
 }
 
 func (p *prober) openProbe(ownHeight protocol.Height) (id uint64) {
@@ -79,7 +84,9 @@ func (p *prober) openProbe(ownHeight protocol.Height) (id uint64) {
 	p.mutex.Lock()
 	p.probes = append(p.probes[max(0, len(p.probes)-maxOpenProbes):], probe)
 	p.mutex.Unlock()
-	p.recordReply(p.config.Signer.Index(), probe.id, ownHeight)
+	if !p.config.Readiness.HasLostData() {
+		p.recordReply(p.config.Signer.Index(), probe.id, ownHeight)
+	}
 	return probe.id
 }
 
@@ -92,8 +99,8 @@ func (p *prober) receiveMessage(from quorum.ValidatorIndex, encoding []byte) {
 		p.config.Logger.Debug("dropped a malformed height probe", "peer", from, "error", err)
 	case message.IsReply:
 		p.recordReply(from, message.ID, message.CertifiedHeight)
-	default:
-		p.channel.Send(from, protocol.MustEncodeRLP(&probeMessage{message.ID, true, p.config.Readiness.GetHeights().Certified}))
+	case !p.config.Readiness.HasLostData():
+		p.channel.Send(from, protocol.MustEncodeRLP(&probeMessage{message.ID, true, p.getMinHeight()}))
 	}
 }
 
@@ -113,6 +120,6 @@ func (p *prober) recordReply(from quorum.ValidatorIndex, id uint64, height proto
 	}
 	heights := slices.Sorted(maps.Values(probe.heights))
 	p.networkHeight.Store(uint64(heights[len(heights)-set.WeakQuorum()]))
-	p.config.Readiness.RecordReport(readiness.Report{Height: heights[set.Quorum()-1], RequestedAt: probe.sentAt, ReceivedAt: p.config.Now()})
+	p.config.Readiness.RecordReport(readiness.Report{Height: max(heights[set.Quorum()-1], p.getMinHeight()), RequestedAt: probe.sentAt, ReceivedAt: p.config.Now()})
 	p.config.Readiness.RecordProbe(heights, max(len(heights), len(p.probes[max(0, index-1)].heights)), set.Size())
 }

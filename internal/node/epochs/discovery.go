@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -22,6 +23,9 @@ const (
 
 // longRepliesPerSecond bounds the public replies with several ends, which any host can request.
 const longRepliesPerSecond = 8
+
+// offeredEndsPerSecond bounds the public requests with ends that a working node verifies.
+const offeredEndsPerSecond = 2
 
 // publicRequest is a request to the p2p.PublicService, in RLP.
 type publicRequest struct {
@@ -61,9 +65,10 @@ func (s *Service) appendEnds(ends []*protocol.EpochEnd) error {
 	return nil
 }
 
-// getMaxRequestBytes spares a working node the memory and the pairing checks of unrequested ends.
+// getMaxRequestBytes limits the pairing checks that unrequested ends cost a working node. It must accept some,
+// because a quorum of restored validators works too.
 func (s *Service) getMaxRequestBytes() int {
-	if s.mayLackEnd() {
+	if s.mayLackEnd() || s.offeredEnds.Tokens() >= 1 {
 		return maxEndMessageBytes
 	}
 	return maxScalarBytes
@@ -71,10 +76,16 @@ func (s *Service) getMaxRequestBytes() int {
 
 func (s *Service) servePublic(encoding []byte) ([]byte, error) {
 	request, err := decodeMessage[publicRequest](encoding)
-	if err == nil {
-		err = s.appendEnds(request.Ends)
-	}
 	if err != nil {
+		return nil, err
+	}
+	if request.Epoch > s.config.Network.Epoch() {
+		s.isLaterEpochClaimed.Store(true)
+	}
+	if len(request.Ends) > 0 && !s.mayLackEnd() && !s.offeredEnds.Allow() {
+		return nil, errkind.Unavailablef("more than %d requests a second offer ends", offeredEndsPerSecond)
+	}
+	if err := s.appendEnds(request.Ends); err != nil {
 		return nil, err
 	}
 	reply := publicReply{Status: s.getStatus(), Ends: s.listEnds(request.Epoch)}
@@ -113,45 +124,27 @@ func (s *Service) discoverEpochs(ctx context.Context) {
 	)
 	defer exchanges.Wait()
 	for interval := minDiscoveryInterval; concurrency.Sleep(ctx, interval); interval = min(2*interval, maxDiscoveryInterval) {
-		count := min(int(s.config.Network.Epoch()), 1) // A working node only offers its ends.
-		if s.mayLackEnd() {
-			count = discoveryFanout
-		} else if !s.config.isValidator() {
+		if !s.mayLackEnd() {
 			continue
 		}
 		if len(remaining) == 0 {
 			remaining = s.listUnconnectedAddresses()
 		}
-		count = min(count, len(remaining))
+		count := min(discoveryFanout, len(remaining))
 		s.startExchanges(ctx, &exchanges, remaining[:count])
 		remaining = remaining[count:]
 	}
 }
 
-// WaitForDiscovery delays the consensus of a node with an empty log, which may have lost its disk in a later epoch.
-// If there is one, it returns only with the error of ctx.
-func (s *Service) WaitForDiscovery(ctx context.Context) error {
-	if s.config.Finalized.Load().Height > 0 {
-		return nil
-	}
-	exchangeCtx, cancel := context.WithTimeout(ctx, initialDiscoveryTimeout)
-	defer cancel()
-	var exchanges sync.WaitGroup
-	addresses := s.listUnconnectedAddresses()
-	s.startExchanges(exchangeCtx, &exchanges, addresses[:min(len(addresses), len(s.config.SeedAddresses)+2*discoveryFanout)])
-	if exchanges.Wait(); s.findEnd() != nil {
-		<-ctx.Done()
-	}
-	return ctx.Err()
-}
-
 func (s *Service) startExchanges(ctx context.Context, exchanges *sync.WaitGroup, addresses []string) {
 	for _, address := range addresses {
-		exchanges.Go(func() {
-			if err := s.exchangeEnds(ctx, address); err != nil {
-				s.config.Logger.Debug("cannot compare epochs with a node", "address", address, "error", err)
-			}
-		})
+		exchanges.Go(func() { s.runExchange(ctx, address) })
+	}
+}
+
+func (s *Service) runExchange(ctx context.Context, address string) {
+	if err := s.exchangeEnds(ctx, address); err != nil {
+		s.config.Logger.Debug("cannot compare epochs with a node", "address", address, "error", err)
 	}
 }
 
@@ -161,9 +154,6 @@ func (s *Service) listUnconnectedAddresses() (addresses []string) {
 		if s.config.Addresses[index] != "" && !slices.Contains(connected, quorum.ValidatorIndex(index)) {
 			addresses = append(addresses, s.config.Addresses[index])
 		}
-	}
-	if !s.mayLackEnd() {
-		return addresses
 	}
 	if source := s.lastSource.Load(); source != nil {
 		addresses = slices.Insert(addresses, 0, *source)

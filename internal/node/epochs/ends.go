@@ -25,7 +25,7 @@ const (
 
 // endReply answers the empty request on p2p.ChannelEpochEnd, in RLP.
 type endReply struct {
-	// IsOpen states that the sender has not finalized the epoch's last payload.
+	// IsOpen states that the sender is current, and has not finalized the epoch's last payload.
 	IsOpen bool
 	End    *protocol.EpochEnd `rlp:"nil"`
 }
@@ -43,8 +43,14 @@ func (s *Service) isOpen() bool {
 	return !s.config.Network.IsEndedBy(s.config.Finalized.Load()) && s.findEnd() == nil
 }
 
+// claimsOpenEpoch requires a current node, because one that is catching up may have had the last payload on a lost disk.
+func (s *Service) claimsOpenEpoch() bool {
+	_, isCurrent := s.config.GetProgress()
+	return isCurrent && s.isOpen()
+}
+
 func (s *Service) serveEnd(quorum.ValidatorIndex, []byte) ([]byte, error) {
-	return protocol.MustEncodeRLP(&endReply{s.isOpen(), s.findEnd()}), nil
+	return protocol.MustEncodeRLP(&endReply{s.claimsOpenEpoch(), s.findEnd()}), nil
 }
 
 // appendEnd verifies and stores the end of the latest epoch. An end that is valid but cannot be stored also ends Run.
@@ -177,7 +183,7 @@ func (s *Service) confirmEpochIsOpen(ctx context.Context) {
 
 func (s *Service) isOpenAt(ctx context.Context, validator quorum.ValidatorIndex) bool {
 	if validator == s.config.Self {
-		return s.isOpen()
+		return s.claimsOpenEpoch()
 	}
 	encoding, err := s.endService.Request(ctx, validator, nil)
 	if err != nil {

@@ -63,6 +63,9 @@ type Service struct {
 	endService    *p2p.Service
 	noticeChannel *p2p.Channel
 	longReplies   *rate.Limiter
+	offeredEnds   *rate.Limiter
+	// isLaterEpochClaimed is set by an unauthenticated public request from a later epoch.
+	isLaterEpochClaimed atomic.Bool
 	// notices has an element for each validator's first claim that the epoch has ended.
 	notices chan struct{}
 	// failure carries the first error in storing an end.
@@ -74,6 +77,7 @@ func New(config Config, previous *Service) *Service {
 	validatorCount := config.Network.ValidatorSet.Size()
 	s := &Service{memory: new(memory), changePool: newChangePool(config), config: config, notices: make(chan struct{}, validatorCount), failure: make(chan error, 1)}
 	s.longReplies = rate.NewLimiter(longRepliesPerSecond, longRepliesPerSecond)
+	s.offeredEnds = rate.NewLimiter(offeredEndsPerSecond, offeredEndsPerSecond)
 	if previous != nil {
 		s.memory = previous.memory
 	}
@@ -95,7 +99,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer loops.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, run := range []func(context.Context){s.assembleEnd, s.fetchEnd, s.discoverEpochs, s.confirmEpochIsOpen} {
+	for _, run := range []func(context.Context){s.assembleEnd, s.fetchEnd, s.discoverEpochs, s.offerEnds, s.confirmEpochIsOpen} {
 		loops.Go(func() { run(ctx) })
 	}
 	if _, changed := s.config.Network.Epochs.Latest().Watch(); s.findEnd() == nil {

@@ -55,7 +55,7 @@ type Report struct {
 	RequestedAt, ReceivedAt time.Time
 }
 
-// Monitor is safe for concurrent use. Only the checkpoint tracker calls its Record methods.
+// Monitor is safe for concurrent use. Only the checkpoint tracker and the consensus engine call its Record methods.
 type Monitor struct {
 	config Config
 	// startHeight is the finalized height at the start. The node may have shown every block up to it
@@ -72,6 +72,9 @@ type Monitor struct {
 	// for the slowest of the rest, so probeLag compares it with the less frequent probes.
 	lag, probeLag lagDetector
 	isStopped     bool
+	// hasLostData is set from RecordDataLoss until RecordRecovery, which sets recoveredHeight.
+	hasLostData     bool
+	recoveredHeight protocol.Height
 }
 
 // NewMonitor returns the monitor of a node that does not answer yet.
@@ -233,6 +236,14 @@ func (m *Monitor) updateLag(quorumHeight, probedHeight protocol.Height) {
 	m.lag.recordHeights(quorumHeight, executedHeight, now)
 	m.probeLag.recordHeights(probedHeight, executedHeight, now)
 	m.isLagging.Store(m.lag.isLagging || m.probeLag.isLagging)
+}
+
+// ResetLag discards the lag samples, because the node has become a follower and receives no more.
+func (m *Monitor) ResetLag() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lag, m.probeLag = lagDetector{quorumHeight: m.lag.quorumHeight}, lagDetector{}
+	m.isLagging.Store(false)
 }
 
 // RecordStop ends the lease for good, because the node no longer compares its results with certificates.

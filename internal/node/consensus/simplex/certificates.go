@@ -83,6 +83,7 @@ func (m *Machine) addCertificate(certificate *Certificate) {
 		m.postponeBanClearing()
 	}
 	m.observeCertificate(certificate, int(m.finalized.Height-previousHeight))
+	m.detectLostVote(certificate)
 	m.recordProgress(certificate)
 	m.scheduleRules()
 }

@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -16,7 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// Config describes one validator's engine. All fields but HasCompleteLog and RetainedBlocks are required.
+// Config describes one validator's engine. All fields but the booleans and RetainedBlocks are required.
 type Config struct {
 	Network *protocol.Network
 	Signer  *quorum.Signer
@@ -26,6 +27,9 @@ type Config struct {
 	Directory string
 	// HasCompleteLog is MachineConfig.HasCompleteLog.
 	HasCompleteLog bool
+	// HasEarlierEpoch states that the disk ends in an earlier epoch, which explains an empty Directory.
+	HasEarlierEpoch bool
+	Recovery        RecoveryObserver
 	leadership.Settings
 	GetTopology func() collectors.Topology
 	// RetainedBlocks is how many delivered blocks keep their header and finalization. 0 keeps all.
@@ -41,6 +45,14 @@ type Config struct {
 	Logger              *slog.Logger
 }
 
+// RecoveryObserver learns whether the node's disk can be trusted. Its methods must not block.
+type RecoveryObserver interface {
+	// RecordDataLoss states that the disk is empty or old.
+	RecordDataLoss()
+	// RecordRecovery takes the highest finalized height that the recovery found, counted from the genesis.
+	RecordRecovery(finalizedHeight protocol.Height)
+}
+
 // Engine runs a Machine on a real clock, network and disk. Run may be called once.
 type Engine struct {
 	config    Config
@@ -48,6 +60,8 @@ type Engine struct {
 	transport *transport
 	leaders   watch.Value[ReportLeaders]
 	activity  watch.Value[[]consensus.Activity]
+	// hasLostVotes is MachineConfig.HasLostVotes.
+	hasLostVotes bool
 	// deliveredHeight is 0 until the first delivery.
 	deliveredHeight watch.Value[protocol.Height]
 }
@@ -62,6 +76,14 @@ func Open(config Config) (*Engine, error) {
 	}
 	store.archiveRetention.HeightCount = config.RetainedBlocks
 	e := &Engine{config: config, store: store, transport: newTransport(config)}
+	if !config.HasCompleteLog {
+		if e.hasLostVotes, err = store.loadLostVotes(!config.HasEarlierEpoch); err != nil {
+			return nil, errors.Join(err, e.Close())
+		}
+	}
+	if e.hasLostVotes {
+		config.Recovery.RecordDataLoss()
+	}
 	e.activity.Store(make([]consensus.Activity, config.Network.ValidatorSet.Size()))
 	openFollowerService(config, e.serveFollower)
 	return e, nil

@@ -80,10 +80,11 @@ func (c *hashChain) ReadPayload(height protocol.Height) ([]byte, error) {
 }
 
 type testValidator struct {
-	chain  *hashChain
-	hints  hashHints
-	disk   *vfs.MemFS
-	engine *Engine
+	chain    *hashChain
+	hints    hashHints
+	disk     *vfs.MemFS
+	engine   *Engine
+	recovery recoveryRecorder
 	// stop returns the result of Run, and stopped is closed once Run has returned.
 	stop    func() error
 	stopped chan struct{}
@@ -108,7 +109,8 @@ func newTestCluster(t *testing.T, validatorCount int) *testCluster {
 
 func (c *testCluster) openEngine(index int) *Engine {
 	engine, err := Open(Config{
-		Network: c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
+		Recovery: &c.validators[index].recovery,
+		Network:  c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
 		Directory: testDirectory, Application: c.validators[index].chain, Hints: &c.validators[index].hints, Logger: discardLogger,
 		RetainedBlocks: testRetainedBlocks, Settings: leadership.Settings{BlockInterval: 10 * time.Millisecond, TermDuration: 100 * time.Millisecond},
 		GetTopology:    func() collectors.Topology { return collectors.NewTopology(len(c.validators)) },
@@ -163,15 +165,24 @@ func (c *testCluster) waitForBlocks(blockCount int, indexes ...int) {
 	}
 }
 
+// waitForRecovery waits until no validator has lost votes. Until then, such a validator counts against f.
+func (c *testCluster) waitForRecovery() {
+	for _, v := range c.validators {
+		require.Eventually(c.t, func() bool { return !v.recovery.hasLostData.Load() }, testTimeout, time.Millisecond)
+	}
+}
+
 func TestEngineSurvivesDiskLossAndFullRestart(t *testing.T) {
 	c := newTestCluster(t, 4)
 	c.startValidators(0, 1, 2, 3)
 	c.waitForBlocks(5, 0, 1, 2, 3)
+	c.waitForRecovery()
 
 	c.cutPower(3)
 	c.waitForBlocks(3*retainedBlocks, 0, 1, 2)
 	c.validators[3] = &testValidator{chain: &hashChain{}, disk: vfs.NewCrashableMem()}
 	c.startValidators(3)
+	c.waitForRecovery()
 	c.cutPower(2)
 	c.waitForBlocks(5, 0, 1, 3)
 

@@ -90,6 +90,8 @@ type Broadcast struct{ Message Message }
 type WriteLog struct {
 	Records    []Record
 	PruneBelow View
+	// HasLostVotes is stored with the records, for MachineConfig.HasLostVotes.
+	HasLostVotes bool
 }
 
 // BuildPayload asks the application for the payload to propose in View.
@@ -128,18 +130,24 @@ type ReportLeaders struct {
 // ReportRecovery announces that this validator votes from View on.
 type ReportRecovery struct {
 	View View
+	// FinalizedHeight is that of the highest known finalization.
+	FinalizedHeight protocol.Height
 	// IsStalled is set if the network could not advance without this validator, which therefore
 	// relies on its log and the adopted votes.
 	IsStalled bool
 }
 
-func (Send) isEffect()           {}
-func (Broadcast) isEffect()      {}
-func (WriteLog) isEffect()       {}
-func (BuildPayload) isEffect()   {}
-func (VerifyPayload) isEffect()  {}
-func (Deliver) isEffect()        {}
-func (ReportEvidence) isEffect() {}
-func (ReportLeaders) isEffect()  {}
-func (Multicast) isEffect()      {}
-func (ReportRecovery) isEffect() {}
+// ReportLostVotes announces that the log lacks a vote of this validator.
+type ReportLostVotes struct{}
+
+func (Send) isEffect()            {}
+func (Broadcast) isEffect()       {}
+func (WriteLog) isEffect()        {}
+func (BuildPayload) isEffect()    {}
+func (VerifyPayload) isEffect()   {}
+func (Deliver) isEffect()         {}
+func (ReportEvidence) isEffect()  {}
+func (ReportLeaders) isEffect()   {}
+func (Multicast) isEffect()       {}
+func (ReportRecovery) isEffect()  {}
+func (ReportLostVotes) isEffect() {}

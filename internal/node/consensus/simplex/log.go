@@ -56,7 +56,7 @@ func (m *Machine) flushLog() {
 			l.prunedBelow = l.obsoleteBelow
 		}
 		l.writing, l.next = new(l.next), logBatch{}
-		m.emit(WriteLog{Records: l.writing.records, PruneBelow: l.prunedBelow})
+		m.emit(WriteLog{Records: l.writing.records, PruneBelow: l.prunedBelow, HasLostVotes: m.recovery.hasLostVotes})
 	}
 	isVoteWaiting := l.writing != nil && len(l.writing.votes)+len(l.next.votes) > 0
 	if l.isAnnouncementDue && !isVoteWaiting {
@@ -100,12 +100,15 @@ func (m *Machine) replayLog(records []Record) {
 			votes = append(votes, record.Vote)
 		}
 	}
-	m.leaders.monitoredTerm = m.getTerm()
+	m.leaders.monitoredTerm, m.recovery.loggedView = m.getTerm(), m.notarized.View
 	slices.SortFunc(votes, func(a, b *Vote) int {
 		return cmp.Or(cmp.Compare(a.View, b.View), cmp.Compare(a.Height, b.Height), cmp.Compare(a.Kind, b.Kind))
 	})
 	for _, vote := range votes {
 		m.recordOwnVote(vote)
 		m.countDurableVote(vote)
+		if vote.Kind.isForBlock() {
+			m.recovery.loggedView = max(m.recovery.loggedView, vote.View)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -11,6 +12,10 @@ import (
 // until the network has finalized a later one, unless a further poll shows that it does not advance.
 type recovery struct {
 	isActive, hasCompleteLog bool
+	// hasLostVotes is set until the recovery ends if the log was empty, or if a certificate has a vote that it lacks.
+	hasLostVotes bool
+	// loggedView is the highest view of a block's vote or certificate in the log at the start.
+	loggedView View
 	// barrierView is the view from which a finalization makes every lost vote harmless. It is 0 until the first poll ends.
 	barrierView View
 	// supportedView is the highest view with f+1 notarize votes for one block.
@@ -38,7 +43,7 @@ func (m *Machine) advanceRecovery() {
 		m.finishRecovery(false)
 	case r.hasCompleteLog:
 		m.finishRecovery(false)
-	case r.poll != nil && len(r.poll.hasReplied) >= m.set.Quorum():
+	case r.poll != nil && len(r.poll.hasReplied) >= m.getPollThreshold():
 		m.finishPoll()
 	case m.isDue(r.pollAt):
 		if r.poll == nil {
@@ -49,6 +54,28 @@ func (m *Machine) advanceRecovery() {
 		}
 		r.pollAt = m.now + retryInterval
 		m.scheduleRules()
+	}
+}
+
+// getPollThreshold returns the number of replies that end a poll, with this validator's own. That one proves nothing
+// after a loss of votes, so the others must then include f+1 signers of any earlier certificate.
+// An epoch in which no reply shows a notarization is new, so that every log is empty.
+func (m *Machine) getPollThreshold() int {
+	if r := &m.recovery; r.hasLostVotes && r.barrierView == 0 && m.notarized.View > 0 {
+		return min(m.set.Size()-m.set.Quorum()+m.set.WeakQuorum()+1, m.set.Size())
+	}
+	return m.set.Quorum()
+}
+
+// detectLostVote restarts the recovery if certificate proves the disk old: a vote is logged before it is sent.
+func (m *Machine) detectLostVote(certificate *Certificate) {
+	r := &m.recovery
+	if r.isActive && !r.hasLostVotes && certificate.Kind.isForBlock() && certificate.View > r.loggedView && slices.Contains(certificate.Votes.ListSigners(), m.self) {
+		r.hasLostVotes = true
+		m.emit(ReportLostVotes{})
+		if r.barrierView > 0 {
+			r.barrierView, r.poll, r.pollAt = 0, nil, m.now
+		}
 	}
 }
 
@@ -108,8 +135,8 @@ func (m *Machine) postponeStallPoll() {
 }
 
 func (m *Machine) finishRecovery(isStalled bool) {
-	m.recovery.isActive, m.recovery.poll = false, nil
-	m.emit(ReportRecovery{View: m.getBaseView() + 1, IsStalled: isStalled})
+	m.recovery.isActive, m.recovery.hasLostVotes, m.recovery.poll = false, false, nil
+	m.emit(ReportRecovery{View: m.getBaseView() + 1, FinalizedHeight: m.finalized.Height, IsStalled: isStalled})
 }
 
 func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {

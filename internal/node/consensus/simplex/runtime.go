@@ -55,10 +55,13 @@ func (r *runtime) run(ctx context.Context) error {
 		r.config.Logger.Warn("the consensus store is empty but the payload log is not: this validator needs the certificates of its peers to continue",
 			"directory", r.config.Directory, "height", deliveredHeight)
 	}
+	if r.hasLostVotes {
+		r.config.Logger.Info("the consensus store is new or old: if the epoch has blocks, this validator votes once enough of the others have replied")
+	}
 	machine := NewMachine(MachineConfig{
 		Network: r.config.Network, Signer: r.config.Signer, Codec: r.transport.decoder.codec,
 		Settings: r.config.Settings, GetTopology: r.config.GetTopology, MaxDirectBytes: maxDirectBytes,
-		Seed: rand.Uint64(), Records: records, HasCompleteLog: r.config.HasCompleteLog, DeliveredHeight: deliveredHeight,
+		Seed: rand.Uint64(), Records: records, HasCompleteLog: r.config.HasCompleteLog, HasLostVotes: r.hasLostVotes, DeliveredHeight: deliveredHeight,
 	}, 0)
 	r.transport.isStarted.Store(true)
 
@@ -147,7 +150,11 @@ func (r *runtime) performEffect(effect Effect) {
 		}
 		r.leaders.Store(effect)
 		r.config.ObserveLeaderChange()
+	case ReportLostVotes:
+		r.config.Logger.Warn("the consensus store is old, because a certificate has a vote that it lacks: this validator votes once enough of the others have replied")
+		r.config.Recovery.RecordDataLoss()
 	case ReportRecovery:
+		r.config.Recovery.RecordRecovery(r.config.Network.GetFirstHeight() - 1 + effect.FinalizedHeight)
 		r.config.Logger.Info("consensus recovery finished", "view", effect.View, "network_stalled", effect.IsStalled)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,12 +23,14 @@ import (
 //	| 'l' | view | 'b' | digest, 32 |  Record with a block
 //	| 'l' | view | 'c' | vote kind |   Record with a certificate
 //	| 'l' | view | 'v' | vote kind |   Record with an own vote
+//	| 'r' |                            WriteLog.HasLostVotes of the last write
 //
 // The key of a nullification or nullify vote ends with its first nullified view.
 const (
 	archivePrefix  = 'a'
 	evidencePrefix = 'e'
 	logPrefix      = 'l'
+	recoveryPrefix = 'r'
 
 	// Version 2 adds terms. The records of version 1 are a subset, but its program would misread a nullify vote.
 	storeFormatVersion = 2
@@ -86,6 +89,9 @@ func (s *store) writeLog(write WriteLog) error {
 			return err
 		}
 	}
+	if err := batch.Set([]byte{recoveryPrefix}, protocol.MustEncodeRLP(write.HasLostVotes), nil); err != nil {
+		return err
+	}
 	if write.PruneBelow > s.prunedBelow {
 		if err := batch.DeleteRange(encodeKey(logPrefix, s.prunedBelow), encodeKey(logPrefix, write.PruneBelow), nil); err != nil {
 			return err
@@ -93,6 +99,19 @@ func (s *store) writeLog(write WriteLog) error {
 		s.prunedBelow = write.PruneBelow
 	}
 	return batch.Commit(pebble.Sync)
+}
+
+// loadLostVotes returns HasLostVotes of the last write. It writes initialValue to a new log.
+func (s *store) loadLostVotes(initialValue bool) (bool, error) {
+	stored, err := readValues[bool](s, recoveryPrefix)
+	if err != nil || len(stored) > 0 {
+		return slices.Contains(stored, true), err
+	}
+	// Earlier releases wrote records without that key.
+	if records, err := readValues[Record](s, logPrefix); err != nil || len(records) > 0 {
+		return false, err
+	}
+	return initialValue, s.writeLog(WriteLog{HasLostVotes: initialValue})
 }
 
 func (s *store) writeArchive(segment *Segment) error {

@@ -20,7 +20,7 @@ func TestStoreDiskFaults(t *testing.T) {
 	for index := range 5 {
 		chain := h.buildSegment(index + 1)
 		block := &Block{chain.Headers[index], chain.Payloads[index]}
-		writes = append(writes, WriteLog{[]Record{{Block: block}, {Vote: h.signVote(h.self, chain.Finalization.Ballot)}}, block.Header.View})
+		writes = append(writes, WriteLog{Records: []Record{{Block: block}, {Vote: h.signVote(h.self, chain.Finalization.Ballot)}}, PruneBelow: block.Header.View})
 		segments = append(segments, &Segment{Headers: chain.Headers[index:], Finalization: chain.Finalization})
 	}
 	crashtest.Run(t, crashtest.Subject{

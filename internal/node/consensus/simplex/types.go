@@ -116,11 +116,12 @@ func (b Ballot) Statement() quorum.Statement {
 	return quorum.Statement{Domain: "pinchain/simplex/" + b.Kind.String(), Body: append(body, b.Digest[:]...)}
 }
 
-// conflictsWith reports whether no honest validator signs both ballots.
+// conflictsWith reports whether no honest validator signs both ballots. After a loss of its disk, one may finalize
+// a view that its lost nullify vote covers, but the recovery keeps it pipelineDepth views from the first of them.
 func (b Ballot) conflictsWith(other Ballot) bool {
 	switch {
 	case b.Kind == Nullify && other.Kind == Finalize:
-		return b.FirstNullifiedView() <= other.View && other.View < b.View
+		return b.FirstNullifiedView() <= other.View && other.View < min(b.View, b.FirstNullifiedView()+pipelineDepth)
 	case b.Kind == Finalize && other.Kind == Nullify:
 		return other.conflictsWith(b)
 	}

@@ -17,13 +17,17 @@ type disk struct {
 	epoch   quorum.Epoch
 	log     []simplex.Record
 	archive map[protocol.Height]simplex.ArchiveEntry
+	// hasLostVotes is simplex.MachineConfig.HasLostVotes.
+	hasLostVotes bool
 	// payloads holds the delivered payloads from height 1 on.
 	payloads []*protocol.SealedPayload
 	// The payloads from gapStart to gapEnd were skipped, so the host can neither execute nor serve them. Both are 0 without a gap.
 	gapStart, gapEnd protocol.Height
 }
 
-func newDisk() *disk { return &disk{archive: make(map[protocol.Height]simplex.ArchiveEntry)} }
+func newDisk() *disk {
+	return &disk{archive: make(map[protocol.Height]simplex.ArchiveEntry), hasLostVotes: true}
+}
 
 func (d *disk) clone() *disk {
 	cloned := *d
@@ -33,7 +37,7 @@ func (d *disk) clone() *disk {
 
 // enterEpoch skips to the end of chain, which is the parent payload of epoch.
 func (d *disk) enterEpoch(epoch quorum.Epoch, chain []finalizedPayload) {
-	d.epoch, d.log = epoch, nil
+	d.epoch, d.log, d.hasLostVotes = epoch, nil, d.hasLostVotes || d.getHeight() == 0
 	clear(d.archive)
 	for _, skipped := range chain[d.getHeight():] {
 		d.payloads, d.gapStart, d.gapEnd = append(d.payloads, skipped.SealedPayload), cmp.Or(d.gapStart, skipped.Height), skipped.Height
@@ -61,6 +65,7 @@ func (d *disk) fillGap(height protocol.Height) bool {
 func (d *disk) getHeight() protocol.Height { return protocol.Height(len(d.payloads)) }
 
 func (d *disk) writeLog(write simplex.WriteLog) {
+	d.hasLostVotes = write.HasLostVotes
 	d.log = slices.DeleteFunc(append(d.log, write.Records...), func(record simplex.Record) bool { return record.View() < write.PruneBelow })
 }
 

@@ -96,6 +96,7 @@ func (s *Simulation) startProcess(h *host, previous *process) {
 		p.runAfter(0, (*process).confirmEpochIsOpen)
 	}
 	if !p.isValidator() {
+		h.disk.hasLostVotes = false
 		return
 	}
 	p.locator, p.topology = collectors.NewLocator(p.network.ValidatorSet, h.index, s.now), collectors.NewTopology(len(p.signers))
@@ -103,7 +104,7 @@ func (s *Simulation) startProcess(h *host, previous *process) {
 	deliveredHeight, _ := p.ordering.LastDelivered()
 	p.machine = simplex.NewMachine(simplex.MachineConfig{
 		Network: p.network, Signer: p.signers[h.index], Codec: p.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / s.config.PayloadScale,
-		GetTopology: p.getTopology, HasCompleteLog: p.firstUnstartedEpoch > 0,
+		GetTopology: p.getTopology, HasCompleteLog: p.firstUnstartedEpoch > 0, HasLostVotes: h.disk.hasLostVotes,
 		Seed: s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: deliveredHeight,
 	}, s.now)
 	p.stepAfter(0, simplex.Tick{})

@@ -1,0 +1,105 @@
+package simplex
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+type recoveryRecorder struct{ hasLostData atomic.Bool }
+
+func (r *recoveryRecorder) RecordDataLoss()                { r.hasLostData.Store(true) }
+func (r *recoveryRecorder) RecordRecovery(protocol.Height) { r.hasLostData.Store(false) }
+
+// countRepliesUntilRecovery lets one peer after another report a stall and certificates.
+func (h *harness) countRepliesUntilRecovery(certificates ...*Certificate) (replyCount int) {
+	for ; h.machine.recovery.isActive; replyCount++ {
+		h.advanceClock(time.Minute)
+		h.receiveMessage(h.peers[replyCount], &RecoveryReply{Nonce: h.machine.recovery.poll.nonce, IsStalled: true, Certificates: certificates})
+	}
+	return replyCount
+}
+
+func TestEmptyLogDoesNotCountInItsOwnPoll(t *testing.T) {
+	for validatorCount, expectedCount := range map[int]int{3: 2, 4: 3, 5: 3, 6: 4, 7: 5} {
+		h := newHarness(t, validatorCount)
+		_, ref := h.newBlock(firstView, genesisRef, "a")
+		h.log, h.hasLostVotes = nil, true
+		h.restartMachine()
+		h.receiveCertificate(Ballot{Finalize, ref})
+		h.advanceClock(time.Minute)
+		require.NotEmpty(t, h.log)
+		h.restartMachine()
+		require.Equal(t, expectedCount, h.countRepliesUntilRecovery(), "%d validators", validatorCount)
+
+		h.receiveCertificate(NewComplainBallot(2))
+		h.restartMachine()
+		require.Equal(t, quorum.ComputeQuorum(validatorCount)-1, h.countRepliesUntilRecovery(), "the log counts again after a recovery")
+	}
+}
+
+func TestQuorumOfEmptyLogsStartsAnEpoch(t *testing.T) {
+	h := newHarness(t, 4)
+	h.log, h.hasLostVotes = nil, true
+	h.restartMachine()
+	require.Equal(t, 2, h.countRepliesUntilRecovery(h.signCertificate(NewComplainBallot(2))))
+}
+
+func TestLogThatLacksACertifiedVoteDoesNotCountInItsOwnPoll(t *testing.T) {
+	for isDiskOld, expectedCount := range map[bool]int{false: 2, true: 3} {
+		h := newHarness(t, 4)
+		recordCount := len(h.log)
+		ballot := Ballot{Notarize, h.receiveProposal(firstView, genesisRef, "a")}
+		withOwnVote := *h
+		withOwnVote.peers = []quorum.ValidatorIndex{h.self, h.peers[0], h.peers[1]}
+		if isDiskOld {
+			h.log = h.log[:recordCount]
+		}
+		h.restartMachine()
+		require.Equal(t, expectedCount, h.countRepliesUntilRecovery(withOwnVote.signCertificate(ballot)))
+		require.Equal(t, isDiskOld, len(listEffects[ReportLostVotes](h)) == 1)
+	}
+}
+
+func TestLossOfVotesOutlastsARestart(t *testing.T) {
+	fixture, filesystem := protocoltest.NewFixture(t, 1), vfs.NewMem()
+	// openEngine reports whether Open found a loss.
+	openEngine := func(directory string, hasEarlierEpoch bool, writes ...WriteLog) bool {
+		var recorder recoveryRecorder
+		engine, err := Open(Config{
+			Network: fixture.Network, Signer: fixture.Signers[0], Mesh: p2ptest.NewCluster(t, fixture).Meshes[0], FS: filesystem, Directory: directory,
+			HasEarlierEpoch: hasEarlierEpoch, Recovery: &recorder, Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		for _, write := range writes {
+			require.NoError(t, engine.store.writeLog(write))
+		}
+		require.NoError(t, engine.Close())
+		return recorder.hasLostData.Load()
+	}
+	require.True(t, openEngine("lost", false))
+	require.True(t, openEngine("lost", true, WriteLog{Records: []Record{{Vote: &Vote{Ballot: NewComplainBallot(2)}}}, HasLostVotes: true}))
+	require.True(t, openEngine("lost", true, WriteLog{}))
+	require.False(t, openEngine("lost", false))
+
+	require.False(t, openEngine("next epoch", true))
+	require.False(t, openEngine("next epoch", false))
+}
+
+func TestFinalizeVoteThatARecoveryExplainsIsNoEvidence(t *testing.T) {
+	for distance, expectedCount := range map[View]int{0: 1, pipelineDepth - 1: 1, pipelineDepth: 0} {
+		h := newHarness(t, 4)
+		h.receiveVotes(NewNullifyBallot(firstView, 2), h.peers[1])
+		h.receiveVotes(Ballot{Finalize, BlockRef{View: firstView + distance, Height: 1}}, h.peers[1])
+		require.Len(t, listEffects[ReportEvidence](h), expectedCount, "distance %d", distance)
+	}
+}

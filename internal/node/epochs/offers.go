@@ -1,0 +1,81 @@
+package epochs
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// A validator with an old disk may know no address of the current validators, and may be a quorum of its old epoch.
+// So the current validators offer their ends to each absent member, and a started validator waits for an offer before it votes.
+const (
+	// All connected validators together contact an absent one offersPerInterval times in each offerInterval, on average.
+	offerInterval     = 200 * time.Millisecond
+	offersPerInterval = 2
+	// offerTimeout is the wait for the first request of an offer. endTransferTimeout is added for the second, which has the ends.
+	offerTimeout       = 1500 * time.Millisecond
+	endTransferTimeout = 4 * time.Second
+)
+
+// offerEnds has at most one open exchange with each validator, so that connections do not accumulate at a paused one.
+func (s *Service) offerEnds(ctx context.Context) {
+	if s.config.Network.Epoch() == 0 || !s.config.isValidator() {
+		return
+	}
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	hasOpenExchange := make([]atomic.Bool, len(s.config.Addresses))
+	for concurrency.Sleep(ctx, offerInterval) {
+		connected := append(s.config.Mesh.ListConnectedPeers(), s.config.Self)
+		for index, address := range s.config.Addresses {
+			if !slices.Contains(connected, quorum.ValidatorIndex(index)) && rand.IntN(len(connected)) < offersPerInterval && !hasOpenExchange[index].Swap(true) {
+				exchanges.Go(func() {
+					defer hasOpenExchange[index].Store(false)
+					s.runExchange(ctx, address)
+				})
+			}
+		}
+	}
+}
+
+// WaitForDiscovery delays the consensus of a node whose disk may lack the end of its epoch. If another node supplies
+// that end, it returns only with the error of ctx.
+func (s *Service) WaitForDiscovery(ctx context.Context) error {
+	if s.isEpochRunning() {
+		return nil
+	}
+	exchangeCtx, cancel := context.WithTimeout(ctx, initialDiscoveryTimeout)
+	defer cancel()
+	var exchanges sync.WaitGroup
+	addresses := s.listUnconnectedAddresses()
+	s.startExchanges(exchangeCtx, &exchanges, addresses[:min(len(addresses), len(s.config.SeedAddresses)+2*discoveryFanout)])
+	if s.config.isValidator() {
+		s.waitForOffer(ctx)
+		cancel()
+	}
+	if exchanges.Wait(); s.findEnd() != nil {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+// waitForOffer counts polls instead of reading a clock, because a paused process receives no offer.
+func (s *Service) waitForOffer(ctx context.Context) {
+	for elapsed := time.Duration(0); elapsed < offerTimeout || (s.isLaterEpochClaimed.Load() && elapsed < offerTimeout+endTransferTimeout); elapsed += endPollInterval {
+		if s.isEpochRunning() || !concurrency.Sleep(ctx, endPollInterval) {
+			return
+		}
+	}
+}
+
+// isEpochRunning reports whether this node's votes cannot be those that resume an ended epoch.
+func (s *Service) isEpochRunning() bool {
+	_, isCurrent := s.config.GetProgress()
+	return isCurrent || s.HasCompleteLog()
+}
