@@ -120,6 +120,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 	if previous := v.getEpoch(); previous != nil {
 		e.checkpoints, previousChanges = previous.checkpoints.NewSuccessor(config), previous.changes
 	} else {
+		config.FS = v.storeMonitor.WrapFS(vfs.Default, checkpoint.ErrStoreCorrupt)
 		if e.checkpoints, err = checkpoint.Open(config); err != nil {
 			return err
 		}

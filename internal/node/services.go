@@ -37,6 +37,8 @@ func (v *validator) runServices(ctx context.Context) error {
 		"progress":  v.logProgress,
 		"resources": v.monitorResources,
 		"views":     v.retainViews,
+		"stores":    v.storeMonitor.Run,
+		"cleanup":   v.removeReplacedData,
 		"stages":    v.measureStages,
 		"metrics":   newHTTPService(v.config.MetricsAddress, &v.metricsPages),
 		"profiler":  newHTTPService(v.config.ProfileAddress, http.DefaultServeMux),

@@ -25,6 +25,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/rpc"
+	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -55,6 +56,7 @@ type validator struct {
 	pages, metricsPages http.ServeMux
 
 	openedStores []io.Closer
+	storeMonitor *kvstore.Monitor
 }
 
 func (v *validator) getLogger(component string) *slog.Logger {
@@ -94,7 +96,8 @@ func (v *validator) loadEpochs() error {
 
 func (v *validator) openStores() (err error) {
 	// The payload log comes first: it refuses another network's data before anything is written.
-	if v.payloads, err = payloadlog.Open(vfs.Default, v.config.GetPayloadDirectory(), v.config.Sync.ColdDirectory, v.network, v.getLogger("payloads")); err != nil {
+	payloadFS := v.storeMonitor.WrapFS(vfs.Default, payloadlog.ErrLogCorrupt)
+	if v.payloads, err = payloadlog.Open(payloadFS, v.config.GetPayloadDirectory(), v.config.Sync.ColdDirectory, v.network, v.getLogger("payloads")); err != nil {
 		return err
 	}
 	v.openedStores = append(v.openedStores, v.payloads)
@@ -115,6 +118,7 @@ func (v *validator) openStores() (err error) {
 
 	executionConfig := v.config.BuildExecutionConfig(v.network, v.getHistory(), v.getLogger("execution"))
 	executionConfig.GetPayloadEntries, executionConfig.ColdDirectory = v.payloads.GetTransactions, v.config.Sync.ColdDirectory
+	executionConfig.FS = v.storeMonitor.WrapFS(vfs.Default, errDerivedCorrupt)
 	v.transactions = executionConfig.Transactions
 	v.chain, err = execution.Open(executionConfig)
 	if err != nil {

@@ -1,12 +1,15 @@
 package checkpoint
 
 import (
+	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -19,8 +22,7 @@ const (
 	keyPrefix          = 'c'
 )
 
-// ErrStoreCorrupt accompanies errkind.ErrCorrupt from a Store. The node may discard the store,
-// because it fetches missing certificates from its peers.
+// ErrStoreCorrupt accompanies errkind.ErrCorrupt from a Store. SalvageStore repairs the store.
 var ErrStoreCorrupt = errors.New("certificate store")
 
 func classifyStoreError(err error) error {
@@ -38,9 +40,24 @@ type Store struct {
 
 // OpenStore opens the store in directory, as kvstore.Open does.
 func OpenStore(directory string, network *protocol.Network, options *pebble.Options, logger *slog.Logger) (Store, error) {
-	identity := kvstore.Identity{FormatVersion: storeFormatVersion, NetworkHash: network.GenesisHash}
-	db, err := kvstore.Open(directory, identity, options, logger)
+	db, err := kvstore.Open(directory, getStoreIdentity(network), options, logger)
 	return Store{db}, classifyStoreError(err)
+}
+
+func getStoreIdentity(network *protocol.Network) kvstore.Identity {
+	return kvstore.Identity{FormatVersion: storeFormatVersion, NetworkHash: network.GenesisHash}
+}
+
+// SalvageStore replaces the closed store in directory by one with its intact certificates, which no
+// peer may hold. It returns the new directory of the damaged files.
+func SalvageStore(ctx context.Context, filesystem vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) (string, error) {
+	return kvstore.Salvage{
+		Directory: directory, Identity: getStoreIdentity(network), Options: &pebble.Options{FS: filesystem}, Logger: logger,
+		IsValidRecord: func(key, value []byte) bool {
+			var certified protocol.CertifiedCheckpoint
+			return rlp.DecodeBytes(value, &certified) == nil && bytes.Equal(key, encodeKey(certified.Height))
+		},
+	}.ReplaceDatabase(ctx)
 }
 
 // Close closes the store.

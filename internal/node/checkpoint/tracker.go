@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,8 @@ type Config struct {
 	Signer    *quorum.Signer
 	Mesh      *p2p.Mesh
 	Directory string
+	// FS is the file system of Directory. Nil selects the operating system's.
+	FS vfs.FS
 	// RetainedBlocks is how many certified blocks keep their certificate. 0 keeps all.
 	RetainedBlocks uint64
 	// Readiness receives the heights that the tracker learns.
@@ -103,7 +106,7 @@ type Tracker struct {
 
 // Open opens the certificate store and registers with config.Mesh, which must not run yet.
 func Open(config Config) (*Tracker, error) {
-	store, err := OpenStore(config.Directory, config.Network, &pebble.Options{}, config.Logger)
+	store, err := OpenStore(config.Directory, config.Network, &pebble.Options{FS: config.FS}, config.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,17 @@ const (
 // errNotInDatabase means that a height has no record although it is in no gap.
 var errNotInDatabase = errors.New("the record is not in the database")
 
+// UnreadableError accompanies errkind.ErrUnavailable from a read of a missing or damaged file.
+type UnreadableError struct {
+	// Name is Config.Name.
+	Name    string
+	Heights gaps.Range
+}
+
+func (e *UnreadableError) Error() string {
+	return fmt.Sprintf("the file with %s %d to %d is unreadable", e.Name, e.Heights.First, e.Heights.Last)
+}
+
 // Config describes the records with the keys | Prefix | height, 8 big-endian |, and their files.
 type Config struct {
 	Database *pebble.DB
@@ -58,9 +69,14 @@ type Store struct {
 	config      Config
 	movedHeight atomic.Uint64
 	failureLog  rate.Sometimes
-	// unmovable has the heights of the files for which the database will never have every record.
+	// unmovable has the heights of the files for which the database lacks a record outside the gaps.
 	unmovable gaps.Set
+	// hasNewRecords is set from RecordBackfill until MoveRecords has cleared unmovable.
+	hasNewRecords atomic.Bool
 }
+
+// RecordBackfill follows the insertion of old records, which may have completed a file.
+func (s *Store) RecordBackfill() { s.hasNewRecords.Store(true) }
 
 // Open reads no file.
 func Open(config Config) (*Store, error) {
@@ -95,13 +111,30 @@ func (s *Store) ReadMovedRecord(height protocol.Height) (record []byte, found bo
 				"path", s.getPath(heights), "error", err)
 		})
 		// The text goes to clients and peers, so it names no path.
-		return nil, false, errkind.Unavailablef("the file with %s %d to %d is unreadable", s.config.Name, heights.First, heights.Last)
+		return nil, false, errkind.Unavailablef("%w", &UnreadableError{Name: s.config.Name, Heights: heights})
 	}
 	return record, true, nil
 }
 
+// RegisterFiles makes a rebuilt database use the existing files. It returns the heights of absent that are in none.
+func (s *Store) RegisterFiles(absent gaps.Set) (gaps.Set, error) {
+	missing := absent
+	for _, gap := range absent {
+		for heights := getFileHeights(gap.First); s.config.Directory != "" && heights.First <= gap.Last; heights = getFileHeights(heights.Last + 1) {
+			if _, err := s.config.FS.Stat(s.getPath(heights)); err == nil {
+				missing = missing.RemoveRange(heights)
+				s.movedHeight.Store(uint64(heights.Last))
+			}
+		}
+	}
+	return missing, s.config.Database.Set([]byte(movedHeightKey), protocol.MustEncodeRLP(s.movedHeight.Load()), pebble.NoSync)
+}
+
 // MoveRecords moves the records of each file that ends at or below limit, and has no height in missing.
 func (s *Store) MoveRecords(ctx context.Context, limit protocol.Height, missing gaps.Set) error {
+	if s.hasNewRecords.Swap(false) {
+		s.unmovable = nil
+	}
 	for next := protocol.Height(1); ; {
 		height, found, err := s.findRecord(next)
 		heights := getFileHeights(height)

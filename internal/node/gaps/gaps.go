@@ -185,8 +185,13 @@ func (t *Tracker) CommitBackfill(batch *pebble.Batch, heights Range) error {
 	return nil
 }
 
+// WriteSet replaces the record that LoadTracker reads, without syncing it.
+func WriteSet(writer pebble.Writer, set Set) error {
+	return writer.Set([]byte(recordKey), protocol.MustEncodeRLP(set), pebble.NoSync)
+}
+
 func commitSet(batch *pebble.Batch, set Set, options *pebble.WriteOptions) error {
-	if err := batch.Set([]byte(recordKey), protocol.MustEncodeRLP(set), nil); err != nil {
+	if err := WriteSet(batch, set); err != nil {
 		return err
 	}
 	return batch.Commit(options)

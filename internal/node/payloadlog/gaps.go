@@ -37,6 +37,7 @@ func (l *Log) SkipTo(payload *protocol.SealedPayload) error {
 // BackfillPayloads stores the nearest ancestors of a stored payload, in descending order. The
 // caller has verified them.
 func (l *Log) BackfillPayloads(payloads []*protocol.SealedPayload) error {
+	defer l.cold.RecordBackfill()
 	batch := l.db.NewBatch()
 	defer batch.Close()
 	for _, payload := range payloads {

@@ -48,6 +48,10 @@ type Log struct {
 
 // Open opens or creates the log in directory. coldDirectory is coldstore.Config.Directory.
 func Open(filesystem vfs.FS, directory, coldDirectory string, network *protocol.Network, logger *slog.Logger) (*Log, error) {
+	return openWithOptions(directory, coldDirectory, network, buildOptions(filesystem), logger)
+}
+
+func buildOptions(filesystem vfs.FS) *pebble.Options {
 	options := &pebble.Options{FS: filesystem, MemTableSize: memTableBytes}
 	// A flush writes one table. Compactions only move tables, so the default of 2 MiB would leave 60,000 files a day.
 	options.TargetFileSizes[0] = 2 * memTableBytes
@@ -55,7 +59,17 @@ func Open(filesystem vfs.FS, directory, coldDirectory string, network *protocol.
 	compression := *sstable.ZstdCompression
 	compression.DataBlocks = sstable.BalancedCompression.DataBlocks // Zstandard level 1
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return &compression }
-	return openWithOptions(directory, coldDirectory, network, options, logger)
+	return options
+}
+
+func getIdentity(network *protocol.Network) kvstore.Identity {
+	return kvstore.Identity{FormatVersion: formatVersion, OldestFormatVersion: 1, NetworkHash: network.GenesisHash}
+}
+
+func openColdStore(db *pebble.DB, filesystem vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) (*coldstore.Store, error) {
+	return coldstore.Open(coldstore.Config{
+		Database: db, Prefix: keyPrefix, FS: filesystem, Directory: directory, GenesisHash: network.GenesisHash, Name: "payloads", Logger: logger,
+	})
 }
 
 // OpenReadOnly opens the log of a stopped node, and modifies no file.
@@ -64,22 +78,19 @@ func OpenReadOnly(directory, coldDirectory string, network *protocol.Network, lo
 }
 
 func openWithOptions(directory, coldDirectory string, network *protocol.Network, options *pebble.Options, logger *slog.Logger) (*Log, error) {
-	identity := kvstore.Identity{FormatVersion: formatVersion, OldestFormatVersion: 1, NetworkHash: network.GenesisHash}
-	db, err := kvstore.Open(directory, identity, options, logger)
+	db, err := kvstore.Open(directory, getIdentity(network), options, logger)
 	if err != nil {
-		return nil, errkind.MarkIrreplaceable(err)
+		return nil, classifyLogError(err)
 	}
 	gapTracker, gapsErr := gaps.LoadTracker(db)
-	cold, coldErr := coldstore.Open(coldstore.Config{
-		Database: db, Prefix: keyPrefix, FS: options.FS, Directory: coldDirectory, GenesisHash: network.GenesisHash, Name: "payloads", Logger: logger,
-	})
+	cold, coldErr := openColdStore(db, options.FS, coldDirectory, network, logger)
 	log := &Log{db: db, gapTracker: gapTracker, cold: cold}
 	var last *protocol.SealedPayload
 	if err = cmp.Or(gapsErr, coldErr); err == nil {
 		last, err = log.readLast(network)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("read the payload log in %s: %w", directory, errkind.MarkIrreplaceable(err)), db.Close())
+		return nil, errors.Join(fmt.Errorf("read the payload log in %s: %w", directory, classifyLogError(err)), db.Close())
 	}
 	log.last.Store(last)
 	return log, nil
@@ -160,7 +171,7 @@ func readIfStored[Result any](l *Log, height protocol.Height, decode func([]byte
 	}
 	err = l.gapTracker.ReadRange(height, height, func() (err error) {
 		result, err = readPayload(l, height, decode)
-		return errkind.MarkIrreplaceable(err)
+		return classifyLogError(err)
 	})
 	return result, err
 }
@@ -178,7 +189,7 @@ func (l *Log) WaitPayload(ctx context.Context, height protocol.Height) (*protoco
 
 // MovePayloads moves payloads up to limit, which is below the last one, to the cold directory.
 func (l *Log) MovePayloads(ctx context.Context, limit protocol.Height) error {
-	return errkind.MarkIrreplaceable(l.cold.MoveRecords(ctx, limit, l.ListGaps()))
+	return classifyLogError(l.cold.MoveRecords(ctx, limit, l.ListGaps()))
 }
 
 // Close closes the log.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
@@ -130,6 +131,9 @@ func (s *Syncer) backfillGaps(ctx context.Context) error {
 			err = s.backfillPayloads(ctx, payloadGap)
 		default:
 			err = s.backfillBlocks(ctx, gaps.Range{First: max(blockGap.First, payloadGap.Last+1), Last: blockGap.Last})
+		}
+		if unreadable, isUnreadable := errors.AsType[*coldstore.UnreadableError](err); isUnreadable {
+			err = s.restorePayloads(ctx, unreadable.Heights)
 		}
 		if err != nil {
 			return err

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/coldstore"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
@@ -26,6 +28,30 @@ func (s *Syncer) moveOldHistory(ctx context.Context) error {
 		default:
 			interval = pollInterval
 		}
+	}
+	return nil
+}
+
+// restorePayloads fetches the payloads of an unreadable cold file into the log, from where
+// moveOldHistory writes the file again. The hash chain starts at the next readable payload.
+func (s *Syncer) restorePayloads(ctx context.Context, heights gaps.Range) error {
+	for !heights.IsEmpty() {
+		child, err := s.config.Payloads.GetPayload(heights.Last + 1)
+		if unreadable, isUnreadable := errors.AsType[*coldstore.UnreadableError](err); isUnreadable {
+			heights.Last = unreadable.Heights.Last
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		payloads, err := s.fetchPayloads(ctx, heights, child.ParentHash)
+		if err != nil {
+			return err
+		}
+		if err := s.config.Payloads.BackfillPayloads(payloads); err != nil {
+			return err
+		}
+		heights.Last = payloads[len(payloads)-1].Height - 1
 	}
 	return nil
 }

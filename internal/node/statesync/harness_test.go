@@ -36,6 +36,7 @@ const (
 	waitTimeout = 5 * time.Minute
 	// extraRecordCount gives the first section several chunks.
 	extraRecordCount = 2 * targetChunkBytes / outputRecordBytes
+	coldDirectory    = "cold"
 )
 
 // harness has real stores and meshes, and no consensus. The servers share the stores of source.
@@ -46,6 +47,8 @@ type harness struct {
 	cluster *p2ptest.Cluster
 	servers []*Syncer
 	joiner  *Syncer
+	// payloadFS holds the payload log of joiner, and its coldDirectory.
+	payloadFS vfs.FS
 	// importedCount counts the index records that joiner imported.
 	importedCount atomic.Int64
 }
@@ -129,7 +132,8 @@ func generateRecords(section byte, count int) []recordstore.Record {
 
 func (h *harness) openStores(chain *execution.Chain) Config {
 	t, network, logger := h.t, h.source.Network, slog.New(slog.NewTextHandler(h.t.Output(), nil))
-	payloads, err := payloadlog.Open(vfs.NewMem(), "payloads", "", network, logger)
+	h.payloadFS = vfs.NewMem()
+	payloads, err := payloadlog.Open(h.payloadFS, "payloads", coldDirectory, network, logger)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, payloads.Close()) })
 	opened, err := observer.Open(observer.Config{

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
@@ -177,7 +178,20 @@ func (s *Syncer) executePayloads(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.config.ExecutePayloads(ctx)
+	for {
+		err := s.config.ExecutePayloads(ctx)
+		unreadable, isUnreadable := errors.AsType[*coldstore.UnreadableError](err)
+		if !isUnreadable {
+			return err
+		}
+		// Until a peer serves the payloads, the operator may restore the file, or a snapshot may skip it.
+		if err := s.restorePayloads(ctx, unreadable.Heights); err != nil && !errors.Is(err, errkind.ErrUnavailable) {
+			return err
+		}
+		if !concurrency.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
 }
 
 // suspendReplayWhileBehind first waits minRateWindow for the votes that show the network's height.

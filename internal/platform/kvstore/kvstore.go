@@ -1,7 +1,8 @@
 // Package kvstore opens Pebble databases that record their format and their network.
 //
-// Damage to synced data is errkind.ErrCorrupt, never a silent loss. A full disk or a failed commit
-// ends the process with a log message, because Pebble cannot continue after either.
+// Damage to synced data is errkind.ErrCorrupt, never a silent loss. A failed commit, flush or
+// compaction ends the process with a log message, because Pebble cannot continue after it. A Monitor
+// receives corruption instead, so that its owner can repair the database.
 package kvstore
 
 import (
@@ -14,9 +15,11 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
@@ -39,14 +42,17 @@ type Identity struct {
 // With options.ReadOnly it modifies no file and takes no lock, so the caller must exclude writers.
 func Open(directory string, identity Identity, options *pebble.Options, logger *slog.Logger) (*pebble.DB, error) {
 	options = completeOptions(options, logger.With("directory", directory))
-	for _, markName := range []string{manifestMarkName, logMarkName} {
-		if err := verifyMark(options.FS, directory, markName, options.ReadOnly); err != nil {
+	if !options.ReadOnly {
+		if err := installSalvaged(options.FS, directory); err != nil {
 			return nil, fmt.Errorf("open %s: %w", directory, err)
 		}
 	}
+	if err := verifyFiles(options.FS, directory, options.ReadOnly); err != nil {
+		return nil, fmt.Errorf("open %s: %w", directory, err)
+	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", directory, ClassifyError(err))
+		return nil, fmt.Errorf("open %s: %w", directory, classifyOpenError(err))
 	}
 	if err := checkIdentity(db, identity, options.ReadOnly); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), db.Close())
@@ -78,9 +84,15 @@ func completeOptions(options *pebble.Options, logger *slog.Logger) *pebble.Optio
 		options.FS = unlockedFS{options.FS}
 	}
 	listener := *cmp.Or(options.EventListener, &pebble.EventListener{})
-	// Pebble's default listener exits the process; the failed read returns the error anyway.
+	monitored, _ := filesystem.(*monitoredFS)
+	listener.BackgroundError = newBackgroundErrorHandler(monitored, exitProcess)
+	// Pebble's default listener exits the process. A read returns the error, and a compaction passes it to BackgroundError.
+	corruptionLog := &rate.Sometimes{Interval: time.Minute}
 	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
-		logger.Error("database file is corrupt", "path", info.Path, "error", info.Details)
+		corruptionLog.Do(func() { logger.Error("database file is corrupt", "path", info.Path, "error", info.Details) })
+		if monitored != nil {
+			monitored.reportCorruption(errkind.Corruptf("%s: %w", info.Path, info.Details))
+		}
 	}
 	options.EventListener = &listener
 	return options
@@ -97,25 +109,46 @@ func checkIdentity(db *pebble.DB, expected Identity, isReadOnly bool) error {
 		return err
 	}
 	if !found {
+		if err := checkEmpty(db); err != nil {
+			return err
+		}
 		return writeIdentity(db, expected)
 	}
+	isOlder, err := compareIdentity(value, expected)
+	if isOlder && !isReadOnly {
+		return writeIdentity(db, expected)
+	}
+	return err
+}
+
+// checkEmpty applies to a database without an identity, which is the first record that Open writes.
+func checkEmpty(db *pebble.DB) error {
+	iterator, err := db.NewIter(nil)
+	if err != nil {
+		return ClassifyError(err)
+	}
+	if iterator.First() {
+		err = errkind.Corruptf("the database has records, but no identity record")
+	}
+	return errors.Join(err, ClassifyError(iterator.Close()))
+}
+
+// compareIdentity reports whether the identity record value is acceptable, and has an older format version.
+func compareIdentity(value []byte, expected Identity) (isOlder bool, err error) {
 	var stored struct {
 		FormatVersion uint32
 		NetworkHash   [32]byte
 	}
 	if _, err := binary.Decode(value, binary.BigEndian, &stored); err != nil {
-		return errkind.Corruptf("identity record: %w", err)
+		return false, errkind.Corruptf("identity record: %w", err)
 	}
 	if stored.FormatVersion < cmp.Or(expected.OldestFormatVersion, expected.FormatVersion) || stored.FormatVersion > expected.FormatVersion {
-		return fmt.Errorf("the data has format version %d, expected %d", stored.FormatVersion, expected.FormatVersion)
+		return false, fmt.Errorf("the data has format version %d, expected %d", stored.FormatVersion, expected.FormatVersion)
 	}
 	if stored.NetworkHash != expected.NetworkHash {
-		return fmt.Errorf("the data belongs to the network with genesis hash %#x, not %#x", stored.NetworkHash, expected.NetworkHash)
+		return false, fmt.Errorf("the data belongs to the network with genesis hash %#x, not %#x", stored.NetworkHash, expected.NetworkHash)
 	}
-	if stored.FormatVersion < expected.FormatVersion && !isReadOnly {
-		return writeIdentity(db, expected)
-	}
-	return nil
+	return stored.FormatVersion < expected.FormatVersion, nil
 }
 
 func writeIdentity(db *pebble.DB, identity Identity) error {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,7 +38,7 @@ type syncMark struct {
 	Checksum uint32
 }
 
-func newChecksum() hash.Hash32 { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
+func newChecksum() hash.Hash32 { return crc32.New(castagnoliTable) }
 
 func encodeMark(mark syncMark) []byte {
 	encoding, _ := binary.Append(nil, binary.BigEndian, mark) // A fixed-size value cannot fail.
@@ -126,7 +127,19 @@ func (m *markingFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWrit
 	if err != nil {
 		return nil, err
 	}
+	m.removePresenceFile(oldPath)
 	return m.attachMark(file, newPath)
+}
+
+func (m *markingFS) Remove(path string) error {
+	m.removePresenceFile(path)
+	return m.FS.Remove(path)
+}
+
+func (m *markingFS) removePresenceFile(path string) {
+	if strings.HasSuffix(path, logSuffix) {
+		_ = m.FS.Remove(getPresencePath(path)) // It need not exist, and Open removes one that remains.
+	}
 }
 
 func (m *markingFS) attachMark(file vfs.File, path string) (vfs.File, error) {
@@ -137,7 +150,7 @@ func (m *markingFS) attachMark(file vfs.File, path string) (vfs.File, error) {
 		if err := durablefs.SyncDirectory(m.FS, m.PathDir(path)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-	} else if !strings.HasSuffix(name, ".log") {
+	} else if !strings.HasSuffix(name, logSuffix) {
 		return file, nil
 	}
 	markFile, err := m.OpenReadWrite(m.PathJoin(m.PathDir(path), markName), vfs.WriteCategoryUnspecified)
@@ -146,6 +159,15 @@ func (m *markingFS) attachMark(file vfs.File, path string) (vfs.File, error) {
 	}
 	marked := &markedFile{File: file, markFile: markFile, mark: syncMark{Version: markVersion}, checksum: newChecksum(), exitProcess: m.exitProcess}
 	copy(marked.mark.FileName[:], name)
+	if markName == logMarkName {
+		marked.createPresenceFile = sync.OnceValue(func() error {
+			presenceFile, err := m.FS.Create(getPresencePath(path), vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			return presenceFile.Close()
+		})
+	}
 	return marked, nil
 }
 
@@ -156,6 +178,8 @@ type markedFile struct {
 	mark        syncMark
 	checksum    hash.Hash32
 	exitProcess func(cause error)
+	// createPresenceFile is nil for a manifest.
+	createPresenceFile func() error
 }
 
 func (f *markedFile) exitOnError(err error) {
@@ -182,6 +206,9 @@ func (f *markedFile) SyncData() error { return f.syncAndMark(f.File.SyncData) }
 
 func (f *markedFile) syncAndMark(fsync func() error) error {
 	f.exitOnError(fsync())
+	if f.createPresenceFile != nil {
+		f.exitOnError(f.createPresenceFile())
+	}
 	f.mark.Checksum = f.checksum.Sum32()
 	_, err := f.markFile.WriteAt(encodeMark(f.mark), 0)
 	f.exitOnError(err)

@@ -3,16 +3,18 @@ package process
 import (
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
+
+	"github.com/pinchain/pinchain/internal/platform/durablefs"
 )
 
-// LockDirectory creates directory if needed, and excludes other processes from it until the lock
+// LockDirectory durably creates directory if needed, and excludes other processes from it until the lock
 // is closed or this process exits.
 func LockDirectory(directory string) (io.Closer, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durablefs.CreateDirectory(vfs.Default, filepath.Clean(directory), 0o700); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(directory, "LOCK"))

@@ -111,6 +111,11 @@ func (s Subject) fillDisk(t *testing.T, writePointCount int) {
 	}
 }
 
+// verifyInProcess also returns the error with which a background job of the store ends the simulated process.
+func (s Subject) verifyInProcess(t *testing.T, disk *disk, confirmedStep int) error {
+	return disk.runProcess(func() error { return s.Verify(t, disk, confirmedStep) })
+}
+
 func (s Subject) flipBits(t *testing.T, start image) {
 	paths, random := listNonEmptyFiles(t, start.files, "/"), newRandom()
 	for _, path := range paths {
@@ -120,7 +125,7 @@ func (s Subject) flipBits(t *testing.T, start image) {
 			runCase(t, fmt.Sprintf("%s byte %d bit %d", path, offset, bit), func(t *testing.T) {
 				files := start.cloneFiles()
 				getContent(t, files, path)[offset] ^= 1 << bit
-				if err := s.Verify(t, files, start.confirmedStep); err != nil {
+				if err := s.verifyInProcess(t, newDisk(files, func(errorfs.Op) error { return nil }), start.confirmedStep); err != nil {
 					require.ErrorIs(t, err, errkind.ErrCorrupt)
 				}
 			})
@@ -131,7 +136,7 @@ func (s Subject) flipBits(t *testing.T, start image) {
 func (s Subject) failReads(t *testing.T, start image) {
 	verifyWithFailure := func(t *testing.T, failedIndex int) (readCount int, err error) {
 		var count atomic.Int64
-		err = s.Verify(t, newDisk(start.cloneFiles(), func(operation errorfs.Op) error {
+		err = s.verifyInProcess(t, newDisk(start.cloneFiles(), func(operation errorfs.Op) error {
 			if isFileRead(operation) && count.Add(1)-1 == int64(failedIndex) {
 				return syscall.EIO
 			}

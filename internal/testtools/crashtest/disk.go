@@ -1,6 +1,7 @@
 package crashtest
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -57,12 +58,20 @@ func isFileRead(operation errorfs.Op) bool {
 
 // runWorkload returns the result of subject.Write, or the cause that was passed to ExitProcess.
 func (d *disk) runWorkload(subject Subject) error {
-	go func() { d.recordExit(subject.Write(d, d.confirmStep)) }()
+	return d.runProcess(func() error { return subject.Write(d, d.confirmStep) })
+}
+
+func (d *disk) runProcess(run func() error) error {
+	go func() {
+		err := errors.New("an assertion failed") // testing.T.FailNow ends the goroutine.
+		defer func() { d.recordExit(err) }()
+		err = run()
+	}()
 	select {
 	case err := <-d.exits:
 		return err
 	case <-time.After(workloadTimeout):
-		return fmt.Errorf("Subject.Write did not return within %s", workloadTimeout)
+		return fmt.Errorf("the subject did not return within %s", workloadTimeout)
 	}
 }
 

@@ -1,0 +1,55 @@
+package payloadlog
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/coldstore"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+)
+
+func TestSalvageLeavesAGapOnlyForTheDamagedPayload(t *testing.T) {
+	const damagedHeight = coldstore.FileBlocks + 5
+	network, logger, filesystem := protocoltest.NewFixture(t, 1).Network, slog.New(slog.DiscardHandler), vfs.NewMem()
+	require.NoError(t, filesystem.MkdirAll("cold", 0o700))
+	log, err := Open(filesystem, "payloads", "cold", network, logger)
+	require.NoError(t, err)
+	payloads := []*protocol.SealedPayload{network.GenesisPayload()}
+	for index := range damagedHeight + 5 {
+		payloads = append(payloads, payloads[index].NewChild(payloads[index].Timestamp+1).Seal())
+	}
+	require.NoError(t, appendRemaining(log, payloads, func(int) {}))
+	require.NoError(t, log.MovePayloads(t.Context(), coldstore.FileBlocks))
+	require.NoError(t, log.Close())
+
+	names, err := filesystem.List("payloads")
+	require.NoError(t, err)
+	for _, name := range names {
+		content, err := filesystem.UnsafeGetFileDataBuffer("payloads/" + name)
+		require.NoError(t, err)
+		if offset := bytes.Index(content, payloads[damagedHeight].Encoding); offset >= 0 {
+			content[offset] ^= 1
+		}
+	}
+	_, err = Open(filesystem, "payloads", "cold", network, logger)
+	require.ErrorIs(t, err, ErrLogCorrupt)
+
+	_, err = SalvageLog(t.Context(), filesystem, "payloads", "cold", network, logger)
+	require.NoError(t, err)
+	log, err = Open(filesystem, "payloads", "cold", network, logger)
+	require.NoError(t, err)
+	defer log.Close()
+	require.Equal(t, gaps.Set{{First: damagedHeight, Last: damagedHeight}}, log.ListGaps())
+	require.NoError(t, log.BackfillPayloads(payloads[damagedHeight:damagedHeight+1]))
+	for _, expected := range payloads[1:] {
+		payload, err := log.GetPayload(expected.Height)
+		require.NoError(t, err)
+		require.Equal(t, expected.Hash, payload.Hash)
+	}
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/checkpoint"
+	"github.com/pinchain/pinchain/internal/node/epochs"
+	"github.com/pinchain/pinchain/internal/node/payloadlog"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/durablefs"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const restorationPollInterval = time.Second
+
+// errDerivedCorrupt is the kind of store of every errkind.ErrCorrupt that names no other.
+var errDerivedCorrupt = errors.New("derived data")
+
+// storeRepairer decides how the node reacts to the error that ended a run. It deletes nothing.
+type storeRepairer struct {
+	config Config
+	logger *slog.Logger
+	// isRepaired has the kinds of store that this process has repaired. Damage that recurs indicates failing hardware.
+	isRepaired map[error]bool
+}
+
+// repairStore returns nil if the node can run again after cause, and otherwise the error with which it exits.
+func (r storeRepairer) repairStore(ctx context.Context, cause error) error {
+	storeKind, repair := errDerivedCorrupt, r.quarantineDerivedData
+	switch {
+	case errors.Is(cause, payloadlog.ErrLogCorrupt):
+		storeKind, repair = payloadlog.ErrLogCorrupt, r.salvagePayloads
+	case errors.Is(cause, errkind.ErrIrreplaceable):
+		return fmt.Errorf("%w; check the disk, move %s and %s aside, and restart the node to catch up from its peers",
+			cause, r.config.DataDirectory, r.config.DerivedDirectory)
+	case errors.Is(cause, checkpoint.ErrStoreCorrupt):
+		storeKind, repair = checkpoint.ErrStoreCorrupt, r.salvageCertificates
+	}
+	if r.isRepaired[storeKind] {
+		return fmt.Errorf("%w; the damage recurred after a repair, so check the disk", cause)
+	}
+	r.isRepaired[storeKind] = true
+	network, err := protocol.LoadNetwork(r.config.GenesisFile)
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	if errors.Is(storeKind, payloadlog.ErrLogCorrupt) && r.isOnlyValidator(network) {
+		return fmt.Errorf("%w; the network has no other validator, so restore %s from a backup", errkind.MarkIrreplaceable(cause), r.config.GetPayloadDirectory())
+	}
+	r.logger.Error("discarding corrupt data, to restore it", "store", storeKind, "cause", cause)
+	damagedDirectory, err := repair(ctx, network)
+	if err != nil {
+		return fmt.Errorf("%w; the repair failed: %w", cause, err)
+	}
+	r.logger.Warn("moved the damaged store aside", "directory", damagedDirectory)
+	return nil
+}
+
+func (r storeRepairer) isOnlyValidator(network *protocol.Network) bool {
+	return !r.config.isFollower() && epochs.LoadEnds(r.config.GetEpochDirectory(), network) == nil && len(network.Epochs.Latest().Load().Validators) == 1
+}
+
+func (r storeRepairer) salvagePayloads(ctx context.Context, network *protocol.Network) (string, error) {
+	return payloadlog.SalvageLog(ctx, vfs.Default, r.config.GetPayloadDirectory(), r.config.Sync.ColdDirectory, network, r.logger)
+}
+
+func (r storeRepairer) salvageCertificates(ctx context.Context, network *protocol.Network) (string, error) {
+	return checkpoint.SalvageStore(ctx, vfs.Default, r.config.GetCheckpointDirectory(), network, r.logger)
+}
+
+// quarantineDerivedData moves the chain first, because execution cannot continue on a new index.
+func (r storeRepairer) quarantineDerivedData(context.Context, *protocol.Network) (string, error) {
+	damagedDirectory, err := durablefs.QuarantineDirectory(vfs.Default, r.config.getChainDirectory())
+	if err == nil {
+		_, err = durablefs.QuarantineDirectory(vfs.Default, r.config.getIndexDirectory())
+	}
+	return damagedDirectory, err
+}
+
+// removeReplacedData deletes the quarantined derived data once the node holds everything that it is configured to retain.
+func (v *validator) removeReplacedData(ctx context.Context) error {
+	for concurrency.Sleep(ctx, restorationPollInterval) {
+		if status := v.getSyncStatus(); status.Stage == pinapi.StageCurrent && v.hasRetainedBlocks() {
+			return errors.Join(durablefs.RemoveQuarantined(vfs.Default, v.config.getChainDirectory()), durablefs.RemoveQuarantined(vfs.Default, v.config.getIndexDirectory()))
+		}
+	}
+	return nil
+}
+
+func (v *validator) hasRetainedBlocks() bool {
+	missingHeight, retainedCount := v.chain.ListGaps().GetHighest().Last, protocol.Height(v.config.Sync.RetainedBlocks)
+	return missingHeight == 0 || retainedCount > 0 && missingHeight+retainedCount <= v.chain.Head().Load().Height()
+}
