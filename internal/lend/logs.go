@@ -93,9 +93,9 @@ func (r *Reader) GetVerifiedPayout(ctx context.Context, index, localHeight uint6
 	return PayoutOrder{}, nil, fmt.Errorf("transaction %s did not create payout %d", transactionHash, index)
 }
 
-// RecordPayouts returns one page of payouts from startIndex on, read from the verified receipt of a
+// RecordPayoutViews returns one page of payouts from startIndex on, read from the verified receipt of a
 // new transaction that records the contract's list, and that receipt. It needs no old block.
-func (c *Client) RecordPayouts(ctx context.Context, startIndex uint64) (orders []PayoutOrder, _ *types.Receipt, _ error) {
+func (c *Client) RecordPayoutViews(ctx context.Context, startIndex uint64) ([]contracts.PayoutView, *types.Receipt, error) {
 	arguments := recorderBinding.PackConstructor(c.Deployment.Lend, packListPayouts(startIndex))
 	receipt, err := c.sender.sendCall(ctx, Call{Data: append(common.FromHex(contracts.CallRecorderMetaData.Bin), arguments...)})
 	if err != nil {
@@ -109,6 +109,12 @@ func (c *Client) RecordPayouts(ctx context.Context, startIndex uint64) (orders [
 		return nil, nil, err
 	}
 	views, err := lendBinding.UnpackListPayouts(recorded.Output)
+	return views, receipt, err
+}
+
+// RecordPayouts is RecordPayoutViews with the result as orders.
+func (c *Client) RecordPayouts(ctx context.Context, startIndex uint64) (orders []PayoutOrder, _ *types.Receipt, _ error) {
+	views, receipt, err := c.RecordPayoutViews(ctx, startIndex)
 	for _, view := range views {
 		orders = append(orders, PayoutOrder{
 			OutputID: view.Deposit.OutputId, Account: view.Deposit.Account, LocalHeight: view.LocalHeight,

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - It signs a payment only for a payout in a verified receipt whose block is superfinal by its own
-//     scan of the external chain. No other statement of a node can cause a payment.
+//     scan of the external chain. Every term of the payment comes from a verified receipt.
 //   - A payment spends exactly the deposit's output, so all attempts to pay one payout conflict.
 //   - Payouts are verified in index order with no gaps, and each stays open for as long as the
 //     scanned chain has no spend of its output.
@@ -15,14 +15,15 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/big"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
@@ -93,11 +94,14 @@ type custodian struct {
 	// schemes is indexed by key version.
 	schemes            []lend.DepositScheme
 	signerByKeyVersion map[uint8]Signer
-	signerTimeoutTimes map[uint8]time.Time
 	state              *state
 	verifier           *verify.Verifier
 	registry           registry
 	progressByURL      map[string]*nodeProgress
+	// depositByOutpoint indexes state.Deposits.
+	depositByOutpoint map[wire.OutPoint]*deposit
+	// openPayouts holds the verified payouts that were open at the start of this round.
+	openPayouts map[external.OutputID]*payout
 	// watchedOutputs holds the outputs of this round's open payouts, verified or not.
 	watchedOutputs map[external.OutputID]bool
 	// searchedBlockCounts holds the progress of provePayout.
@@ -173,7 +177,7 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	}
 	c := &custodian{
 		Config: config, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
-		searchedBlockCounts: make(map[external.OutputID]external.Height), signerTimeoutTimes: make(map[uint8]time.Time),
+		searchedBlockCounts: make(map[external.OutputID]external.Height), depositByOutpoint: make(map[wire.OutPoint]*deposit),
 		status: status{failures: make(map[string]taskFailure), tipTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
 	}
 	for _, url := range c.RPCURLs {
@@ -189,6 +193,9 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	}
 	if c.state, err = loadState(config); err != nil {
 		return nil, err
+	}
+	for _, d := range c.state.Deposits {
+		c.depositByOutpoint[d.Outpoint] = d
 	}
 	if c.verifier, err = verify.Resume(c.Network, &c.state.Anchors); err != nil {
 		return nil, err
@@ -228,6 +235,8 @@ type session struct {
 	pin        contracts.IExternalChainPin
 	newPayouts []contracts.PayoutView
 	tip        *headertree.Node
+	// failedSigningTimes holds the duration of the failed requests to the signer of each key version.
+	failedSigningTimes map[uint8]time.Duration
 }
 
 // runRound runs every task once, with the next node. It returns an error only for a local failure.
@@ -275,6 +284,7 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 		runTask("send payments", taskTimeout, c.sendPayments)
 		c.countPayouts(s, verifiedCount)
 		runTask("refresh payouts", taskTimeout, c.refreshPayouts)
+		runTask("rescan for deposits", taskTimeout, c.rescanDeposits)
 	}
 	runTask("read the contract", taskTimeout, c.readContractStatus)
 	runTask("list positions", taskTimeout, c.sweepPositions)
@@ -290,6 +300,7 @@ func (c *custodian) scanChain(ctx context.Context) *headertree.Node {
 	}
 	reportOutcome("read the registered accounts", c.reloadAccounts())
 	tip, err := c.Chain.Scan(ctx, &c.state.Cursor, c)
+	c.compactDeposits()
 	reportOutcome("scan the external chain", err)
 	if tip != nil && tip.Height() != c.status.externalHeight {
 		c.status.externalHeight, c.status.tipTime = tip.Height(), time.Now()
@@ -317,7 +328,12 @@ func (c *custodian) ConnectBlock(height external.Height, block *btcutil.Block) {
 	c.verifier.ConnectBlock(height, block)
 	for _, transaction := range block.Transactions() {
 		c.recordPayments(height, transaction)
+		c.restartPayouts(transaction)
 		c.recordDeposits(height, transaction)
+		// Only a custodian key spends a deposit, and only after its claim, so a reorg of the spend needs no new one.
+		for _, input := range transaction.MsgTx().TxIn {
+			delete(c.depositByOutpoint, input.PreviousOutPoint)
+		}
 	}
 }
 
@@ -325,7 +341,8 @@ func (c *custodian) ConnectBlock(height external.Height, block *btcutil.Block) {
 func (c *custodian) DisconnectBlocks(forkHeight external.Height) {
 	c.verifier.DisconnectBlocks(forkHeight)
 	clear(c.searchedBlockCounts)
-	c.state.Deposits = slices.DeleteFunc(c.state.Deposits, func(d *deposit) bool { return d.Height > forkHeight })
+	c.state.truncateRescans(forkHeight)
+	maps.DeleteFunc(c.depositByOutpoint, func(_ wire.OutPoint, d *deposit) bool { return d.Height > forkHeight })
 	for id, height := range c.state.PaymentHeights {
 		if height > forkHeight {
 			delete(c.state.PaymentHeights, id)

@@ -76,14 +76,20 @@ func TestReleaseIsPaidWhenSuperfinalAndReplacedUntilMined(t *testing.T) {
 	require.Empty(t, f.runRounds())
 }
 
+// liquidateDeposit creates a superfinal payout of the borrower's one coin, with a surplus of 0.15.
+func (f *fixture) liquidateDeposit(outpoint wire.OutPoint) {
+	ctx := f.t.Context()
+	f.requireSuccess(f.borrower.Borrow(ctx, lend.NewAmount(34_000)))
+	f.requireSuccess(f.operator.SetPrice(ctx, lend.NewAmount(42_000)))
+	f.requireSuccess(f.operator.MintTokens(ctx, f.operator.Address(), lend.NewAmount(34_000)))
+	f.requireSuccess(f.operator.Liquidate(ctx, external.NewOutputID(outpoint), lend.NewAmount(34_000), payeeScript))
+	f.AnchorHead()
+}
+
 func TestLiquidationPaysTheSurplusWhichIsThenClaimed(t *testing.T) {
 	f := newFixture(t)
 	_, outpoint := f.creditDeposit()
-	f.requireSuccess(f.borrower.Borrow(t.Context(), lend.NewAmount(34_000)))
-	f.requireSuccess(f.operator.SetPrice(t.Context(), lend.NewAmount(42_000)))
-	f.requireSuccess(f.operator.MintTokens(t.Context(), f.operator.Address(), lend.NewAmount(34_000)))
-	f.requireSuccess(f.operator.Liquidate(t.Context(), external.NewOutputID(outpoint), lend.NewAmount(34_000), payeeScript))
-	f.AnchorHead()
+	f.liquidateDeposit(outpoint)
 	payment := f.requirePayment(outpoint,
 		wire.NewTxOut(0.85*coin-firstFee, payeeScript), wire.NewTxOut(0.15*coin, f.scheme.BuildOutputScript(f.borrower.Address())))
 	f.MineBlocks(lend.MinConfirmations, payment)

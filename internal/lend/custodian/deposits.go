@@ -1,10 +1,12 @@
 package custodian
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -15,8 +17,8 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 )
 
-// rescanBlocks is the number of external blocks that are scanned again when the registered accounts change.
-const rescanBlocks = 144
+// claimTimePerRound bounds the time by which a backlog of claims delays the next payments.
+const claimTimePerRound = 10 * time.Second
 
 // owner identifies a deposit address.
 type owner struct {
@@ -38,6 +40,8 @@ type deposit struct {
 
 	// refusingNodes holds the RPC URLs that reported a permanent refusal of the claim.
 	refusingNodes []string
+	// attemptRounds holds the round of the last attempt at each RPC URL.
+	attemptRounds map[string]int
 }
 
 // reloadAccounts reads AccountsPath if the file has changed. On failure the previous accounts stay.
@@ -67,47 +71,90 @@ func (c *custodian) reloadAccounts() error {
 	c.registry = registry{file, ownerByScript}
 	if hash := crypto.Keccak256Hash(content); hash != c.state.AccountsHash {
 		c.state.AccountsHash = hash
-		c.state.Cursor.Height -= min(c.state.Cursor.Height, rescanBlocks)
+		c.state.scheduleRescan(c.state.Cursor.Height)
 	}
+	// A key's addresses are valid from the time at which the contract got it, which only a node could tell.
+	if len(c.schemes) > max(c.state.KeyCount, 1) {
+		c.state.scheduleRescan(c.Network.External.Pin().Height)
+	}
+	c.state.KeyCount = len(c.schemes)
 	return nil
 }
 
 func (c *custodian) recordDeposits(height external.Height, transaction *btcutil.Tx) {
 	for vout, output := range transaction.MsgTx().TxOut {
-		if owner, isRegistered := c.registry.ownerByScript[string(output.PkScript)]; isRegistered {
-			outpoint := wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}
-			c.state.Deposits = append(c.state.Deposits, &deposit{Outpoint: outpoint, Owner: owner, Height: height})
+		owner, isRegistered := c.registry.ownerByScript[string(output.PkScript)]
+		if outpoint := (wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}); isRegistered && c.depositByOutpoint[outpoint] == nil {
+			d := &deposit{Outpoint: outpoint, Owner: owner, Height: height}
+			c.state.Deposits, c.depositByOutpoint[outpoint] = append(c.state.Deposits, d), d
 		}
 	}
 }
 
-// claimDeposits tries each deposit that a current pin makes deep enough, and returns the last failure.
-func (c *custodian) claimDeposits(ctx context.Context, s session) (lastErr error) {
-	minConfirmations := external.Height(lend.MinConfirmations + c.Network.External.PinLag)
-	c.state.Deposits = slices.DeleteFunc(c.state.Deposits, func(d *deposit) bool {
-		if d.Height+minConfirmations-1 > c.state.Cursor.Height || ctx.Err() != nil || lend.IsRevert(lastErr, "EnforcedPause", "StalePin") {
-			return false
+// compactDeposits removes from the state the deposits that have left depositByOutpoint.
+func (c *custodian) compactDeposits() {
+	c.state.Deposits = slices.DeleteFunc(c.state.Deposits, func(d *deposit) bool { return c.depositByOutpoint[d.Outpoint] != d })
+}
+
+// listDueDeposits returns the deposits that are deep enough, and that the node has not refused. Those without an attempt
+// come first, and among them the recent ones, so neither retries nor a scan of old blocks delay a new deposit.
+func (c *custodian) listDueDeposits(s session) []*deposit {
+	var recent, old []*deposit
+	for _, d := range c.state.Deposits {
+		switch claimHeight := d.Height + lend.MinConfirmations - 1; {
+		case claimHeight+external.Height(c.Network.External.PinLag) > c.state.Cursor.Height || slices.Contains(d.refusingNodes, s.url):
+		case d.Height+rescanBlocks > c.state.Cursor.Height:
+			recent = append(recent, d)
+		default:
+			old = append(old, d)
 		}
-		isDone, err := c.claimDeposit(ctx, s, d)
-		if err != nil {
-			lastErr = fmt.Errorf("claim %s: %w", d.Outpoint, err)
-		}
-		return isDone
+	}
+	return slices.SortedStableFunc(slices.Values(append(recent, old...)), func(a, b *deposit) int {
+		return cmp.Compare(a.attemptRounds[s.url], b.attemptRounds[s.url])
 	})
+}
+
+// claimDeposits tries the due deposits for claimTimePerRound, and returns the last failure.
+func (c *custodian) claimDeposits(ctx context.Context, s session) (lastErr error) {
+	defer c.compactDeposits()
+	due, startTime := c.listDueDeposits(s), time.Now()
+	for _, d := range due {
+		if ctx.Err() != nil || time.Since(startTime) > claimTimePerRound || lend.IsRevert(lastErr, "EnforcedPause", "StalePin") {
+			break
+		}
+		if d.attemptRounds == nil {
+			d.attemptRounds = make(map[string]int)
+		}
+		d.attemptRounds[s.url] = c.roundCount
+		if isDone, err := c.claimDeposit(ctx, s, d); err != nil {
+			lastErr = fmt.Errorf("claim %s: %w", d.Outpoint, err)
+		} else if isDone {
+			delete(c.depositByOutpoint, d.Outpoint)
+		}
+	}
 	return lastErr
+}
+
+// isBlockPinned reports whether the node's pin has, since the start of the round, contained the scanned block at height.
+func (s session) isBlockPinned(ctx context.Context, height external.Height) bool {
+	if s.tip == nil || s.pin.Height < uint32(height) || s.pin.Height > uint32(s.tip.Height()) ||
+		s.tip.Ancestor(external.Height(s.pin.Height)).Hash() != external.FromDisplayOrder(s.pin.BlockHash) {
+		return false
+	}
+	pin, err := s.lend.GetPin(ctx)
+	return err == nil && pin.ReorgCount == s.pin.ReorgCount
 }
 
 // claimDeposit reports whether d needs no further attempt. A refusal is unverified, so it takes
 // that of every node.
 func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (isDone bool, err error) {
-	if slices.Contains(d.refusingNodes, s.url) {
-		return false, nil
-	}
 	receipt, err := s.lend.ClaimDeposit(ctx, d.Owner.Account, d.Owner.KeyVersion, d.Outpoint)
 	switch {
 	case err == nil:
 		c.Logger.Info("claimed a deposit", "output", d.Outpoint, "account", d.Owner.Account, "transaction", receipt.TxHash)
 		return true, nil
+	case lend.IsRevert(err, "OutputNotFound") && s.isBlockPinned(ctx, d.Height):
+		// Its spend has left the spent window.
 	case lend.IsRevert(err, "OutputNotFound", "InsufficientConfirmations"):
 		return false, nil
 	case !lend.IsRevert(err, "AlreadyCredited", "OutputSpent", "DepositTooSmall", "PositionFull", "KeyRetired", "ZeroAccount"):

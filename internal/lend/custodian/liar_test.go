@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"testing"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -70,8 +71,7 @@ func (n lyingNode) GetVerifiedReceipt(ctx context.Context, hash common.Hash) (*t
 func (f *fixture) useNodes(liar lyingNode, urls ...string) {
 	liar.Node = f.Node
 	f.nodeByURL["liar"], f.config.RPCURLs = liar, urls
-	require.NoError(f.t, f.custodian.state.save(f.config.Directory))
-	f.restartCustodian()
+	f.restartWithState()
 }
 
 func TestLyingNodeCannotCauseAPaymentBeforeSuperfinality(t *testing.T) {
@@ -90,8 +90,6 @@ func TestLyingNodeCanNeitherRedirectNorSuppressAPayment(t *testing.T) {
 	for name, liar := range map[string]lyingNode{
 		"hidden payout":               {hidesPayouts: true},
 		"already paid":                {editPayout: func(view *contracts.PayoutView) { view.Status = uint8(lend.PayoutPaid) }},
-		"another output":              {editPayout: func(view *contracts.PayoutView) { view.Deposit.Vout++ }},
-		"unknown key version":         {editPayout: func(view *contracts.PayoutView) { view.Deposit.KeyVersion++ }},
 		"receipt of a second history": {editReceipt: func(receipt *types.Receipt) { receipt.BlockHash[0]++ }},
 		"event of another contract":   {editReceipt: func(receipt *types.Receipt) { receipt.Logs[1].Address[0]++ }},
 	} {
@@ -107,17 +105,25 @@ func TestLyingNodeCanNeitherRedirectNorSuppressAPayment(t *testing.T) {
 	}
 }
 
-func TestInvalidPaymentOfALyingNodeNeitherDelaysNorInflatesTheValidOne(t *testing.T) {
-	f := newFixture(t)
-	_, outpoint := f.releaseDeposit()
-	f.AnchorHead()
-	f.nodeByURL["second"] = f.Node
-	f.useNodes(lyingNode{editPayout: func(view *contracts.PayoutView) { view.Deposit.Txid[31]++ }}, "liar", "honest", "second")
-	transactions := f.runRounds()
-	require.Len(t, transactions, 2)
-	require.NotEqual(t, outpoint, transactions[0].TxIn[0].PreviousOutPoint)
-	require.Equal(t, outpoint, transactions[1].TxIn[0].PreviousOutPoint)
-	require.EqualValues(t, coin-firstFee, transactions[1].TxOut[0].Value)
+func TestFalseTermsOfALyingNodeDoNotReachThePayment(t *testing.T) {
+	for name, editPayout := range map[string]func(*contracts.PayoutView){
+		"another output":      func(view *contracts.PayoutView) { view.Deposit.Vout++ },
+		"another txid":        func(view *contracts.PayoutView) { view.Deposit.Txid[31]++ },
+		"another key version": func(view *contracts.PayoutView) { view.Deposit.KeyVersion = 1 },
+		"unknown key version": func(view *contracts.PayoutView) { view.Deposit.KeyVersion = 2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, outpoint := f.releaseDeposit()
+			f.addKey()
+			f.AnchorHead()
+			f.nodeByURL["second"] = f.Node
+			for _, urls := range [][]string{{"liar"}, {"liar", "honest", "second"}} {
+				f.useNodes(lyingNode{editPayout: editPayout}, urls...)
+				f.requireRelease(outpoint, firstFee)
+			}
+		})
+	}
 }
 
 func TestSurplusGoesOnlyToTheBorrowersDepositAddress(t *testing.T) {
@@ -125,4 +131,28 @@ func TestSurplusGoesOnlyToTheBorrowersDepositAddress(t *testing.T) {
 	order := lend.PayoutOrder{Account: f.borrower.Address(), SurplusValue: coin}
 	_, err := f.custodian.completeTerms(order, contracts.PayoutView{SurplusScript: f.scheme.BuildOutputScript(f.operator.Address())})
 	require.ErrorContains(t, err, "is no deposit address of")
+}
+
+func TestLyingNodeCannotSelectTheKeyOfASurplus(t *testing.T) {
+	runOnEachVersion(t, func(_ *testing.T, f *fixture) {
+		_, outpoint := f.creditDeposit()
+		newScheme := f.addKey()
+		f.liquidateDeposit(outpoint)
+		f.useNodes(lyingNode{editPayout: func(view *contracts.PayoutView) {
+			view.SurplusScript = f.scheme.BuildOutputScript(f.borrower.Address())
+		}}, "liar", "honest")
+		f.requirePayment(outpoint, wire.NewTxOut(0.85*coin-firstFee, payeeScript), wire.NewTxOut(0.15*coin, newScheme.BuildOutputScript(f.borrower.Address())))
+	})
+}
+
+func TestPaymentsOfAnOrphanedDepositDoNotRaiseItsFee(t *testing.T) {
+	f := newFixture(t)
+	fork := f.Pin
+	transaction, outpoint := f.releaseDeposit()
+	f.reorganizeChain(fork)
+	f.AnchorHead()
+	f.useNodes(lyingNode{editPayout: func(view *contracts.PayoutView) { view.Status = uint8(lend.PayoutPayable) }}, "liar", "honest")
+	f.runRounds()
+	f.MineBlocks(resendBlocks, transaction)
+	f.requireRelease(outpoint, firstFee)
 }

@@ -3,6 +3,7 @@ package custodian
 import (
 	"context"
 	"errors"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/psbt/v2"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/lend"
@@ -54,6 +56,20 @@ func TestPayoutThatIsNeverAnchoredBecomesOverdue(t *testing.T) {
 	f.MineBlocks(lend.OverdueBlocks)
 	f.runRounds()
 	require.Contains(t, f.listProblemNames(0), "overdue payouts")
+}
+
+// drainedNode reports a balance of 1 wei.
+type drainedNode struct{ Node }
+
+func (drainedNode) BalanceAt(context.Context, common.Address, *big.Int) (*big.Int, error) {
+	return big.NewInt(1), nil
+}
+
+func TestBalanceThatPaysForNoTransactionIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	f.nodeByURL["honest"] = drainedNode{f.Node}
+	f.runRounds()
+	require.Contains(t, f.listProblemNames(0), "no gas")
 }
 
 func TestEveryMetricInTheAlertsExists(t *testing.T) {

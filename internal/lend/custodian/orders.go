@@ -37,16 +37,17 @@ func (m *failureMarker[Subject]) recordFailure(subject Subject) (isRepeated bool
 // listNewPayouts sets watchedOutputs, and returns what the node reports of the payouts after the
 // verified ones. On failure it returns those that it has read.
 func (c *custodian) listNewPayouts(ctx context.Context, s session) (views []contracts.PayoutView, err error) {
-	c.watchedOutputs = make(map[external.OutputID]bool)
+	c.watchedOutputs, c.openPayouts = make(map[external.OutputID]bool), make(map[external.OutputID]*payout)
 	for _, p := range c.state.Payouts {
 		if !c.isPaid(p) {
-			c.watchedOutputs[p.OutputID] = true
+			c.watchedOutputs[p.OutputID], c.openPayouts[p.OutputID] = true, p
 		}
 	}
 	for {
 		page, err := s.lend.ListPayouts(ctx, uint64(len(c.state.Payouts)+len(views)))
-		for _, view := range page {
+		for index, view := range page {
 			c.watchedOutputs[view.Deposit.OutputId] = true
+			page[index].PayeeScript, page[index].SurplusScript = nil, nil // They would retain the whole reply.
 		}
 		if views = append(views, page...); err != nil || len(page) < lend.PayoutPageLength || len(views) >= maxListedPayouts {
 			return views, err

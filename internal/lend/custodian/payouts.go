@@ -2,6 +2,7 @@ package custodian
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
@@ -22,7 +24,7 @@ const (
 	// was sent, up to maxRetryBlocks.
 	resendBlocks   = 3
 	maxRetryBlocks = 144
-	// signerSuspension is the time for which a signer is not asked after a timeout.
+	// signerSuspension is the time for which a signer is not asked about a payout after a timeout.
 	signerSuspension = time.Minute
 )
 
@@ -32,8 +34,12 @@ type payout struct {
 	// Highest is the attempt with the highest fee, from which a restart continues.
 	Highest attempts
 
-	// attemptsByURL paces each node separately, so that an invalid payment that one node causes
-	// neither delays nor raises the fee of the others'.
+	// recordedView is from a verified receipt, and has the terms that no event states. It is nil before the first attempt.
+	recordedView *contracts.PayoutView
+	// signerErr is the result of the last request to a signer.
+	signerErr         error
+	signerFailureTime time.Time
+	// attemptsByURL paces each node separately, so that the status that one node reports delays no other's attempts.
 	attemptsByURL map[string]attempts
 	// sendHeights holds the external height at which each txid was last sent.
 	sendHeights map[chainhash.Hash]external.Height
@@ -67,15 +73,43 @@ func (c *custodian) isPaid(p *payout) bool {
 	return isPaid
 }
 
-// sendPayments tries each open payout that is due, and returns the last failure.
-func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error) {
+// restartPayouts returns to the first fee for each payout whose output transaction creates. No fee could get an
+// earlier payment mined without it.
+func (c *custodian) restartPayouts(transaction *btcutil.Tx) {
+	for vout := range transaction.MsgTx().TxOut {
+		if p := c.openPayouts[external.NewOutputID(wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)})]; p != nil {
+			*p = payout{PayoutOrder: p.PayoutOrder, recordedView: p.recordedView}
+		}
+	}
+}
+
+// listOpenPayouts returns their indexes. The accounts for which a signer failed last come last, and so do those payouts
+// among an account's, so that no payout starves however slowly the others fail.
+func (c *custodian) listOpenPayouts() (indexes []int) {
+	failureTimes := make(map[common.Address]time.Time)
 	for index, p := range c.state.Payouts {
 		if c.isPaid(p) {
-			p.Highest, p.attemptsByURL, p.sendHeights = attempts{}, nil, nil
-		} else if ctx.Err() == nil {
-			if err := c.attemptPayment(ctx, s, p); err != nil {
-				lastErr = fmt.Errorf("payout %d: %w", index, err)
-			}
+			*p = payout{PayoutOrder: p.PayoutOrder}
+		} else if indexes = append(indexes, index); p.signerFailureTime.After(failureTimes[p.Account]) {
+			failureTimes[p.Account] = p.signerFailureTime
+		}
+	}
+	slices.SortStableFunc(indexes, func(first, second int) int {
+		a, b := c.state.Payouts[first], c.state.Payouts[second]
+		return cmp.Or(failureTimes[a.Account].Compare(failureTimes[b.Account]), a.signerFailureTime.Compare(b.signerFailureTime))
+	})
+	return indexes
+}
+
+// sendPayments tries each open payout that is due, and returns the last failure.
+func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error) {
+	s.failedSigningTimes = make(map[uint8]time.Duration)
+	for _, index := range c.listOpenPayouts() {
+		if ctx.Err() != nil {
+			break
+		}
+		if err := c.attemptPayment(ctx, s, index); err != nil {
+			lastErr = fmt.Errorf("payout %d: %w", index, err)
 		}
 	}
 	return lastErr
@@ -94,8 +128,12 @@ func (c *custodian) resumeAttempts(p *payout) {
 	}
 }
 
-func (c *custodian) attemptPayment(ctx context.Context, s session, p *payout) error {
-	if last := p.attemptsByURL[s.url]; last.NextHeight > c.state.Cursor.Height {
+func (c *custodian) attemptPayment(ctx context.Context, s session, index int) error {
+	p := c.state.Payouts[index]
+	switch last := p.attemptsByURL[s.url]; {
+	case errors.Is(p.signerErr, context.DeadlineExceeded) && time.Since(p.signerFailureTime) < signerSuspension:
+		return p.signerErr
+	case last.NextHeight > c.state.Cursor.Height, p.recordedView != nil && s.failedSigningTimes[p.recordedView.Deposit.KeyVersion] >= roundInterval:
 		return last.failure
 	}
 	view, err := s.lend.GetPayout(ctx, p.OutputID)
@@ -106,16 +144,19 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, p *payout) er
 	if p.attemptsByURL == nil {
 		c.resumeAttempts(p)
 	}
-	if p.LocalHeight == 0 { // The state file of version 1 lacks it.
-		p.LocalHeight = view.LocalHeight
-	}
 	last, height := p.attemptsByURL[s.url], c.state.Cursor.Height
 	if status != lend.PayoutPayable {
 		skipCount := min(last.skipCount+1, maxRetryBlocks)
 		p.attemptsByURL[s.url] = attempts{NextHeight: height + external.Height(skipCount), skipCount: skipCount, reportedStatus: status}
 		return nil
 	}
-	if err := c.sendPayment(ctx, p, view, last.SendCount); err != nil {
+	if p.recordedView == nil {
+		if err := c.recordViews(ctx, s, index); err != nil {
+			return err
+		}
+	}
+	p.LocalHeight = cmp.Or(p.LocalHeight, p.recordedView.LocalHeight) // The state file of version 1 lacks it.
+	if err := c.sendPayment(ctx, s, p, last.SendCount); err != nil {
 		p.attemptsByURL[s.url] = attempts{SendCount: last.SendCount, NextHeight: height + 1, failure: err}
 		return err
 	}
@@ -130,8 +171,8 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, p *payout) er
 	return nil
 }
 
-func (c *custodian) sendPayment(ctx context.Context, p *payout, view contracts.PayoutView, sendCount int) error {
-	terms, err := c.completeTerms(p.PayoutOrder, view)
+func (c *custodian) sendPayment(ctx context.Context, s session, p *payout, sendCount int) error {
+	terms, err := c.completeTerms(p.PayoutOrder, *p.recordedView)
 	if err != nil {
 		return err
 	}
@@ -143,7 +184,7 @@ func (c *custodian) sendPayment(ctx context.Context, p *payout, view contracts.P
 	if height, isSent := p.sendHeights[txid]; isSent && c.state.Cursor.Height < height+resendBlocks {
 		return nil // Another node's round has just sent it.
 	}
-	if err := c.signPayment(ctx, terms, transaction); err != nil {
+	if err := c.signPayment(ctx, s, p, terms, transaction); err != nil {
 		return err
 	}
 	if err := c.Chain.BroadcastTransaction(transaction); err != nil {
@@ -156,22 +197,33 @@ func (c *custodian) sendPayment(ctx context.Context, p *payout, view contracts.P
 	return nil
 }
 
-// signPayment suspends a signer after a timeout, so that it cannot delay the payments of other keys.
-func (c *custodian) signPayment(ctx context.Context, terms paymentTerms, payment *wire.MsgTx) error {
-	keyVersion := terms.scheme.KeyVersion
-	if elapsed := time.Since(c.signerTimeoutTimes[keyVersion]); elapsed < signerSuspension {
-		return fmt.Errorf("the signer of key version %d timed out %s ago", keyVersion, elapsed.Round(time.Second))
+// signPayment charges a failure to p and to the key's time in this round, because it may concern only p.
+func (c *custodian) signPayment(ctx context.Context, s session, p *payout, terms paymentTerms, payment *wire.MsgTx) error {
+	keyVersion, startTime := terms.scheme.KeyVersion, time.Now()
+	if p.signerErr = terms.signPayment(ctx, c.signerByKeyVersion[keyVersion], payment); p.signerErr != nil && ctx.Err() == nil {
+		p.signerFailureTime = time.Now()
+		s.failedSigningTimes[keyVersion] += time.Since(startTime)
 	}
-	err := terms.signPayment(ctx, c.signerByKeyVersion[keyVersion], payment)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		c.signerTimeoutTimes[keyVersion] = time.Now()
-	}
-	return err
+	return p.signerErr
 }
 
-// completeTerms takes from the unverified view what no event of order states. A lie about the last
-// 4 bytes of the txid or about the deposit's key version makes the payment invalid. The surplus can
-// only go to a deposit address of the same account, whose key is no older than the deposit's.
+// recordViews sets recordedView for the payout at startIndex, and for those that follow it in one page.
+func (c *custodian) recordViews(ctx context.Context, s session, startIndex int) error {
+	views, receipt, err := s.lend.RecordPayoutViews(ctx, uint64(startIndex))
+	if err != nil {
+		return fmt.Errorf("record its terms: %w", err)
+	}
+	if len(views) == 0 {
+		return fmt.Errorf("transaction %s records no payout", receipt.TxHash)
+	}
+	for offset := range min(len(views), len(c.state.Payouts)-startIndex) {
+		c.state.Payouts[startIndex+offset].recordedView = &views[offset]
+	}
+	return nil
+}
+
+// completeTerms takes from view what no event of order states. The receipt of view is not superfinal, but a forged
+// one can only make the payment invalid, or select among the account's deposit addresses for the surplus.
 func (c *custodian) completeTerms(order lend.PayoutOrder, view contracts.PayoutView) (paymentTerms, error) {
 	outpoint, keyVersion := lend.GetOutpoint(view.Deposit), int(view.Deposit.KeyVersion)
 	if external.NewOutputID(outpoint) != order.OutputID {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/btcec/v2/ecdsa"
 	"github.com/btcsuite/btcd/psbt/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -109,11 +110,13 @@ func (s Signer) signTransaction(ctx context.Context, payment *wire.MsgTx, deposi
 		return err
 	}
 	// Any other hash type would let a miner change the outputs.
-	signature := s.findSignature(packet)
-	if !bytes.HasSuffix(signature, []byte{byte(txscript.SigHashAll)}) {
+	encoding, signsAll := bytes.CutSuffix(s.findSignature(packet), []byte{byte(txscript.SigHashAll)})
+	signature, err := ecdsa.ParseDERSignature(encoding)
+	if !signsAll || err != nil {
 		return ErrInvalidSignature
 	}
-	payment.TxIn[0].Witness = wire.TxWitness{signature, witnessScript}
+	// Serialize selects the low S, without which peers do not relay the payment.
+	payment.TxIn[0].Witness = wire.TxWitness{append(signature.Serialize(), byte(txscript.SigHashAll)), witnessScript}
 	fetcher := txscript.NewCannedPrevOutputFetcher(deposit.PkScript, deposit.Value)
 	engine, err := txscript.NewEngine(deposit.PkScript, payment, 0, txscript.StandardVerifyFlags, nil, txscript.NewTxSigHashes(payment, fetcher), deposit.Value, fetcher)
 	if err == nil {

@@ -3,8 +3,11 @@ package custodian
 import (
 	"bytes"
 	"context"
+	"encoding/asn1"
 	"errors"
+	"math/big"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -78,6 +81,24 @@ func TestSignerCannotAlterThePayment(t *testing.T) {
 	}
 }
 
+func TestSignatureWithAHighSIsNormalized(t *testing.T) {
+	expected, err := signExample(t.Context(), NewKeySigner(signerKey))
+	require.NoError(t, err)
+	payment, err := signExample(t.Context(), newEditingSigner(func(packet *psbt.Packet, signPacket func()) {
+		signPacket()
+		var values struct{ R, S *big.Int }
+		partial := packet.Inputs[0].PartialSigs[0]
+		hashType, err := asn1.Unmarshal(partial.Signature, &values)
+		require.NoError(t, err)
+		values.S.Sub(btcec.S256().N, values.S)
+		encoding, err := asn1.Marshal(values)
+		require.NoError(t, err)
+		partial.Signature = slices.Concat(encoding, hashType)
+	}))
+	require.NoError(t, err)
+	require.Equal(t, expected, payment)
+}
+
 func TestFailureOfACommandSignerNamesItsCause(t *testing.T) {
 	_, err := signExample(t.Context(), NewCommandSigner(signerPublicKey, "echo device locked >&2; exit 3"))
 	require.ErrorAs(t, err, new(*exec.ExitError))
@@ -109,9 +130,7 @@ func TestMigrationIsSentUnchangedUntilMinedAndItsSuccessorIsPaid(t *testing.T) {
 	const fee = 300
 	f := newFixture(t)
 	_, outpoint := f.creditDeposit()
-	f.requireSuccess(f.operator.AddCustodianKey(t.Context(), signerPublicKey))
-	f.config.Deployment.CustodianKeys = append(f.config.Deployment.CustodianKeys, signerPublicKey.SerializeCompressed())
-	f.config.Signers = []Signer{NewKeySigner(signerKey)}
+	f.addKey()
 	f.restartCustodian()
 	expectedOutput := wire.NewTxOut(coin-fee, f.custodian.schemes[1].BuildOutputScript(f.borrower.Address()))
 	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), external.NewOutputID(outpoint), fee))

@@ -33,9 +33,13 @@ type state struct {
 	Contract    common.Address
 	// AccountsHash identifies the registered accounts with which the last blocks were scanned.
 	AccountsHash common.Hash
-	Cursor       follower.Cursor
-	Anchors      verify.State
-	// Deposits holds the outputs that await their claim, oldest first.
+	// KeyCount is the number of key versions with which they were scanned, or 0 if that is unknown.
+	KeyCount int
+	// Rescans is ascending, and its ranges are disjoint and not empty.
+	Rescans []rescanRange
+	Cursor  follower.Cursor
+	Anchors verify.State
+	// Deposits holds the outputs that await their claim, in the order of their discovery.
 	Deposits []*deposit
 	// Payouts holds the verified, superfinal prefix of the contract's list.
 	Payouts []*payout

@@ -1,12 +1,16 @@
 package custodian
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math/big"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/external"
@@ -15,6 +19,9 @@ import (
 
 // maxTaskFailureTime is the time for which a task may fail at every node before that is a problem.
 const maxTaskFailureTime = time.Minute
+
+// minGasReserve covers the largest transaction, whose fee cap has twice the base fee.
+const minGasReserve = 2 * params.MaxTxGas
 
 // status is what the custodian last saw. Each field from a node is the statement of the last one that answered.
 type status struct {
@@ -41,9 +48,9 @@ type taskFailure struct {
 }
 
 type contractStatus struct {
-	price, pool, gasBalance *big.Int
-	priceTime, pinTime      time.Time
-	maxPriceAge, maxPinAge  time.Duration
+	price, pool, gasBalance, minGasBalance *big.Int
+	priceTime, pinTime                     time.Time
+	maxPriceAge, maxPinAge                 time.Duration
 }
 
 // problem is a condition that needs an operator.
@@ -68,7 +75,7 @@ func (s *status) listProblems(now time.Time) (problems []problem) {
 	if s.contract != nil {
 		checkAge("stale price", s.contract.priceTime, s.contract.maxPriceAge)
 		checkAge("stale pin", s.contract.pinTime, s.contract.maxPinAge)
-		addProblem(s.contract.gasBalance.Sign() == 0, "no gas", "the gas account has no native tokens")
+		addProblem(s.contract.gasBalance.Cmp(s.contract.minGasBalance) < 0, "no gas", "the gas account has %d wei, expected at least %d", s.contract.gasBalance, s.contract.minGasBalance)
 	}
 	if s.totals != nil {
 		addProblem(s.totals.BadDebt.Sign() > 0, "bad debt", "%s", lend.FormatAmount(&s.totals.BadDebt))
@@ -119,6 +126,16 @@ func (c *custodian) readContractStatus(ctx context.Context, s session) error {
 	if read.gasBalance, err = s.node.BalanceAt(ctx, s.lend.Address(), nil); err != nil {
 		return err
 	}
+	header, err := s.node.HeaderByNumber(ctx, nil)
+	if err != nil {
+		return err
+	}
+	tip, err := s.node.SuggestGasTipCap(ctx)
+	if err != nil {
+		return err
+	}
+	gasPrice := new(big.Int).Add(tip, cmp.Or(header.BaseFee, common.Big0))
+	read.minGasBalance = gasPrice.Mul(gasPrice, new(big.Int).SetUint64(minGasReserve))
 	c.status.contract = read
 	return nil
 }
