@@ -106,6 +106,12 @@ The price bound, the account list, migrations and payout proofs took the deploye
 A second implementation behind a fallback would have kept 2,000 runs, at the price of two deployments for each upgrade. The first attempt lowered the runs for all
 contracts, which changed the benchmark's QueryProbe. They are now set for each binding.
 
+## Version 3: code size
+
+The fixes of version 3 took the code to 25,654 bytes. Two stateless functions moved to `ExternalHelper`, which the constructor creates (24,953), and the
+optimizer runs fell to 200 (24,583). Moving the check of payee scripts too was expected to save 150 bytes and saved 5. Storing an expiry time in place of
+an update time removed the last 2. The next addition must move more code out.
+
 ## Version 2: the price bound
 
 A bound on one update does not stop a feed that walks. A tight bound refuses a true crash, and then loans continue at the old price. So the default is

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
@@ -26,35 +25,6 @@ type lendNode interface {
 
 type lendDialer func(ctx context.Context, urls []string, genesisPath string) (lendNode, error)
 
-// lendConnection owns the MultiClient of its routedNode.
-type lendConnection struct{ routedNode }
-
-func (c *lendConnection) Close() {
-	c.nodes.Close()
-	c.Client.Close()
-}
-
-// dialLendNode reads from the first of urls that it can reach.
-func dialLendNode(ctx context.Context, urls []string, genesisPath string) (lendNode, error) {
-	verifier, err := client.LoadVerifier(genesisPath)
-	if err != nil {
-		return nil, err
-	}
-	nodes, err := client.NewMultiClient(urls, verifier, 1)
-	if err != nil {
-		return nil, err
-	}
-	for index, url := range urls {
-		connection, dialErr := client.DialWithVerifier(ctx, url, verifier)
-		if dialErr == nil {
-			return &lendConnection{routedNode{connection, nodes, index}}, nil
-		}
-		err = errors.Join(err, dialErr)
-	}
-	nodes.Close()
-	return nil, err
-}
-
 func newLendCommand(dial lendDialer) *cobra.Command {
 	session := &lendSession{dial: dial}
 	command := &cobra.Command{
@@ -70,9 +40,9 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	}
 	flags := command.PersistentFlags()
 	session.addNetworkFlags(flags)
-	flags.StringArrayVar(&session.rpcURLs, "rpc", nil, "RPC URL; repeatable. Reads use the first reachable one (default: all validators of the devnet)")
+	flags.StringArrayVar(&session.rpcURLs, "rpc", nil, "RPC URL; repeatable. Reads and transactions fail over (default: all validators of the devnet)")
 	flags.StringVar(&session.deploymentPath, "deployment", "", "deployment record (default: the devnet's)")
-	flags.StringVar(&session.contract, "contract", "", "contract address; trusts the node for the custodian keys, unlike --deployment")
+	flags.StringVar(&session.contract, "contract", "", "contract address; a query then trusts the node for the custodian keys, unlike --deployment")
 	flags.StringVar(&session.accountName, "account", "", "devnet account that signs (default: 0, or operator for operator commands)")
 	flags.StringVar(&session.keyPath, "key-file", "", "file with the hex private key that signs")
 	flags.DurationVar(&session.timeout, "timeout", time.Minute, "timeout of the whole command; commands that wait, or read the whole loan book, have none unless it is given")
@@ -105,10 +75,14 @@ func markLongRunning(verb *cobra.Command) *cobra.Command {
 // lendAction runs a verb with its positional arguments.
 type lendAction func(ctx context.Context, args []string) error
 
+// verbsOfNewestKey need a deployment record with every custodian key.
+var verbsOfNewestKey = []string{"address", "find", "keys", "reconcile", "add-custodian-key", "retire-custodian-key", "migrate"}
+
 // newVerb returns a subcommand that connects to the node and loads the deployment before action.
 func (s *lendSession) newVerb(usage, summary string, action lendAction) *cobra.Command {
 	return s.newConnectedVerb(usage, summary, func(ctx context.Context, args []string) error {
-		if err := s.loadDeployment(ctx); err != nil {
+		err := s.loadDeployment(ctx)
+		if err != nil && (!errors.Is(err, lend.ErrRecordOutdated) || slices.Contains(verbsOfNewestKey, s.command.Name())) {
 			return err
 		}
 		return action(ctx, args)

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/spf13/cobra"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
@@ -157,11 +159,9 @@ func (s *lendSession) applySettingFlags(parameters lend.Parameters) (lend.Parame
 
 // configureContract sends one transaction for the risk parameters, and one for the bound on a price change.
 func (s *lendSession) configureContract(ctx context.Context, _ []string) error {
-	risk, riskErr := s.reader.GetParameters(ctx)
-	maxPriceChange, boundErr := s.reader.GetMaxPriceChange(ctx)
-	parameters, flagErr := s.applySettingFlags(lend.Parameters{Risk: risk, MaxPriceChangeBps: maxPriceChange})
-	err := errors.Join(riskErr, boundErr, flagErr)
-	changesRisk, changesBound := parameters.Risk != risk, parameters.MaxPriceChangeBps != maxPriceChange
+	parameters, err := s.applySettingFlags(lend.Parameters{})
+	isGiven := func(setting lend.Setting) bool { return s.command.Flags().Changed(setting.Name) }
+	changesRisk, changesBound := slices.ContainsFunc(lend.ListSettings(&parameters.Risk), isGiven), isGiven(lend.NewPriceChangeSetting(nil))
 	if err == nil && !changesRisk && !changesBound {
 		return errors.New("no flag changes a parameter; see --help")
 	}
@@ -172,7 +172,11 @@ func (s *lendSession) configureContract(ctx context.Context, _ []string) error {
 	}
 	if err == nil && changesRisk {
 		err = s.runTransaction(ctx, nil, func(ctx context.Context, _ []string) (*types.Receipt, error) {
-			return s.client.SetParameters(ctx, parameters.Risk)
+			return s.client.UpdateParameters(ctx, func(risk *contracts.RiskParameters) error {
+				edited, err := s.applySettingFlags(lend.Parameters{Risk: *risk})
+				*risk = edited.Risk
+				return err
+			})
 		})
 	}
 	return err
@@ -187,9 +191,12 @@ func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*type
 	if err != nil || s.contract != "" {
 		return receipt, err
 	}
-	deployment := s.client.Deployment
-	deployment.CustodianKeys = append(deployment.CustodianKeys, key.SerializeCompressed())
-	if err := deployment.Save(s.getDeploymentPath()); err != nil {
+	// The record may lack a key that was added just before, and each key's index must be its version.
+	deployment, err := s.client.NewVerifiedReader().FetchDeployment(ctx)
+	if err == nil {
+		err = deployment.Save(s.getDeploymentPath())
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the contract has the new key, but custodian_keys in the deployment record does not: %w", err)
 	}
 	return receipt, nil

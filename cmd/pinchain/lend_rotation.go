@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/spf13/cobra"
 
@@ -22,7 +23,7 @@ func (s *lendSession) newRotationVerbs() []*cobra.Command {
 	retire.Flags().Bool("force", false, "retire the key even if a liquidation's surplus is still owed to it")
 	migrate := s.newVerb("migrate [OUTPUT]", "Move one deposit, or all of older keys, to the newest custodian key", s.migrateDeposits)
 	migrate.Flags().Uint16("fee-rate", uint16(custodian.DefaultFeePolicy().MinFeeRate), "external fee, which each deposit pays, in satoshis per virtual byte")
-	return []*cobra.Command{retire, markLongRunning(s.addAccountsFlag(migrate))}
+	return []*cobra.Command{markLongRunning(retire), markLongRunning(s.addAccountsFlag(migrate))}
 }
 
 // parseKeyVersion parses an index of the deployment's custodian keys.
@@ -43,16 +44,16 @@ func (s *lendSession) retireKey(ctx context.Context, args []string) (*types.Rece
 	if int(keyVersion) == len(schemes)-1 {
 		return nil, fmt.Errorf("key version %d is the newest: run add-custodian-key first", keyVersion)
 	}
-	surplusCount := 0
-	if err := s.client.VisitPayouts(ctx, 0, func(_ uint64, payout contracts.PayoutView) {
-		if lend.PayoutStatus(payout.Status) != lend.PayoutPaid && slices.Equal(payout.SurplusScript, schemes[keyVersion].BuildOutputScript(payout.Deposit.Account)) {
-			surplusCount++
+	if !s.isFlagSet("force") && !s.isFlagSet("undo") {
+		counts, err := lend.CollectCurrentAnswers(ctx, s.client, func(ctx context.Context, reader *lend.Reader) (int, error) {
+			return reader.CountUncreditedSurpluses(ctx, schemes[keyVersion])
+		})
+		if err != nil {
+			return nil, err
 		}
-	}); err != nil {
-		return nil, err
-	}
-	if surplusCount > 0 && !s.isFlagSet("force") && !s.isFlagSet("undo") {
-		return nil, fmt.Errorf("%d unpaid liquidations owe a surplus to key version %d, which could not be credited: wait for them, or give --force", surplusCount, keyVersion)
+		if count := slices.Max(counts); count > 0 {
+			return nil, fmt.Errorf("%d liquidations owe a surplus to key version %d that is not credited yet: wait until each is paid and claimed, or give --force", count, keyVersion)
+		}
 	}
 	return s.client.SetKeyRetired(ctx, keyVersion, !s.isFlagSet("undo"))
 }
@@ -60,7 +61,7 @@ func (s *lendSession) retireKey(ctx context.Context, args []string) (*types.Rece
 // migrateDeposits continues after the contract refuses a deposit.
 func (s *lendSession) migrateDeposits(ctx context.Context, args []string) error {
 	feeRate, flagErr := s.command.Flags().GetUint16("fee-rate")
-	if err := errors.Join(flagErr, s.reader.CheckCurrentVersion(ctx)); err != nil {
+	if err := errors.Join(flagErr, s.reader.CheckCurrentVersion(ctx), s.openClient(ctx)); err != nil {
 		return err
 	}
 	deposits, err := s.selectMigrations(ctx, args)
@@ -91,13 +92,35 @@ func (s *lendSession) selectMigrations(ctx context.Context, args []string) (depo
 		deposit, err := s.findDeposit(ctx, args[0])
 		return []contracts.DepositView{deposit}, err
 	}
-	err = s.visitPositions(ctx, func(position lend.Position) {
-		for _, deposit := range position.Deposits {
-			if int(deposit.KeyVersion) < len(s.reader.Deployment.CustodianKeys)-1 {
-				deposits = append(deposits, deposit)
+	hasOldKey := func(deposit contracts.DepositView) bool {
+		return int(deposit.KeyVersion) < len(s.reader.Deployment.CustodianKeys)-1
+	}
+	lists, err := lend.CollectCurrentAnswers(ctx, s.client, func(ctx context.Context, reader *lend.Reader) (outpoints []wire.OutPoint, err error) {
+		err = s.visitPositionsAt(ctx, reader, func(position lend.Position) {
+			for _, deposit := range position.Deposits {
+				if hasOldKey(deposit) {
+					outpoints = append(outpoints, lend.GetOutpoint(deposit))
+				}
 			}
-		}
+		})
+		return outpoints, err
 	})
+	// The union omits no deposit, and a verified read removes each that a node has invented.
+	isChecked := make(map[wire.OutPoint]bool)
+	for _, outpoints := range lists {
+		for _, outpoint := range outpoints {
+			if isChecked[outpoint] {
+				continue
+			}
+			deposit, err := s.client.NewVerifiedReader().GetDeposit(ctx, outpoint)
+			if lend.IsRevert(err, "UnknownDeposit") || (err == nil && !hasOldKey(deposit)) {
+				break // This list is a liar's.
+			} else if err != nil {
+				return nil, err
+			}
+			isChecked[outpoint], deposits = true, append(deposits, deposit)
+		}
+	}
 	return deposits, err
 }
 

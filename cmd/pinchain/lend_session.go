@@ -141,21 +141,38 @@ func (s *lendSession) newPayoutVerb(usage, summary string, send lendTransaction)
 	return verb
 }
 
-func (s *lendSession) runTransaction(ctx context.Context, args []string, send lendTransaction) error {
+// openClient sets s.client once. With --contract, it replaces the node's description of the deployment with a verified one.
+func (s *lendSession) openClient(ctx context.Context) error {
+	if s.client != nil {
+		return nil
+	}
 	key, err := s.loadSigningKey()
 	if err != nil {
 		return err
 	}
-	s.client = lend.NewClient(s.node, s.reader.Deployment, key)
-	receipt, err := send(ctx, args)
-	if err != nil || receipt == nil {
+	if s.client = lend.NewClient(s.node, s.reader.Deployment, key); s.contract != "" {
+		s.client.Deployment, err = s.client.NewVerifiedReader().FetchDeployment(ctx)
+		s.reader = s.client.Reader
+	}
+	return err
+}
+
+func (s *lendSession) runTransaction(ctx context.Context, args []string, send lendTransaction) error {
+	if err := s.openClient(ctx); err != nil {
 		return err
 	}
+	receipt, err := send(ctx, args)
+	if err == nil && receipt != nil {
+		s.printReceipt(receipt)
+	}
+	return err
+}
+
+func (s *lendSession) printReceipt(receipt *types.Receipt) {
 	s.printLine("Transaction %s is final in block %d (receipt verified).", receipt.TxHash, receipt.BlockNumber)
 	for _, line := range s.client.Deployment.DescribeEvents(receipt) {
 		s.printLine("  %s", line)
 	}
-	return nil
 }
 
 func (s *lendSession) printLine(format string, args ...any) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/big"
@@ -93,19 +94,23 @@ func (s *lendSession) repayDebt(ctx context.Context, args []string) (*types.Rece
 	if err != nil {
 		return nil, err
 	}
-	maxAmount, err := s.parseRepayment(ctx, args[0], account)
+	maxAmount, err := s.parseRepayment(ctx, args[0], func() (common.Address, error) { return account, nil })
 	if err != nil {
 		return nil, err
 	}
 	return s.client.Repay(ctx, account, maxAmount)
 }
 
-// parseRepayment parses AMOUNT, or "all" for the whole debt of account.
-func (s *lendSession) parseRepayment(ctx context.Context, text string, account common.Address) (*big.Int, error) {
+// parseRepayment parses AMOUNT, or "all" for the whole debt of the account that getAccount returns.
+func (s *lendSession) parseRepayment(ctx context.Context, text string, getAccount func() (common.Address, error)) (*big.Int, error) {
 	if !strings.EqualFold(strings.TrimSpace(text), "all") {
 		return lend.ParseDecimal(text, lend.TokenDecimals)
 	}
-	position, err := s.client.GetPosition(ctx, account)
+	account, err := getAccount()
+	if err != nil {
+		return nil, err
+	}
+	position, err := s.client.NewVerifiedReader().GetPosition(ctx, account)
 	if err != nil {
 		return nil, err
 	}
@@ -132,15 +137,31 @@ func (s *lendSession) auditPositions(ctx context.Context, args []string) (*types
 		}
 		accounts = append(accounts, account)
 	}
-	return s.client.AuditPositions(ctx, accounts)
+	return nil, s.client.AuditInBatches(ctx, accounts, s.printReceipt)
 }
 
 func (s *lendSession) requestRelease(ctx context.Context, args []string) (*types.Receipt, error) {
 	deposit, payeeScript, err := s.parsePayout(ctx, args)
-	if err != nil {
+	if lend.IsRevert(err, "UnknownDeposit") && payeeScript != nil {
+		return s.releaseSmallOutput(ctx, args[0], payeeScript, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return s.client.RequestRelease(ctx, deposit.OutputId, payeeScript)
+}
+
+// releaseSmallOutput returns unknownErr unless the output pays an address of the signing account. The contract
+// checks the key version that the node's answer selects.
+func (s *lendSession) releaseSmallOutput(ctx context.Context, text string, payeeScript []byte, unknownErr error) (*types.Receipt, error) {
+	outpoint, parseErr := lend.ParseOutpoint(text)
+	output, readErr := s.reader.GetOutput(ctx, outpoint)
+	schemes, schemesErr := s.reader.ListDepositSchemes()
+	for _, scheme := range schemes {
+		if output.ScriptHash == sha256.Sum256(scheme.BuildOutputScript(s.client.Address())) {
+			return s.client.ReleaseSmallOutput(ctx, scheme.KeyVersion, outpoint, payeeScript)
+		}
+	}
+	return nil, errors.Join(unknownErr, parseErr, readErr, schemesErr)
 }
 
 func (s *lendSession) liquidateDeposit(ctx context.Context, args []string) (*types.Receipt, error) {
@@ -148,7 +169,10 @@ func (s *lendSession) liquidateDeposit(ctx context.Context, args []string) (*typ
 	if err != nil {
 		return nil, err
 	}
-	maxRepayment, err := s.parseRepayment(ctx, s.command.Flag("max-repayment").Value.String(), deposit.Account)
+	maxRepayment, err := s.parseRepayment(ctx, s.command.Flag("max-repayment").Value.String(), func() (common.Address, error) {
+		verified, err := s.client.NewVerifiedReader().GetDeposit(ctx, lend.GetOutpoint(deposit))
+		return verified.Account, err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -12,10 +12,15 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
-const lendPollInterval = 500 * time.Millisecond
+const (
+	lendPollInterval = 500 * time.Millisecond
+	// confirmationInterval bounds the rate of the transactions that a lying node can cause by reporting a payment.
+	confirmationInterval = 5 * time.Second
+)
 
 // isFlagSet reports whether the verb has the Boolean flag name, and it is set.
 func (s *lendSession) isFlagSet(name string) bool {
@@ -61,12 +66,37 @@ func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Add
 		return "", err
 	})
 	if lend.IsRevert(err, "AlreadyCredited") {
-		if deposit, readErr := s.reader.GetDeposit(ctx, outpoint); readErr == nil && deposit.Account == account {
+		if deposit, readErr := s.client.NewVerifiedReader().GetDeposit(ctx, outpoint); readErr == nil && deposit.Account == account {
 			s.printLine("The output is already credited to %s.", account)
 			return nil, nil
 		}
 	}
 	return receipt, err
+}
+
+// confirmPayment returns an empty progress text if a verified receipt shows the payout as paid. A command without
+// a key needs the answers of more nodes than may lie.
+func (s *lendSession) confirmPayment(ctx context.Context, id external.OutputID) (progress string, err error) {
+	errUnpaid := errors.New("the payout is not paid")
+	checkPaid := func(ctx context.Context, reader *lend.Reader) (struct{}, error) {
+		payout, err := reader.GetPayout(ctx, id)
+		if err == nil && lend.PayoutStatus(payout.Status) != lend.PayoutPaid {
+			err = errUnpaid
+		}
+		return struct{}{}, err
+	}
+	if s.client != nil {
+		_, err = checkPaid(ctx, s.client.NewVerifiedReader())
+	} else {
+		pollContext, cancel := context.WithTimeout(ctx, confirmationInterval)
+		defer cancel()
+		_, err = lend.CollectAnswers(pollContext, s.reader, checkPaid)
+	}
+	if errors.Is(err, errUnpaid) || errors.Is(err, lend.ErrUnconfirmed) {
+		concurrency.Sleep(ctx, confirmationInterval)
+		return "one node reports the payment, which is not confirmed", nil
+	}
+	return "", err
 }
 
 // waitForPayment follows the payout of the argument OUTPUT until it is paid.
@@ -77,13 +107,16 @@ func (s *lendSession) waitForPayment(ctx context.Context, args []string) error {
 	}
 	err = s.pollProgress(ctx, func() (string, error) {
 		payout, err := s.reader.GetPayout(ctx, deposit.OutputId)
+		if s.client != nil && lend.IsRevert(err, "UnknownPayout") {
+			return "the node has not reached the block of the receipt", nil
+		}
 		switch lend.PayoutStatus(payout.Status) {
 		case lend.PayoutPending:
 			return fmt.Sprintf("block %d is not superfinal", payout.LocalHeight), err
 		case lend.PayoutPayable:
 			return "the payout is superfinal, and the pin has not reached the custodian's payment", err
 		case lend.PayoutPaid:
-			return "", err
+			return s.confirmPayment(ctx, deposit.OutputId)
 		default:
 			return "a reorg has removed the output's block; `lend reconcile` tells whether it was mined again and paid", err
 		}

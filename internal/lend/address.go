@@ -31,6 +31,10 @@ func ParseExternalAddress(text string, params *chaincfg.Params) ([]byte, error) 
 	if !decoded.IsForNet(params) {
 		return nil, fmt.Errorf("address %q does not belong to the external network %s", text, params.Name)
 	}
+	// DecodeAddress takes every witness program of 20 bytes for version 0, and a hex public key for an address.
+	if !strings.EqualFold(decoded.EncodeAddress(), strings.TrimSpace(text)) {
+		return nil, fmt.Errorf("address %q is not P2PKH, P2SH, P2WPKH, P2WSH or P2TR", text)
+	}
 	return txscript.PayToAddrScript(decoded)
 }
 

@@ -15,8 +15,7 @@ import (
 	"github.com/pinchain/pinchain/contracts"
 )
 
-// PositionPageLength is the most positions that one ListPositions call returns. It keeps the call
-// within the gas limit even if every position is full of unconfirmed migrations.
+// PositionPageLength is the most positions that one ListPositions call returns.
 const PositionPageLength = 32
 
 // Position is the position of one account.
@@ -34,6 +33,8 @@ type Book struct {
 	// nextHeight is the first block whose events have not been read.
 	nextHeight       uint64
 	hasSkippedEvents bool
+	// creditByAccount, if set, receives the hash of a transaction that credited each account of an event.
+	creditByAccount map[common.Address]common.Hash
 }
 
 // NewBook returns a Book that lists knownAccounts even if the events of their credits are pruned.
@@ -63,8 +64,20 @@ func (b *Book) ListPositions(ctx context.Context, r *Reader, startIndex int) (po
 		return nil, err
 	}
 	b.hasSkippedEvents = false
-	input := lendBinding.PackListPositions(big.NewInt(int64(startIndex)), big.NewInt(PositionPageLength))
+	return r.listPositions(ctx, startIndex, PositionPageLength)
+}
+
+// listPositions splits a range that exceeds the gas limit of a call, as one with many migrations can.
+func (r *Reader) listPositions(ctx context.Context, startIndex, count int) (positions []Position, _ error) {
+	input := lendBinding.PackListPositions(big.NewInt(int64(startIndex)), big.NewInt(int64(count)))
 	page, err := readContract(ctx, r.node, r.Deployment.Lend, input, lendBinding.UnpackListPositions)
+	if firstCount := count / 2; firstCount > 0 && isOutOfGas(err) {
+		if positions, err = r.listPositions(ctx, startIndex, firstCount); err != nil || len(positions) < firstCount {
+			return positions, err
+		}
+		rest, err := r.listPositions(ctx, startIndex+firstCount, count-firstCount)
+		return append(positions, rest...), err
+	}
 	for index := range min(len(page.Accounts), len(page.Positions)) {
 		positions = append(positions, Position{page.Accounts[index], page.Positions[index]})
 	}
@@ -110,7 +123,9 @@ func (b *Book) scanEvents(ctx context.Context, r *Reader) error {
 		lastHeight := min(latest.Number.Uint64(), b.nextHeight+logPageBlocks-1)
 		err := r.visitLogs(ctx, b.nextHeight, lastHeight, func(log *types.Log) {
 			if event, err := lendBinding.UnpackDepositCreditedEvent(log); err == nil {
-				b.AddAccounts(event.Account)
+				if b.AddAccounts(event.Account); b.creditByAccount != nil {
+					b.creditByAccount[event.Account] = log.TxHash
+				}
 			}
 		}, contracts.DolmenLendDepositCreditedEventName)
 		if firstHeight := getFirstRetainedHeight(err); firstHeight > b.nextHeight {

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/node/external"
@@ -79,6 +81,31 @@ func (c *Client) AuditPositions(ctx context.Context, accounts []common.Address) 
 	return c.sendToLend(ctx, lendBinding.PackAuditPositions(accounts))
 }
 
+// AuditInBatches is AuditPositions in as many transactions as the gas limit requires. It calls report with each receipt.
+func (c *Client) AuditInBatches(ctx context.Context, accounts []common.Address, report func(*types.Receipt)) error {
+	receipt, err := c.AuditPositions(ctx, accounts)
+	if firstCount := len(accounts) / 2; firstCount > 0 && isOutOfGas(err) {
+		if err := c.AuditInBatches(ctx, accounts[:firstCount], report); err != nil {
+			return err
+		}
+		return c.AuditInBatches(ctx, accounts[firstCount:], report)
+	}
+	if err == nil {
+		report(receipt)
+	}
+	return err
+}
+
+// ReleaseSmallOutput irrevocably orders the payout of an output that pays a deposit address of c, and is too
+// small for a claim. The contract refuses a larger one as an UnknownDeposit.
+func (c *Client) ReleaseSmallOutput(ctx context.Context, keyVersion uint8, outpoint wire.OutPoint, payeeScript []byte) (*types.Receipt, error) {
+	receipt, err := c.sendToLend(ctx, lendBinding.PackReleaseSmallOutput(keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
+	if IsRevert(err, "") {
+		return nil, fmt.Errorf("%w, and a contract below version %d cannot release it: run `pinchain lend upgrade`", newRevertError("UnknownDeposit", nil), replaceParametersVersion)
+	}
+	return receipt, err
+}
+
 // RequestRelease irrevocably orders the payout of a deposit to payeeScript.
 func (c *Client) RequestRelease(ctx context.Context, id external.OutputID, payeeScript []byte) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackRequestRelease(id, payeeScript))
@@ -116,8 +143,10 @@ func (c *Client) MintTokens(ctx context.Context, recipient common.Address, amoun
 
 // SetPrice needs RolePriceFeed. Version 1 bounds no change, so for it c applies the default bound to the last price.
 func (c *Client) SetPrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
-	err := c.CheckCurrentVersion(ctx)
-	if errors.Is(err, ErrUpgradeRequired) {
+	versions, err := pollNodes(ctx, c.node, func(ctx context.Context, node Node) (uint8, error) {
+		return NewReader(node, Deployment{Lend: c.Deployment.Lend}).GetVersion(ctx)
+	})
+	if err == nil && slices.Min(versions) < accountListVersion {
 		err = c.checkPriceChange(ctx, price)
 	}
 	if err != nil {
@@ -127,7 +156,7 @@ func (c *Client) SetPrice(ctx context.Context, price *big.Int) (*types.Receipt, 
 }
 
 func (c *Client) checkPriceChange(ctx context.Context, price *big.Int) error {
-	last, err := c.GetPrice(ctx)
+	last, err := c.NewVerifiedReader().GetPrice(ctx)
 	isTooLow := func(lower, higher *big.Int) bool {
 		return higher.Sign() > 0 && new(big.Rat).SetFrac(lower, higher).Cmp(big.NewRat(10_000-DefaultMaxPriceChangeBps, 10_000)) < 0
 	}
@@ -174,6 +203,37 @@ func (c *Client) Unpause(ctx context.Context) (*types.Receipt, error) {
 // SetParameters needs RoleAdmin.
 func (c *Client) SetParameters(ctx context.Context, parameters contracts.RiskParameters) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackSetParameters(parameters))
+}
+
+// UpdateParameters applies edit to the parameters, which it reads from a verified receipt. It needs RoleAdmin.
+// The contract refuses the result if they have changed since. Below version 3 it cannot, so the error
+// then tells that the change of another admin was undone.
+func (c *Client) UpdateParameters(ctx context.Context, edit func(*contracts.RiskParameters) error) (*types.Receipt, error) {
+	encoding, readReceipt, err := c.sender.recordCall(ctx, c.Deployment.Lend, lendBinding.PackGetParameters())
+	if err != nil {
+		return nil, err
+	}
+	parameters, err := lendBinding.UnpackGetParameters(encoding)
+	if err = errors.Join(err, edit(&parameters)); err != nil {
+		return nil, err
+	}
+	receipt, err := c.sendToLend(ctx, lendBinding.PackReplaceParameters(crypto.Keccak256Hash(encoding), parameters))
+	if !IsRevert(err, "") {
+		return receipt, err
+	}
+	if receipt, err = c.SetParameters(ctx, parameters); err != nil {
+		return nil, err
+	}
+	var conflict error
+	err = c.visitLogs(ctx, readReceipt.BlockNumber.Uint64(), receipt.BlockNumber.Uint64(), func(log *types.Log) {
+		if log.TxHash != receipt.TxHash {
+			conflict = fmt.Errorf("transaction %s changed the parameters at the same time", log.TxHash)
+		}
+	}, contracts.DolmenLendParametersUpdatedEventName)
+	if err = errors.Join(conflict, err); err != nil {
+		return nil, fmt.Errorf("transaction %s is final, but may have undone another change (see `lend status`): %w", receipt.TxHash, err)
+	}
+	return receipt, nil
 }
 
 // AddCustodianKey needs RoleAdmin. The caller appends key to the CustodianKeys of its Deployment.

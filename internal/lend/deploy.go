@@ -3,6 +3,7 @@ package lend
 import (
 	"context"
 	"crypto/ecdsa"
+	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -156,15 +157,16 @@ func PlanDeployment(deployer common.Address, firstNonce uint64, parameters Param
 // Deploy sends the calls of PlanDeployment from the account of operatorKey.
 func Deploy(ctx context.Context, node Node, operatorKey *ecdsa.PrivateKey, parameters Parameters) (Deployment, error) {
 	operator := newSender(node, operatorKey)
-	firstNonce, err := node.PendingNonceAt(ctx, operator.address)
-	if err != nil {
-		return Deployment{}, err
-	}
+	// The first call does not depend on its nonce.
+	calls, _ := PlanDeployment(operator.address, 0, parameters)
+	_, firstNonce, err := operator.sendCallAtNonce(ctx, calls[0], nil)
 	calls, deployment := PlanDeployment(operator.address, firstNonce, parameters)
-	for index, call := range calls {
-		if _, err := operator.sendCallAtNonce(ctx, call, firstNonce+uint64(index)); err != nil {
-			return Deployment{}, fmt.Errorf("deployment transaction %d of %d: %w", index+1, len(calls), err)
-		}
+	sentCount := 1
+	for ; err == nil && sentCount < len(calls); sentCount++ {
+		_, _, err = operator.sendCallAtNonce(ctx, calls[sentCount], new(firstNonce+uint64(sentCount)))
+	}
+	if err != nil {
+		return Deployment{}, fmt.Errorf("deployment transaction %d of %d: %w", sentCount, len(calls), err)
 	}
 	return deployment, nil
 }
@@ -189,12 +191,23 @@ func FetchDeployment(ctx context.Context, node Node, contract common.Address) (D
 	return Deployment{deploymentFormatVersion, contract, token, keys}, nil
 }
 
+// ErrRecordOutdated means that a deployment record is right, except that it lacks the newest custodian keys.
+var ErrRecordOutdated = errors.New("the contract has a custodian key that the deployment record lacks: get the operator's current record")
+
 // CheckCurrent returns an error unless node reports the token and the custodian keys of d. Without
 // it, a record from another chain or from before a key rotation yields wrong deposit addresses.
 func (d Deployment) CheckCurrent(ctx context.Context, node Node) error {
+	_, err := QueryAnyNode(ctx, node, func(ctx context.Context, node Node) (struct{}, error) { return struct{}{}, d.checkAtNode(ctx, node) })
+	return err
+}
+
+func (d Deployment) checkAtNode(ctx context.Context, node Node) error {
 	reported, err := FetchDeployment(ctx, node, d.Lend)
 	if err != nil {
 		return err
+	}
+	if count := len(d.CustodianKeys); count > 0 && count < len(reported.CustodianKeys) && d.Token == reported.Token && reflect.DeepEqual(d.CustodianKeys, reported.CustodianKeys[:count]) {
+		return fmt.Errorf("%w (the node reports custodian_keys %v)", ErrRecordOutdated, reported.CustodianKeys)
 	}
 	if !reflect.DeepEqual(d, reported) {
 		return fmt.Errorf("the deployment record has token %s and custodian_keys %v, but the node reports %s and %v",

@@ -1,7 +1,8 @@
 // Package lend deploys and operates Dolmen Lend.
 //
 // Every write returns a receipt that was verified against the genesis file. Reads and revert
-// reasons are the statement of one node. Deposit addresses are derived locally from the Deployment,
+// reasons are the statement of one node, except those of Client.NewVerifiedReader.
+// Deposit addresses are derived locally from the Deployment,
 // so a lying node cannot redirect a deposit.
 //
 // A value is in satoshis, an amount in base units of the loan token, and a price in base units of

@@ -49,13 +49,17 @@ func (r *Reader) GetPosition(ctx context.Context, account common.Address) (contr
 }
 
 // GetDeposit returns the credit of outpoint. Unlike an output ID, it compares the whole txid.
+// OutputId, Txid and Vout of the result do not depend on the node.
 func (r *Reader) GetDeposit(ctx context.Context, outpoint wire.OutPoint) (contracts.DepositView, error) {
-	input := lendBinding.PackGetDeposit(external.NewOutputID(outpoint))
-	deposit, err := readContract(ctx, r.node, r.Deployment.Lend, input, lendBinding.UnpackGetDeposit)
-	if err == nil && GetOutpoint(deposit) != outpoint {
-		return contracts.DepositView{}, &RevertError{"UnknownDeposit", fmt.Sprintf("output %s was never credited, but %s was", outpoint, GetOutpoint(deposit))}
-	}
-	return deposit, err
+	id, contract := external.NewOutputID(outpoint), r.Deployment.Lend
+	return QueryAnyNode(ctx, r.node, func(ctx context.Context, node Node) (contracts.DepositView, error) {
+		deposit, err := readContract(ctx, node, contract, lendBinding.PackGetDeposit(id), lendBinding.UnpackGetDeposit)
+		if err == nil && GetOutpoint(deposit) != outpoint {
+			return contracts.DepositView{}, &RevertError{"UnknownDeposit", fmt.Sprintf("output %s was never credited, but %s was", outpoint, GetOutpoint(deposit))}
+		}
+		deposit.OutputId = id
+		return deposit, err
+	})
 }
 
 // GetOutpoint returns the outpoint of deposit.
@@ -146,13 +150,15 @@ func (r *Reader) GetBalance(ctx context.Context, account common.Address) (*big.I
 
 func readContract[Result any](
 	ctx context.Context, node Node, contract common.Address, input []byte, unpack func([]byte) (Result, error),
-) (result Result, err error) {
-	output, err := node.CallContract(ctx, ethereum.CallMsg{To: &contract, Data: input}, nil)
-	if err != nil {
-		return result, convertRevert(err)
-	}
-	if len(output) == 0 {
-		return result, fmt.Errorf("no contract at address %s", contract)
-	}
-	return unpack(output)
+) (Result, error) {
+	return QueryAnyNode(ctx, node, func(ctx context.Context, node Node) (result Result, _ error) {
+		output, err := node.CallContract(ctx, ethereum.CallMsg{To: &contract, Data: input}, nil)
+		if err != nil {
+			return result, convertRevert(err)
+		}
+		if len(output) == 0 {
+			return result, fmt.Errorf("no contract at address %s", contract)
+		}
+		return unpack(output)
+	})
 }

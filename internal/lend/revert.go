@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/ethclient"
@@ -29,6 +30,11 @@ func (e *RevertError) Error() string {
 func IsRevert(err error, names ...string) bool {
 	revert, ok := errors.AsType[*RevertError](err)
 	return ok && slices.Contains(names, revert.Name)
+}
+
+// isOutOfGas reports whether err may be the result of too little gas. The proxy turns that into a revert without data.
+func isOutOfGas(err error) bool {
+	return IsRevert(err, "") || (err != nil && (strings.Contains(err.Error(), "out of gas") || strings.Contains(err.Error(), "gas required exceeds")))
 }
 
 // reasonTemplates maps a Solidity error to its explanation. $name is the argument of that name.
@@ -57,7 +63,8 @@ var reasonTemplates = map[string]string{
 	"OutputNotObservable":              "the output is absent at the pin",
 	"OutputSpent":                      "the output was spent at external height $spentHeight",
 	"OwnableUnauthorizedAccount":       "account $account does not own the token",
-	"PositionFull":                     "the position of $account is full: only its owner can add a deposit, which must count more than the smallest one",
+	"ParametersChanged":                "another transaction changed the parameters meanwhile: repeat the command",
+	"PositionFull":                     "the position of $account is full: only its owner can claim, and a deposit that enters must count more than the smallest one",
 	"PositionHealthy":                  "the debt of $debt does not exceed the liquidation threshold of $liquidationThreshold",
 	"PositionLiquidatable":             "after the fee, the debt of $account would exceed the liquidation threshold",
 	"PriceChangeTooLarge":              "the change from $referencePrice to $price exceeds max-price-change: if the price is right, an admin sets it with `lend price --force`",

@@ -3,7 +3,7 @@ package lend
 import (
 	"context"
 	"crypto/ecdsa"
-	"errors"
+	"crypto/rand"
 	"fmt"
 	"math/big"
 	"sync"
@@ -50,6 +50,8 @@ type sender struct {
 	address common.Address
 	// nonceMutex is held from reading a nonce until its transaction has an outcome.
 	nonceMutex sync.Mutex
+	// receiptHeight is the block of the last receipt.
+	receiptHeight uint64
 }
 
 func newSender(node Node, key *ecdsa.PrivateKey) *sender {
@@ -58,18 +60,28 @@ func newSender(node Node, key *ecdsa.PrivateKey) *sender {
 
 // sendCall returns the verified receipt of a successful transaction, or an error.
 func (s *sender) sendCall(ctx context.Context, call Call) (*types.Receipt, error) {
-	s.nonceMutex.Lock()
-	defer s.nonceMutex.Unlock()
-	nonce, err := s.node.PendingNonceAt(ctx, s.address)
-	if err != nil {
-		return nil, err
-	}
-	return s.sendCallAtNonce(ctx, call, nonce)
+	receipt, _, err := s.sendCallAtNonce(ctx, call, nil)
+	return receipt, err
 }
 
-func (s *sender) sendCallAtNonce(ctx context.Context, call Call, nonce uint64) (*types.Receipt, error) {
+// sendCallAtNonce takes the account's next nonce if fixedNonce is nil. It also returns the nonce that it used.
+func (s *sender) sendCallAtNonce(ctx context.Context, call Call, fixedNonce *uint64) (*types.Receipt, uint64, error) {
+	s.nonceMutex.Lock()
+	defer s.nonceMutex.Unlock()
 	message := ethereum.CallMsg{From: s.address, To: call.To, Data: call.Data}
-	transaction, err := s.signTransaction(ctx, message, nonce)
+	q, err := fetchQuote(ctx, s.node, message, s.receiptHeight)
+	if err != nil {
+		return nil, 0, err
+	}
+	if fixedNonce != nil {
+		q.nonce = *fixedNonce
+	}
+	receipt, err := s.executeMessage(ctx, message, q)
+	return receipt, q.nonce, err
+}
+
+func (s *sender) executeMessage(ctx context.Context, message ethereum.CallMsg, q quote) (*types.Receipt, error) {
+	transaction, err := s.signTransaction(message, q)
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +89,7 @@ func (s *sender) sendCallAtNonce(ctx context.Context, call Call, nonce uint64) (
 	if err != nil {
 		return nil, err
 	}
+	s.receiptHeight = receipt.BlockNumber.Uint64()
 	if receipt.Status == types.ReceiptStatusSuccessful {
 		return receipt, nil
 	}
@@ -89,32 +102,22 @@ func (s *sender) sendCallAtNonce(ctx context.Context, call Call, nonce uint64) (
 	return nil, failure
 }
 
-func (s *sender) signTransaction(ctx context.Context, message ethereum.CallMsg, nonce uint64) (*types.Transaction, error) {
-	gas, err := s.node.EstimateGas(ctx, message)
-	if err != nil {
-		return nil, convertRevert(err)
+// signTransaction adds a random address to the access list. So no other call yields the same transaction,
+// and a receipt for its hash proves that this call executed.
+func (s *sender) signTransaction(message ethereum.CallMsg, q quote) (*types.Transaction, error) {
+	if limit := big.NewInt(maxGasTip); q.tip.Cmp(limit) > 0 {
+		q.tip = limit
 	}
-	tip, err := s.node.SuggestGasTipCap(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if limit := big.NewInt(maxGasTip); tip.Cmp(limit) > 0 {
-		tip = limit
-	}
-	header, err := s.node.HeaderByNumber(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	if header.BaseFee == nil {
-		return nil, errors.New("the node's latest header has no base fee")
-	}
+	var salt common.Address
+	_, _ = rand.Read(salt[:]) // It never returns an error.
 	return types.SignNewTx(s.key, s.node.Verifier().Signer(), &types.DynamicFeeTx{
-		Nonce:     nonce,
-		GasTipCap: tip,
-		GasFeeCap: new(big.Int).Add(tip, new(big.Int).Lsh(header.BaseFee, 1)),
-		Gas:       min(gas+gas/4+gasMargin, params.MaxTxGas),
-		To:        message.To,
-		Data:      message.Data,
+		Nonce:      q.nonce,
+		GasTipCap:  q.tip,
+		GasFeeCap:  new(big.Int).Add(q.tip, new(big.Int).Lsh(q.baseFee, 1)),
+		Gas:        min(q.gas+q.gas/4+gasMargin, params.MaxTxGas),
+		To:         message.To,
+		Data:       message.Data,
+		AccessList: types.AccessList{{Address: salt, StorageKeys: []common.Hash{}}},
 	})
 }
 

@@ -24,7 +24,7 @@ type binding struct {
 const (
 	defaultOptimizerRuns = 2000
 	// lendOptimizerRuns keeps Dolmen Lend within the code size limit. See journal/dolmen-lend.md.
-	lendOptimizerRuns = 500
+	lendOptimizerRuns = 200
 )
 
 var bindings = []binding{

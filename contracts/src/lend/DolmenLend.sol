@@ -6,7 +6,7 @@ import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeE
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
 import {LendRotation} from "./LendRotation.sol";
-import {DepositState, DepositView, PositionView, RiskParameters} from "./LendTypes.sol";
+import {DepositState, DepositView, MIN_RELEASE_VALUE, PositionView, RiskParameters} from "./LendTypes.sol";
 
 /// @notice Lends an ERC-20 token from the operator's pool against deposits on the external chain.
 /// @dev The token must transfer exact amounts. A transfer is the last step of each operation, so a
@@ -101,8 +101,16 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
         }
         uint256 debt = _getDebt(position);
         _requireWithinDebtLimit(debt, collateral);
-        emit DepositReleased(msg.sender, outputId, collateral, debt);
-        _createPayout(outputId, DepositState.RELEASED, payeeScript, 0);
+        _releaseDeposit(outputId, collateral, debt, payeeScript);
+    }
+
+    /// @notice Irrevocably orders the payout of an output that pays the caller's deposit address, and is too small
+    /// for a claim. The output never counts as collateral.
+    function releaseSmallOutput(uint8 keyVersion, bytes32 txid, uint32 vout, bytes calldata payeeScript) external whenNotPaused {
+        (bytes32 outputId, uint64 value) = _recordClaim(msg.sender, keyVersion, txid, vout, 0);
+        require(value < _parameters.minDepositValue, UnknownDeposit(outputId));
+        emit DepositCredited(msg.sender, outputId, txid, vout, value);
+        _releaseDeposit(outputId, _recheckCollateral(msg.sender), _getDebt(_positions[msg.sender]), payeeScript);
     }
 
     /// @notice Seizes one whole deposit of a position whose debt exceeds the liquidation threshold. The
@@ -111,6 +119,7 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
     /// @param maxRepayment The call reverts if it would cost the caller more.
     function liquidate(bytes32 outputId, uint256 maxRepayment, bytes calldata payeeScript) external whenNotPaused {
         _requireFreshPrice();
+        _requireFreshPin();
         Deposit memory deposit = _deposits[outputId];
         (uint64 collateral, uint256 debt) = _removeSeizedDeposit(outputId, deposit);
         (uint256 repayment, uint64 surplusValue) = _quoteSeizure(debt, deposit.value);
@@ -151,6 +160,13 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
 
     function _authorizeUpgrade(address) internal view override {
         _checkRole(UPGRADER_ROLE);
+    }
+
+    function _releaseDeposit(bytes32 outputId, uint64 collateral, uint256 debt, bytes calldata payeeScript) private {
+        uint64 value = _deposits[outputId].value;
+        require(value >= MIN_RELEASE_VALUE, DepositTooSmall(value, MIN_RELEASE_VALUE));
+        emit DepositReleased(msg.sender, outputId, collateral, debt);
+        _createPayout(outputId, DepositState.RELEASED, payeeScript, 0);
     }
 
     /// @dev Reverts unless the deposit counts as collateral of a position that can be liquidated.

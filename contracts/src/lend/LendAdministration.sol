@@ -8,7 +8,7 @@ import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
 import {EXTERNAL_CHAIN} from "../IExternalChain.sol";
 import {LendStorage} from "./LendStorage.sol";
-import {BPS_SCALE, RiskParameters} from "./LendTypes.sol";
+import {BPS_SCALE, PRICE_RANGE_COUNT, RiskParameters} from "./LendTypes.sol";
 
 /// @notice The operator's functions: parameters, custodian keys, the price feed, the pool and pausing.
 abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, PausableUpgradeable {
@@ -19,7 +19,9 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
     bytes32 public constant PAUSER_ROLE = keccak256("PAUSER_ROLE");
     bytes32 public constant UPGRADER_ROLE = keccak256("UPGRADER_ROLE");
 
-    uint8 private constant VERSION = 2;
+    uint8 private constant VERSION = 3;
+    /// @dev The last version whose storage needs initialization.
+    uint8 private constant STORAGE_VERSION = 2;
     /// @dev The time for which the bound on a price change holds, however many updates it has.
     uint256 private constant PRICE_PERIOD = 1 hours;
     uint16 private constant DEFAULT_MIN_PRICE_RATIO_BPS = 5000;
@@ -32,6 +34,7 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
     event PoolWithdrawn(address indexed recipient, uint256 amount);
 
     error InvalidParameter(string name);
+    error ParametersChanged();
     error InvalidCustodianKey();
     error ZeroAmount();
     error StalePin(uint256 age, uint256 maxAge);
@@ -41,6 +44,13 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
 
     /// @notice A new interest rate applies from now on, to existing loans too.
     function setParameters(RiskParameters calldata parameters) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        _setParameters(parameters);
+    }
+
+    /// @notice `setParameters` for a caller that has read the parameters, and must not undo a later change.
+    /// @param expectedHash `keccak256(abi.encode(getParameters()))` at that read.
+    function replaceParameters(bytes32 expectedHash, RiskParameters calldata parameters) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        require(keccak256(abi.encode(getParameters())) == expectedHash, ParametersChanged());
         _setParameters(parameters);
     }
 
@@ -56,20 +66,23 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
         emit MaxPriceChangeUpdated(maxChangeBps);
     }
 
-    /// @notice The change from the last price, and from the one at the start of the period, is bounded.
+    /// @notice The change from every price that applied during the last PRICE_PERIOD is bounded.
     /// @param price Base units of the loan token per coin.
     function setPrice(uint256 price) external onlyRole(PRICE_FEED_ROLE) {
-        uint256 lastPrice = _price == 0 ? price : _price;
+        if (_price != 0) _recordReplacedPrice(_price);
         _setPrice(price);
-        if (_referencePrice == 0 || block.timestamp - _periodStartedAt >= PRICE_PERIOD) _startPricePeriod(lastPrice);
-        _requireBoundedChange(price, lastPrice);
-        _requireBoundedChange(price, _referencePrice);
+        for (uint256 index; index < PRICE_RANGE_COUNT; ++index) {
+            PriceRange storage range = _priceRanges[index];
+            if (_isExpired(range)) continue;
+            _requireBoundedChange(price, range.lowest);
+            _requireBoundedChange(price, range.highest);
+        }
     }
 
-    /// @notice Sets a price outside the bound, and starts a period with it.
+    /// @notice Sets a price outside the bound, after which no earlier price bounds a change.
     function forcePrice(uint256 price) external onlyRole(DEFAULT_ADMIN_ROLE) {
         _setPrice(price);
-        _startPricePeriod(price);
+        delete _priceRanges;
     }
 
     /// @notice The pool is this contract's token balance. Funding it creates no share or claim.
@@ -95,7 +108,7 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
 
     /// @notice 0 during an upgrade from version 1, which lacks this function.
     function getVersion() external view returns (uint8) {
-        return _version;
+        return _version == 0 ? 0 : VERSION;
     }
 
     function getMaxPriceChange() external view returns (uint16 maxChangeBps) {
@@ -106,7 +119,7 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
         return _token;
     }
 
-    function getParameters() external view returns (RiskParameters memory) {
+    function getParameters() public view returns (RiskParameters memory) {
         return _parameters;
     }
 
@@ -117,7 +130,7 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
     }
 
     function _initializeVersion() internal {
-        (_version, _minPriceRatioBps) = (VERSION, DEFAULT_MIN_PRICE_RATIO_BPS);
+        (_version, _minPriceRatioBps) = (STORAGE_VERSION, DEFAULT_MIN_PRICE_RATIO_BPS);
     }
 
     function _setParameters(RiskParameters calldata parameters) internal {
@@ -172,8 +185,16 @@ abstract contract LendAdministration is LendStorage, AccessControlUpgradeable, P
         emit PriceUpdated(price);
     }
 
-    function _startPricePeriod(uint256 referencePrice) private {
-        (_referencePrice, _periodStartedAt) = (uint96(referencePrice), uint48(block.timestamp));
+    function _recordReplacedPrice(uint96 price) private {
+        PriceRange storage range = _priceRanges[(block.timestamp / (PRICE_PERIOD / (PRICE_RANGE_COUNT - 1))) % PRICE_RANGE_COUNT];
+        bool isExpired = _isExpired(range);
+        if (isExpired || price < range.lowest) range.lowest = price;
+        if (isExpired || price > range.highest) range.highest = price;
+        range.expiresAt = uint64(block.timestamp + PRICE_PERIOD);
+    }
+
+    function _isExpired(PriceRange storage range) private view returns (bool) {
+        return block.timestamp >= range.expiresAt;
     }
 
     function _requireBoundedChange(uint256 price, uint256 referencePrice) private view {

@@ -47,6 +47,11 @@ abstract contract LendCollateral is LendDebt {
         return collateral;
     }
 
+    /// @dev It rechecks the position.
+    function _isLiquidatable(address account) internal returns (bool) {
+        return _getDebt(_positions[account]) > _getLiquidationThreshold(_recheckCollateral(account));
+    }
+
     /// @dev Moves the last deposit, with its bit of `impairedMask`, to `index`.
     function _removeDeposit(Position storage position, uint256 index) internal {
         uint256 lastIndex = --position.depositCount;
@@ -79,13 +84,16 @@ abstract contract LendCollateral is LendDebt {
     /// @dev A successor is spendable while it or a predecessor is unspent, and the claimed output is deep enough.
     function _isSpendable(bytes32 outputId) internal view returns (bool) {
         bool hasMoved;
-        for (; _predecessorIds[outputId] != 0; outputId = _predecessorIds[outputId]) {
-            hasMoved = hasMoved || _getOutput(outputId).status == IExternalChain.Status.UNSPENT;
-        }
-        if (hasMoved) {
-            // The claimed output is on the pinned chain, so ABSENT means that it has left the spent window.
-            IExternalChain.Output memory claimed = _getOutput(outputId);
-            return claimed.status == IExternalChain.Status.ABSENT || claimed.confirmations >= MIN_CONFIRMATIONS;
+        for (bytes32 predecessorId; ; outputId = predecessorId) {
+            predecessorId = _predecessorIds[outputId];
+            if (predecessorId == 0 && !hasMoved) break;
+            IExternalChain.Output memory output = _getOutput(outputId);
+            hasMoved = hasMoved || output.status == IExternalChain.Status.UNSPENT;
+            // The predecessors of an unspent output are on the pinned chain and at least as deep, so ABSENT
+            // means that one has left the spent window.
+            bool isDeep = output.status == IExternalChain.Status.ABSENT || output.confirmations >= MIN_CONFIRMATIONS;
+            if (hasMoved && isDeep) return true;
+            if (predecessorId == 0) return false;
         }
         bytes32[] memory outputIds = new bytes32[](1);
         outputIds[0] = outputId;

@@ -33,24 +33,20 @@ abstract contract LendDeposits is LendAccounts {
     /// @notice Credits an output that pays the deposit address of `account`. Anyone may call it.
     function claimDeposit(address account, uint8 keyVersion, bytes32 txid, uint32 vout) external whenNotPaused {
         require(account != address(0), ZeroAccount());
-        _requireFreshPin();
-        IExternalChain.Output memory output = ExternalChain.getOutput(txid, vout);
-        require(output.status != IExternalChain.Status.ABSENT, OutputNotFound(txid, vout));
-        _recordDeposit(output.outputId, txid, account, SafeCast.toUint56(output.value), keyVersion);
-        _requireClaimable(output, account, keyVersion);
-        _admitDeposit(account, output.outputId, output.value);
-        emit DepositCredited(account, output.outputId, txid, vout, output.value);
+        (bytes32 outputId, uint64 value) = _recordClaim(account, keyVersion, txid, vout, _parameters.minDepositValue);
+        _admitDeposit(account, outputId, value, msg.sender == account);
+        emit DepositCredited(account, outputId, txid, vout, value);
     }
 
-    /// @notice Returns an EVICTED deposit to its position. Anyone may call it, so eviction hides no
-    /// collateral from liquidators.
+    /// @notice Returns an EVICTED deposit to its position. Anyone may call it, also for a full position,
+    /// so eviction hides no collateral from liquidators.
     function reinstateDeposit(bytes32 outputId) external whenNotPaused {
         _requireFreshPin();
         (DepositState state, ) = _locateDeposit(outputId);
         require(state == DepositState.EVICTED, UnexpectedDepositState(state));
         require(_isSpendable(outputId), DepositNotSpendable(outputId));
         Deposit storage deposit = _deposits[outputId];
-        _admitDeposit(deposit.account, outputId, deposit.value);
+        _admitDeposit(deposit.account, outputId, deposit.value, true);
         emit DepositReinstated(deposit.account, outputId);
     }
 
@@ -88,6 +84,22 @@ abstract contract LendDeposits is LendAccounts {
         return bytes.concat(hex"0020", sha256(witnessScript));
     }
 
+    /// @dev Records a claimable output of at least `minValue` as a deposit that is in no position.
+    function _recordClaim(
+        address account,
+        uint8 keyVersion,
+        bytes32 txid,
+        uint32 vout,
+        uint64 minValue
+    ) internal returns (bytes32 outputId, uint64 value) {
+        _requireFreshPin();
+        IExternalChain.Output memory output = ExternalChain.getOutput(txid, vout);
+        require(output.status != IExternalChain.Status.ABSENT, OutputNotFound(txid, vout));
+        (outputId, value) = (output.outputId, output.value);
+        _recordDeposit(outputId, txid, account, SafeCast.toUint56(value), keyVersion);
+        _requireClaimable(output, account, keyVersion, minValue);
+    }
+
     function _recordDeposit(bytes32 outputId, bytes32 txid, address account, uint56 value, uint8 keyVersion) internal {
         address creditedAccount = _deposits[outputId].account;
         require(creditedAccount == address(0), AlreadyCredited(outputId, creditedAccount));
@@ -111,16 +123,14 @@ abstract contract LendDeposits is LendAccounts {
         if (state == DepositState.NONE) state = DepositState.EVICTED;
     }
 
-    /// @dev In a full position the owner, and nobody else, evicts the deposit that counts least, if it
-    /// counts less than `value`. So deposits by others can neither block nor reduce the owner's collateral.
-    function _admitDeposit(address account, bytes32 outputId, uint256 value) private {
+    /// @dev In a full position it evicts a deposit that counts less than `value`, if `mayEvict`. Only the owner's
+    /// claims do, so deposits by others can neither block nor reduce the owner's collateral.
+    function _admitDeposit(address account, bytes32 outputId, uint256 value, bool mayEvict) private {
         Position storage position = _positions[account];
         if (position.depositCount == 0) _addAccount(account);
         if (position.depositCount == MAX_POSITION_DEPOSITS) {
-            require(msg.sender == account, PositionFull(account));
-            _recheckCollateral(account);
-            (uint256 index, uint256 smallestValue) = _findSmallestDeposit(position);
-            require(smallestValue < value, PositionFull(account));
+            require(mayEvict, PositionFull(account));
+            uint256 index = _selectEviction(account, position, value);
             emit DepositEvicted(account, position.outputIds[index]);
             _removeDeposit(position, index);
         }
@@ -128,20 +138,32 @@ abstract contract LendDeposits is LendAccounts {
         ++position.depositCount;
     }
 
-    function _findSmallestDeposit(Position storage position) private view returns (uint256 smallestIndex, uint256 smallestValue) {
-        smallestValue = type(uint256).max;
-        for (uint256 index; index < position.depositCount; ++index) {
-            if (_isImpaired(position, index)) return (index, 0);
-            uint256 value = _deposits[position.outputIds[index]].value;
-            if (value < smallestValue) (smallestIndex, smallestValue) = (index, value);
+    /// @dev An impaired deposit may return. So for another sender than the owner it counts with its value, unless
+    /// it would keep a deposit from the liquidators.
+    function _selectEviction(address account, Position storage position, uint256 value) private returns (uint256 selectedIndex) {
+        bool isLiquidatable = _isLiquidatable(account);
+        uint256 impairedIndex = selectedIndex = MAX_POSITION_DEPOSITS;
+        for (uint256 index; index < MAX_POSITION_DEPOSITS; ++index) {
+            if (_isImpaired(position, index)) {
+                if (msg.sender == account) return index;
+                if (isLiquidatable) impairedIndex = index;
+            }
+            uint256 depositValue = _deposits[position.outputIds[index]].value;
+            if (depositValue < value) (selectedIndex, value) = (index, depositValue);
         }
+        if (selectedIndex == MAX_POSITION_DEPOSITS) selectedIndex = impairedIndex;
+        require(selectedIndex != MAX_POSITION_DEPOSITS, PositionFull(account));
     }
 
-    function _requireClaimable(IExternalChain.Output memory output, address account, uint8 keyVersion) private view {
+    function _requireClaimable(
+        IExternalChain.Output memory output,
+        address account,
+        uint8 keyVersion,
+        uint64 minValue
+    ) private view {
         require(output.scriptHash == sha256(getDepositScript(account, keyVersion)), ScriptMismatch(account, keyVersion));
         require(!_isKeyRetired[keyVersion], KeyRetired(keyVersion));
         require(output.status == IExternalChain.Status.UNSPENT, OutputSpent(output.spentHeight));
-        uint64 minValue = _parameters.minDepositValue;
         require(output.value >= minValue, DepositTooSmall(output.value, minValue));
         uint256 required = output.coinbase ? OutputBatches.COINBASE_MATURITY : MIN_CONFIRMATIONS;
         require(output.confirmations >= required, InsufficientConfirmations(output.confirmations, required));

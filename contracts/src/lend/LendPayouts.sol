@@ -7,14 +7,19 @@ import {ExternalChain} from "../ExternalChain.sol";
 import {EXTERNAL_CHAIN, IExternalChain} from "../IExternalChain.sol";
 import {LendDeposits} from "./LendDeposits.sol";
 import {DepositState, PayoutStatus, PayoutView} from "./LendTypes.sol";
+import {ExternalHelper} from "./ExternalHelper.sol";
 
 /// @notice The append-only list of payments that the custodian owes on the external chain.
 /// @dev An output has at most one payout, whose payees and values never change. Its status is
 /// derived from the pin at each read.
 abstract contract LendPayouts is LendDeposits {
+    ExternalHelper internal immutable _HELPER = new ExternalHelper();
+
     event PayoutCreated(bytes32 indexed outputId, uint256 index, bytes payeeScript, uint64 payeeValue, uint64 surplusValue);
     event PayoutRefreshed(bytes32 indexed outputId, bytes32 externalBlockHash);
 
+    /// @dev `_HELPER` reverts with it.
+    error InvalidMerkleProof();
     error InvalidPayeeScript(uint256 length);
     error UnknownPayout(bytes32 outputId);
 
@@ -27,7 +32,7 @@ abstract contract LendPayouts is LendDeposits {
     /// @notice `refreshPayout` for an output that has already left the spent window, with the Merkle branch
     /// of the transaction that created it.
     function provePayout(bytes32 outputId, uint32 height, uint32 transactionIndex, bytes32[] calldata branch) external {
-        bytes32 blockHash = ExternalChain.verifyTxid(_getTxid(outputId), height, transactionIndex, branch);
+        bytes32 blockHash = _HELPER.verifyTxid(_getTxid(outputId), height, transactionIndex, branch);
         _recordBlock(_getExistingPayout(outputId), outputId, blockHash);
     }
 
@@ -59,7 +64,7 @@ abstract contract LendPayouts is LendDeposits {
     /// @dev The caller has checked that the deposit is spendable and has no payout, and has removed it
     /// from its position.
     function _createPayout(bytes32 outputId, DepositState state, bytes memory payeeScript, uint64 surplusValue) internal {
-        require(_isStandardScript(payeeScript), InvalidPayeeScript(payeeScript.length));
+        require(_HELPER.isStandardScript(payeeScript), InvalidPayeeScript(payeeScript.length));
         Payout storage payout = _payouts[outputId];
         payout.surplusKeyVersion = getKeyVersion();
         payout.surplusValue = surplusValue;
@@ -108,15 +113,5 @@ abstract contract LendPayouts is LendDeposits {
             if (_getOutput(outputId).status == IExternalChain.Status.UNSPENT) return true;
         }
         return false;
-    }
-
-    /// @dev Whether external nodes relay an output with `script`. One transaction pays the payee and the
-    /// surplus, so any other script would also block the borrower's share.
-    function _isStandardScript(bytes memory script) private pure returns (bool) {
-        bytes2 prefix = bytes2(script);
-        if (script.length == 22) return prefix == 0x0014; // P2WPKH
-        if (script.length == 34) return prefix == 0x0020 || prefix == 0x5120; // P2WSH, P2TR
-        if (script.length == 23) return prefix == 0xa914 && script[22] == 0x87; // P2SH
-        return script.length == 25 && bytes3(script) == 0x76a914 && script[23] == 0x88 && script[24] == 0xac; // P2PKH
     }
 }

@@ -1,8 +1,6 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
-import {Bytes} from "@openzeppelin/contracts/utils/Bytes.sol";
-
 import {LendPayouts} from "./LendPayouts.sol";
 import {DepositState} from "./LendTypes.sol";
 
@@ -35,14 +33,14 @@ abstract contract LendRotation is LendPayouts {
         require(feeValue != 0 && feeValue <= value / 10, InvalidMigrationFee(feeValue, value / 10));
 
         bytes memory script = getDepositScript(account, getKeyVersion());
-        bytes32 txid = _computeMigrationTxid(outputId, value - feeValue, script);
+        bytes32 txid = _HELPER.computeMigrationTxid(_getTxid(outputId), uint32(uint256(outputId)), value - feeValue, script);
         bytes32 successorId = bytes28(txid);
         _recordDeposit(successorId, txid, account, value - feeValue, getKeyVersion());
         _predecessorIds[successorId] = outputId;
         Position storage position = _positions[account];
         position.hasMigrations = true;
         if (state != DepositState.EVICTED) position.outputIds[index] = successorId;
-        require(_getDebt(position) <= _getLiquidationThreshold(_recheckCollateral(account)), PositionLiquidatable(account));
+        require(!_isLiquidatable(account), PositionLiquidatable(account));
 
         emit DepositMigrated(account, outputId, txid, feeValue);
         _payouts[outputId].migrationFee = feeValue;
@@ -51,20 +49,5 @@ abstract contract LendRotation is LendPayouts {
 
     function isKeyRetired(uint8 keyVersion) external view returns (bool) {
         return _isKeyRetired[keyVersion];
-    }
-
-    /// @dev The transaction has version 2, one input with sequence 0xfffffffd, one output and lock time 0.
-    function _computeMigrationTxid(bytes32 outputId, uint256 value, bytes memory script) private view returns (bytes32) {
-        bytes memory transaction = bytes.concat(
-            hex"02000000_01",
-            Bytes.reverseBytes32(_getTxid(outputId)),
-            bytes4(Bytes.reverseBytes32(outputId)),
-            hex"00_fdffffff_01",
-            bytes8(Bytes.reverseBytes32(bytes32(value))),
-            hex"22",
-            script,
-            hex"00000000"
-        );
-        return Bytes.reverseBytes32(sha256(abi.encodePacked(sha256(transaction))));
     }
 }

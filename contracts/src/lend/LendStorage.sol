@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 
-import {DepositState, RiskParameters} from "./LendTypes.sol";
+import {DepositState, PRICE_RANGE_COUNT, RiskParameters} from "./LendTypes.sol";
 
 // The whole layout is in one contract.
 // solhint-disable max-states-count
@@ -48,6 +48,13 @@ abstract contract LendStorage {
         bytes payeeScript;
     }
 
+    /// @dev The extremes of the prices that were replaced in one interval, and the time at which they stop bounding a price.
+    struct PriceRange {
+        uint96 lowest;
+        uint96 highest;
+        uint64 expiresAt;
+    }
+
     IERC20 internal _token;
     RiskParameters internal _parameters;
 
@@ -66,15 +73,13 @@ abstract contract LendStorage {
     /// @dev The keys of `_payouts`, in the order of their creation.
     bytes32[] internal _payoutOutputIds;
 
-    // Version 2 appends the rest.
+    // Version 2 appends these.
 
-    /// @dev 0 until an upgrade from version 1 is complete.
+    /// @dev 0 until an upgrade from version 1 is complete, and then 2.
     uint8 internal _version;
     /// @dev The least ratio of the lower to the higher of two prices of one period.
     uint16 internal _minPriceRatioBps;
-    /// @dev The price at `_periodStartedAt`.
-    uint96 internal _referencePrice;
-    uint48 internal _periodStartedAt;
+    // Version 2 has written the next 18 bytes of this slot.
 
     /// @dev Every account that was ever credited, and the members of that list.
     address[] internal _accounts;
@@ -82,4 +87,9 @@ abstract contract LendStorage {
     mapping(uint8 keyVersion => bool) internal _isKeyRetired;
     /// @dev The output that the migration to `outputId` spends; 0 for a claimed output.
     mapping(bytes32 outputId => bytes32) internal _predecessorIds;
+
+    // Version 3 appends the rest.
+
+    /// @dev A ring buffer, indexed by the number of the interval.
+    PriceRange[PRICE_RANGE_COUNT] internal _priceRanges;
 }

@@ -10,6 +10,10 @@ uint256 constant MIN_CONFIRMATIONS = 6;
 uint256 constant SATOSHIS_PER_COIN = 1e8;
 /// @dev 100% in basis points.
 uint256 constant BPS_SCALE = 10_000;
+/// @dev The intervals of 10 minutes that one hour can overlap.
+uint256 constant PRICE_RANGE_COUNT = 7;
+/// @dev The smallest output that external nodes relay, 546 satoshis, plus the smallest fee of a payment that they relay.
+uint64 constant MIN_RELEASE_VALUE = 546 + 175;
 
 struct RiskParameters {
     /// Borrowing and releasing keep the debt within this share of the collateral's market value.
@@ -29,7 +33,7 @@ enum DepositState {
     CREDITED,
     /// The last recorded recheck found the output spent, orphaned or not deep enough.
     IMPAIRED,
-    /// The owner replaced it in a full position. It counts as zero until it is reinstated.
+    /// Another deposit replaced it in a full position. It counts as zero until it is reinstated.
     EVICTED,
     RELEASED,
     SEIZED,

@@ -45,6 +45,10 @@ func (d *Dataset) writeGenesisAccounts(ctx context.Context, genesis *protocol.Ge
 		deployed.SetNonce(operator, uint64(nonce), tracing.NonceChangeUnspecified)
 		deployer.runCall(operator, call)
 	}
+	// Each shard sets the same two prices, and so leaves the contract's record of recent prices unchanged.
+	price := d.GetParameters().Price
+	deployer.runCall(operator, lend.Call{To: &d.Deployment.Lend, Data: lendBinding.PackSetPrice(new(big.Int).Lsh(price, 1))})
+	deployer.runCall(operator, lend.Call{To: &d.Deployment.Lend, Data: lendBinding.PackSetPrice(price)})
 	if deployer.err != nil {
 		return deployer.err
 	}
@@ -72,6 +76,11 @@ func (d *Dataset) writeGenesisAccounts(ctx context.Context, genesis *protocol.Ge
 		if call.To == nil {
 			address := crypto.CreateAddress(operator, uint64(nonce))
 			accounts = append(accounts, protocol.Account{Address: address, Nonce: 1, Code: deployed.GetCode(address), Storage: storage.listSlots(address)})
+			// A contract that a constructor creates has no storage.
+			for childNonce := uint64(1); childNonce < deployed.GetNonce(address); childNonce++ {
+				child := crypto.CreateAddress(address, childNonce)
+				accounts = append(accounts, protocol.Account{Address: child, Nonce: 1, Code: deployed.GetCode(child)})
+			}
 		}
 	}
 	serviceAccounts, err := d.createServiceAccounts()

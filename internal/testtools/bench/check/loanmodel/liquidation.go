@@ -18,6 +18,9 @@ func (m *Model) seizeDeposit(liquidator common.Address, id common.Hash, maxRepay
 	if err := m.checkPriceAge(); err != nil {
 		return err
 	}
+	if err := m.checkPinAge(); err != nil {
+		return err
+	}
 	account := m.owners[id]
 	collateral := m.recheckCollateral(account)
 	deposits, debt := m.positions[account].deposits, m.getDebt(account)

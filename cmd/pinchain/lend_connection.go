@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+// lendConnection is a lendNode over all --rpc nodes.
+type lendConnection struct {
+	*lend.NodeGroup
+	nodes *client.MultiClient
+}
+
+// dialLendNode connects in the background, so that no node delays the use of another.
+func dialLendNode(_ context.Context, urls []string, genesisPath string) (lendNode, error) {
+	verifier, err := client.LoadVerifier(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := client.NewMultiClient(urls, verifier, 1)
+	if err != nil {
+		return nil, err
+	}
+	members := make([]lend.Node, len(urls))
+	for index := range members {
+		members[index] = memberNode{nodes, index, verifier}
+	}
+	return &lendConnection{lend.NewNodeGroup(members...), nodes}, nil
+}
+
+func (c *lendConnection) Close() { c.nodes.Close() }
+
+func (c *lendConnection) GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, error) {
+	return lend.QueryAnyNode(ctx, c, func(ctx context.Context, node lend.Node) (pinapi.Pin, error) {
+		return callMember(ctx, node.(memberNode), func(c *client.Client) (pinapi.Pin, error) { return c.GetPin(ctx, block) })
+	})
+}
+
+func (c *lendConnection) GetEpochProofs(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error) {
+	return lend.QueryAnyNode(ctx, c, func(ctx context.Context, node lend.Node) ([]hexutil.Bytes, error) {
+		return callMember(ctx, node.(memberNode), func(c *client.Client) ([]hexutil.Bytes, error) { return c.GetEpochProofs(ctx, firstEpoch, count) })
+	})
+}
+
+// memberNode reads from the node at index. Its sends prefer that node, and fail over.
+type memberNode struct {
+	nodes    *client.MultiClient
+	index    int
+	verifier *client.Verifier
+}
+
+func callMember[Result any](ctx context.Context, m memberNode, call func(*client.Client) (Result, error)) (result Result, err error) {
+	err = m.nodes.CallNode(ctx, client.Route{NodeIndexes: []int{m.index}}, func(_ int, connection *client.Client) (err error) {
+		result, err = call(connection)
+		return err
+	})
+	return result, err
+}
+
+func (m memberNode) Verifier() *client.Verifier { return m.verifier }
+
+func (m memberNode) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	return m.nodes.SendTransactionVerified(ctx, transaction, client.SendOptions{Route: client.Route{PreferredIndex: &m.index}})
+}
+
+func (m memberNode) CallContract(ctx context.Context, message ethereum.CallMsg, number *big.Int) ([]byte, error) {
+	return callMember(ctx, m, func(c *client.Client) ([]byte, error) { return c.CallContract(ctx, message, number) })
+}
+
+func (m memberNode) EstimateGas(ctx context.Context, message ethereum.CallMsg) (uint64, error) {
+	return callMember(ctx, m, func(c *client.Client) (uint64, error) { return c.EstimateGas(ctx, message) })
+}
+
+func (m memberNode) SuggestGasTipCap(ctx context.Context) (*big.Int, error) {
+	return callMember(ctx, m, func(c *client.Client) (*big.Int, error) { return c.SuggestGasTipCap(ctx) })
+}
+
+func (m memberNode) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	return callMember(ctx, m, func(c *client.Client) ([]types.Log, error) { return c.FilterLogs(ctx, query) })
+}
+
+func (m memberNode) GetVerifiedReceipt(ctx context.Context, hash common.Hash) (*types.Receipt, error) {
+	return callMember(ctx, m, func(c *client.Client) (*types.Receipt, error) { return c.GetVerifiedReceipt(ctx, hash) })
+}
+
+func (m memberNode) HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error) {
+	return callMember(ctx, m, func(c *client.Client) (*types.Header, error) { return c.HeaderByNumber(ctx, number) })
+}
+
+func (m memberNode) PendingNonceAt(ctx context.Context, account common.Address) (uint64, error) {
+	return callMember(ctx, m, func(c *client.Client) (uint64, error) { return c.PendingNonceAt(ctx, account) })
+}
+
+func (m memberNode) StorageAt(ctx context.Context, account common.Address, key common.Hash, number *big.Int) ([]byte, error) {
+	return callMember(ctx, m, func(c *client.Client) ([]byte, error) { return c.StorageAt(ctx, account, key, number) })
+}

@@ -1,0 +1,108 @@
+package lend_test
+
+import (
+	"context"
+	"errors"
+	"math/big"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+)
+
+// member serializes the requests of a group to one test node. Its fields from isPaused on are faults.
+type member struct {
+	lend.Node
+	mutex *sync.Mutex
+
+	isPaused, omitsLogs bool
+	refusal             error
+	nonceOffset         int
+	gasShift            uint
+}
+
+func serveRequest[Result any](ctx context.Context, m member, answer func() (Result, error)) (result Result, _ error) {
+	if m.isPaused {
+		<-ctx.Done()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := errors.Join(ctx.Err(), m.refusal); err != nil {
+		return result, err
+	}
+	return answer()
+}
+
+func (m member) CallContract(ctx context.Context, message ethereum.CallMsg, number *big.Int) ([]byte, error) {
+	return serveRequest(ctx, m, func() ([]byte, error) { return m.Node.CallContract(ctx, message, number) })
+}
+
+func (m member) EstimateGas(ctx context.Context, message ethereum.CallMsg) (uint64, error) {
+	gas, err := serveRequest(ctx, m, func() (uint64, error) { return m.Node.EstimateGas(ctx, message) })
+	return gas >> m.gasShift, err
+}
+
+func (m member) PendingNonceAt(ctx context.Context, account common.Address) (uint64, error) {
+	nonce, err := serveRequest(ctx, m, func() (uint64, error) { return m.Node.PendingNonceAt(ctx, account) })
+	return nonce + uint64(m.nonceOffset), err
+}
+
+func (m member) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if m.omitsLogs {
+		return nil, nil
+	}
+	return serveRequest(ctx, m, func() ([]types.Log, error) { return m.Node.FilterLogs(ctx, query) })
+}
+
+func (m member) GetVerifiedReceipt(ctx context.Context, hash common.Hash) (*types.Receipt, error) {
+	return serveRequest(ctx, m, func() (*types.Receipt, error) { return m.Node.GetVerifiedReceipt(ctx, hash) })
+}
+
+// SendTransactionVerified has no faults, because a member's sends fail over.
+func (m member) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	return serveRequest(ctx, member{mutex: m.mutex}, func() (*types.Receipt, error) { return m.Node.SendTransactionVerified(ctx, transaction) })
+}
+
+// newGroup returns faulty followed by three honest members.
+func (f *fixture) newGroup(faulty member) *lend.NodeGroup {
+	honest := member{Node: f.Node, mutex: new(sync.Mutex)}
+	faulty.Node, faulty.mutex = f.Node, honest.mutex
+	f.t.Cleanup(func() { _, _ = honest.PendingNonceAt(f.t.Context(), common.Address{}) }) // waits for a running request
+	return lend.NewNodeGroup(faulty, honest, honest, honest)
+}
+
+func TestFaultyFirstNodeCannotPreventAnOperation(t *testing.T) {
+	for name, faulty := range map[string]member{
+		"paused": {isPaused: true}, "refusing": {refusal: errors.New("refused")},
+		"old nonce": {nonceOffset: -1}, "future nonce": {nonceOffset: 1}, "low estimate": {gasShift: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			id, group := f.creditDeposits(coin).getID(0), f.newGroup(faulty)
+			require.NoError(t, f.deployment.CheckCurrent(t.Context(), group))
+			f.requireSuccess(lend.NewClient(group, f.deployment, f.Accounts[0].Key).MigrateDeposit(t.Context(), id, migrationFee))
+		})
+	}
+}
+
+func TestOneNodeCannotOmitAnAccountFromAnUpgrade(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployReleased)
+	f.creditDeposits(coin)
+	f.requireSuccess(lend.NewClient(f.newGroup(member{omitsLogs: true}), f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context()))
+	f.requireAccounts(f.borrower.Address())
+}
+
+func TestRepeatedUpgradeListsAnOmittedAccount(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployReleased)
+	f.creditDeposits(coin)
+	f.requireSuccess(lend.NewClient(member{Node: f.Node, mutex: new(sync.Mutex), omitsLogs: true}, f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context()))
+	f.requireSuccess(f.operator.UpgradeContract(t.Context(), f.borrower.Address()))
+	f.requireAccounts(f.borrower.Address())
+}

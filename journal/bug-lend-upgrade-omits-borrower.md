@@ -1,0 +1,17 @@
+# A node removed a borrower from the loan book during an upgrade
+
+**Found by.** An independent model tester (lending).
+
+**Symptom.** A node omitted one account's events. After the upgrade no honest node listed it, and no repetition restored it.
+
+**Cause.** The upgrade stored one node's list, and skipped `addAccounts` once the version was 2.
+
+**Fix.** The list is the union of more nodes than may lie, each of which has reached a block after the replacement of the code. A verified receipt must credit each account, so a liar cannot pad the list.
+`--accounts` is listed at every run, which repairs an earlier omission. With a single `--rpc` node, completeness still rests on that node: a proof would need every header and receipt since the deployment.
+The tester's script waits for contract version 2, so it was run as a copy that waits for version 3.
+
+**Elsewhere.** `migrate` and `retire-custodian-key` also acted on one list, and now take the union.
+
+**Cost.** Two more transactions. The command fails while too few nodes answer.
+
+**Tests.** `TestOneNodeCannotOmitAnAccountFromAnUpgrade`, `TestRepeatedUpgradeListsAnOmittedAccount`.
