@@ -96,19 +96,11 @@ func (r *Reader) GetVerifiedPayout(ctx context.Context, index, localHeight uint6
 // RecordPayoutViews returns one page of payouts from startIndex on, read from the verified receipt of a
 // new transaction that records the contract's list, and that receipt. It needs no old block.
 func (c *Client) RecordPayoutViews(ctx context.Context, startIndex uint64) ([]contracts.PayoutView, *types.Receipt, error) {
-	arguments := recorderBinding.PackConstructor(c.Deployment.Lend, packListPayouts(startIndex))
-	receipt, err := c.sender.sendCall(ctx, Call{Data: append(common.FromHex(contracts.CallRecorderMetaData.Bin), arguments...)})
+	output, receipt, err := c.sender.recordCall(ctx, c.Deployment.Lend, packListPayouts(startIndex))
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(receipt.Logs) != 1 {
-		return nil, nil, fmt.Errorf("transaction %s has %d logs, expected 1", receipt.TxHash, len(receipt.Logs))
-	}
-	recorded, err := recorderBinding.UnpackCallRecordedEvent(receipt.Logs[0])
-	if err != nil {
-		return nil, nil, err
-	}
-	views, err := lendBinding.UnpackListPayouts(recorded.Output)
+	views, err := lendBinding.UnpackListPayouts(output)
 	return views, receipt, err
 }
 

@@ -27,6 +27,8 @@ type Rules struct {
 	// SystemTransactionGas is the gas limit of the system transaction, which uses none. Tools that replay a
 	// block reject it unless that covers its intrinsic gas.
 	SystemTransactionGas uint64
+	// RejectsPrecompileValue makes a call of the external chain precompile revert if it transfers native tokens.
+	RejectsPrecompileValue bool
 
 	// IsMetered reports whether the fields below apply. Without them, the sum of gas limits caps a
 	// payload, and the base fee follows EIP-1559.
@@ -70,6 +72,7 @@ var version2Rules = Rules{
 func newVersion3Rules() *Rules {
 	rules := version2Rules
 	rules.Version = 3
+	rules.RejectsPrecompileValue = true
 	return &rules
 }
 

@@ -54,7 +54,12 @@ func (t paymentTerms) buildPayment(policy FeePolicy, sendCount int) (*wire.MsgTx
 	if t.MigrationFee > 0 {
 		return lend.BuildPayment(t.outpoint, wire.NewTxOut(int64(t.PayeeValue), t.PayeeScript)), int64(t.MigrationFee), nil
 	}
-	minFee := policy.MinFeeRate * paymentVirtualBytes
+	// A small payout pays the fee that it can, down to the lowest that external nodes relay.
+	affordableFee := int64(t.PayeeValue) - minOutputValue
+	if t.SurplusValue >= minOutputValue {
+		affordableFee += int64(t.SurplusValue)
+	}
+	minFee := max(paymentVirtualBytes, min(policy.MinFeeRate*paymentVirtualBytes, affordableFee))
 	firstFee := min(max(minFee, (t.relayFeeRate*paymentVirtualBytes+999)/1000), policy.MaxFee)
 	outputs, fee := t.buildOutputs(minFee, min(firstFee<<min(sendCount, maxFeeDoublings), policy.MaxFee))
 	if len(outputs) == 0 {

@@ -33,7 +33,9 @@ func TestFeeAndDustRules(t *testing.T) {
 		"dust surplus":            {10_000, 100, 0, []int64{9750}, 350},
 		"dust payee value":        {100, 5000, 0, []int64{4750}, 350},
 		"dust after the fee":      {895, 5000, 0, []int64{5000}, 895},
-		"no output":               {895, 0, 0, nil, 0},
+		"no output":               {720, 0, 0, nil, 0},
+		"below the first fee":     {895, 0, 0, []int64{546}, 349},
+		"smallest release":        {721, 0, 1000, []int64{546}, 175},
 	} {
 		t.Run(name, func(t *testing.T) {
 			script := scheme.BuildOutputScript(account)

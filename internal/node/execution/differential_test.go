@@ -107,6 +107,11 @@ func (r *referenceChain) executeBlock(t *rapid.T, header *types.Header, payload 
 		CanTransfer: core.CanTransfer, Transfer: core.Transfer, BlockNumber: header.Number, Time: header.Time, BaseFee: header.BaseFee, Random: &header.MixDigest,
 	}, r.recorder, chainConfig, vm.Config{})
 	queries := precompile.Install(evm, view, system.NewRecords(r.stateDB))
+	rules, err := protocol.GetRules(payload.RulesVersion)
+	require.NoError(t, err)
+	if rules.RejectsPrecompileValue {
+		queries.RejectValue()
+	}
 	core.ProcessParentBlockHash(header.ParentHash, evm, nil)
 
 	block, body := &execution.Block{Payload: payload.PayloadHeader}, &types.Body{Withdrawals: types.Withdrawals{}}

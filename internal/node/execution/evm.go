@@ -93,6 +93,9 @@ func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *ma
 	}, stateDB, e.chainConfig, vm.Config{})
 	m.SetJumpDestCache(e.jumpDests)
 	m.queries = precompile.Install(m.EVM, e.view, system.NewRecords(overlay))
+	if e.rules.RejectsPrecompileValue {
+		m.queries.RejectValue()
+	}
 	if m.meter != nil {
 		m.meter.Attach(m.EVM, m.queries.Precompiles)
 	}

@@ -50,6 +50,8 @@ type Contract struct {
 	hasCalls    bool
 	queryCount  uint64
 	failure     error
+	// hasValue is set from the transfer of a call until its revert. See RejectValue.
+	hasValue bool
 
 	// Scratch buffers, reused between calls.
 	digestPrefix [9]byte
@@ -107,6 +109,9 @@ func (c *Contract) Run(input []byte) ([]byte, error) {
 	if !isValid {
 		// This is not a query: the result is the same in every view, and the gas does not pay for hashing the input.
 		return errMalformedInput.encodeABI(), vm.ErrExecutionReverted
+	}
+	if c.hasValue {
+		return errNotPayable.encodeABI(), vm.ErrExecutionReverted
 	}
 	c.storedIDs = c.storedIDs[:0]
 	output, err := query.method.answer(c, query.items)
