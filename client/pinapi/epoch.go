@@ -46,4 +46,7 @@ type ValidatorReadiness struct {
 	MaxRulesVersion uint32 `json:"maxRulesVersion"`
 	// CanSkipRecovery means that the validator will vote from the first block of the next epoch.
 	CanSkipRecovery bool `json:"canSkipRecovery"`
+	// MissingBlockCount counts the retained blocks, and MissingBranchCount the external branches, that it has yet to fetch.
+	MissingBlockCount  uint64 `json:"missingBlockCount"`
+	MissingBranchCount uint64 `json:"missingBranchCount"`
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-const forceUsage = "continue although no quorum of the new validators is ready; blocks then stop until one is"
+const forceUsage = "continue although too few validators are ready; blocks may then stop, and only removed nodes may hold the history"
 
 func init() {
 	command := &cobra.Command{

@@ -94,6 +94,7 @@ func (v *validator) wireMesh(e *epoch) (err error) {
 		e.self, config.PeerAddresses = p2p.GetFollowerSelf(e.network), v.config.listUpstreamAddresses(e.roster)
 	} else {
 		e.self, config.PeerAddresses, config.FollowerKeys = e.signer.Index(), e.roster.Addresses, v.config.Follower.AllowedKeys
+		config.SourceKeys = v.omitRefusedKeys(epochs.ListFormerKeys(e.network))
 	}
 	config.Self, config.ListenAddress = e.self, v.getListenAddress(e)
 	if e.mesh, err = p2p.New(config); err != nil {
@@ -133,6 +134,11 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		GetProgress: func() (protocol.Height, bool) {
 			return v.chain.Head().Load().Height(), v.readiness.CheckCurrent() == nil
 		},
+		IsQuorumAhead: func() bool {
+			heights := v.readiness.GetHeights()
+			return heights.Quorum > max(heights.Finalized, heights.Executed)
+		},
+		CountMissingHistory: func() (uint64, uint64) { return e.syncer.CountMissingHistory() },
 	}, previousChanges)
 	return nil
 }

@@ -42,7 +42,11 @@ func (v *validator) checkFollowerConfig() error {
 }
 
 func (v *validator) listRetiredKeys(network *protocol.Network) []hexutil.Bytes {
-	return slices.DeleteFunc(v.locator.ListRetiredKeys(network), func(key hexutil.Bytes) bool {
+	return v.omitRefusedKeys(v.locator.ListRetiredKeys(network))
+}
+
+func (v *validator) omitRefusedKeys(keys []hexutil.Bytes) []hexutil.Bytes {
+	return slices.DeleteFunc(keys, func(key hexutil.Bytes) bool {
 		return slices.ContainsFunc(v.config.Follower.RefusedKeys, func(refused hexutil.Bytes) bool { return slices.Equal(refused, key) })
 	})
 }

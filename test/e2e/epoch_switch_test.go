@@ -246,3 +246,21 @@ func TestNewValidatorJoinsAPrunedNetworkFromASnapshot(t *testing.T) {
 	n.requireValidators(0, 1)
 	require.Contains(t, n.readLog(1), "installed a snapshot")
 }
+
+func TestReplacedValidatorServesTheLastBlocksButCannotFollow(t *testing.T) {
+	runInParallel(t)
+	n := &epochNetwork{syncNetwork: startSyncNetwork(t, 1, 1000, func(*node.Config) {})}
+	replacement := n.startJoiners(1)[0]
+	replacement.Name = protocol.FormatValidatorName(0)
+	submit := n.signChange(netchange.Edits{Replaced: map[string]protocol.NamedValidator{replacement.Name: replacement}}, 1, 0)
+	n.killValidator(1)
+	missed := n.sendTransfer(0)
+	require.NoError(t, submit(t.Context()))
+	n.startValidator(1)
+	n.requireValidators(1)
+	requireProvable(t, n.Validators[1].Client, missed)
+	n.waitForBlocks(1, 20)
+	replaced, err := n.Validators[0].Client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Less(t, replaced.OrderedHeight, n.receipts[0].BlockNumber.Uint64())
+}

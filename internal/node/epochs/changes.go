@@ -45,13 +45,14 @@ func newChangePool(config Config) *changePool {
 		},
 	})
 	if config.isValidator() {
-		config.Mesh.SetGuests(nil, config.RetiredKeys)
+		p.guestKeys = config.Store.loadGuests(config.Network.Epoch())
+		config.Mesh.SetGuests(p.guestKeys, config.RetiredKeys)
 	}
 	return p
 }
 
-// AnnounceChange admits the new keys of change as followers of this validator, until the epoch ends or the node
-// restarts. Only this node's operator may cause a call.
+// AnnounceChange admits the new keys of change as followers of this validator, until the epoch ends.
+// Only this node's operator may cause a call.
 func (p *changePool) AnnounceChange(change *protocol.NetworkChange) error {
 	if err := p.config.Network.CheckChange(change); err != nil {
 		return err
@@ -60,6 +61,7 @@ func (p *changePool) AnnounceChange(change *protocol.NetworkChange) error {
 	defer p.mutex.Unlock()
 	if p.config.isValidator() {
 		p.admitValidators(change.Validators)
+		return p.config.Store.writeGuests(p.config.Network.Epoch(), p.guestKeys)
 	}
 	return nil
 }

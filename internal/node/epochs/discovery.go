@@ -93,6 +93,7 @@ func (s *Service) servePublic(encoding []byte) ([]byte, error) {
 		reply.Ends = reply.Ends[:1]
 	}
 	if request.Challenge != nil {
+		reply.Status.MissingBlockCount, reply.Status.MissingBranchCount = s.config.CountMissingHistory()
 		reply.Signature = s.signStatus(*request.Challenge, reply.Status)
 	}
 	return protocol.MustEncodeRLP(&reply), nil

@@ -77,5 +77,5 @@ func (s *Service) waitForOffer(ctx context.Context) {
 // isEpochRunning reports whether this node's votes cannot be those that resume an ended epoch.
 func (s *Service) isEpochRunning() bool {
 	_, isCurrent := s.config.GetProgress()
-	return isCurrent || s.HasCompleteLog()
+	return isCurrent || s.HasCompleteLog() || s.config.IsQuorumAhead()
 }

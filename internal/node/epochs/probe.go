@@ -28,6 +28,9 @@ type NodeStatus struct {
 	MaxRulesVersion uint32
 	// CanSkipRecovery states that the node will vote from the start of the next epoch.
 	CanSkipRecovery bool
+	// MissingBlockCount and MissingBranchCount are the result of Config.CountMissingHistory. Earlier releases
+	// cannot decode a value above 0, so only the reply to a challenge has them.
+	MissingBlockCount, MissingBranchCount uint64 `rlp:"optional"`
 }
 
 // ValidatorStatus is the status of the node at a proposed validator's address.

@@ -43,14 +43,30 @@ func (l Locator) GetRoster(network *protocol.Network) (roster Roster) {
 
 // ListRetiredKeys returns the last identity key of each validator that was removed before the epoch of network, the
 // latest first. It omits a key that another one replaced under the same name, which may have leaked.
-func (l Locator) ListRetiredKeys(network *protocol.Network) (keys []hexutil.Bytes) {
+func (l Locator) ListRetiredKeys(network *protocol.Network) []hexutil.Bytes {
+	return listDepartedKeys(network, func(epoch *protocol.Network) []string { return l.GetRoster(epoch).Names })
+}
+
+// ListFormerKeys is ListRetiredKeys with the replaced keys. Their nodes may hold the only copy of some history, which
+// verifies by hash also if the key has leaked.
+func ListFormerKeys(network *protocol.Network) []hexutil.Bytes {
+	return listDepartedKeys(network, func(epoch *protocol.Network) (keys []string) {
+		for _, validator := range epoch.Validators {
+			keys = append(keys, string(validator.IdentityKey))
+		}
+		return keys
+	})
+}
+
+// listDepartedKeys returns the last identity key of each validator whose result of listIDs only earlier epochs have.
+func listDepartedKeys(network *protocol.Network, listIDs func(*protocol.Network) []string) (keys []hexutil.Bytes) {
 	isSeen := make(map[string]bool)
 	for _, epoch := range slices.Backward(network.Epochs.List()[:network.Epoch()+1]) {
-		for index, name := range l.GetRoster(epoch).Names {
-			if !isSeen[name] && epoch.Epoch() < network.Epoch() && len(keys) < p2p.MaxGuests {
+		for index, id := range listIDs(epoch) {
+			if !isSeen[id] && epoch.Epoch() < network.Epoch() && len(keys) < p2p.MaxGuests {
 				keys = append(keys, epoch.Validators[index].IdentityKey)
 			}
-			isSeen[name] = true
+			isSeen[id] = true
 		}
 	}
 	return keys

@@ -42,6 +42,10 @@ type Config struct {
 	GetHeader func(protocol.Height) (*types.Header, error)
 	// GetProgress returns the executed height, and whether the node answers clients.
 	GetProgress func() (height protocol.Height, isCurrent bool)
+	// IsQuorumAhead reports whether q other validators have executed a block that this node lacks.
+	IsQuorumAhead func() bool
+	// CountMissingHistory returns the retained blocks and the external branches that the node has yet to fetch.
+	CountMissingHistory func() (blockCount, branchCount uint64)
 	// FindIdentity returns the private half of identityKey, or nil if the node's key files lack it.
 	FindIdentity func(identityKey []byte) ed25519.PrivateKey
 	Logger       *slog.Logger

@@ -45,7 +45,7 @@ func newStore(filesystem vfs.FS) Store {
 }
 
 // newService returns the service of a node that listens at addresses[self], and has verified ends from genesis.
-func newService(t testing.TB, genesis *protocol.Network, ends []*protocol.EpochEnd, keys protocol.ValidatorKeys, self int, addresses []string) *Service {
+func newService(t testing.TB, genesis *protocol.Network, ends []*protocol.EpochEnd, keys protocol.ValidatorKeys, self int, addresses []string, edits ...func(*Config)) *Service {
 	epochs := genesis.CopyGenesisEpoch().Epochs
 	for _, end := range ends {
 		require.NoError(t, epochs.Append(end, nil))
@@ -54,7 +54,9 @@ func newService(t testing.TB, genesis *protocol.Network, ends []*protocol.EpochE
 	config := Config{
 		Network: network, Self: quorum.ValidatorIndex(self), Addresses: addresses[:len(network.Validators)], Store: newStore(vfs.NewMem()), Logger: discardLogger,
 		Finalized: new(watch.Value[*protocol.SealedPayload]), QuorumCertified: new(watch.Value[protocol.CertifiedCheckpoint]),
-		GetProgress: func() (protocol.Height, bool) { return protocol.Height(self), true },
+		GetProgress:         func() (protocol.Height, bool) { return protocol.Height(self), true },
+		CountMissingHistory: func() (uint64, uint64) { return uint64(2 * self), uint64(self / 4) },
+		IsQuorumAhead:       func() bool { return false },
 		// A node that lacks the requested key signs with its own.
 		FindIdentity: func([]byte) ed25519.PrivateKey { return keys.Identity },
 	}
@@ -64,6 +66,9 @@ func newService(t testing.TB, genesis *protocol.Network, ends []*protocol.EpochE
 		Network: network, Self: config.Self, Identity: keys.Identity, ListenAddress: addresses[self], PeerAddresses: config.Addresses, Logger: discardLogger,
 	})
 	require.NoError(t, err)
+	for _, edit := range edits {
+		edit(&config)
+	}
 	return New(config, nil)
 }
 
@@ -149,6 +154,7 @@ func TestAnnouncedValidatorFollowsAndLearnsTheEnd(t *testing.T) {
 		require.ErrorIs(t, statuses[index].Err, expected, "validator %d", index)
 	}
 	require.EqualValues(t, 4, statuses[4].Height)
+	require.Equal(t, []uint64{8, 1}, []uint64{statuses[4].MissingBlockCount, statuses[4].MissingBranchCount})
 
 	next := fixture.EndEpoch(t, 5, keys).Network
 	joiner.config.Finalized.Store(next.GetParentPayload())

@@ -34,21 +34,26 @@ func LoadEnds(directory string, network *protocol.Network) error {
 func loadEnds(filesystem vfs.FS, directory string, network *protocol.Network) (quorum.Epoch, error) {
 	for epoch := quorum.Epoch(0); ; epoch++ {
 		path := getEndPath(filesystem, directory, epoch)
-		file, err := filesystem.Open(path)
+		content, err := readFile(filesystem, path)
 		if errors.Is(err, fs.ErrNotExist) {
 			return epoch, nil
 		}
 		if err != nil {
 			return epoch, err
 		}
-		content, err := io.ReadAll(file)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return epoch, err
-		}
 		if err := appendStoredEnd(network.Epochs, content); err != nil {
 			return epoch, errkind.MarkIrreplaceable(errkind.Corruptf("%s: %s", path, err.Error()))
 		}
 	}
+}
+
+func readFile(filesystem vfs.FS, path string) ([]byte, error) {
+	file, err := filesystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
 }
 
 func appendStoredEnd(epochs *protocol.Epochs, content []byte) error {
@@ -102,11 +107,16 @@ func (s Store) WriteEnd(next *protocol.Network) error {
 
 // StoreEnd durably stores next.PreviousEnd.
 func StoreEnd(filesystem vfs.FS, directory string, next *protocol.Network) error {
+	content := append([]byte{fileFormatVersion}, protocol.MustEncodeRLP(next.PreviousEnd)...)
+	return writeFile(filesystem, getEndPath(filesystem, directory, next.Epoch()-1), content)
+}
+
+func writeFile(filesystem vfs.FS, path string, content []byte) error {
+	directory := filesystem.PathDir(path)
 	if err := durablefs.CreateDirectory(filesystem, directory, 0o755); err != nil {
 		return err
 	}
-	path := getEndPath(filesystem, directory, next.Epoch()-1)
-	if err := durablefs.ReplaceFile(filesystem, path, path+".tmp", append([]byte{fileFormatVersion}, protocol.MustEncodeRLP(next.PreviousEnd)...)); err != nil {
+	if err := durablefs.ReplaceFile(filesystem, path, path+".tmp", content); err != nil {
 		return err
 	}
 	return durablefs.SyncDirectory(filesystem, directory)

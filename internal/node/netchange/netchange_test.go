@@ -60,8 +60,10 @@ func (n *fakeNode) GetEpochProofs(firstEpoch, _ uint64) []hexutil.Bytes {
 	return []hexutil.Bytes{protocol.MustEncodeRLP(n.fixture.Network.Epochs.List()[firstEpoch+1].PreviousEnd)}
 }
 
-func (n *fakeNode) CheckNetworkChange(hexutil.Bytes, quorum.CompressedSignature) []pinapi.ValidatorReadiness {
-	return []pinapi.ValidatorReadiness{readyState, readyState, n.lastState.Load(), n.lastState.Load()}
+func (n *fakeNode) CheckNetworkChange(encoding hexutil.Bytes, _ quorum.CompressedSignature) ([]pinapi.ValidatorReadiness, error) {
+	var change protocol.NetworkChange
+	err := rlp.DecodeBytes(encoding, &change)
+	return []pinapi.ValidatorReadiness{readyState, readyState, n.lastState.Load(), n.lastState.Load()}[:len(change.Validators)], err
 }
 
 func (n *fakeNode) SubmitNetworkChange(encoding hexutil.Bytes) error {
@@ -183,6 +185,29 @@ func TestChangeWithoutAReadyQuorumIsNeitherSignedNorSubmitted(t *testing.T) {
 	}
 	require.Zero(t, fake.submitCount.Load())
 	require.NoError(t, operators[0].SubmitChange(t.Context(), change, collectSignatures(t, operators, change), true))
+}
+
+func TestValidatorWithoutItsHistoryIsNotReady(t *testing.T) {
+	t.Parallel()
+	fake, operators := connectOperators(t)
+	withoutBlocks, withoutBranch := readyState, readyState
+	withoutBlocks.MissingBlockCount, withoutBranch.MissingBranchCount = 1, 1
+	for _, state := range []pinapi.ValidatorReadiness{withoutBlocks, withoutBranch} {
+		fake.lastState.Store(state)
+		_, err := operators[0].SignChange(t.Context(), proposeKeyReplacement(t, operators[0], 9), false)
+		require.ErrorIs(t, err, ErrNoQuorum)
+	}
+}
+
+func TestChangeWaitsForAQuorumThatCanEndTheEpoch(t *testing.T) {
+	fake, operators := connectOperators(t)
+	change, err := operators[0].ProposeChange(Edits{Removed: []string{"v2", "v3"}})
+	require.NoError(t, err)
+	signatures := collectSignatures(t, operators, change)
+	fake.lastState.Store(pinapi.ValidatorReadiness{})
+	require.ErrorIs(t, operators[0].SubmitChange(t.Context(), change, signatures, false), ErrNoQuorum)
+	fake.lastState.Store(readyState)
+	require.NoError(t, operators[0].SubmitChange(t.Context(), change, signatures, false))
 }
 
 func TestSubmitNeedsAQuorumOfValidSignaturesAndIsRepeatable(t *testing.T) {

@@ -62,7 +62,8 @@ func (c Config) validateFollowers() error {
 // permitsPeer reports whether the peer of l may use a channel or service.
 func (l *link) permitsPeer(isOpenToFollowers, isHandledByFollowers bool) bool {
 	config := &l.mesh.config
-	return (isHandledByFollowers || !config.isFollower(config.Self)) && (isOpenToFollowers || !config.isFollower(l.peer.index))
+	return (isHandledByFollowers || !config.isFollower(config.Self)) && (isOpenToFollowers || !config.isFollower(l.peer.index)) &&
+		!l.mesh.authenticator.guests.isSourcePeer(l.peer.index)
 }
 
 // limitReceivedFrame delays a follower's frame, and with it the rest of its link.

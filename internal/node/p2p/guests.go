@@ -20,8 +20,8 @@ type guestTable struct {
 	firstIndex quorum.ValidatorIndex
 	mutex      sync.Mutex
 	// keys is empty at a free index.
-	keys      [MaxGuests]string
-	isRetired map[string]bool
+	keys                [MaxGuests]string
+	isRetired, isSource map[string]bool
 	// Retired guests hold one of these while they wait for a limiter, so together they get the share of one request.
 	retiredUploadMutex, retiredDownloadMutex sync.Mutex
 }
@@ -39,19 +39,29 @@ func (g *guestTable) isRetiredPeer(index quorum.ValidatorIndex) bool {
 	return index >= g.firstIndex && g.isRetired[g.keys[index-g.firstIndex]]
 }
 
-// SetGuests admits the first MaxGuests of joiningKeys and retiredKeys as followers, beside Config.FollowerKeys.
+func (g *guestTable) isSourcePeer(index quorum.ValidatorIndex) bool {
+	if index < g.firstIndex {
+		return false
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isSource[g.keys[index-g.firstIndex]]
+}
+
+// SetGuests admits the first MaxGuests of joiningKeys, retiredKeys and Config.SourceKeys as followers, beside Config.FollowerKeys.
 // It disconnects earlier guests that are not among them.
 func (m *Mesh) SetGuests(joiningKeys, retiredKeys []hexutil.Bytes) {
-	keys := slices.Concat(joiningKeys, retiredKeys)
+	keys := slices.Concat(joiningKeys, retiredKeys, m.config.SourceKeys)
 	isMissing, guests := make(map[string]bool), &m.authenticator.guests
 	for _, key := range keys[:min(len(keys), MaxGuests)] {
 		isMissing[string(key)] = true
 	}
 	guests.mutex.Lock()
 	defer guests.mutex.Unlock()
-	guests.isRetired = make(map[string]bool)
+	guests.isRetired, guests.isSource = make(map[string]bool), make(map[string]bool)
 	for index, key := range slices.Backward(keys) {
 		guests.isRetired[string(key)] = index >= len(joiningKeys)
+		guests.isSource[string(key)] = index >= len(joiningKeys)+len(retiredKeys)
 	}
 	for offset, key := range guests.keys {
 		if !isMissing[key] {

@@ -45,8 +45,10 @@ type Config struct {
 	PeerAddresses []string
 	// FollowerKeys holds the identity keys of the followers that may connect.
 	FollowerKeys []hexutil.Bytes
-	Logger       *slog.Logger
-	Hooks        Hooks
+	// SourceKeys are identity keys that SetGuests admits last. Such a peer only answers this node's requests.
+	SourceKeys []hexutil.Bytes
+	Logger     *slog.Logger
+	Hooks      Hooks
 }
 
 // Validate checks that the key and the addresses fit the validator set.

@@ -37,25 +37,33 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 	if err := s.backfillPreviousEpoch(ctx); err != nil {
 		return err
 	}
-	var retry backoff
+	var (
+		retry     backoff
+		peerCount int
+	)
 	for concurrency.Sleep(ctx, pollInterval) {
 		if s.config.Readiness.CheckCurrent() == nil {
 			if err := s.pruneHistory(); err != nil {
 				return err
 			}
 		}
+		previousPeerCount, mesh := peerCount, s.config.Mesh
+		if peerCount = len(mesh.ListConnectedPeers()) + len(p2p.Followers{Mesh: mesh}.ListConnectedPeers()); peerCount > previousPeerCount {
+			retry.retryTime = time.Time{} // The new peer may hold the history.
+		}
 		// A new validator may wait for hours to be admitted, which must not lengthen its retry interval.
-		if mesh := s.config.Mesh; !retry.isDue() || len(mesh.ListConnectedPeers())+len(p2p.Followers{Mesh: mesh}.ListConnectedPeers()) == 0 {
+		// For a gap that blocks execution, the backoff applies only to the warning.
+		if peerCount == 0 || (!retry.isDue() && !s.needsSkippedPayload()) {
 			continue
 		}
 		switch err := s.backfillGaps(ctx); {
 		case err == nil || ctx.Err() != nil:
 			retry = backoff{}
-		case errors.Is(err, errkind.ErrUnavailable):
+		case !errors.Is(err, errkind.ErrUnavailable):
+			return err
+		case retry.isDue():
 			retry.recordFailure()
 			s.config.Logger.Warn("no validator served the missing history", "pruned_by_all_up_to", s.pollPeerPruneLimit(ctx), "retry_in", retry.interval, "error", err)
-		default:
-			return err
 		}
 	}
 	return ctx.Err()
