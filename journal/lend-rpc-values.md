@@ -16,7 +16,7 @@ That proves presence, but a whole list exceeds the gas of a transaction. Lists a
 | `getDeposit`: last 4 bytes of the txid | Refusal of a mistyped output | Accept a mistake in those bytes | Unchanged: the other 28 bytes name the deposit |
 | `getPosition`: debt | Limit and approval for `all` | Turn a full repayment into a partial one | Verified |
 | `getParameters`, `getMaxPriceChange` | Signed by `configure`; skipping a flag | Choose parameters; drop a change | Verified; every flag is sent |
-| `getVersion` | Choice of function; price check for version 1; end of an upgrade | Skip the check; leave an upgrade incomplete | Lowest answer; `completeUpgrade` is always sent. A false version 1 can still refuse a rotation command, or make `price --force` subject to the bound. |
+| `getVersion` | Choice of function; price check for version 1; end of an upgrade | Skip the check; leave an upgrade incomplete | Lowest answer; `completeUpgrade` is always sent. A refusal for version 1 is checked with the other nodes. |
 | `getPrice` | Price check for version 1 | Skip the check | Verified |
 | Token and keys with `--contract` | Recipient of `transfer`, `mint` and approvals | Report success at another address | Verified for commands that sign. `address --contract` trusts the node, as documented. |
 | Keys, compared with the record | Refusal; index of a new key in the record | Refuse any command; shift the index | Refusal checked with the others; record written from verified reads. The first node can hide a new key, so `address` prints the older key's address. |
@@ -27,5 +27,8 @@ That proves presence, but a whole list exceeds the gas of a transaction. Lists a
 | `getOutput`: script hash | Key version of a small release | Nothing: the contract checks it | |
 | `PayoutCreated` logs | Hash of a receipt for the custodian | Nothing: the receipt is verified | Unchanged |
 | All reads of `status`, `balance`, `position`, `positions`, `output`, `payouts`, `keys`, `find` and `reconcile` | Printed | Print a wrong answer | Unchanged, and documented as one node's statement |
+
+`pinchain network` asks the operator's own node, signs a local file, and checks its success against an epoch that it verifies from the genesis file.
+`status` and `verify` sign nothing.
 
 With one `--rpc` node t is 0, so only the verified rows hold against it.

@@ -1,6 +1,7 @@
 package lend_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/big"
@@ -21,10 +22,10 @@ type member struct {
 	lend.Node
 	mutex *sync.Mutex
 
-	isPaused, omitsLogs bool
-	refusal             error
-	nonceOffset         int
-	gasShift            uint
+	isPaused, omitsLogs, reportsVersion1 bool
+	refusal                              error
+	nonceOffset                          int
+	gasShift                             uint
 }
 
 func serveRequest[Result any](ctx context.Context, m member, answer func() (Result, error)) (result Result, _ error) {
@@ -40,6 +41,9 @@ func serveRequest[Result any](ctx context.Context, m member, answer func() (Resu
 }
 
 func (m member) CallContract(ctx context.Context, message ethereum.CallMsg, number *big.Int) ([]byte, error) {
+	if m.reportsVersion1 && bytes.Equal(message.Data, binding.PackGetVersion()) {
+		return common.Hash{}.Bytes(), nil
+	}
 	return serveRequest(ctx, m, func() ([]byte, error) { return m.Node.CallContract(ctx, message, number) })
 }
 
@@ -79,7 +83,7 @@ func (f *fixture) newGroup(faulty member) *lend.NodeGroup {
 
 func TestFaultyFirstNodeCannotPreventAnOperation(t *testing.T) {
 	for name, faulty := range map[string]member{
-		"paused": {isPaused: true}, "refusing": {refusal: errors.New("refused")},
+		"paused": {isPaused: true}, "refusing": {refusal: errors.New("refused")}, "old version": {reportsVersion1: true},
 		"old nonce": {nonceOffset: -1}, "future nonce": {nonceOffset: 1}, "low estimate": {gasShift: 20},
 	} {
 		t.Run(name, func(t *testing.T) {

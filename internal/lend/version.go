@@ -43,10 +43,14 @@ func readAddedView[Result any](ctx context.Context, r *Reader, input []byte, unp
 
 // CheckCurrentVersion returns ErrUpgradeRequired if the contract has version 1.
 func (r *Reader) CheckCurrentVersion(ctx context.Context) error {
-	version, err := r.GetVersion(ctx)
-	if err == nil && version < accountListVersion {
-		return ErrUpgradeRequired
-	}
+	deployment := r.Deployment
+	_, err := QueryAnyNode(ctx, r.node, func(ctx context.Context, node Node) (uint8, error) {
+		version, err := NewReader(node, deployment).GetVersion(ctx)
+		if err == nil && version < accountListVersion {
+			err = ErrUpgradeRequired
+		}
+		return version, err
+	})
 	return err
 }
 
