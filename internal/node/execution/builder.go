@@ -134,7 +134,7 @@ func (b *blockBuilder) finishRuns() {
 }
 
 func (b *blockBuilder) skipTransaction(raw []byte, reason error) {
-	b.block.Skipped = append(b.block.Skipped, SkippedTransaction{Hash: crypto.Keccak256Hash(raw), Reason: reason, IsDeferred: isDeferral(reason)})
+	b.block.Skipped = append(b.block.Skipped, SkippedTransaction{Hash: crypto.Keccak256Hash(raw), Reason: reason, IsDeferred: isDeferral(reason), ByteCount: len(raw)})
 }
 
 // takeOptimisticOutcome returns nil unless next has an optimistic outcome that holds on the current

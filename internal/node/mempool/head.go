@@ -26,6 +26,8 @@ type chainHead struct {
 	header      *types.Header
 	nextBaseFee int64
 	state       State
+	// restrictsDelegated is the result of unpaidLimiter.isRestricted.
+	restrictsDelegated bool
 }
 
 // syncHead applies the newly executed blocks to the pool. Every operation starts with it, so a
@@ -70,8 +72,10 @@ func (m *Machine) advanceHead(latest *execution.Block) (*chainHead, error) {
 	}
 	for index := 1; index < len(blocks); index++ {
 		m.recordUsage(blocks[index-1], blocks[index])
+		m.unpaid.addBlock(blocks[index-1], blocks[index])
 		m.applyBlock(blocks[index])
 	}
+	head.restrictsDelegated = m.unpaid.isRestricted(latest)
 	m.head.Store(head)
 	m.payloads.setExecutedHeight(head.Height())
 	return head, nil
@@ -132,7 +136,9 @@ func (m *Machine) applyBlock(block *execution.Block) {
 			t.removeEntry(executed, nil)
 		}
 		t.advanceNonce(a, transaction.Nonce()+1, now)
-		a.advancedAt = now
+		if a.advancedAt = now; len(a.entries) > 0 {
+			deductCost(&a.balance, uint256.MustFromBig(transaction.Cost()))
+		}
 	}
 	for _, skipped := range block.Skipped {
 		if e := t.entryByHash[skipped.Hash]; e != nil && skipped.IsDeferred {
@@ -149,6 +155,8 @@ func (m *Machine) applyBlock(block *execution.Block) {
 type senderState struct {
 	nonce   uint64
 	balance uint256.Int
+	// isDelegated means that the account has EIP-7702 code.
+	isDelegated bool
 }
 
 // accessSenders reads the state of addresses without the mutex. It then updates their accounts and
@@ -169,6 +177,7 @@ func (m *Machine) accessSenders(addresses []common.Address, access func(map[comm
 			for _, address := range addresses {
 				if a := m.table.accountByAddress[address]; a != nil {
 					a.balance, a.readHeight, a.isStale = senders[address].balance, head.Height(), false
+					a.isDelegated = senders[address].isDelegated
 					m.table.advanceNonce(a, senders[address].nonce, m.config.Now())
 				}
 			}
@@ -188,10 +197,11 @@ func (h *chainHead) readSenders(addresses []common.Address) (map[common.Address]
 		}
 		nonce, nonceErr := h.state.GetNonce(address)
 		balance, balanceErr := h.state.GetBalance(address)
-		if err := errors.Join(nonceErr, balanceErr); err != nil {
+		code, codeErr := h.state.GetCode(address)
+		if err := errors.Join(nonceErr, balanceErr, codeErr); err != nil {
 			return nil, fmt.Errorf("read account %s: %w", address, err)
 		}
-		senders[address] = senderState{nonce: nonce, balance: *balance}
+		senders[address] = senderState{nonce: nonce, balance: *balance, isDelegated: len(code) > 0}
 	}
 	return senders, nil
 }

@@ -57,6 +57,7 @@ type Chain interface {
 type State interface {
 	GetNonce(common.Address) (uint64, error)
 	GetBalance(common.Address) (*uint256.Int, error)
+	GetCode(common.Address) ([]byte, error)
 }
 
 // Config describes a node to its pool. No function may block.
@@ -114,6 +115,7 @@ type Machine struct {
 	estimator                    *estimator
 	capacity                     *capacityModel
 	backlog                      backlog
+	unpaid                       unpaidLimiter
 	lastRefusal                  refusal
 	congestedAt, catchingUpUntil time.Time
 	forwarder                    forwarder

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 )
 
 // offer is what a transaction bids and asks for. It needs no sender recovery.
@@ -81,9 +82,10 @@ func rankBlocked(e *entry, senderNonce uint64) rank {
 
 // iterateExecutable yields the entries of a that can execute in turn from nonce on, each with the lowest
 // effective tip so far. Of several eligible and affordable variants it takes the one with the highest tip.
-func (a *account) iterateExecutable(nonce uint64, baseFee int64, isEligible func(*entry) bool) iter.Seq2[*entry, int64] {
+func (a *account) iterateExecutable(nonce uint64, head *chainHead, isEligible func(*entry) bool) iter.Seq2[*entry, int64] {
 	return func(yield func(*entry, int64) bool) {
-		balance, tip := a.balance, int64(math.MaxInt64)
+		balance, byteCount := a.forecastSpending(nonce)
+		baseFee, tip := head.nextBaseFee, int64(math.MaxInt64)
 		for entries := a.entries[a.findNonce(nonce):]; ; nonce++ {
 			var best *entry
 			for ; len(entries) > 0 && entries[0].nonce == nonce; entries = entries[1:] {
@@ -94,11 +96,37 @@ func (a *account) iterateExecutable(nonce uint64, baseFee int64, isEligible func
 			if best == nil || best.getTip(baseFee) < 0 {
 				return
 			}
+			if byteCount += best.byteCount; byteCount > restrictedSenderBytes && a.isDelegated && head.restrictsDelegated {
+				return
+			}
 			balance.Sub(&balance, &best.cost)
 			if tip = min(tip, best.getTip(baseFee)); !yield(best, tip) {
 				return
 			}
 		}
+	}
+}
+
+// forecastSpending returns the balance after the ordered entries of a below nonce, and their size. Of several
+// variants it counts the one that was ordered last.
+func (a *account) forecastSpending(nonce uint64) (balance uint256.Int, byteCount int) {
+	balance = a.balance
+	for entries := a.entries[:a.findNonce(nonce)]; len(entries) > 0; {
+		ordered := entries[0]
+		for ; len(entries) > 0 && entries[0].nonce == ordered.nonce; entries = entries[1:] {
+			if entries[0].orderedHeight > ordered.orderedHeight {
+				ordered = entries[0]
+			}
+		}
+		deductCost(&balance, &ordered.cost)
+		byteCount += ordered.byteCount
+	}
+	return balance, byteCount
+}
+
+func deductCost(balance, cost *uint256.Int) {
+	if _, isNegative := balance.SubOverflow(balance, cost); isNegative {
+		balance.Clear()
 	}
 }
 
@@ -112,7 +140,7 @@ type rankedEntry struct {
 // appendRanked appends the executable entries of a from nonce on.
 func (m *Machine) appendRanked(ranked []rankedEntry, a *account, nonce uint64) []rankedEntry {
 	var previous rank
-	for e, tip := range a.iterateExecutable(nonce, m.head.Load().nextBaseFee, func(*entry) bool { return true }) {
+	for e, tip := range a.iterateExecutable(nonce, m.head.Load(), func(*entry) bool { return true }) {
 		duration := m.estimateDuration(&e.offer)
 		previous = rank{tip, previous.senderDuration + duration, max(previous.sequence, e.sequence)}
 		ranked = append(ranked, rankedEntry{e, previous, duration})

@@ -48,8 +48,8 @@ type entry struct {
 // account exists while its sender has an entry.
 type account struct {
 	address common.Address
-	// nonce follows executed transactions. It can lag after an EIP-7702 authorization, and balance
-	// after any block, until the next state read.
+	// nonce follows executed transactions. It can lag after an EIP-7702 authorization until the next state read.
+	// Until then, balance counts the highest cost of each executed transaction, and no income.
 	senderState
 	// readHeight is that of the last state read. isStale means that execution has rejected an entry since.
 	readHeight protocol.Height

@@ -71,7 +71,7 @@ func (s *sweep) advanceSubmissionWaits(a *account) {
 	}
 	var previous *Submission
 	nonce := a.nonce
-	for e, tip := range a.iterateExecutable(nonce, s.head.Load().nextBaseFee, func(e *entry) bool { return e.submission != nil }) {
+	for e, tip := range a.iterateExecutable(nonce, s.head.Load(), func(e *entry) bool { return e.submission != nil }) {
 		submission := e.submission
 		if !s.isOrdered(e) && submission.isHeldBack {
 			break
@@ -97,7 +97,7 @@ func (s *sweep) advanceLateWaits(a *account) {
 	isTimed := func(e *entry) bool { return e.isWitnessed() || (e.late != nil && !e.late.waitingSince.IsZero()) }
 	var previous *lateState
 	nonce := a.nonce
-	for e, tip := range a.iterateExecutable(nonce, s.head.Load().nextBaseFee, isTimed) {
+	for e, tip := range a.iterateExecutable(nonce, s.head.Load(), isTimed) {
 		state := e.late
 		if e.needsRelay(s.now) {
 			s.dueForRelay = append(s.dueForRelay, e)

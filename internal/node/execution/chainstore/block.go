@@ -43,6 +43,8 @@ type SkippedTransaction struct {
 	// IsDeferred means that the entry may execute in a later block: the work budget cut this one, a nonce gap
 	// precedes the entry, or its fee cap is below the base fee. Otherwise it was rejected for its own fault.
 	IsDeferred bool
+	// ByteCount is the length of the entry.
+	ByteCount int
 }
 
 // Height returns the block number.

@@ -87,3 +87,6 @@ func (s State) GetBalance(address common.Address) (*uint256.Int, error) {
 	}
 	return &uint256.Int{2: 1}, nil
 }
+
+// GetCode implements mempool.State. No sender is delegated.
+func (State) GetCode(common.Address) ([]byte, error) { return nil, nil }
