@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
@@ -130,6 +131,14 @@ func (s *State) newSimulation(call ethereum.CallMsg) (*simulation, error) {
 	if err != nil {
 		return nil, &CallError{err}
 	}
+	code, err := s.GetCode(call.From)
+	if err != nil {
+		return nil, err
+	}
+	// The check loads the code of a delegated sender, which is metered work. It would refuse any other sender with code.
+	if _, isDelegated := types.ParseDelegation(code); !isDelegated {
+		message = message.SkipEOACheck()
+	}
 	view, err := s.processor.views.GetView(s.header.Payload.Pin.Hash)
 	if err != nil {
 		return nil, fmt.Errorf("view at the pin of block %d: %w", s.header.Payload.Height, err)
@@ -228,7 +237,7 @@ func convertCall(call ethereum.CallMsg, baseFee *big.Int) (*core.Message, error)
 		AccessList:            call.AccessList,
 		SetCodeAuthorizations: call.AuthorizationList,
 	}
-	return message.SkipNonceCheck().SkipEOACheck().SkipGasLimitCapCheck(), nil
+	return message.SkipNonceCheck().SkipGasLimitCapCheck(), nil
 }
 
 // convertAmount treats a nil amount as zero.

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -117,7 +119,25 @@ func (e environment) traceMessage(ctx context.Context, overlay *state.Overlay, m
 	}, describeMessage(message), message.From)
 	// The exit of the outermost frame is reported last, because the meter can fail a message after it.
 	inner, topFrameGas := *hooks, uint64(0)
+	// entryLogIndexes has logIndex at the entry of each open frame. A revert discards the later logs.
+	var entryLogIndexes []uint
+	inner.OnEnter = func(depth int, opcode byte, caller, callee common.Address, input []byte, gas uint64, value *big.Int) {
+		entryLogIndexes = append(entryLogIndexes[:depth], logIndex)
+		if hooks.OnEnter != nil {
+			hooks.OnEnter(depth, opcode, caller, callee, input, gas, value)
+		}
+	}
+	// A tracer can make an opcode arbitrarily slow, so gas does not bound the time between two jumps.
+	inner.OnOpcode = func(programCounter uint64, opcode byte, gas, cost uint64, scope tracing.OpContext, returnData []byte, depth int, err error) {
+		interruptIfDone(ctx)
+		if hooks.OnOpcode != nil {
+			hooks.OnOpcode(programCounter, opcode, gas, cost, scope, returnData, depth, err)
+		}
+	}
 	inner.OnExit = func(depth int, output []byte, gasUsed uint64, err error, isReverted bool) {
+		if isReverted {
+			logIndex = entryLogIndexes[depth]
+		}
 		if topFrameGas = gasUsed; depth > 0 {
 			hooks.OnExit(depth, output, gasUsed, err, isReverted)
 		}

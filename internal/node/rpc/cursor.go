@@ -54,10 +54,14 @@ func (c *cursor) resolveLastHeight(chain snapshot) (protocol.Height, error) {
 	return chain.resolveHeight(c.lastBlock)
 }
 
-// skipExistingBlocks makes c deliver only the blocks that enter its range after chain.
+// skipExistingBlocks makes c deliver only the blocks that enter its range after chain. It fails if the first one exists and is unreadable.
 func (c *cursor) skipExistingBlocks(chain snapshot) error {
 	lastHeight, err := c.resolveLastHeight(chain)
-	c.nextHeight = max(c.nextHeight, lastHeight+1)
+	if c.nextHeight = max(c.nextHeight, lastHeight+1); err == nil && c.nextHeight <= chain.latest {
+		if _, isHeight := c.lastBlock.Height(); !isHeight {
+			_, err = c.listChanges(chain, c.nextHeight)
+		}
+	}
 	return err
 }
 

@@ -1,12 +1,18 @@
 package rpc
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
+	"math"
+	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/eth/tracers"
@@ -98,4 +104,53 @@ func TestTraceOfGigabytesIsRefusedAtTheResultLimit(t *testing.T) {
 	requireCode(t, pinapi.CodeInvalidParams, "size of the result", costtest.Limit{BaseBytes: maxResultBytes}.Check(t, 0, func() error {
 		return getError(node.callMethod("debug_traceCall", call, "latest", jsonObject{"tracer": "callTracer"}))
 	}))
+}
+
+func TestTraceIndexesLogsWithoutThoseOfRevertedFrames(t *testing.T) {
+	node := startNode(t)
+	emitLog := program.New().Push0().Push0().Op(vm.LOG0).Bytes()
+	reverting, succeeding := common.Address{0xaa}, common.Address{0xbb}
+	overrides := map[common.Address]jsonObject{
+		succeeding: {"code": hexutil.Bytes(emitLog)},
+		reverting:  {"code": hexutil.Bytes(program.New().Append(emitLog).Call(nil, succeeding, 0, 0, 0, 0, 0).Push0().Push0().Op(vm.REVERT).Bytes())},
+	}
+	code := program.New().Append(emitLog).Call(nil, reverting, 0, 0, 0, 0, 0).Append(emitLog).Call(nil, succeeding, 0, 0, 0, 0, 0).Append(emitLog)
+	frame := decodeResult[callFrame](node, "debug_traceCall", jsonObject{"data": hexutil.Bytes(code.Bytes())}, "latest",
+		jsonObject{"tracer": "callTracer", "tracerConfig": jsonObject{"withLog": true}, "stateOverrides": overrides})
+	require.Equal(t, []struct{ Index hexutil.Uint }{{0}, {1}, {3}}, frame.Logs)
+}
+
+func TestTraceStopsInCodeWithoutJumps(t *testing.T) {
+	node := startNode(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	recorder := mustSucceed(tracer.New(tracer.Config{}, new(tracers.Context), execution.NewChainConfig(node.Network), func(int) error { return nil }))(t)
+	hooks, opcodeCount := recorder.GetHooks(), 0
+	hooks.OnOpcode = func(uint64, byte, uint64, uint64, tracing.OpContext, []byte, int, error) {
+		opcodeCount++
+		cancel()
+	}
+	err := node.GetHeadState().TraceCall(ctx, ethereum.CallMsg{Data: bytes.Repeat([]byte{byte(vm.JUMPDEST)}, 1000)}, hooks)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, 1, opcodeCount)
+}
+
+func TestTracersAcceptEveryOpcodeWithMissingOrExtremeOperands(t *testing.T) {
+	node := startNode(t)
+	members := jsonObject{}
+	for _, name := range []string{"callTracer", "flatCallTracer", "prestateTracer", "4byteTracer", "erc7562Tracer", "keccak256PreimageTracer"} {
+		members[name] = jsonObject{}
+	}
+	prefixes := [][]byte{nil, program.New().Push(1).Bytes()}
+	for _, operand := range []*big.Int{big.NewInt(math.MaxInt64), new(big.Int).SetUint64(math.MaxUint64), common.MaxHash.Big()} {
+		prefixes = append(prefixes, bytes.Repeat(program.New().Push(operand).Bytes(), 7))
+	}
+	for _, prefix := range prefixes {
+		for opcode := range 256 {
+			code := append(hexutil.Bytes(slices.Clone(prefix)), byte(opcode))
+			for _, options := range []jsonObject{{"tracer": "muxTracer", "tracerConfig": members}, {}} {
+				require.NoError(t, getError(node.callMethod("debug_traceCall", jsonObject{"data": code}, "latest", options)), code.String())
+			}
+		}
+	}
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
-
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
@@ -26,6 +24,8 @@ type rpcError struct {
 	code    int
 	message string
 	data    any
+	// encoding is the JSON of the object, or nil if the transport encodes it.
+	encoding []byte
 }
 
 func newError(code int, format string, args ...any) *rpcError {
@@ -35,6 +35,9 @@ func newError(code int, format string, args ...any) *rpcError {
 func (e *rpcError) Error() string  { return e.message }
 func (e *rpcError) ErrorCode() int { return e.code }
 func (e *rpcError) ErrorData() any { return e.data }
+
+// GetEncoding implements jsonrpc.EncodedError.
+func (e *rpcError) GetEncoding() []byte { return e.encoding }
 
 // refusal marks an error of the mempool, which rejects input with go-ethereum's plain error
 // values. Any other error without a known kind is a local failure.
@@ -61,7 +64,6 @@ func checkLimit[Count int | uint64](name string, count, limit Count) error {
 // may name local paths, instead of sending it, and stops the server on corrupt data.
 func (s *Server) convertError(err error) *rpcError {
 	converted, isConverted := errors.AsType[*rpcError](err)
-	revert, isRevert := errors.AsType[*execution.RevertError](err)
 	_, isRefusal := errors.AsType[refusal](err)
 	_, isFailedCall := errors.AsType[*execution.CallError](err)
 	switch {
@@ -72,8 +74,6 @@ func (s *Server) convertError(err error) *rpcError {
 		return newError(pinapi.CodeSyncing, "node is stopping")
 	case isConverted:
 		return converted
-	case isRevert:
-		return &rpcError{code: pinapi.CodeReverted, message: revert.Error(), data: hexutil.Bytes(revert.Data)}
 	case errors.Is(err, fairshare.ErrQueueTimeout):
 		return newError(pinapi.CodeOverloaded, "node is overloaded: %v", err)
 	case errors.Is(err, mempool.ErrOverloaded), errors.Is(err, jsonrpc.ErrOutOfMemory):

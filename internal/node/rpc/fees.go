@@ -15,10 +15,15 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// MaxPriorityFeePerGas implements eth_maxPriorityFeePerGas.
-func (api ethAPI) MaxPriorityFeePerGas() *hexutil.Big {
-	tip, _ := api.server.suggestTip(api.server.takeSnapshot())
-	return (*hexutil.Big)(tip)
+// MaxPriorityFeePerGas implements eth_maxPriorityFeePerGas. Like a send, it does not wait for a worker.
+func (api ethAPI) MaxPriorityFeePerGas(ctx context.Context) (json.RawMessage, error) {
+	return api.server.admitRequest(ctx, func(context.Context) (any, error) {
+		if err := api.server.config.Checkpoints.CheckCurrent(); err != nil {
+			return nil, err
+		}
+		tip, _ := api.server.suggestTip(api.server.takeSnapshot())
+		return (*hexutil.Big)(tip), nil
+	})
 }
 
 // GasPrice implements eth_gasPrice: twice the latest base fee, plus the suggested tip. Clients estimate gas

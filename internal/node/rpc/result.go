@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 )
@@ -18,11 +21,16 @@ const (
 	topicJSONBytes       = 69
 	receiptJSONBytes     = 1100
 	transactionJSONBytes = 800
+	// revertByteJSONBytes counts a byte of revert data in hex, and as an escape in the decoded reason.
+	revertByteJSONBytes = len("00") + len(`\u0000`)
 )
 
 // encodeResult returns the JSON of the result of handle. It reserves the memory of a large one first.
 func encodeResult(ctx context.Context, handle handler) (json.RawMessage, error) {
 	result, err := handle(ctx)
+	if revert, isRevert := errors.AsType[*execution.RevertError](err); isRevert {
+		return nil, encodeRevert(ctx, revert)
+	}
 	if encoding, isEncoded := result.(json.RawMessage); isEncoded || err != nil {
 		return encoding, err
 	}
@@ -30,6 +38,16 @@ func encodeResult(ctx context.Context, handle handler) (json.RawMessage, error) 
 		return nil, err
 	}
 	return encodeValue(result)
+}
+
+// encodeRevert returns the error reply for revert, whose size a caller controls like that of a result.
+func encodeRevert(ctx context.Context, revert *execution.RevertError) error {
+	if err := reserveResult(ctx, revertByteJSONBytes*len(revert.Data)); err != nil {
+		return err
+	}
+	reply := &rpcError{code: pinapi.CodeReverted, message: revert.Error(), data: hexutil.Bytes(revert.Data)}
+	reply.encoding = jsonrpc.EncodeError(reply)
+	return reply
 }
 
 // encodeValue is json.Marshal, which would scan an encoded value again, and copy a hex string three times.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 
@@ -68,12 +69,18 @@ func (s *Server) startSubscription(ctx context.Context, position cursor, weight 
 	return subscription.ID, nil
 }
 
+// isPermanentReadError reports whether a cursor would fail with err again. A cursor fails with codeRefused only for a timeout.
+func isPermanentReadError(err error) bool {
+	reply, hasFailed := errors.AsType[*rpcError](err)
+	return hasFailed && reply.code != pinapi.CodeSyncing && reply.code != pinapi.CodeOverloaded && reply.code != codeRefused
+}
+
 // followChain publishes the changes of position until ctx ends. They are written after the worker is
 // released, so a slow subscriber delays no other request.
 func (s *Server) followChain(ctx context.Context, subscription *jsonrpc.Subscription, position *cursor) {
+	var readErr error
 	readNotifications := func(ctx context.Context) (encodings []json.RawMessage) {
-		// After an error, the next certificate continues at the cursor.
-		_, _ = s.serveScan(ctx, func(ctx context.Context, chain snapshot) (_ any, err error) {
+		_, readErr = s.serveScan(ctx, func(ctx context.Context, chain snapshot) (_ any, err error) {
 			encodings, err = position.readChanges(ctx, chain, maxNotificationBytes)
 			return nil, err
 		})
@@ -81,7 +88,13 @@ func (s *Server) followChain(ctx context.Context, subscription *jsonrpc.Subscrip
 	}
 	for ctx.Err() == nil {
 		certified, changed := s.config.Checkpoints.Certified().Watch()
-		if subscription.Publish(ctx, readNotifications) == 0 || position.nextHeight > certified.Height {
+		publishedCount := subscription.Publish(ctx, readNotifications)
+		if isPermanentReadError(readErr) {
+			subscription.CloseWithError(readErr)
+			return
+		}
+		// After any other error, the next certificate continues at the cursor.
+		if publishedCount == 0 || position.nextHeight > certified.Height {
 			select {
 			case <-changed:
 			case <-ctx.Done():

@@ -101,7 +101,7 @@ func TestSyncingNodeAnswersOnlyAboutItself(t *testing.T) {
 
 	raw := hexutil.Bytes(node.SignCall(node.Accounts[0], nil, nil))
 	for _, requests := range []map[string][]any{listLookups(block), listBlockReads(block), {
-		"eth_blockNumber": nil, "eth_gasPrice": nil, "eth_getTransactionByHash": {common.Hash{}}, "eth_getTransactionReceipt": {common.Hash{}},
+		"eth_blockNumber": nil, "eth_gasPrice": nil, "eth_maxPriorityFeePerGas": nil, "eth_getTransactionByHash": {common.Hash{}}, "eth_getTransactionReceipt": {common.Hash{}},
 		"eth_sendRawTransaction": {raw}, "pin_sendRawTransactionWithProof": {raw},
 		"pin_getReorgs": {0, 1}, "pin_getAnchors": {0, 1}, "pin_getAnchorConflicts": {0, 1}, "pin_getBlockSummaries": {0, 1},
 		"pin_getHeaders": {0, 1},

@@ -178,3 +178,15 @@ func TestColdAccountsBeyondTheDiscountCostMore(t *testing.T) {
 	below, at, above := measureWork(rates.DiscountedAccounts-1), measureWork(rates.DiscountedAccounts), measureWork(rates.DiscountedAccounts+1)
 	require.Equal(t, at-below+rates.ExcessColdAccount, above-at)
 }
+
+func TestEstimateCoversTheCodeOfADelegatedSender(t *testing.T) {
+	t.Parallel()
+	code := program.New().Mstore(newBLSMultiplicationLoop(t).input, 0)
+	code.StaticCall(nil, getPrecompileAddress(t, "BLS12_G1MSM"), 0, len(newBLSMultiplicationLoop(t).input), 0, 0)
+	h := newHarness(t, workload{code: code.Append(make([]byte, protocol.GetCurrentRules().Rates.FreeCodeBytes)).Bytes()}, 1)
+	sender := h.Accounts[0]
+	h.DelegateAccount(sender, helper)
+	estimate, err := h.GetHeadState().EstimateGas(t.Context(), ethereum.CallMsg{From: sender.Address, To: &target, Value: common.Big1})
+	require.NoError(t, err)
+	require.Equal(t, types.ReceiptStatusSuccessful, executePaidCall(t, h, &target, estimate, nil).Status)
+}

@@ -1,11 +1,15 @@
 package jsonrpc
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
+	"net/netip"
 	"os"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,4 +149,29 @@ func TestClientThatReadsNoRepliesIsNotReadAndIsDisconnected(t *testing.T) {
 	}
 	server.waitUntil(func() bool { return server.GetMemoryUsage() == 0 })
 	require.Less(t, server.startedCount.Load(), int64(3*maxWebSocketRequests))
+}
+
+func TestConnectionsLeaveMostDescriptorsToTheStores(t *testing.T) {
+	const descriptorLimit = 4096
+	var original syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: original.Max}))
+	server := newTestServer(t)
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original))
+	for range descriptorLimit {
+		server.connectionMemory.NewLease(server.clients.NewClient(netip.Addr{}), func() {}).Resize(connectionOverheadBytes)
+	}
+	require.EqualValues(t, descriptorLimit/4, server.GetMemoryUsage()/connectionOverheadBytes)
+}
+
+func TestRepeatedPanicsAreLoggedOnce(t *testing.T) {
+	var log bytes.Buffer
+	server := newTestServer(t)
+	server.logger = slog.New(slog.NewTextHandler(&log, nil))
+	for range 10 {
+		reply, err := server.answerText([]byte(`{"jsonrpc":"2.0","id":1,"method":"test_panic"}`))
+		require.NoError(t, err)
+		require.Contains(t, string(reply), "crashed")
+	}
+	require.Equal(t, 1, bytes.Count(log.Bytes(), []byte("RPC method panicked")))
 }

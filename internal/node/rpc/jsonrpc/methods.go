@@ -87,7 +87,9 @@ func (s *Server) invokeMethod(ctx context.Context, m *method, arguments []reflec
 // recoverPanic keeps a bug that a request can reach from stopping the node.
 func (s *Server) recoverPanic(m *method, err *error) {
 	if cause := recover(); cause != nil {
-		s.logger.Error("RPC method panicked", "method", m.name, "cause", cause, "stack", string(debug.Stack()))
+		s.panicLog.Do(func() {
+			s.logger.Error("RPC method panicked", "method", m.name, "cause", cause, "stack", string(debug.Stack()))
+		})
 		*err = newError(pinapi.CodeInternal, "method handler crashed")
 	}
 }

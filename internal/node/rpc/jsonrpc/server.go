@@ -16,13 +16,19 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 // Server dispatches messages to methods. It is safe for concurrent use.
 type Server struct {
 	logger *slog.Logger
+	// panicLog bounds the log text that requests can cause.
+	panicLog rate.Sometimes
 	// methods maps each name to its *method.
 	methods sync.Map
 
@@ -38,8 +44,9 @@ type Server struct {
 func NewServer(workers *fairshare.Pool, throttle *fairshare.Throttle, logger *slog.Logger) *Server {
 	return &Server{
 		logger:           logger,
+		panicLog:         rate.Sometimes{Interval: time.Minute},
 		clients:          fairshare.NewRegistry(),
-		connectionMemory: fairshare.NewQuota(connectionBudgetBytes, connectionIdleTimeout),
+		connectionMemory: fairshare.NewQuota(min(connectionBudgetBytes, int64(process.GetConnectionLimit())*connectionOverheadBytes), connectionIdleTimeout),
 		waitingMemory:    fairshare.NewQuota(waitingBudgetBytes, waitingIdleTimeout),
 		messageMemory:    fairshare.NewQuota(messageBudgetBytes, transferIdleTimeout),
 		workers:          workers,

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"strings"
 
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"github.com/gorilla/websocket"
 )
 
 // These have go-ethereum's codes and texts, on which clients match.
@@ -66,6 +68,13 @@ func (s *Subscription) Publish(ctx context.Context, readResults func(context.Con
 
 // Disconnect closes the subscriber's connection. The protocol has no other way to end a subscription visibly.
 func (s *Subscription) Disconnect() { s.socket.abortTransfers() }
+
+// CloseWithError is Disconnect with a close frame that has the start of the text of cause. It blocks for up to shutdownTimeout.
+func (s *Subscription) CloseWithError(cause error) {
+	const maxReasonBytes = 123 // RFC 6455, section 5.5
+	reason := cause.Error()
+	s.socket.sendClose(websocket.CloseInternalServerErr, strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""))
+}
 
 // Unsubscribe ends a subscription of the connection that called the method whose context is ctx.
 func Unsubscribe(ctx context.Context, id ethrpc.ID) error {

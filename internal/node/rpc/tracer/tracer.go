@@ -6,12 +6,14 @@ package tracer
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	"github.com/ethereum/go-ethereum/eth/tracers/logger"
 	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // Fills tracers.DefaultDirectory.
@@ -136,6 +138,10 @@ func (t *Tracer) exitFrame(depth int, output []byte, gasUsed uint64, err error, 
 }
 
 func (t *Tracer) recordOpcode(programCounter uint64, opcode byte, gas, cost uint64, scope tracing.OpContext, returnData []byte, depth int, err error) {
+	// Native tracers read operands without a check of the stack. They get the error from the exit of the frame.
+	if _, lacksOperands := errors.AsType[*vm.ErrStackUnderflow](err); lacksOperands && t.config.Tracer != "" {
+		return
+	}
 	for _, member := range t.chargeEvent(t.sizes.estimateOpcode(opcode, scope, returnData)) {
 		if member.OnOpcode != nil {
 			member.OnOpcode(programCounter, opcode, gas, cost, scope, returnData, depth, err)
