@@ -57,7 +57,7 @@ type SyncStatus struct {
 	SnapshotHeight uint64 `json:"snapshotHeight"`
 	// MissingBlockCount is the number of local blocks that are pruned, or not yet backfilled with their certificates.
 	MissingBlockCount uint64 `json:"missingBlockCount"`
-	// MissingBranchCount is the number of reorgs whose orphaned external bodies may be missing.
+	// MissingBranchCount is the number of external branches, pinned or orphaned, whose bodies may be missing.
 	MissingBranchCount uint64 `json:"missingBranchCount"`
 	// FirstRetainedHeight is the lowest block above the genesis that the node holds or will backfill.
 	// It is 0 if no history is pruned.

@@ -90,7 +90,7 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 	printRow("State", "%s", state)
 	printRow("Stage", "%s", status.Sync)
 	if sync := status.Sync; sync.MissingBlockCount+sync.MissingBranchCount > 0 {
-		printRow("Missing history", "%d blocks, %d orphaned external branches", sync.MissingBlockCount, sync.MissingBranchCount)
+		printRow("Missing history", "%d blocks, %d external branches", sync.MissingBlockCount, sync.MissingBranchCount)
 	}
 	printRow("Network", "chain ID %d, genesis hash %s", status.ChainID, status.GenesisHash)
 	if status.RulesVersion > 0 { // A node of release 0.1.0 reports no epoch.

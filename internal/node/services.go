@@ -36,6 +36,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		"rpc":       v.server.Run,
 		"progress":  v.logProgress,
 		"resources": v.monitorResources,
+		"lookahead": v.controlLookahead,
 		"views":     v.retainViews,
 		"stores":    v.storeMonitor.Run,
 		"cleanup":   v.removeReplacedData,
@@ -63,21 +64,9 @@ func (services serviceTable) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// runConsensus starts the engine once the observer has the headers of the genesis pin and of the
-// finalized pin, against which the next pin proof is verified.
+// runConsensus starts the engine once the observer has the header of the finalized pin, against
+// which the next pin proof is verified.
 func (v *validator) runConsensus(ctx context.Context, e *epoch) error {
-	expected := e.network.External.Pin()
-	if v.observer.Headers().Get(expected.Hash) == nil {
-		v.logger.Info("consensus starts once an external peer delivers the genesis pin", "pin", expected.String())
-	}
-	header, err := v.observer.WaitHeader(ctx, expected.Hash)
-	if err != nil {
-		return err
-	}
-	if actual := header.Ref(); !actual.Equal(expected) {
-		return fmt.Errorf("the genesis file gives its pin height %d and work %#x, but the external chain has height %d and work %#x",
-			expected.Height, expected.Work, actual.Height, actual.Work)
-	}
 	if err := e.pins.RestoreHeaders(ctx, v.payloads.GetPayload); err != nil {
 		return fmt.Errorf("restore the headers of the finalized pin: %w", err)
 	}

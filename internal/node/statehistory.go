@@ -8,6 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -63,12 +66,33 @@ func (v *validator) getHistory() observer.History { return observer.History{Obse
 
 // retainViews keeps the external views at the pins of all served states.
 func (v *validator) retainViews(ctx context.Context) error {
+	var reorgs []system.Reorg
 	for concurrency.Sleep(ctx, viewRetentionInterval) {
-		if height, err := v.chain.GetOldestStatePin(); err == nil {
-			v.getHistory().RetainViews(height)
-		} else if !errors.Is(err, errkind.ErrUnavailable) { // The block was pruned meanwhile.
+		var added []system.Reorg
+		oldestPin, err := v.chain.GetOldestStatePin()
+		if err == nil {
+			added, err = v.chain.ListReorgs(v.chain.Head().Load(), uint64(len(reorgs)))
+		}
+		if errors.Is(err, errkind.ErrUnavailable) || errors.Is(err, execution.ErrStatePruned) {
+			continue // The block was pruned or replaced meanwhile.
+		} else if err != nil {
 			return err
+		}
+		reorgs = append(reorgs, added...)
+		laterReorgs := reorgs[min(oldestPin.ReorgCount, uint64(len(reorgs))):]
+		v.getHistory().RetainViews(computeRetainedHeight(oldestPin.Height, laterReorgs, v.network.External.SpentWindow))
+		for _, reorg := range laterReorgs {
+			v.getHistory().RestoreOrphanedView(reorg.OldPinHash)
 		}
 	}
 	return nil
+}
+
+// computeRetainedHeight returns the argument of RetainViews. The index drops a branch that forks more than spentWindow below it.
+func computeRetainedHeight(oldestPinHeight external.Height, laterReorgs []system.Reorg, spentWindow uint32) external.Height {
+	height := oldestPinHeight
+	for _, reorg := range laterReorgs {
+		height = min(height, reorg.ForkHeight+external.Height(spentWindow))
+	}
+	return height
 }

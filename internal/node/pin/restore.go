@@ -3,6 +3,7 @@ package pin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,15 +20,32 @@ const restoreRetryInterval = 250 * time.Millisecond
 // PayloadGetter returns the finalized payload at height, or errkind.ErrUnavailable if it is not stored.
 type PayloadGetter func(height protocol.Height) (*protocol.SealedPayload, error)
 
-// RestoreHeaders returns once the observer has the header of the finalized pin, which it lacks
-// after damage to its header log. It adds the headers of the stored pin proofs, and waits for
+// RestoreHeaders returns once the observer has the header of the finalized pin, which it lacks on an empty disk
+// and after damage to its header log. It adds the headers of the stored pin proofs, and waits for
 // peers to deliver those of payloads that were pruned or skipped.
+// It fails if the pin contradicts its header, as that of a wrong genesis file can.
 func (s *Service) RestoreHeaders(ctx context.Context, getPayload PayloadGetter) error {
+	if err := s.waitForPinHeader(ctx, getPayload); err != nil {
+		return err
+	}
+	expected := s.config.Finalized.Load().Pin
+	if header := s.config.Observer.Headers().Get(expected.Hash); header != nil && !header.Ref().Equal(expected.BlockRef) {
+		return fmt.Errorf("the genesis file gives its pin height %d and work %#x, but the external chain has height %d and work %#x",
+			expected.Height, expected.Work, header.Height(), header.Ref().Work)
+	}
+	return nil
+}
+
+func (s *Service) waitForPinHeader(ctx context.Context, getPayload PayloadGetter) error {
 	finalized := s.config.Finalized.Load()
 	if s.hasPinHeader(finalized) {
 		return nil
 	}
-	s.config.Logger.Warn("consensus starts once the header of the finalized pin is restored", "pin", finalized.Pin.BlockRef)
+	if finalized.Height == 0 {
+		s.config.Logger.Info("consensus starts once a peer delivers the genesis pin", "pin", finalized.Pin.BlockRef)
+	} else {
+		s.config.Logger.Warn("consensus starts once the header of the finalized pin is restored", "pin", finalized.Pin.BlockRef)
+	}
 	headerChains, err := s.listMissingHeaderChains(ctx, finalized.Height, getPayload)
 	if err != nil {
 		return err

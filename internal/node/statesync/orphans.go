@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -12,9 +13,9 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
-// orphanBackfill fetches the external bodies that the recorded reorgs removed from the pinned chain.
-// A replay needs them, the external network has forgotten them, and a node that installed a snapshot
-// has none below its pin. It also lets the observer prune the bodies of all other forks.
+// orphanBackfill fetches the external blocks that the recorded reorgs removed from the pinned chain, and those
+// that a later reorg may remove. A replay needs them, the external network forgets them, and a node that
+// installed a snapshot has none below its pin. It also lets the observer prune the bodies of all other forks.
 type orphanBackfill struct {
 	config Config
 	// incomplete has those of the first listedCount reorgs whose bodies may be missing.
@@ -25,9 +26,14 @@ type orphanBackfill struct {
 	orphanedHeights map[external.Height]bool
 }
 
+// countMissingBranches counts the pinned chain as one branch.
 func (b *orphanBackfill) countMissingBranches() uint64 {
 	completeCount := b.completeCount.Load()
-	return b.config.Chain.Head().Load().Payload.Pin.ReorgCount - completeCount
+	pin := b.config.Chain.Head().Load().Payload.Pin
+	if b.config.Observer.HoldsPinnedBodies(pin.Hash) {
+		completeCount++
+	}
+	return pin.ReorgCount + 1 - completeCount
 }
 
 func (b *orphanBackfill) run(ctx context.Context) error {
@@ -36,21 +42,30 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		if err := b.pruneForkBodies(); err != nil {
 			return err
 		}
-		if b.countMissingBranches() == 0 || !retry.isDue() || b.config.Readiness.CheckCurrent() != nil {
+		if b.config.Readiness.CheckCurrent() != nil {
 			continue
 		}
 		head := b.config.Chain.Head().Load()
+		if err := b.config.Observer.BackfillPinnedBodies(head.Payload.Pin.Hash); err != nil {
+			return err
+		}
+		if head.Payload.Pin.ReorgCount > b.listedCount {
+			retry = backoff{}
+		} else if len(b.incomplete) == 0 || !retry.isDue() {
+			continue
+		}
 		if err := b.listReorgs(head); err != nil && !errors.Is(err, execution.ErrStatePruned) {
 			return err
 		}
 		var incomplete []system.Reorg
-		for _, reorg := range b.incomplete {
+		for _, reorg := range slices.Backward(b.incomplete) { // A branch can fork from one that a later reorg removed.
 			if err := b.config.Observer.StoreOrphanedBranch(ctx, reorg.OldPinHash, reorg.ForkHash, head.Payload.Pin.Hash); errors.Is(err, errkind.ErrUnavailable) {
 				incomplete = append(incomplete, reorg)
 			} else if err != nil {
 				return err
 			}
 		}
+		slices.Reverse(incomplete)
 		b.incomplete = incomplete
 		b.completeCount.Store(b.listedCount - uint64(len(incomplete)))
 		if len(incomplete) > 0 && ctx.Err() == nil {
@@ -71,16 +86,7 @@ func (b *orphanBackfill) pruneForkBodies() error {
 }
 
 func (b *orphanBackfill) listReorgs(head *execution.Block) error {
-	state, err := b.config.Chain.GetState(head.Height())
-	if err != nil {
-		return err
-	}
-	var added []system.Reorg
-	err = state.ReadRecords(func(records system.Records) {
-		for index := b.listedCount; index < head.Payload.Pin.ReorgCount; index++ {
-			added = append(added, records.GetReorg(index))
-		}
-	})
+	added, err := b.config.Chain.ListReorgs(head, b.listedCount)
 	if err != nil {
 		return err
 	}

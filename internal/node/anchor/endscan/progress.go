@@ -13,13 +13,13 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
 	progressFileName      = "end-scan"
+	answeredFileName      = "end-scan-answered"
 	progressFormatVersion = 1
 )
 
@@ -30,9 +30,7 @@ type position struct {
 	Epoch  quorum.Epoch
 }
 
-// progress outlasts the bodies of the scanned blocks. Its file is:
-//
-//	| format version, 1 | SHA-256 of the RLP, 32 | RLP of progress |
+// progress outlasts the bodies of the scanned blocks.
 type progress struct {
 	Scanned position
 	// End, unless zero, is the checkpoint of the end anchor in the block at Scanned.
@@ -44,18 +42,19 @@ type progress struct {
 
 func (p *progress) moveTo(scanned position) { *p = progress{Scanned: scanned, BeforeGap: p.BeforeGap} }
 
-func (p progress) encodeFile() []byte {
-	encoding := protocol.MustEncodeRLP(p)
+// encodeFile returns:
+//
+//	| format version, 1 | SHA-256 of the RLP, 32 | RLP of record |
+func encodeFile(record any) []byte {
+	encoding := protocol.MustEncodeRLP(record)
 	checksum := sha256.Sum256(encoding)
 	return slices.Concat([]byte{progressFormatVersion}, checksum[:], encoding)
 }
 
-func (s *Scanner) getProgressPath() string {
-	return s.config.FS.PathJoin(s.config.Directory, progressFileName)
-}
-
-func (s *Scanner) loadProgress() error {
-	file, err := s.config.FS.Open(s.getProgressPath())
+// loadRecord leaves record unchanged if the file is missing or damaged. The scan then repeats its work.
+func loadRecord[T any](config Config, name string, record *T) error {
+	path := config.FS.PathJoin(config.Directory, name)
+	file, err := config.FS.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -67,15 +66,17 @@ func (s *Scanner) loadProgress() error {
 	if err != nil {
 		return err
 	}
-	var saved progress
-	if rlp.DecodeBytes(content[min(len(content), 1+sha256.Size):], &saved) != nil || !bytes.Equal(saved.encodeFile(), content) {
-		return errkind.Corruptf("%s has a wrong checksum, or not format version %d", s.getProgressPath(), progressFormatVersion)
+	var saved T
+	if rlp.DecodeBytes(content[min(len(content), 1+sha256.Size):], &saved) != nil || !bytes.Equal(encodeFile(saved), content) {
+		config.Logger.Warn("scanning for end anchors again: a file has a wrong checksum or format version", "path", path, "expected_version", progressFormatVersion)
+	} else {
+		*record = saved
 	}
-	s.progress = saved
 	return nil
 }
 
-// saveProgress leaves the last progress or its predecessor after a power loss.
-func (s *Scanner) saveProgress() error {
-	return durablefs.ReplaceFile(s.config.FS, s.getProgressPath(), s.getProgressPath()+".tmp", s.encodeFile())
+// saveRecord leaves record or its predecessor after a power loss.
+func saveRecord(config Config, name string, record any) error {
+	path := config.FS.PathJoin(config.Directory, name)
+	return durablefs.ReplaceFile(config.FS, path, path+".tmp", encodeFile(record))
 }

@@ -14,18 +14,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/follower"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -38,8 +41,8 @@ const (
 	retryInterval = 200 * time.Millisecond
 	// maxUnsavedBlocks bounds the scanned blocks that the file does not reflect.
 	maxUnsavedBlocks = 256
-	// maxCheckedAnchors bounds the pairings for the ordinary anchors of one block. Any further one counts as unverifiable.
-	maxCheckedAnchors = 8
+	// maxUnsavedDuration bounds the work that a restart repeats.
+	maxUnsavedDuration = 5 * time.Second
 	// maxUnindexedBlocks is the number of known headers without an indexed body that a starting node need not scan.
 	maxUnindexedBlocks = 64
 	// firstTipTimeout bounds the wait of a starting node for an external peer to announce a chain.
@@ -83,13 +86,15 @@ type Scanner struct {
 
 	progress
 	savedHeight external.Height
+	saveTime    time.Time
 	// downloader is set while skipped blocks are scanned.
 	downloader        *follower.Follower
 	downloadRetryTime time.Time
+	// downloaded has the blocks of the last batch that are not yet scanned.
+	downloaded []*btcutil.Block
 
 	published watch.Value[progress]
-	// hasCaughtUp is set at the first success of CheckEpochs, so that a slow scan never interrupts a working node.
-	hasCaughtUp atomic.Bool
+	startup
 }
 
 // Open loads the progress.
@@ -97,58 +102,40 @@ func Open(config Config) (*Scanner, error) {
 	s := &Scanner{config: config, codec: anchorscript.NewCodec(config.Network), startTime: time.Now()}
 	pin := config.Network.External.Pin()
 	s.Scanned = position{Hash: pin.Hash, Height: pin.Height}
-	if err := s.loadProgress(); errors.Is(err, errkind.ErrCorrupt) {
-		config.Logger.Warn("scanning for end anchors again from the genesis pin", "error", err)
-	} else if err != nil {
+	var answered position
+	if err := errors.Join(loadRecord(config, progressFileName, &s.progress), loadRecord(config, answeredFileName, &answered)); err != nil {
 		return nil, err
 	}
 	s.published.Store(s.progress)
+	s.answered.Store(answered)
 	return s, nil
-}
-
-// CheckEpochs returns an error that wraps errkind.ErrUnavailable while a node that is otherwise current must not answer.
-func (s *Scanner) CheckEpochs() error {
-	published := s.published.Load()
-	if err := s.checkEnd(published); err != nil || s.hasCaughtUp.Load() {
-		return err
-	}
-	status := s.config.Observer.GetStatus()
-	if status.Tip.Height == 0 && time.Since(s.startTime) < firstTipTimeout ||
-		published.Scanned.Height+external.Height(s.config.Network.External.SuperfinalDepth()) <= status.Tip.Height ||
-		s.isIndexingChain(status.Tip) {
-		return errkind.Unavailablef("this node has searched for changes of validators up to external block %d of %d", published.Scanned.Height, status.HeaderHeight)
-	}
-	s.hasCaughtUp.Store(true)
-	return nil
-}
-
-// isIndexingChain reports whether many known headers extend tip. A branch that forks below tip does
-// not count, because its bodies may never arrive.
-func (s *Scanner) isIndexingChain(tip external.BlockRef) bool {
-	minHeight := max(tip.Height, s.config.GetPinHeight()) + maxUnindexedBlocks + 1
-	return slices.ContainsFunc(s.config.Observer.Headers().ListTips(minHeight), func(header *headertree.Node) bool {
-		return header.Ancestor(tip.Height).Hash() == tip.Hash
-	})
 }
 
 // CheckEnd is CheckEpochs without the wait for the scan.
 func (s *Scanner) CheckEnd() error { return s.checkEnd(s.published.Load()) }
 
 func (s *Scanner) checkEnd(p progress) error {
-	if !p.IsEndDeep || s.hasEnd(p) {
+	if !p.IsEndDeep || s.hasEnd(p.Scanned.Epoch, p.End) {
 		return nil
 	}
 	return errkind.Unavailablef("%w: epoch %d ended with block %d (%s), by the anchor at external height %d",
 		ErrEpochEnded, p.Scanned.Epoch, p.End.Height, p.End.BlockHash, p.Scanned.Height)
 }
 
-func (s *Scanner) hasEnd(p progress) bool {
-	next, err := s.config.Network.Epochs.Get(p.Scanned.Epoch + 1)
-	return err == nil && next.ParentCheckpoint.Checkpoint == p.End
+func (s *Scanner) hasEnd(epoch quorum.Epoch, end protocol.Checkpoint) bool {
+	next, err := s.config.Network.Epochs.Get(epoch + 1)
+	return err == nil && next.ParentCheckpoint.Checkpoint == end
 }
 
 // Run scans until ctx ends or a local failure occurs.
 func (s *Scanner) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.followTip(ctx) })
+	group.Go(func() error { return s.trackAnsweredBlocks(ctx) })
+	return group.Wait()
+}
+
+func (s *Scanner) followTip(ctx context.Context) error {
 	defer s.stopDownloader()
 	for logTime := time.Now().Add(errorLogInterval); ; {
 		tip, changed := s.config.Observer.Tip().Watch()
@@ -194,17 +181,17 @@ func (s *Scanner) ScanChain(ctx context.Context, tip *headertree.Node) error {
 		previous := s.progress
 		if next := s.selectNextBlock(tip); next == nil {
 			s.stopDownloader()
-		} else if err := s.scanBlock(ctx, next); err != nil {
+		} else if err := s.scanBlock(ctx, next, tip); err != nil {
 			return fmt.Errorf("scan external block %s for end anchors: %w", next.Ref(), err)
 		}
 		if s.progress == previous {
 			break
 		}
-		if s.IsEndDeep != previous.IsEndDeep || s.Scanned.Height >= s.savedHeight+maxUnsavedBlocks {
-			if err := s.saveProgress(); err != nil {
+		if s.IsEndDeep != previous.IsEndDeep || s.Scanned.Height >= s.savedHeight+maxUnsavedBlocks || time.Since(s.saveTime) >= maxUnsavedDuration {
+			if err := saveRecord(s.config, progressFileName, s.progress); err != nil {
 				return err
 			}
-			s.savedHeight = s.Scanned.Height
+			s.savedHeight, s.saveTime = s.Scanned.Height, time.Now()
 		}
 		s.published.Store(s.progress)
 	}
@@ -223,7 +210,7 @@ func (s *Scanner) selectNextBlock(tip *headertree.Node) *headertree.Node {
 	switch {
 	case s.End == protocol.Checkpoint{}:
 		return tip.Ancestor(scanned.Height() + 1)
-	case s.hasEnd(s.progress):
+	case s.hasEnd(s.Scanned.Epoch, s.End):
 		s.moveTo(position{scanned.Hash(), scanned.Height(), s.Scanned.Epoch + 1})
 		return scanned // It may end the next epoch too.
 	default:
@@ -245,8 +232,11 @@ func (s *Scanner) findScannedAncestor(tip *headertree.Node) *headertree.Node {
 	return tip.Ancestor(min(s.Scanned.Height, s.config.Network.External.PinHeight))
 }
 
-func (s *Scanner) scanBlock(ctx context.Context, node *headertree.Node) error {
-	anchors, err := s.listAnchors(ctx, node)
+func (s *Scanner) scanBlock(ctx context.Context, node, tip *headertree.Node) error {
+	block, err := s.loadBlock(node)
+	if errors.Is(err, errkind.ErrUnavailable) && s.downloader != nil {
+		block, err = s.downloadBlock(ctx, node, tip)
+	}
 	if errors.Is(err, errkind.ErrUnavailable) {
 		s.BeforeGap = cmp.Or(s.BeforeGap, s.Scanned)
 		s.moveTo(position{node.Hash(), node.Height(), s.config.Network.Epochs.Latest().Load().Epoch()})
@@ -256,16 +246,46 @@ func (s *Scanner) scanBlock(ctx context.Context, node *headertree.Node) error {
 		return err
 	}
 	s.moveTo(position{node.Hash(), node.Height(), s.Scanned.Epoch})
-	if s.BeforeGap != (position{}) && time.Now().After(s.downloadRetryTime) && s.hasUnverifiableAnchor(anchors) {
-		return s.startDownloader()
-	}
-	for _, anchor := range anchors {
-		if anchor.IsEnd() && anchor.Epoch == s.Scanned.Epoch && s.isCertified(anchor) {
-			s.End = anchor.Checkpoint
-			break
+	anchors := s.listAnchors(block)
+	if s.BeforeGap != (position{}) && time.Now().After(s.downloadRetryTime) {
+		unverifiable, err := s.findAnchor(ctx, anchors, func(anchor anchorscript.Anchor) bool {
+			return anchor.Epoch > s.BeforeGap.Epoch && !s.isCertified(anchor)
+		})
+		if err != nil {
+			return err
+		}
+		if unverifiable != nil {
+			return s.startDownloader()
 		}
 	}
-	return nil
+	end, err := s.findAnchor(ctx, anchors, func(anchor anchorscript.Anchor) bool {
+		return anchor.IsEnd() && anchor.Epoch == s.Scanned.Epoch && s.isCertified(anchor)
+	})
+	if end != nil {
+		s.End = end.Checkpoint
+	}
+	return err
+}
+
+// findAnchor returns the first of anchors that matches, or nil. It takes one core from a node that answers, and otherwise half of them.
+func (s *Scanner) findAnchor(ctx context.Context, anchors []anchorscript.Anchor, matches func(anchorscript.Anchor) bool) (*anchorscript.Anchor, error) {
+	workerCount, isMatch := max(1, runtime.GOMAXPROCS(0)/2), make([]bool, len(anchors))
+	for start := 0; start < len(anchors); start += workerCount {
+		if s.hasCaughtUp.Load() {
+			workerCount = 1
+		}
+		batch := isMatch[start:min(start+workerCount, len(anchors))]
+		if err := concurrency.RunParallel(ctx, len(batch), workerCount, func(_ context.Context, index int) error {
+			batch[index] = matches(anchors[start+index])
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		if index := slices.Index(batch, true); index >= 0 {
+			return &anchors[start+index], nil
+		}
+	}
+	return nil, nil
 }
 
 func (s *Scanner) isCertified(anchor anchorscript.Anchor) bool {
@@ -273,23 +293,15 @@ func (s *Scanner) isCertified(anchor anchorscript.Anchor) bool {
 	return err == nil && anchor.IsCertifiedBy(epoch)
 }
 
-func (s *Scanner) hasUnverifiableAnchor(anchors []anchorscript.Anchor) bool {
-	later := slices.DeleteFunc(slices.Clone(anchors), func(anchor anchorscript.Anchor) bool { return anchor.Epoch <= s.BeforeGap.Epoch })
-	return len(later) > maxCheckedAnchors || slices.ContainsFunc(later, func(anchor anchorscript.Anchor) bool { return !s.isCertified(anchor) })
-}
-
-// listAnchors returns errkind.ErrUnavailable for a block that must be skipped.
-func (s *Scanner) listAnchors(ctx context.Context, node *headertree.Node) (anchors []anchorscript.Anchor, err error) {
-	block, err := s.config.Observer.FilterBlock(node.Hash(), func(script []byte) bool {
+// loadBlock returns the transactions with anchors, or errkind.ErrUnavailable if the observer does not hold the block.
+func (s *Scanner) loadBlock(node *headertree.Node) (*wire.MsgBlock, error) {
+	return s.config.Observer.FilterBlock(node.Hash(), func(script []byte) bool {
 		_, isAnchor := s.codec.DecodeScript(script)
 		return isAnchor
 	})
-	if errors.Is(err, errkind.ErrUnavailable) && s.downloader != nil {
-		block, err = s.downloadBlock(ctx, node)
-	}
-	if err != nil {
-		return nil, err
-	}
+}
+
+func (s *Scanner) listAnchors(block *wire.MsgBlock) (anchors []anchorscript.Anchor) {
 	for _, transaction := range block.Transactions {
 		for _, output := range transaction.TxOut {
 			if anchor, isAnchor := s.codec.DecodeScript(output.PkScript); isAnchor {
@@ -297,7 +309,7 @@ func (s *Scanner) listAnchors(ctx context.Context, node *headertree.Node) (ancho
 			}
 		}
 	}
-	return anchors, nil
+	return anchors
 }
 
 func (s *Scanner) startDownloader() (err error) {
@@ -317,22 +329,25 @@ func (s *Scanner) connectPeers() (*follower.Follower, error) {
 func (s *Scanner) stopDownloader() {
 	if s.downloader != nil {
 		s.downloader.Stop()
-		s.downloader = nil
+		s.downloader, s.downloaded = nil, nil
 	}
 }
 
-func (s *Scanner) downloadBlock(ctx context.Context, node *headertree.Node) (*wire.MsgBlock, error) {
-	block, err := s.downloader.FetchBlock(ctx, node)
-	if err != nil {
-		if _, err = s.downloader.WaitForHeaders(ctx); err == nil { // The peers may not have been connected.
-			block, err = s.downloader.FetchBlock(ctx, node)
+func (s *Scanner) downloadBlock(ctx context.Context, node, tip *headertree.Node) (_ *wire.MsgBlock, err error) {
+	if len(s.downloaded) == 0 || *s.downloaded[0].Hash() != node.Hash() {
+		if _, s.downloaded, err = s.downloader.FetchBatch(ctx, node.Parent(), tip); len(s.downloaded) == 0 {
+			if _, err = s.downloader.WaitForHeaders(ctx); err == nil { // The peers may not have been connected.
+				_, s.downloaded, err = s.downloader.FetchBatch(ctx, node.Parent(), tip)
+			}
 		}
 	}
-	if err != nil {
+	if len(s.downloaded) == 0 {
 		s.config.Logger.Warn("cannot search the skipped external blocks", "error", err)
 		s.stopDownloader()
 		s.downloadRetryTime = time.Now().Add(downloadRetryInterval)
 		return nil, err
 	}
+	block := s.downloaded[0]
+	s.downloaded = s.downloaded[1:]
 	return block.MsgBlock(), nil
 }

@@ -22,8 +22,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -130,13 +128,6 @@ func (s *Store) HasBody(hash chainhash.Hash) bool {
 	defer s.mutex.RUnlock()
 	_, found := s.bodyHashes[hash]
 	return found
-}
-
-// ListBodies returns the hashes of the held bodies, in no particular order. It does no I/O.
-func (s *Store) ListBodies() []chainhash.Hash {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return slices.Collect(maps.Keys(s.bodyHashes))
 }
 
 // PutBody stores the serialized block of hash. Call it concurrently for throughput: the

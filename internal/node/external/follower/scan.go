@@ -59,8 +59,7 @@ func (f *Follower) Scan(ctx context.Context, cursor *Cursor, scanner Scanner) (t
 	candidates = append(candidates, tip)
 	for target := selectMostWork(candidates); target.HasMoreWork(tip); target = selectMostWork(candidates) {
 		fork := headertree.FindFork(tip, target)
-		nodes := headertree.ListPath(fork, target.Ancestor(min(target.Height(), fork.Height()+scanBatchBlocks)))
-		blocks, fetchErr := f.fetchBlocks(ctx, nodes)
+		nodes, blocks, fetchErr := f.FetchBatch(ctx, fork, target)
 		if len(blocks) > 0 && fork != tip {
 			scanner.DisconnectBlocks(fork.Height())
 		}
@@ -90,8 +89,10 @@ func (f *Follower) resolveCursor(cursor Cursor, best *headertree.Node) (*headert
 	return f.headers.Genesis(), nil
 }
 
-// fetchBlocks returns the blocks of nodes up to the first failure, and that failure.
-func (f *Follower) fetchBlocks(ctx context.Context, nodes []*headertree.Node) ([]*btcutil.Block, error) {
+// FetchBatch downloads the first blocks above ancestor on the chain of target at once. It returns
+// their headers, the blocks up to the first failure, and that failure.
+func (f *Follower) FetchBatch(ctx context.Context, ancestor, target *headertree.Node) ([]*headertree.Node, []*btcutil.Block, error) {
+	nodes := headertree.ListPath(ancestor, target.Ancestor(min(target.Height(), ancestor.Height()+scanBatchBlocks)))
 	blocks, errs := make([]*btcutil.Block, len(nodes)), make([]error, len(nodes))
 	var fetches sync.WaitGroup
 	for index, node := range nodes {
@@ -100,10 +101,10 @@ func (f *Follower) fetchBlocks(ctx context.Context, nodes []*headertree.Node) ([
 	fetches.Wait()
 	for index, err := range errs {
 		if err != nil {
-			return blocks[:index], err
+			return nodes, blocks[:index], err
 		}
 	}
-	return blocks, nil
+	return nodes, blocks, nil
 }
 
 // truncateCandidates replaces each tip that descends from missing with the parent of missing.

@@ -1,9 +1,12 @@
 package observer
 
 import (
+	"time"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 )
 
 // History is an Observer for the reads of old local blocks.
@@ -20,3 +23,11 @@ func (h History) GetView(pinHash chainhash.Hash) (external.View, error) {
 
 // RetainViews is outputindex.Index.RetainViews. The first call must precede Run.
 func (h History) RetainViews(pinHeight external.Height) { h.index.RetainViews(pinHeight) }
+
+// RestoreOrphanedView indexes the chain of an orphaned pin again if it is too long for GetView to rebuild,
+// as after a rebuild of the index. It does not block.
+func (h History) RestoreOrphanedView(pinHash chainhash.Hash) {
+	if pin := h.Headers().Get(pinHash); pin != nil && pin.Height()-h.FindIndexedAncestor(pin).Height() > outputindex.MaxUnflushedBlocks {
+		h.updateScheduler(func(s *scheduler) { s.addExpiringBranch(orphaned, pinHash, time.Now()) })
+	}
+}

@@ -156,7 +156,10 @@ func (x *indexer) applyExecutedPin(pin *headertree.Node) error {
 // pruneBodies deletes old bodies of the executed pin's chain only. Any body off that chain may
 // belong to an orphaned pin, and is left to PruneForkBodies.
 func (x *indexer) pruneBodies() error {
-	horizon := x.findPruneHorizon(x.executedPin)
+	if x.config.Archive {
+		return nil
+	}
+	horizon := x.findRequiredHorizon(x.executedPin)
 	for _, node := range headertree.ListPath(headertree.FindFork(x.pruneHorizon, horizon), horizon) {
 		if err := x.store.DeleteBody(node.Hash()); err != nil {
 			return err

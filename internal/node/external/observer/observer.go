@@ -61,6 +61,9 @@ type Config struct {
 	Name        string
 	SpentWindow uint32
 	GenesisPin  external.BlockRef
+	// RetainsPinnedBodies makes the pruning of the pinned chain count from GenesisPin. A reorg of any
+	// depth can orphan a pinned body, which a replay then needs and external peers no longer serve.
+	RetainsPinnedBodies bool
 	// Archive disables the pruning of bodies.
 	Archive bool
 	Logger  *slog.Logger
@@ -91,9 +94,10 @@ type Observer struct {
 	// A body is parsed once. It moves from unindexedBlocks to indexedBlocks when the indexer reads it.
 	unindexedBlocks, indexedBlocks *lru.Cache[chainhash.Hash, *rawblock.Block]
 
-	// mutex guards scheduler. It is never held during I/O.
+	// mutex guards scheduler and pinned. It is never held during I/O.
 	mutex     sync.Mutex
 	scheduler *scheduler
+	pinned    pinnedBodies
 
 	tip           watch.Value[*headertree.Node]
 	tipChangeTime watch.Value[time.Time]
@@ -193,7 +197,7 @@ func (o *Observer) Headers() *headertree.Tree { return o.headers.tree }
 
 // Tip holds the end of the most-work valid chain that the observer's own peers announced, with
 // all bodies validated, indexed and durable. Its work falls only after a peer's rollback. After Open it is
-// the external genesis block, until a peer announces a chain. It waits maxLookaheadBlocks above the pin of execution.
+// the external genesis block, until a peer announces a chain. While execution catches up, it waits maxLookaheadBlocks above its pin.
 func (o *Observer) Tip() *watch.Value[*headertree.Node] { return &o.tip }
 
 // GetStatus returns the observer's progress.

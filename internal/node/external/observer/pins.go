@@ -34,12 +34,6 @@ func (o *Observer) Prefetch(hash chainhash.Hash, headers ...wire.BlockHeader) {
 	})
 }
 
-// WaitHeader returns the header of hash once it is known.
-func (o *Observer) WaitHeader(ctx context.Context, hash chainhash.Hash) (*headertree.Node, error) {
-	_, err := o.events.WaitUntil(ctx, func(struct{}) bool { return o.Headers().Get(hash) != nil })
-	return o.Headers().Get(hash), err
-}
-
 // WaitView returns the view at a certified pin, after fetching and indexing its chain if needed.
 // It returns errkind.ErrUnavailable only for a pin below the executed pin.
 func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {
@@ -105,4 +99,9 @@ func (o *Observer) FindIndexedAncestor(node *headertree.Node) *headertree.Node {
 // from it. It does not block: the indexer saves and applies the pin once its header is known.
 func (o *Observer) SetExecutedPin(pinHash chainhash.Hash) {
 	o.updateScheduler(func(s *scheduler) { s.setExecutedPin(pinHash) })
+}
+
+// SetExecutionCaughtUp says whether execution is at the network's pin. The tip then follows the peers, however far that pin trails.
+func (o *Observer) SetExecutionCaughtUp(isCaughtUp bool) {
+	o.updateScheduler(func(s *scheduler) { s.isExecutionCaughtUp = isCaughtUp })
 }

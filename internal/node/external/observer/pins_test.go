@@ -107,13 +107,13 @@ func TestWaitViewRefusesUnindexedPinBelowExecutedPin(t *testing.T) {
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
 }
 
-func TestWaitHeaderReturnsWhileIndexingIsSuspended(t *testing.T) {
+func TestHeadersAreFollowedWhileIndexingIsSuspended(t *testing.T) {
 	h := newHarness(t, 1)
 	h.startObserver()
 	h.SetSuspended(true)
 	tip := h.minePaymentBlocks(h.base, 1)
 	h.fakePeers[0].SetTip(tip)
-	header, err := h.WaitHeader(t.Context(), tip.Ref.Hash)
-	require.NoError(t, err)
+	h.waitUntil("the header is known", func() bool { return h.Headers().Get(tip.Ref.Hash) != nil })
+	header := h.Headers().Get(tip.Ref.Hash)
 	require.Equal(t, tip.Ref.Height, header.Height())
 }

@@ -15,8 +15,8 @@ import (
 const (
 	// downloadWindow is the number of blocks by which downloads run ahead of the index.
 	downloadWindow = 256
-	// maxLookaheadBlocks is the number of blocks by which the index runs ahead of execution. Nothing above
-	// the executed pin is pruned, so this bounds the disk use of a catch-up or a stall: 1.5 GB of full blocks.
+	// maxLookaheadBlocks is the number of blocks by which the index runs ahead of an execution that is catching
+	// up. Nothing above the executed pin is pruned, so this bounds the disk use of a catch-up: 1.5 GB of full blocks.
 	maxLookaheadBlocks = 1024
 	// maxIndexBatch bounds the blocks that the indexer connects before it reconsiders priorities.
 	maxIndexBatch = 16
@@ -114,10 +114,16 @@ func (s *scheduler) listNextBlocks(b *branch, tip *headertree.Node) (nodes []*he
 	if b.kind == damaged {
 		return []*headertree.Node{tip}, false
 	}
-	if s.isSuspended || (b.kind != announced && s.isBelowExecutedPin(b.tipHash)) {
+	if b.kind == backfilled {
+		return b.missing.listNeeded(s.lacksBody), false
+	}
+	if s.isSuspended || (b.kind != announced && b.kind != orphaned && s.isBelowExecutedPin(b.tipHash)) {
 		return nil, false
 	}
 	base := s.index.FindConnectedAncestor(tip)
+	if b.kind == orphaned && base.Height() == 0 {
+		return nil, false
+	}
 	if b.kind == announced && base.Height() == 0 {
 		if tip.Ref().Work.Cmp(s.getExecutedPin().Work) < 0 {
 			return nil, false
@@ -127,14 +133,13 @@ func (s *scheduler) listNextBlocks(b *branch, tip *headertree.Node) (nodes []*he
 		}
 	}
 	nodes = headertree.ListPath(base, tip.Ancestor(min(tip.Height(), base.Height()+downloadWindow)))
-	if b.kind == certified || (b.kind == announced && s.outweighsTipChain(tip)) {
+	if s.isExecutionCaughtUp || b.kind == certified || (b.kind == announced && s.outweighsTipChain(tip)) {
 		return nodes, true
 	}
 	return s.limitLookahead(nodes), true
 }
 
-// limitLookahead returns the nodes of path up to maxLookaheadBlocks above the first successor of the
-// pin of execution. So the blocks that a current validator has to attest are never left out.
+// limitLookahead returns the nodes of path up to the first maxLookaheadBlocks successors of the pin of execution.
 func (s *scheduler) limitLookahead(path []*headertree.Node) []*headertree.Node {
 	pin := s.getExecutedPin()
 	if requested := s.headers.Get(s.requestedPinHash); requested != nil && requested.Ref().IsSuccessorOf(pin) {
@@ -177,7 +182,7 @@ func (s *scheduler) planIndexBatch() []indexTask {
 				break
 			}
 			mode := outputindex.Validate
-			if b.kind == certified || (executedPin != nil && executedPin.Contains(node)) {
+			if b.kind == certified || b.kind == orphaned || (executedPin != nil && executedPin.Contains(node)) {
 				mode = outputindex.Certified
 			}
 			batch = append(batch, indexTask{node, mode})

@@ -8,13 +8,17 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 )
 
-// findPruneHorizon returns the highest ancestor of executedPin whose body is not retained.
-func (o *Observer) findPruneHorizon(executedPin *headertree.Node) *headertree.Node {
-	retainedCount := external.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))
-	if o.config.Archive || executedPin.Height() < retainedCount {
-		return o.Headers().Genesis()
+// findWindowStart returns the ancestor of pin that precedes the spent window and the unflushed blocks at height.
+func (o *Observer) findWindowStart(pin *headertree.Node, height external.Height) *headertree.Node {
+	return pin.Ancestor(height - min(height, external.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))))
+}
+
+// findRequiredHorizon returns the highest ancestor of pin whose body only an archive node retains.
+func (o *Observer) findRequiredHorizon(pin *headertree.Node) *headertree.Node {
+	if o.config.RetainsPinnedBodies {
+		return o.findWindowStart(pin, min(pin.Height(), o.config.GenesisPin.Height))
 	}
-	return executedPin.Ancestor(executedPin.Height() - retainedCount)
+	return o.findWindowStart(pin, pin.Height())
 }
 
 // PruneForkBodies deletes the old bodies of forks that were never pinned. orphanedHeights must hold
@@ -27,28 +31,27 @@ func (o *Observer) PruneForkBodies(pinHeight external.Height, orphanedHeights ma
 	o.mutex.Lock()
 	executedPin := o.Headers().Get(o.scheduler.executedPinHash)
 	o.mutex.Unlock()
-	if executedPin == nil || executedPin.Height() > pinHeight {
+	if o.config.Archive || executedPin == nil || executedPin.Height() > pinHeight {
 		return nil
 	}
-	horizon := o.findPruneHorizon(executedPin)
-	var candidates []*headertree.Node
-	for _, hash := range o.store.ListBodies() {
-		node := o.Headers().Get(hash)
-		if node != nil && node.Height() <= horizon.Height() && !orphanedHeights[node.Height()] && !horizon.Contains(node) {
-			candidates = append(candidates, node)
-		}
-	}
-	if len(candidates) == 0 {
-		return nil
-	}
+	horizon := o.findWindowStart(executedPin, executedPin.Height())
+	var liveTips, expiredTips []*headertree.Node
 	for _, tip := range o.Headers().ListTips(0) {
 		if tip.Height() > horizon.Height() || tip.HasMoreWork(horizon) {
-			candidates = slices.DeleteFunc(candidates, tip.Contains)
+			liveTips = append(liveTips, tip)
+		} else {
+			expiredTips = append(expiredTips, tip)
 		}
 	}
-	for _, node := range candidates {
-		if err := o.store.DeleteBody(node.Hash()); err != nil {
-			return err
+	for _, tip := range expiredTips {
+		for _, node := range headertree.ListPath(headertree.FindFork(tip, horizon), tip) {
+			if !o.store.HasBody(node.Hash()) || orphanedHeights[node.Height()] ||
+				slices.ContainsFunc(liveTips, func(live *headertree.Node) bool { return live.Contains(node) }) {
+				continue
+			}
+			if err := o.store.DeleteBody(node.Hash()); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

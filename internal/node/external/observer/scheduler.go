@@ -36,14 +36,20 @@ const (
 	announced
 	// damaged: the stored body of the tip failed its checksum. Only that body is needed.
 	damaged
+	// orphaned: the tip was pinned, and calls at old local blocks need its chain in the index again.
+	orphaned
+	// backfilled: a replay needs bodies that the index does not.
+	backfilled
 )
 
 // branch is a chain that the observer needs and has not finished.
 type branch struct {
 	kind    branchKind
 	tipHash chainhash.Hash
-	// expiry is zero unless kind is attested or damaged.
+	// expiry is zero if kind is certified or announced.
 	expiry time.Time
+	// missing is nil unless kind is backfilled.
+	missing *bodyQueue
 	// pipelines has the announcing peer alone, or else every peer and then validatorSource.
 	pipelines []*pipeline
 }
@@ -69,6 +75,8 @@ type scheduler struct {
 	ignoresAnnouncedTips bool
 	// isSuspended stops downloads and indexing while a snapshot replaces the index.
 	isSuspended bool
+	// isExecutionCaughtUp disables maxLookaheadBlocks.
+	isExecutionCaughtUp bool
 
 	peers []peerState
 	// branches is sorted by kind, then from the least recently requested.
@@ -185,16 +193,18 @@ func (s *scheduler) addCertifiedBranch(hash chainhash.Hash) *branch {
 	return target
 }
 
-// addExpiringBranch adds or renews a branch of kind attested or damaged.
-func (s *scheduler) addExpiringBranch(kind branchKind, hash chainhash.Hash, now time.Time) {
+// addExpiringBranch adds or renews a branch that is neither certified nor announced.
+func (s *scheduler) addExpiringBranch(kind branchKind, hash chainhash.Hash, now time.Time) *branch {
 	expiry := now.Add(prefetchLifetime)
 	if i := slices.IndexFunc(s.branches, func(b *branch) bool { return b.kind == kind && b.tipHash == hash }); i >= 0 {
 		s.branches[i].expiry = expiry
-		return
+		return s.branches[i]
 	}
 	s.evictBranch(func(b *branch) bool { return b.kind == kind }, maxExpiringBranches)
-	s.insertBranch(&branch{kind: kind, tipHash: hash, expiry: expiry, pipelines: s.newPipelines()})
+	added := &branch{kind: kind, tipHash: hash, expiry: expiry, pipelines: s.newPipelines()}
+	s.insertBranch(added)
 	s.mergeAttestedBranches()
+	return added
 }
 
 // mergeAttestedBranches joins those that are on one chain, so that a node that is catching up has one
@@ -294,10 +304,12 @@ func (s *scheduler) removeFinishedBranches(now time.Time) {
 		switch b.kind {
 		case announced:
 			return !tip.HasMoreWork(s.tip)
-		case attested:
+		case attested, orphaned:
 			return now.After(b.expiry) || (tip != nil && s.index.FindConnectedAncestor(tip) == tip)
 		case damaged:
 			return now.After(b.expiry) || s.bodies.HasBody(b.tipHash)
+		case backfilled:
+			return now.After(b.expiry)
 		default:
 			return false
 		}

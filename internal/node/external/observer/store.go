@@ -12,7 +12,6 @@ type blockStore interface {
 	bodySet
 	ReadHeaders() (headers []wire.BlockHeader, damagedCount int, err error)
 	AppendHeaders(headers []wire.BlockHeader) error
-	ListBodies() []chainhash.Hash
 	GetBody(hash chainhash.Hash) ([]byte, error)
 	PutBody(hash chainhash.Hash, body []byte) error
 	DeleteBody(hash chainhash.Hash) error

@@ -23,7 +23,7 @@ type generation struct {
 	floor *headertree.Node
 	// branches are in ascending order of id. A branch has a higher id than the one it forks from.
 	branches []branch
-	// expiryHeight is the height of the executed pin above which the generation is dropped. Each
+	// expiryHeight is the height of the oldest view above which the generation is dropped. Each
 	// flush raises it, so only a replaced generation or an abandoned rebuild expires.
 	expiryHeight external.Height
 }

@@ -75,8 +75,9 @@ func (x *Index) runFlush(pacing context.Context, previous catalog, deltas []*del
 func (x *Index) flushDeltas(pacing context.Context, previous catalog, deltas []*delta, executedPin *headertree.Node) error {
 	tip, parent := deltas[0].node, deltas[len(deltas)-1].node.Parent()
 	next := previous.addBlocks(parent, tip, x.limits.getExpiryHeight(tip, executedPin))
-	next = next.dropGenerations(func(candidate generation) bool { return candidate.expiryHeight < executedPin.Height() })
-	if height, depth := x.getOldestViewHeight(executedPin), external.Height(x.config.SpentWindow)+x.limits.viewMargin; height > depth {
+	height := x.getOldestViewHeight(executedPin)
+	next = next.dropGenerations(func(candidate generation) bool { return candidate.expiryHeight < height })
+	if depth := external.Height(x.config.SpentWindow) + x.limits.viewMargin; height > depth {
 		next = next.raiseFloors(executedPin.Ancestor(height - depth))
 	}
 	metadata, err := encodeCatalog(next)

@@ -35,3 +35,19 @@ func TestRetainedAndOrphanedPinsKeepTheirAnswers(t *testing.T) {
 	_, err := h.index.GetHistoricalView(h.getNode(oldest).Parent(), loadBlock)
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
 }
+
+func TestRetainedPinOutlastsARebuildForAnotherBranch(t *testing.T) {
+	h := newHarness(t)
+	fork := h.minePayments(h.chain.Genesis, 5)
+	orphan, tip := h.minePayments(fork, 60), h.minePayments(fork, 140)
+	h.executeChain(orphan)
+	require.False(t, h.index.HasBlock(h.getNode(fork)))
+	h.index.RetainViews(orphan.Ref.Height)
+	h.connectChain(tip.Ancestor(orphan.Ref.Height+1), Validate)
+	h.executeChain(tip)
+
+	view, err := h.index.GetView(h.getNode(orphan))
+	require.NoError(t, err)
+	defer view.Release()
+	require.NoError(t, compareViews(h.chain.NewView(orphan), view, listOutpoints(orphan, tip)))
+}

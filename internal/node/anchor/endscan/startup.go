@@ -1,0 +1,132 @@
+package endscan
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
+)
+
+// startup decides when a started node first answers: once the blocks that became deep while it was
+// stopped hold no end that it lacks. Anyone can delay the scan with uncertified anchors, so a node
+// waits neither for the blocks that it saw before it stopped, nor for those that follow its start.
+type startup struct {
+	// hasCaughtUp is set at the first success of CheckEpochs, so that a slow scan never interrupts a working node.
+	hasCaughtUp atomic.Bool
+	// answered is the highest deep block at which the node has answered, or zero. Before
+	// hasCaughtUp, checkMissedBlocks advances it over blocks without an end that the node lacks.
+	answered watch.Value[position]
+
+	mutex sync.Mutex
+	// target is the highest deep block at the time when the observer reached the tip of its peers, or nil.
+	target *headertree.Node
+}
+
+// CheckEpochs returns an error that wraps errkind.ErrUnavailable while a node that is otherwise current must not answer.
+func (s *Scanner) CheckEpochs() error {
+	published := s.published.Load()
+	if err := s.checkEnd(published); err != nil || s.hasCaughtUp.Load() {
+		return err
+	}
+	status := s.config.Observer.GetStatus()
+	target := s.selectTarget(status.Tip)
+	if target == nil || !s.coversBlock(s.answered.Load(), target) && !s.hasPassed(published, target) {
+		return errkind.Unavailablef("this node has searched for changes of validators up to external block %d of %d", published.Scanned.Height, status.HeaderHeight)
+	}
+	s.hasCaughtUp.Store(true)
+	return nil
+}
+
+// hasPassed reports whether the scan has left no end undecided up to the height of target.
+func (s *Scanner) hasPassed(p progress, target *headertree.Node) bool {
+	return p.Scanned.Height > target.Height() || p.Scanned.Height == target.Height() && (p.End == protocol.Checkpoint{} || s.hasEnd(p.Scanned.Epoch, p.End))
+}
+
+func (s *Scanner) coversBlock(last position, block *headertree.Node) bool {
+	node := s.config.Observer.Headers().Get(last.Hash)
+	return node != nil && node.Contains(block)
+}
+
+// selectTarget returns nil while the observer has not reached the tip of its peers.
+func (s *Scanner) selectTarget(tipRef external.BlockRef) *headertree.Node {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if tipRef.Height == 0 && time.Since(s.startTime) < firstTipTimeout || s.isIndexingChain(tipRef) {
+		s.target = nil
+	} else if tip := s.config.Observer.Headers().Get(tipRef.Hash); s.target == nil || !tip.Contains(s.target) {
+		s.target = s.findDeepBlock(tip)
+	}
+	return s.target
+}
+
+// findDeepBlock returns the highest block in which an end anchor is deep under tip, or else the genesis block.
+func (s *Scanner) findDeepBlock(tip *headertree.Node) *headertree.Node {
+	return tip.Ancestor(tip.Height() - min(tip.Height(), external.Height(s.config.Network.External.SuperfinalDepth()-1)))
+}
+
+// isIndexingChain reports whether many known headers extend tip. A branch that forks below tip does
+// not count, because its bodies may never arrive.
+func (s *Scanner) isIndexingChain(tip external.BlockRef) bool {
+	minHeight := max(tip.Height, s.config.GetPinHeight()) + maxUnindexedBlocks + 1
+	return slices.ContainsFunc(s.config.Observer.Headers().ListTips(minHeight), func(header *headertree.Node) bool {
+		return header.Ancestor(tip.Height).Hash() == tip.Hash
+	})
+}
+
+// trackAnsweredBlocks runs beside the scan, which may spend many seconds in one block.
+func (s *Scanner) trackAnsweredBlocks(ctx context.Context) error {
+	for concurrency.Sleep(ctx, retryInterval) {
+		if err := s.advanceAnswered(ctx, s.config.Observer.Tip().Load()); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Scanner) advanceAnswered(ctx context.Context, tip *headertree.Node) error {
+	deep := s.findDeepBlock(tip)
+	if s.coversBlock(s.answered.Load(), deep) || errors.Is(s.CheckEnd(), ErrEpochEnded) {
+		return nil
+	}
+	if !s.hasCaughtUp.Load() {
+		return s.checkMissedBlocks(ctx, deep)
+	}
+	answered := position{deep.Hash(), deep.Height(), s.published.Load().Scanned.Epoch}
+	s.answered.Store(answered)
+	return saveRecord(s.config, answeredFileName, answered)
+}
+
+// checkMissedBlocks stops before a block that is not held, or that has a certified end that the node lacks. The scan then decides.
+func (s *Scanner) checkMissedBlocks(ctx context.Context, deep *headertree.Node) error {
+	answered := s.answered.Load()
+	last := s.config.Observer.Headers().Get(answered.Hash)
+	if last == nil {
+		return nil
+	}
+	for _, node := range headertree.ListPath(headertree.FindFork(last, deep), deep) {
+		block, err := s.loadBlock(node)
+		if errors.Is(err, errkind.ErrUnavailable) || s.hasCaughtUp.Load() {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		missing, err := s.findAnchor(ctx, s.listAnchors(block), func(anchor anchorscript.Anchor) bool {
+			return anchor.IsEnd() && anchor.Epoch >= answered.Epoch && !s.hasEnd(anchor.Epoch, anchor.Checkpoint) && s.isCertified(anchor)
+		})
+		if err != nil || missing != nil {
+			return err
+		}
+		s.answered.Store(position{node.Hash(), node.Height(), answered.Epoch})
+	}
+	return nil
+}

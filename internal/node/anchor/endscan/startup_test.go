@@ -1,0 +1,43 @@
+package endscan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// In these tests the scan runs only when it is called, which stands for one that uncertified anchors delay.
+
+func TestRestartedNodeWaitsOnlyForTheBlocksThatItMissed(t *testing.T) {
+	for _, hasMissedChange := range []bool{false, true} {
+		h := newHarness(t)
+		require.NoError(t, h.mineAndCheck(2))
+		h.chain.MineEmptyBlocks(40)
+		require.NoError(t, h.scanner.advanceAnswered(t.Context(), h.chain.GetTipNode()))
+
+		h.restartScanner()
+		uncertified := h.chain.SignCheckpoint(0, protocol.Checkpoint{Height: 30})
+		uncertified.ChangeHash[0]++
+		h.chain.MineDeepAnchor(uncertified)
+		if hasMissedChange {
+			h.anchorChange(10)
+		}
+		h.chain.MineEmptyBlocks(3)
+		require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
+		require.NoError(t, h.scanner.advanceAnswered(t.Context(), h.chain.GetTipNode()))
+		require.Equal(t, hasMissedChange, h.scanner.CheckEpochs() != nil)
+	}
+}
+
+func TestStartingNodeDoesNotWaitForLaterBlocks(t *testing.T) {
+	h := newHarness(t)
+	h.chain.MineEmptyBlocks(20)
+	firstTip := h.chain.GetTipNode()
+	require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
+	h.chain.MineEmptyBlocks(20)
+	require.NoError(t, h.scanner.ScanChain(t.Context(), firstTip))
+	require.NoError(t, h.scanner.CheckEpochs())
+}

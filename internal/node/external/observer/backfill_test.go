@@ -1,0 +1,80 @@
+package observer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+func TestPinnedBodiesAreRetainedAndBackfilled(t *testing.T) {
+	h := newHarness(t, 1)
+	h.nextConfig.RetainsPinnedBodies = true
+	h.startObserver()
+	pin := h.executePastUndoData()
+	h.stopObserver() // The pruning ends.
+	h.startObserver()
+	horizon := h.base.Ancestor(h.base.Ref.Height - testSpentWindow)
+	require.False(t, h.holdsBody(horizon))
+	retained := pin.ListBlocksAbove(horizon.Ref.Height)
+	for _, block := range retained {
+		require.True(t, h.holdsBody(block), block.Ref)
+		require.NoError(t, h.store.DeleteBody(block.Ref.Hash)) // A snapshot brings no body.
+	}
+
+	require.False(t, h.HoldsPinnedBodies(pin.Ref.Hash))
+	h.waitUntil("the backfill ends", func() bool { return h.BackfillPinnedBodies(pin.Ref.Hash) == nil && h.HoldsPinnedBodies(pin.Ref.Hash) })
+	for _, block := range retained {
+		require.True(t, h.holdsBody(block), block.Ref)
+	}
+}
+
+func TestOrphanedBranchWithoutHeadersServesViewsAgain(t *testing.T) {
+	for name, length := range map[string]int{"short": 3, "long": outputindex.MaxUnflushedBlocks + 5} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1)
+			h.enableValidatorSource()
+			orphan, pin := h.minePaymentBlocks(h.base, length), h.minePaymentBlocks(h.base, length+1)
+			h.startObserver()
+			h.advanceTip(pin)
+			h.SetExecutedPin(pin.Ref.Hash)
+
+			require.NoError(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash))
+			require.NotNil(t, h.Headers().Get(orphan.Ref.Hash))
+			history := History{h.Observer}
+			history.RestoreOrphanedView(orphan.Ref.Hash)
+			h.waitUntil("the orphaned pin has a view", func() bool {
+				view, err := history.GetView(orphan.Ref.Hash)
+				if err == nil {
+					view.Release()
+				}
+				return err == nil
+			})
+		})
+	}
+}
+
+func TestOrphanedBranchAlsoComesFromExternalPeers(t *testing.T) {
+	h := newHarness(t, 1)
+	orphan, pin := h.minePaymentBlocks(h.base, 3), h.minePaymentBlocks(h.base, 4)
+	h.startObserver()
+	h.advanceTip(orphan)
+	require.NoError(t, h.AddCertifiedHeaders(pin.ListHeadersAbove(h.base.Ref.Height)))
+	require.NoError(t, h.store.DeleteBody(orphan.Parent.Ref.Hash))
+	storeBranch := func() error {
+		return h.StoreOrphanedBranch(t.Context(), orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash)
+	}
+	require.ErrorIs(t, storeBranch(), errkind.ErrUnavailable)
+	h.waitUntil("the branch is complete", func() bool { return storeBranch() == nil })
+}
+
+func TestTipFollowsPeersWhileThePinOfACurrentNodeStalls(t *testing.T) {
+	h := newHarness(t, 1)
+	h.startObserver()
+	h.SetExecutionCaughtUp(true)
+	limit := h.chain.MineEmptyBlocks(h.base, maxLookaheadBlocks)
+	h.advanceTip(limit)
+	h.advanceTip(h.chain.MineEmptyBlocks(limit, 100))
+}
