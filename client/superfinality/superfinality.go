@@ -168,10 +168,10 @@ func (v *Verifier) verifyExternalHeaders(proof *Proof) (*headertree.Node, error)
 	if err != nil {
 		return nil, fmt.Errorf("external headers: %w", err)
 	}
-	// Without the genesis pin, a forger could mine the whole chain at the initial difficulty.
+	// Without this bound, a forger could mine the whole chain at the initial difficulty. The genesis pin itself may be orphaned.
 	tip, pin := nodes[len(nodes)-1], v.network.External.Pin()
-	if node := tip.Ancestor(pin.Height); node == nil || node.Hash() != pin.Hash {
-		return nil, fmt.Errorf("the external headers do not contain the genesis pin %s", pin)
+	if tip.Ref().Work.Cmp(pin.Work) < 0 {
+		return nil, fmt.Errorf("the external headers have work %s, expected at least %s, that of the genesis pin", tip.Ref().Work, pin.Work)
 	}
 	return tip, nil
 }

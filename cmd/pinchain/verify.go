@@ -28,9 +28,10 @@ type verifySession struct {
 	headerURLs                         []string
 
 	// These are set before a check runs.
-	output io.Writer
-	node   *client.Client
-	prover *verify.Prover
+	output  io.Writer
+	node    *client.Client
+	prover  *verify.Prover
+	headers verify.HeaderSource
 	// resolveErr is the reason why a deep anchor remains unresolved.
 	resolveErr error
 }
@@ -96,6 +97,7 @@ func (s *verifySession) runCheck(command *cobra.Command, check func(context.Cont
 			s.node = node
 		}
 	}
+	s.headers = verify.PrunedSource{HeaderSource: s.node, Fallbacks: sources[1:]}
 	network, chain, err := s.syncFollower(ctx, "verifier")
 	if err != nil {
 		return err
@@ -120,7 +122,7 @@ func (s *verifySession) runCheck(command *cobra.Command, check func(context.Cont
 func (s *verifySession) checkHistory(ctx context.Context) error {
 	head, err := s.node.HeaderByNumber(ctx, nil)
 	if err == nil {
-		err = s.prover.CheckHead(ctx, s.node, protocol.Checkpoint{Height: protocol.Height(head.Number.Uint64()), BlockHash: head.Hash()})
+		err = s.prover.CheckHead(ctx, s.headers, protocol.Checkpoint{Height: protocol.Height(head.Number.Uint64()), BlockHash: head.Hash()})
 	}
 	if err := errors.Join(err, s.resolveErr); err != nil {
 		return err
@@ -145,7 +147,7 @@ func (s *verifySession) checkTransaction(ctx context.Context, hash common.Hash) 
 	if err != nil {
 		return err
 	}
-	covering, err := s.prover.CheckSuperfinal(ctx, s.node, verify.GetReceiptBlock(receipt))
+	covering, err := s.prover.CheckSuperfinal(ctx, s.headers, verify.GetReceiptBlock(receipt))
 	if err != nil {
 		return errors.Join(err, s.resolveErr)
 	}
@@ -153,7 +155,7 @@ func (s *verifySession) checkTransaction(ctx context.Context, hash common.Hash) 
 	if s.exportPath == "" {
 		return nil
 	}
-	proof, err := s.prover.BuildProof(ctx, s.node, receipt, receiptProof)
+	proof, err := s.prover.BuildProof(ctx, s.headers, receipt, receiptProof)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -20,6 +21,12 @@ const maxCachedPages = 4096
 type HeaderSource interface {
 	GetHeaders(ctx context.Context, firstHeight, count uint64) ([]*types.Header, error)
 	EpochSource
+}
+
+// PrunedSource is a HeaderSource whose pruned headers come from any of Fallbacks.
+type PrunedSource struct {
+	HeaderSource
+	Fallbacks []HeaderSource
 }
 
 // GetReceiptBlock returns the block that holds receipt.
@@ -51,6 +58,24 @@ func (v *Verifier) findAncestorHash(ctx context.Context, source HeaderSource, bl
 // are above lowerHeight.
 func fetchHeaderPage(ctx context.Context, source HeaderSource, last protocol.Checkpoint, lowerHeight protocol.Height) ([]*types.Header, error) {
 	count := uint64(min(last.Height-lowerHeight, pinapi.MaxPageLength))
+	headers, err := fetchHeaders(ctx, source, last, count)
+	pruned, _ := source.(PrunedSource)
+	if !client.IsPruned(err) || len(pruned.Fallbacks) == 0 {
+		return headers, err
+	}
+	for _, fallback := range pruned.Fallbacks {
+		if headers, err := fetchHeaders(ctx, fallback, last, count); err == nil {
+			return headers, nil
+		}
+	}
+	// The fallbacks may lag behind the part of the page that source retains.
+	for count /= 2; count > 0 && client.IsPruned(err); count /= 2 {
+		headers, err = fetchHeaders(ctx, source, last, count)
+	}
+	return headers, err
+}
+
+func fetchHeaders(ctx context.Context, source HeaderSource, last protocol.Checkpoint, count uint64) ([]*types.Header, error) {
 	headers, err := source.GetHeaders(ctx, uint64(last.Height)-count+1, count)
 	if err != nil {
 		return nil, err

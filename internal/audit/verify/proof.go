@@ -70,6 +70,9 @@ func (p *Prover) addAnchor(ctx context.Context, proof *superfinality.Proof, cove
 	proof.AnchorHeight, proof.AnchorIndex = uint32(covering.ExternalHeight), uint32(index)
 	proof.AnchorBranch = merkle.BuildBranch(transactions, proof.AnchorIndex)
 	last := p.Tip.Ancestor(covering.ExternalHeight + external.Height(p.network.External.SuperfinalDepth()) - 1)
+	for last != p.Tip && last.Ref().Work.Cmp(p.network.External.Pin().Work) < 0 { // A reorg can put an anchor below the genesis pin.
+		last = p.Tip.Ancestor(last.Height() + 1)
+	}
 	for _, node := range headertree.ListPath(last.Ancestor(0), last) {
 		proof.ExternalHeaders = append(proof.ExternalHeaders, protocol.EncodeHeader(node.Header()))
 	}

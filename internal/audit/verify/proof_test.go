@@ -2,7 +2,9 @@ package verify_test
 
 import (
 	"bytes"
+	"math/big"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -10,6 +12,8 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/client/superfinality"
+	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 )
@@ -41,6 +45,22 @@ func TestProofVerifiesOffline(t *testing.T) {
 		require.Equal(t, receipt.BlockNumber.Uint64()+uint64(descendantCount), result.AnchoredHeight)
 		require.EqualValues(t, 3, result.AnchorBlock.Height)
 		require.Equal(t, "0x"+f.Tip.Ref.Hash.String(), result.ExternalTip.Hash.Hex())
+	}
+}
+
+func TestProofNeedsOnlyTheWorkOfAnOrphanedGenesisPin(t *testing.T) {
+	for pinHeight, hasEnoughWork := range map[external.Height]bool{11: true, 12: false} {
+		f := newFixture(t)
+		orphaned := external.BlockRef{Hash: [32]byte{1}, Height: pinHeight, Work: big.NewInt(2 * int64(pinHeight+1))}
+		f.Fixture = anchortest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.External.SetPin(orphaned) })
+		f.MineEmptyBlocks(1)
+		proof, _, verifier := f.buildProof(0)
+		_, err := verifier.VerifyProof(proof.Encode())
+		require.NoError(t, err)
+
+		proof.AnchorHeight, proof.ExternalHeaders = 3, proof.ExternalHeaders[:11]
+		_, err = verifier.VerifyProof(proof.Encode())
+		require.Equal(t, !hasEnoughWork, strings.Contains(err.Error(), "that of the genesis pin"), err)
 	}
 }
 

@@ -64,3 +64,16 @@ func TestRestoreHeadersNeedsPeersOnlyForPrunedPayloads(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreHeadersFetchesAndChecksTheGenesisPin(t *testing.T) {
+	c, pin := newPinnedCluster(t, 4)
+	genesis := *c.Network.GenesisPayload()
+	genesis.Pin.BlockRef = pin.Ref()
+	var finalized watch.Value[*protocol.SealedPayload]
+	finalized.Store(&genesis)
+	observer := &fakeObserver{tree: headertree.New(c.Network.ExternalParams), peerHeaders: c.chain.GetBlock(pin.Hash()).ListHeadersAbove(0)}
+	service := &Service{config: Config{Observer: observer, Finalized: &finalized, Logger: slog.New(slog.DiscardHandler)}}
+	require.NoError(t, service.RestoreHeaders(t.Context(), nil))
+	genesis.Pin.Height++
+	require.ErrorContains(t, service.RestoreHeaders(t.Context(), nil), "the genesis file gives its pin height")
+}

@@ -71,6 +71,6 @@ func TestBacklogThatTheWholeNetworkSharesIsReportedAsExecuting(t *testing.T) {
 	require.NoError(t, s.config.Payloads.Append(h.source.NewPayload(h.source.GetHeadPayload(), nil).Seal()))
 	for _, state := range []pinapi.NodeState{pinapi.StateBacklog, pinapi.StateSyncing} {
 		s.config.Readiness = fixedState{s.config.Readiness, state}
-		require.Equal(t, pinapi.SyncStatus{State: state, Stage: pinapi.StageExecuting, Done: 1, Total: 2}, s.GetStatus())
+		require.Equal(t, pinapi.SyncStatus{State: state, Stage: pinapi.StageExecuting, Done: 1, Total: 2, MissingBranchCount: 1}, s.GetStatus())
 	}
 }

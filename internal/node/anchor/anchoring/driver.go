@@ -57,12 +57,16 @@ type driver struct {
 	status watch.Value[pinapi.PublisherStatus]
 
 	executedPin external.BlockRef
-	// savedScanHash is the last block that the wallet file reflected at the start.
+	// savedScanHash is the last block that the wallet file reflects. It stays during a coin search, so that a restart repeats the cause of that search.
 	savedScanHash chainhash.Hash
 	// scanned is the last scanned block, or nil before the first scan.
 	scanned *headertree.Node
 	// scannedPin is the last pinned block that was scanned outside the live chain, or nil.
 	scannedPin *headertree.Node
+	// observedTipHash is the block at which the wallet last read the status of its coins.
+	observedTipHash chainhash.Hash
+	// unsearchedRangeCount is the number of index ranges that searchCoins has yet to read.
+	unsearchedRangeCount int
 }
 
 func newDriver(config Config, chain executedChain, links validatorLinks, inbox *inbox) (*driver, error) {
@@ -78,14 +82,15 @@ func newDriver(config Config, chain executedChain, links validatorLinks, inbox *
 		return nil, err
 	}
 	d := &driver{
-		config:        config,
-		chain:         chain,
-		links:         links,
-		store:         store,
-		tracker:       tracker.New(config.Network, chain),
-		reporter:      reporter{logger: config.Logger, warningTimes: make(map[string]time.Time)},
-		inbox:         inbox,
-		savedScanHash: saved.ScannedHash,
+		config:          config,
+		chain:           chain,
+		links:           links,
+		store:           store,
+		tracker:         tracker.New(config.Network, chain),
+		reporter:        reporter{logger: config.Logger, warningTimes: make(map[string]time.Time)},
+		inbox:           inbox,
+		savedScanHash:   saved.ScannedHash,
+		observedTipHash: saved.ScannedHash,
 	}
 	if d.publisher, err = publisher.New(identity, saved); err != nil {
 		return nil, err
@@ -142,6 +147,10 @@ func (d *driver) runStep(now time.Time) (time.Time, error) {
 
 func (d *driver) performEffects(now time.Time, effects publisher.Effects) error {
 	if effects.Save != nil {
+		if d.unsearchedRangeCount == 0 {
+			d.savedScanHash = effects.Save.ScannedHash
+		}
+		effects.Save.ScannedHash = d.savedScanHash
 		if err := d.store.SaveSnapshot(*effects.Save); err != nil {
 			return err
 		}
@@ -161,7 +170,7 @@ func (d *driver) performEffects(now time.Time, effects publisher.Effects) error 
 func (d *driver) scanLiveChain() (hasMoreBlocks bool, err error) {
 	tip := d.config.Observer.Tip().Load()
 	// A tip below the pin is not live: the observer is syncing, or its peers are silent.
-	if tip == d.scanned || tip.Height() < d.executedPin.Height {
+	if tip == d.scanned && d.unsearchedRangeCount == 0 || tip.Height() < d.executedPin.Height {
 		return false, nil
 	}
 	view, err := d.config.Observer.GetView(tip.Hash())
@@ -176,6 +185,11 @@ func (d *driver) scanLiveChain() (hasMoreBlocks bool, err error) {
 	if d.scanned == nil {
 		d.scanned = d.findScanStart(tip)
 	}
+	if previous := d.config.Observer.Headers().Get(d.observedTipHash); previous != nil &&
+		d.publisher.MayHaveForgottenCoins(headertree.FindFork(previous, tip).Height(), previous.Height()) {
+		d.startCoinSearch()
+	}
+	d.observedTipHash = tip.Hash()
 	fork := headertree.FindFork(d.scanned, tip)
 	d.scanned = tip.Ancestor(min(tip.Height(), fork.Height()+maxScanBlocks))
 	for _, node := range headertree.ListPath(fork, d.scanned) {
@@ -185,6 +199,11 @@ func (d *driver) scanLiveChain() (hasMoreBlocks bool, err error) {
 	}
 	for _, outpoint := range d.config.ImportedCoins.takeOutpoints(tip.Height()) {
 		d.publisher.AddCoin(outpoint, tip.Height())
+	}
+	if d.scanned == tip && d.unsearchedRangeCount > 0 {
+		if err := d.searchCoins(); err != nil {
+			return false, err
+		}
 	}
 	return d.scanned != tip, d.publisher.ObserveTip(view, d.executedPin)
 }
@@ -199,12 +218,13 @@ func (d *driver) findScanStart(tip *headertree.Node) *headertree.Node {
 	return tip.Ancestor(min(walletHeight, d.tracker.GetRetentionFloor()))
 }
 
-// scanBlock reads a block once for both state machines. It skips a pruned body.
+// scanBlock reads a block once for both state machines. A coin search replaces a body that is not held.
 func (d *driver) scanBlock(node *headertree.Node) error {
 	block, err := d.config.Observer.FilterBlock(node.Hash(), func(script []byte) bool {
 		return d.publisher.IsWalletScript(script) || isDataScript(script)
 	})
 	if errors.Is(err, errkind.ErrUnavailable) {
+		d.startCoinSearch()
 		return nil
 	}
 	if err != nil {

@@ -34,13 +34,16 @@ func (c *ImportedCoins) ObserveOutputs(records []recordstore.Record) {
 	}
 }
 
-func (c *ImportedCoins) addRecord(record *recordstore.Record) {
+func getOutpoint(record *recordstore.Record) wire.OutPoint {
 	txid := record.ID
 	copy(txid[external.OutputIDPrefixBytes:], record.TxidSuffix[:])
-	outpoint := wire.OutPoint{Hash: external.FromDisplayOrder(txid), Index: binary.BigEndian.Uint32(record.ID[external.OutputIDPrefixBytes:])}
+	return wire.OutPoint{Hash: external.FromDisplayOrder(txid), Index: binary.BigEndian.Uint32(record.ID[external.OutputIDPrefixBytes:])}
+}
+
+func (c *ImportedCoins) addRecord(record *recordstore.Record) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.outpoints, c.maxHeight = append(c.outpoints, outpoint), max(c.maxHeight, record.Height)
+	c.outpoints, c.maxHeight = append(c.outpoints, getOutpoint(record)), max(c.maxHeight, record.Height)
 }
 
 // takeOutpoints empties the buffer once the index has reached all of its outputs.

@@ -22,6 +22,9 @@ func (d *driver) followExecutedPin() (hasMoreBlocks bool, err error) {
 		return false, nil
 	}
 	startHeight := d.tracker.GetRetentionFloor()
+	if d.scanned != nil || d.scannedPin != nil {
+		startHeight = d.tracker.GetClaimFloor()
+	}
 	for _, scanned := range []*headertree.Node{d.scanned, d.scannedPin} {
 		if scanned != nil {
 			startHeight = max(startHeight, headertree.FindFork(scanned, pin).Height())

@@ -21,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -33,6 +34,7 @@ type Observer interface {
 	Tip() *watch.Value[*headertree.Node]
 	GetView(hash chainhash.Hash) (external.View, error)
 	FilterBlock(hash chainhash.Hash, matchScript func([]byte) bool) (*wire.MsgBlock, error)
+	ScanOutputs(hash chainhash.Hash, firstByte byte, visit func(*recordstore.Record)) error
 	BroadcastTransaction(transaction *wire.MsgTx) error
 	GetMinFeeRate() int64
 	// Rejections must have no other reader.

@@ -36,10 +36,10 @@ type Fixture struct {
 	signByCheckpoint sync.Map
 }
 
-// NewFixture returns a network of validatorCount validators with the default rules.
-func NewFixture(t testing.TB, validatorCount int) *Fixture {
+// NewFixture returns a network of validatorCount validators with the default rules, after edits.
+func NewFixture(t testing.TB, validatorCount int, edits ...func(*protocol.Genesis)) *Fixture {
 	t.Helper()
-	fixture := protocoltest.NewFixture(t, validatorCount)
+	fixture := protocoltest.NewFixture(t, validatorCount, edits...)
 	return &Fixture{Fixture: fixture, Codec: anchorscript.NewCodec(fixture.Network), epochs: []*protocoltest.Fixture{fixture}}
 }
 

@@ -101,7 +101,7 @@ func TestSmallOutputsNeitherGrowWalletNorDisplaceFunds(t *testing.T) {
 	require.Empty(t, h.wallet.coins)
 
 	h.mineAndStep(h.newFunding(append(slices.Repeat([]int64{minCoinValue}, 1000), coinValue)...))
-	require.Equal(t, int64(coinValue+(maxUnspentCoins-1)*minCoinValue), h.GetStatus().Balance)
+	require.Equal(t, int64(coinValue+1000*minCoinValue), h.GetStatus().Balance)
 }
 
 func TestCoinbaseIsSpentOnlyWhenMature(t *testing.T) {

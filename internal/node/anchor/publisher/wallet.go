@@ -15,10 +15,8 @@ import (
 )
 
 const (
-	// maxUnspentCoins bounds the unspent coins; the largest are kept.
-	maxUnspentCoins = 256
 	// maxInactiveCoins bounds the spent and orphaned coins, which a reorg can make unspent again;
-	// the latest are kept. The wallet survives a reorg that removes this many of its anchors.
+	// the latest are kept. See MayHaveForgottenCoins.
 	maxInactiveCoins = 256
 )
 
@@ -62,7 +60,7 @@ func (w *wallet) scanBlock(height external.Height, block *wire.MsgBlock) {
 	}
 }
 
-// refreshCoins reads every coin's status from view, removes duplicates and applies the limits.
+// refreshCoins reads every coin's status from view, removes duplicates and applies maxInactiveCoins.
 func (w *wallet) refreshCoins(view external.View) error {
 	scriptHash := sha256.Sum256(w.script)
 	isListed := make(map[wire.OutPoint]bool, len(w.coins))
@@ -84,11 +82,24 @@ func (w *wallet) refreshCoins(view external.View) error {
 	}
 	slices.SortStableFunc(unspent, func(a, b coin) int { return cmp.Compare(b.atTip.Value, a.atTip.Value) })
 	slices.SortStableFunc(inactive, func(a, b coin) int { return cmp.Compare(b.getLastActiveHeight(), a.getLastActiveHeight()) })
-	w.coins = slices.Concat(unspent[:min(len(unspent), maxUnspentCoins)], inactive[:min(len(inactive), maxInactiveCoins)])
+	w.coins = slices.Concat(unspent, inactive[:min(len(inactive), maxInactiveCoins)])
 	return nil
 }
 
 func (c coin) getLastActiveHeight() external.Height { return max(c.seenHeight, c.atTip.SpentHeight) }
+
+// MayHaveForgottenCoins reports whether a reorg from tipHeight down to forkHeight can restore a coin that the
+// wallet no longer lists. It must precede ObserveTip for the new branch.
+func (p *Publisher) MayHaveForgottenCoins(forkHeight, tipHeight external.Height) bool {
+	laterCount := 0
+	for _, c := range p.wallet.coins {
+		if c.atTip.Status != external.StatusUnspent && c.getLastActiveHeight() > forkHeight {
+			laterCount++
+		}
+	}
+	// The wallet file has no spend heights, so after a start only the depth shows how many coins were spent.
+	return forkHeight < tipHeight && max(laterCount, int(tipHeight-forkHeight)*maxInputs) >= maxInactiveCoins
+}
 
 // getCoin returns the coin at outpoint; an unknown one is absent.
 func (w *wallet) getCoin(outpoint wire.OutPoint) coin {

@@ -53,7 +53,7 @@ func (t *Tracker) ObserveAnnouncement(from quorum.ValidatorIndex, script []byte)
 // ScanBlock adds the certified anchors of block, whose header is node.
 func (t *Tracker) ScanBlock(node *headertree.Node, block *wire.MsgBlock) error {
 	isScanned := slices.ContainsFunc(t.candidates, func(c candidate) bool { return c.block == node })
-	if isScanned || node.Height() <= t.GetRetentionFloor() {
+	if isScanned || node.Height() <= t.GetClaimFloor() {
 		return nil
 	}
 	announcersByScript := t.indexAnnouncements()

@@ -23,7 +23,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// retentionBlocks is the number of external blocks for which a candidate is kept after it became
+// retentionBlocks is the number of external blocks for which an anchor of this history is kept after it became
 // deep under the executed pin. Later anchors cover an older one that nobody claimed.
 const retentionBlocks = 64
 
@@ -88,13 +88,16 @@ func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reade
 		}
 	}
 	t.executed, t.frontier = head, frontier
-	floor := t.GetRetentionFloor()
 	t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool {
 		if next := t.getEpoch(c.Epoch + 1); next != nil && anchor.IsRetired(c.Checkpoint, next, superfinalHeight) {
 			return true
 		}
 		// During a catch-up thousands of candidates are above the pin; they cost no storage read.
 		mayBeRecorded := c.relation != relationMatches && c.block.Height() <= t.executed.Pin.Height
+		floor := t.GetClaimFloor()
+		if c.relation == relationMatches {
+			floor = t.GetRetentionFloor()
+		}
 		return c.block.Height() <= floor || mayBeRecorded && anchor.HasConflict(storage, c.Checkpoint)
 	})
 	for index, c := range t.candidates {
@@ -109,9 +112,15 @@ func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reade
 	return nil
 }
 
-// GetRetentionFloor returns the external height at and below which the tracker ignores blocks.
+// GetClaimFloor returns the external height at and below which no claim is valid, so that the tracker ignores blocks.
+func (t *Tracker) GetClaimFloor() external.Height {
+	return t.executed.Pin.Height - min(t.executed.Pin.Height, external.Height(t.network.External.SpentWindow))
+}
+
+// GetRetentionFloor returns the external height at and below which the tracker keeps only possible conflicts.
 func (t *Tracker) GetRetentionFloor() external.Height {
-	return t.executed.Pin.Height - min(t.executed.Pin.Height, external.Height(t.network.External.ConfirmationDepth+retentionBlocks))
+	retainedCount := external.Height(t.network.External.ConfirmationDepth + retentionBlocks)
+	return max(t.GetClaimFloor(), t.executed.Pin.Height-min(t.executed.Pin.Height, retainedCount))
 }
 
 // MinedAnchor locates an anchor in both chains.

@@ -199,6 +199,11 @@ func TestUnannouncedVerificationsAndCandidatesAreBounded(t *testing.T) {
 
 	h.MineEmptyBlocks(6 + retentionBlocks)
 	h.executeUpTo(200)
+	for _, c := range h.tracker.candidates {
+		require.Equal(t, relationConflicts, c.relation)
+	}
+	h.MineEmptyBlocks(int(h.Network.External.SpentWindow) - 6 - retentionBlocks)
+	h.executeUpTo(201)
 	require.Empty(t, h.tracker.candidates)
 }
 

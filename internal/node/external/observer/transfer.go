@@ -4,6 +4,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
 // ExportIndex returns the canonical records of the index at pinHash. It fails as GetView does.
@@ -13,6 +14,19 @@ func (o *Observer) ExportIndex(pinHash chainhash.Hash) (*outputindex.Exporter, e
 		return nil, err
 	}
 	return o.index.NewExporter(pin)
+}
+
+// ScanOutputs visits the records of ExportIndex whose id starts with firstByte. visit must not retain its argument.
+func (o *Observer) ScanOutputs(pinHash chainhash.Hash, firstByte byte, visit func(*recordstore.Record)) error {
+	exporter, err := o.ExportIndex(pinHash)
+	if err != nil {
+		return err
+	}
+	defer exporter.Release()
+	return exporter.ScanRange(recordstore.NewPrefixRange([]byte{firstByte}), func(record *recordstore.Record) error {
+		visit(record)
+		return nil
+	})
 }
 
 // SetSuspended stops or resumes the download and indexing of bodies. Headers are followed throughout.

@@ -1,0 +1,13 @@
+# A conflicting anchor in a deep reorg was not recorded
+
+Found by an independent model tester (external view).
+
+**Symptom.** A conflict in the first block of an 80-block reorg left `anchorConflictCount` at 0.
+
+**Cause.** The tracker ignored blocks over 70 below the pin, even on a branch that it had never scanned.
+
+**Fix.** It scans new blocks and keeps possible conflicts for the whole spent window, in which a claim is valid, and keeps no anchor beyond it. A conflict with a local block over 8,191 back is still not recorded, because the state lacks that hash.
+
+**Cost.** More anchors are verified during a catch-up.
+
+**Test.** `TestConflictAtTheStartOfADeepReorgIsRecorded`.
