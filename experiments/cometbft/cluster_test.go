@@ -63,14 +63,16 @@ func (a *chainApplication) VerifyPayload(ctx context.Context, parent, payload []
 }
 
 // DeliverPayload fails the engine if a payload is repeated or skipped.
-func (a *chainApplication) DeliverPayload(ctx context.Context, payload []byte) error {
-	if height, parent := a.LastDelivered(); !isChild(parent, payload) {
-		return fmt.Errorf("the payload is not a child of height %d", height)
+func (a *chainApplication) DeliverPayload(ctx context.Context, payloads ...[]byte) error {
+	for _, payload := range payloads {
+		if height, parent := a.LastDelivered(); !isChild(parent, payload) {
+			return fmt.Errorf("the payload is not a child of height %d", height)
+		}
+		if err := a.runHook(ctx, "deliver"); err != nil {
+			return err
+		}
+		a.delivered.Store(append(slices.Clip(a.delivered.Load()), payload))
 	}
-	if err := a.runHook(ctx, "deliver"); err != nil {
-		return err
-	}
-	a.delivered.Store(append(slices.Clip(a.delivered.Load()), payload))
 	return nil
 }
 

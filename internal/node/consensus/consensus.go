@@ -22,8 +22,9 @@ type Application interface {
 	// errkind.ErrInvalid or errkind.ErrUnavailable withholds the vote; any other stops the engine.
 	VerifyPayload(ctx context.Context, parent, payload []byte) error
 	// DeliverPayload receives every finalized payload in height order, including those that this
-	// validator never verified. The payload is durable when it returns. An error stops the engine.
-	DeliverPayload(ctx context.Context, payload []byte) error
+	// validator never verified. The payloads are durable when it returns. They share their disk syncs,
+	// so an engine passes all that it holds. An error stops the engine.
+	DeliverPayload(ctx context.Context, payloads ...[]byte) error
 	// LastDelivered returns the height and encoding of the last durable payload, or 0 and nil.
 	// A snapshot moves it ahead of the deliveries. The engine need not deliver the payloads that it skips.
 	LastDelivered() (protocol.Height, []byte)

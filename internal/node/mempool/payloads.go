@@ -24,14 +24,15 @@ type payloadTracker struct {
 	payloads                        []*trackedPayload
 	executedHeight, finalizedHeight protocol.Height
 	lastFinalizedAt                 time.Time
+	emptyHeights                    emptyHeightSet
 }
 
 // ObservePayload records a payload that this validator has built or verified.
 func (m *Machine) ObservePayload(payload *protocol.SealedPayload) {
-	isAhead := countBlocksAbove(payload.Height, m.config.GetNetworkHeight()) > toleratedProposalLead
+	networkHeight := m.config.GetNetworkHeight()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !isAhead {
+	if countBlocksAbove(payload.Height, m.payloads.emptyHeights.skipEmptyPayloads(networkHeight)) <= toleratedProposalLead {
 		m.overrunCount = 0
 	} else if len(payload.Transactions) > 0 && m.payloads.findPayload(payload.Hash) == nil {
 		m.overrunCount++
@@ -53,6 +54,7 @@ func (m *Machine) FinalizePayload(payload *protocol.SealedPayload) {
 }
 
 func (m *Machine) trackPayload(payload *protocol.SealedPayload) *trackedPayload {
+	m.payloads.emptyHeights.recordPayload(payload)
 	for _, raw := range payload.Transactions {
 		if e := m.table.findEncoding(raw); e != nil {
 			e.orderedHeight = max(e.orderedHeight, payload.Height)

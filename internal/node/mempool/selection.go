@@ -40,8 +40,9 @@ func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 	networkHeight := m.config.GetNetworkHeight()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.isExecutionFarBehind() || countBlocksAbove(m.payloads.finalizedHeight, networkHeight) > maxNetworkLag ||
-		countBlocksAbove(parent.Height+1, networkHeight) > maxProposalLead {
+	backlogBase := m.payloads.emptyHeights.skipEmptyPayloads(networkHeight)
+	if m.isExecutionFarBehind() || countBlocksAbove(m.payloads.finalizedHeight, backlogBase) > maxNetworkLag ||
+		countBlocksAbove(parent.Height+1, backlogBase) > maxProposalLead {
 		return nil
 	}
 	expected := m.forecastAncestors(parent, timestamp)

@@ -7,8 +7,10 @@ package ordering
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +24,7 @@ import (
 // Log stores the finalized payloads.
 type Log interface {
 	Last() *watch.Value[*protocol.SealedPayload]
-	Append(payload *protocol.SealedPayload) error
+	Append(payloads ...*protocol.SealedPayload) error
 	GetPayload(height protocol.Height) (*protocol.SealedPayload, error)
 }
 
@@ -30,6 +32,8 @@ type Log interface {
 type Pins interface {
 	SelectPin(parent protocol.PayloadHeader) (protocol.Pin, *protocol.PinProof)
 	VerifyPin(parent protocol.PayloadHeader, payload *protocol.Payload) error
+	// AddPinHeaders lets VerifyPin verify the children of payload. The headers are durable after the next StorePin.
+	AddPinHeaders(payload *protocol.Payload) error
 	StorePin(payload *protocol.Payload) error
 }
 
@@ -129,29 +133,57 @@ func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding 
 }
 
 // DeliverPayload implements consensus.Application.
-func (a *Application) DeliverPayload(_ context.Context, encoding []byte) error {
-	if last := a.Log.Last().Load(); a.Network.IsEndedBy(last) {
-		return checkRepetition(last, encoding)
-	}
-	sealed, err := a.decodeKnownPayload(encoding)
+func (a *Application) DeliverPayload(ctx context.Context, encodings ...[]byte) error {
+	payloads, err := a.decodeFinalized(ctx, encodings)
 	if err != nil {
 		return err
 	}
-	if err := a.verifyFinalizedPin(sealed); err != nil {
-		return fmt.Errorf("verify the pin of payload %d: %w", sealed.Height, err)
-	}
-	// The pin's headers must be durable before the payload that needs them.
-	if err := a.Pins.StorePin(&sealed.Payload); err != nil {
-		return fmt.Errorf("store the pin of payload %d: %w", sealed.Height, err)
+	// The pins' headers must be durable before the payloads that need them.
+	for _, sealed := range slices.Backward(payloads) {
+		if err := a.Pins.StorePin(&sealed.Payload); err != nil {
+			return fmt.Errorf("store the pin of payload %d: %w", sealed.Height, err)
+		}
+		if sealed.PinProof != nil {
+			break
+		}
 	}
 	// Appending starts execution, which the mempool expects only for a payload that it knows.
-	a.Mempool.FinalizePayload(sealed)
-	return a.Log.Append(sealed)
+	for _, sealed := range payloads {
+		a.Mempool.FinalizePayload(sealed)
+	}
+	return a.Log.Append(payloads...)
+}
+
+// decodeFinalized verifies and adds the pins of encodings. It omits the repetitions of the epoch's last payload.
+func (a *Application) decodeFinalized(ctx context.Context, encodings [][]byte) (payloads []*protocol.SealedPayload, err error) {
+	last := a.Log.Last().Load()
+	for _, encoding := range encodings {
+		if a.Network.IsEndedBy(last) {
+			if err := checkRepetition(last, encoding); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		sealed, err := a.decodeKnownPayload(encoding)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if err := a.verifyFinalizedPin(last, sealed); err != nil {
+			return nil, fmt.Errorf("verify the pin of payload %d: %w", sealed.Height, err)
+		}
+		if err := a.Pins.AddPinHeaders(&sealed.Payload); err != nil {
+			return nil, fmt.Errorf("add the pin of payload %d: %w", sealed.Height, err)
+		}
+		if payloads = append(payloads, sealed); sealed.ParentHash == last.Hash {
+			last = sealed
+		}
+	}
+	return payloads, nil
 }
 
 // verifyFinalizedPin covers a payload on which this node did not vote, so that it executes no unverified pin.
-func (a *Application) verifyFinalizedPin(payload *protocol.SealedPayload) error {
-	parent, verifiedHash := a.Log.Last().Load(), a.getVerifiedHash(payload.Height).Load()
+func (a *Application) verifyFinalizedPin(parent, payload *protocol.SealedPayload) error {
+	verifiedHash := a.getVerifiedHash(payload.Height).Load()
 	if parent.Hash != payload.ParentHash || (verifiedHash != nil && *verifiedHash == payload.Hash) {
 		return nil // The log appends only a child of its last payload.
 	}

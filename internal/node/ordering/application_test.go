@@ -33,6 +33,8 @@ func (*fakeServices) SelectPin(parent protocol.PayloadHeader) (protocol.Pin, *pr
 
 func (f *fakeServices) VerifyPin(protocol.PayloadHeader, *protocol.Payload) error { return f.pinErr }
 
+func (*fakeServices) AddPinHeaders(*protocol.Payload) error { return nil }
+
 func (f *fakeServices) StorePin(*protocol.Payload) error { return f.pinErr }
 
 func (*fakeServices) SelectClaim(*protocol.SealedPayload, external.BlockRef) *protocol.AnchorClaim {

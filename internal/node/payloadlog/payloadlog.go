@@ -133,22 +133,33 @@ func encodeKey(height protocol.Height) []byte {
 // Last returns the highest durable payload, which is the genesis payload in an empty log.
 func (l *Log) Last() *watch.Value[*protocol.SealedPayload] { return &l.last }
 
-// Append stores the child of the last payload, and returns once it is durable. It ignores a payload
-// that SkipTo has passed.
-func (l *Log) Append(payload *protocol.SealedPayload) error {
+// Append stores a chain of descendants of the last payload with one sync, and returns once they are
+// durable. It ignores a payload that SkipTo has passed.
+func (l *Log) Append(payloads ...*protocol.SealedPayload) error {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
-	if l.skippedHeight > 0 && payload.Height <= l.skippedHeight {
+	batch, last := l.db.NewBatch(), l.last.Load()
+	defer batch.Close()
+	for _, payload := range payloads {
+		if l.skippedHeight > 0 && payload.Height <= l.skippedHeight {
+			continue
+		}
+		if payload.Height != last.Height+1 || payload.ParentHash != last.Hash {
+			return errkind.Invalidf("payload %d with parent %s does not follow payload %d with hash %s",
+				payload.Height, payload.ParentHash, last.Height, last.Hash)
+		}
+		if err := batch.Set(encodeKey(payload.Height), payload.Encoding, nil); err != nil {
+			return err
+		}
+		last = payload
+	}
+	if batch.Empty() {
 		return nil
 	}
-	if last := l.last.Load(); payload.Height != last.Height+1 || payload.ParentHash != last.Hash {
-		return errkind.Invalidf("payload %d with parent %s does not follow payload %d with hash %s",
-			payload.Height, payload.ParentHash, last.Height, last.Hash)
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return fmt.Errorf("write payload %d: %w", last.Height, err)
 	}
-	if err := l.db.Set(encodeKey(payload.Height), payload.Encoding, pebble.Sync); err != nil {
-		return fmt.Errorf("write payload %d: %w", payload.Height, err)
-	}
-	l.last.Store(payload)
+	l.last.Store(last)
 	return nil
 }
 

@@ -26,6 +26,10 @@ func (o *fakeObserver) Headers() *headertree.Tree { return o.tree }
 
 func (o *fakeObserver) Tip() *watch.Value[*headertree.Node] { return &o.tip }
 
+func (o *fakeObserver) AddUnsyncedHeaders(headers []wire.BlockHeader) error {
+	return o.AddCertifiedHeaders(headers)
+}
+
 func (o *fakeObserver) AddCertifiedHeaders(headers []wire.BlockHeader) error {
 	_, err := o.tree.AddHeaders(headers)
 	return err

@@ -27,6 +27,7 @@ type Observer interface {
 	Headers() *headertree.Tree
 	Tip() *watch.Value[*headertree.Node]
 	Prefetch(hash chainhash.Hash, headers ...wire.BlockHeader)
+	AddUnsyncedHeaders(headers []wire.BlockHeader) error
 	AddCertifiedHeaders(headers []wire.BlockHeader) error
 }
 
@@ -124,6 +125,14 @@ func (s *Service) StorePin(payload *protocol.Payload) error {
 		return nil
 	}
 	return s.config.Observer.AddCertifiedHeaders(payload.PinProof.DecodeHeaders())
+}
+
+// AddPinHeaders is StorePin without its sync.
+func (s *Service) AddPinHeaders(payload *protocol.Payload) error {
+	if payload.PinProof == nil {
+		return nil
+	}
+	return s.config.Observer.AddUnsyncedHeaders(payload.PinProof.DecodeHeaders())
 }
 
 func (s *Service) receiveVotes(signer quorum.ValidatorIndex, message []byte) {

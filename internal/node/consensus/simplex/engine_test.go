@@ -54,14 +54,16 @@ func (c *hashChain) VerifyPayload(_ context.Context, parent, payload []byte) err
 	return nil
 }
 
-func (c *hashChain) DeliverPayload(ctx context.Context, payload []byte) error {
+func (c *hashChain) DeliverPayload(ctx context.Context, payloads ...[]byte) (err error) {
 	_, parent := c.LastDelivered()
-	err := c.VerifyPayload(ctx, parent, payload)
+	for _, payload := range payloads {
+		err, parent = errors.Join(err, c.VerifyPayload(ctx, parent, payload)), payload
+	}
 	if err == nil && c.beforeDelivery != nil {
 		err = c.beforeDelivery()
 	}
 	if err == nil {
-		c.delivered.Store(append(slices.Clip(c.delivered.Load()), payload))
+		c.delivered.Store(slices.Concat(c.delivered.Load(), payloads))
 	}
 	return err
 }

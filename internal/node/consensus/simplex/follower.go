@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -74,14 +73,8 @@ func (f *Follower) Run(ctx context.Context) error {
 			concurrency.Sleep(ctx, peerPollInterval)
 			continue
 		}
-		for _, payload := range segment.Payloads {
-			if height++; ctx.Err() != nil {
-				return nil
-			}
-			if err := f.deliverPayload(ctx, parent, payload); err != nil {
-				return fmt.Errorf("finalized payload %d: %w", height, err)
-			}
-			parent = payload
+		if err := f.deliverPayloads(ctx, parent, segment.Payloads); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("finalized payloads from height %d: %w", height+1, err)
 		}
 	}
 	return nil
@@ -102,22 +95,34 @@ func (f *Follower) decodeSegment(reply []byte, firstHeight protocol.Height) (*Se
 	return segment, segment.Finalization.Verify(f.config.Network.ValidatorSet)
 }
 
-// deliverPayload waits while payload cannot be verified yet. No clock check applies, because payload is finalized.
-func (f *Follower) deliverPayload(ctx context.Context, parent, payload []byte) error {
-	for {
-		err := f.config.Application.VerifyPayload(ctx, parent, payload)
-		if _, isClockError := errors.AsType[*consensus.ClockError](err); err == nil || isClockError {
-			return f.config.Application.DeliverPayload(ctx, payload)
-		}
-		if !errors.Is(err, errkind.ErrUnavailable) {
+// deliverPayloads delivers each run of payloads that it can verify in one call, and waits while it can verify none.
+func (f *Follower) deliverPayloads(ctx context.Context, parent []byte, payloads [][]byte) error {
+	for len(payloads) > 0 && ctx.Err() == nil {
+		switch verifiedCount, err := f.verifyPayloads(ctx, parent, payloads); {
+		case verifiedCount > 0:
+			if err := f.config.Application.DeliverPayload(ctx, payloads[:verifiedCount]...); err != nil {
+				return err
+			}
+			parent, payloads = payloads[verifiedCount-1], payloads[verifiedCount:]
+		case errors.Is(err, errkind.ErrUnavailable):
+			concurrency.Sleep(ctx, peerPollInterval)
+		default:
 			return err
 		}
-		select {
-		case <-time.After(peerPollInterval):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
 	}
+	return nil
+}
+
+// verifyPayloads stops at the first error. No clock check applies, because payloads are finalized.
+func (f *Follower) verifyPayloads(ctx context.Context, parent []byte, payloads [][]byte) (verifiedCount int, err error) {
+	for index, payload := range payloads {
+		err := f.config.Application.VerifyPayload(ctx, parent, payload)
+		if _, isClockError := errors.AsType[*consensus.ClockError](err); err != nil && !isClockError {
+			return index, err
+		}
+		parent = payload
+	}
+	return len(payloads), nil
 }
 
 // NextLeaders returns connected validators, which relay the follower's transactions.

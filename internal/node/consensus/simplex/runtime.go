@@ -190,21 +190,24 @@ func (r *runtime) callApplication(ctx context.Context, call Effect) error {
 	return nil
 }
 
-func (r *runtime) deliverSegment(ctx context.Context, segment *Segment) error {
-	if err := r.store.writeArchive(segment); err != nil {
-		return fmt.Errorf("store the finalization of block %d: %w", segment.Finalization.Height, err)
+// deliverSegment also delivers the queued segments, so that the number of syncs does not grow with the backlog.
+func (r *runtime) deliverSegment(ctx context.Context, first *Segment) error {
+	segments, payloads := []*Segment{first}, slices.Clone(first.Payloads)
+	for len(r.deliveries) > 0 {
+		next := <-r.deliveries
+		segments, payloads = append(segments, next), append(payloads, next.Payloads...)
 	}
-	for index, payload := range segment.Payloads {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if err := r.config.Application.DeliverPayload(ctx, payload); err != nil {
-			return fmt.Errorf("deliver payload %d: %w", segment.Headers[index].Height(), err)
-		}
+	if err := r.store.writeArchive(segments...); err != nil {
+		return fmt.Errorf("store the finalization of block %d: %w", first.Finalization.Height, err)
 	}
-	r.recordActivity(segment)
-	r.deliveredHeight.Store(segment.LastHeight())
-	r.completions <- Delivered{segment.LastHeight()}
+	if err := r.config.Application.DeliverPayload(ctx, payloads...); err != nil {
+		return fmt.Errorf("deliver %d payloads from height %d: %w", len(payloads), first.FirstHeight(), err)
+	}
+	for _, segment := range segments {
+		r.recordActivity(segment)
+		r.deliveredHeight.Store(segment.LastHeight())
+		r.completions <- Delivered{segment.LastHeight()}
+	}
 	return nil
 }
 

@@ -114,16 +114,18 @@ func (s *store) loadLostVotes(initialValue bool) (bool, error) {
 	return initialValue, s.writeLog(WriteLog{HasLostVotes: initialValue})
 }
 
-func (s *store) writeArchive(segment *Segment) error {
+func (s *store) writeArchive(segments ...*Segment) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	for _, entry := range segment.ListArchiveEntries() {
-		if err := batch.Set(encodeKey(archivePrefix, entry.Header.Height()), protocol.MustEncodeRLP(&entry), nil); err != nil {
-			return err
+	for _, segment := range segments {
+		for _, entry := range segment.ListArchiveEntries() {
+			if err := batch.Set(encodeKey(archivePrefix, entry.Header.Height()), protocol.MustEncodeRLP(&entry), nil); err != nil {
+				return err
+			}
 		}
 	}
 	// The last header may belong to a payload that the application does not hold yet.
-	if err := s.archiveRetention.DeleteExpired(batch, uint64(segment.FirstHeight())); err != nil {
+	if err := s.archiveRetention.DeleteExpired(batch, uint64(segments[0].FirstHeight())); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.Sync)

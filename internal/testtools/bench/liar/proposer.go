@@ -119,13 +119,15 @@ func (a *editingApplication) VerifyPayload(ctx context.Context, parent, payload 
 	return err
 }
 
-func (a *editingApplication) DeliverPayload(ctx context.Context, encoding []byte) error {
-	for _, observe := range a.getProposer().deliveryObservers {
-		payload, err := protocol.DecodePayload(encoding)
-		if err != nil {
-			return err
+func (a *editingApplication) DeliverPayload(ctx context.Context, encodings ...[]byte) error {
+	for _, encoding := range encodings {
+		for _, observe := range a.getProposer().deliveryObservers {
+			payload, err := protocol.DecodePayload(encoding)
+			if err != nil {
+				return err
+			}
+			observe(payload)
 		}
-		observe(payload)
 	}
-	return a.Application.DeliverPayload(ctx, encoding)
+	return a.Application.DeliverPayload(ctx, encodings...)
 }

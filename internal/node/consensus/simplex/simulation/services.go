@@ -23,8 +23,10 @@ func (s services) Last() *watch.Value[*protocol.SealedPayload] {
 	return &last
 }
 
-func (s services) Append(payload *protocol.SealedPayload) error {
-	s.host.disk.payloads = append(s.host.disk.payloads, s.payloads.byHash[payload.Hash])
+func (s services) Append(payloads ...*protocol.SealedPayload) error {
+	for _, payload := range payloads {
+		s.host.disk.payloads = append(s.host.disk.payloads, s.payloads.byHash[payload.Hash])
+	}
 	return nil
 }
 
@@ -42,6 +44,9 @@ func (s services) SelectPin(parent protocol.PayloadHeader) (protocol.Pin, *proto
 func (s services) VerifyPin(parent protocol.PayloadHeader, payload *protocol.Payload) error {
 	return pin.Verify(s.network, s.external.tree, parent, payload)
 }
+
+// AddPinHeaders has nothing to do, as StorePin.
+func (services) AddPinHeaders(*protocol.Payload) error { return nil }
 
 // StorePin has nothing to do, because every validator knows every header.
 func (services) StorePin(*protocol.Payload) error { return nil }

@@ -1,0 +1,28 @@
+package simplex
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+func TestQueuedSegmentsAreDeliveredInOneCall(t *testing.T) {
+	c := newTestCluster(t, 4)
+	engine, chain, deliveryCount := c.openEngine(0), c.validators[0].chain, 0
+	defer engine.Close()
+	chain.beforeDelivery = func() error { deliveryCount++; return nil }
+	r, finalization := newRuntime(engine), newHarness(t, 4).buildSegment(1).Finalization
+	var parent []byte
+	for height := range protocol.Height(maxDeliveries) {
+		payload, err := chain.BuildPayload(t.Context(), parent)
+		require.NoError(t, err)
+		r.deliveries <- &Segment{Headers: []Header{{Parent: BlockRef{Height: height}}}, Payloads: [][]byte{payload}, Finalization: finalization}
+		parent = payload
+	}
+	require.NoError(t, r.deliverSegment(t.Context(), <-r.deliveries))
+	require.Len(t, chain.delivered.Load(), maxDeliveries)
+	require.Len(t, r.completions, maxDeliveries)
+	require.Equal(t, 1, deliveryCount)
+}
