@@ -6,6 +6,9 @@ DIST_NAME = pinchain-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: build demo dist dist-files test test-long test-consensus test-experiments test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts
 
+# With this flag blst selects its instructions at run time. Without it, the programs need a processor with ADX.
+build dist: export CGO_CFLAGS := $(shell go env CGO_CFLAGS) -D__BLST_PORTABLE__
+
 build:
 	go build -o bin/ ./cmd/...
 

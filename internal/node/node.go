@@ -39,6 +39,9 @@ func RunWithHooks(ctx context.Context, config Config, logger *slog.Logger, hooks
 	repairer := storeRepairer{config: config, logger: logger, isRepaired: make(map[error]bool)}
 	for {
 		err := runValidator(ctx, config, logger, hooks)
+		if err == nil {
+			logger.Info("node stopped", "cause", context.Cause(ctx))
+		}
 		if !errors.Is(err, errkind.ErrCorrupt) {
 			return err
 		}

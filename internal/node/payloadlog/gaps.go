@@ -1,13 +1,19 @@
 package payloadlog
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
+
+// pruneLimitKey holds the RLP of the limit of the last PrunePayloads that deleted a payload.
+const pruneLimitKey = "P"
 
 // ListGaps returns the heights below the last payload that the log lacks.
 func (l *Log) ListGaps() gaps.Set { return l.gapTracker.Gaps().Load() }
@@ -56,8 +62,20 @@ func (l *Log) PrunePayloads(limit protocol.Height) error {
 	}
 	batch := l.db.NewBatch()
 	defer batch.Close()
-	if err := batch.DeleteRange(encodeKey(pruned.First), encodeKey(pruned.Last+1), nil); err != nil {
+	if err := errors.Join(
+		batch.DeleteRange(encodeKey(pruned.First), encodeKey(pruned.Last+1), nil),
+		batch.Set([]byte(pruneLimitKey), protocol.MustEncodeRLP(limit), nil),
+	); err != nil {
 		return err
 	}
 	return l.gapTracker.CommitGap(batch, pruned, pebble.NoSync)
+}
+
+// ReadPruneLimit returns the height up to which payloads were last pruned, also in an earlier run, or 0.
+func (l *Log) ReadPruneLimit() (limit protocol.Height, err error) {
+	encoding, found, err := kvstore.Get(l.db, []byte(pruneLimitKey))
+	if found {
+		err = rlp.DecodeBytes(encoding, &limit)
+	}
+	return limit, classifyLogError(err)
 }

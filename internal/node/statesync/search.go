@@ -85,7 +85,11 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 			s.reporter.reportStatus(s.selector.status, s.selector.replayDuration, s.selector.isBehind())
 			continue
 		}
-		if needed := s.selector.selectFirstPart(); needed != current.part || time.Since(current.startTime) > searchTimeout {
+		isExpired := time.Since(current.startTime) > searchTimeout
+		if isExpired && !current.startTime.IsZero() {
+			s.hasSnapshotFailed.Store(true)
+		}
+		if needed := s.selector.selectFirstPart(); needed != current.part || isExpired {
 			current = s.newSearch(needed, 0)
 		}
 		selected, err := s.advanceSearch(ctx, &current, func(signatures progress) {
@@ -133,6 +137,9 @@ func (s *Syncer) advanceSearch(ctx context.Context, current *search, reportSigna
 	isRefused := current.buildHeight > 0 && result.builderCount < threshold
 	if isRefused && s.needsAllBuilders.Load() {
 		current.freshHeight = 0 // This node may have used its quota.
+	}
+	if isRefused && time.Since(current.startTime) > builderTimeout {
+		s.hasSnapshotFailed.Store(true)
 	}
 	if isRefused || time.Since(current.startTime) > builderTimeout {
 		s.needsAllBuilders.Store(true)

@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -110,18 +111,32 @@ func (s *Syncer) isNextPayloadPruned() bool {
 // pollPeerPruneLimit updates and returns the height up to which every connected validator claims to
 // have pruned. One that does not reply counts as keeping all.
 func (s *Syncer) pollPeerPruneLimit(ctx context.Context) (lowest protocol.Height) {
-	isFirst := true
+	isFirst, highest := true, protocol.Height(0)
 	for _, limit := range pollPeers[protocol.Height](ctx, s, s.pruneLimitService, func(quorum.ValidatorIndex) any { return struct{}{} }) {
 		if isFirst || limit < lowest {
 			lowest, isFirst = limit, false
 		}
+		highest = max(highest, limit)
 	}
+	s.highestPeerPruneLimit.Store(uint64(highest))
 	lowest = min(lowest, s.config.Readiness.GetHeights().Network)
 	s.peerPruneLimit.Store(uint64(lowest))
 	return lowest
 }
 
-// servePruneLimit replies with the RLP of the highest height that this node does not retain.
+// servePruneLimit replies with the RLP of the highest height that this node does not retain, or that it
+// lacks and some validator has pruned. Waiting for all peers to report that would let two such nodes wait for each other.
 func (s *Syncer) servePruneLimit(quorum.ValidatorIndex, []byte) ([]byte, error) {
-	return protocol.MustEncodeRLP(s.getUnretainedHeight()), nil
+	formerLimit, err := s.config.Payloads.ReadPruneLimit()
+	if err != nil {
+		return nil, err
+	}
+	missingHeight := s.findMissingHeight(max(formerLimit, protocol.Height(s.highestPeerPruneLimit.Load())))
+	return protocol.MustEncodeRLP(max(s.getUnretainedHeight(), missingHeight)), nil
+}
+
+// findMissingHeight returns the highest height up to limit whose block this node lacks, or 0.
+func (s *Syncer) findMissingHeight(limit protocol.Height) protocol.Height {
+	above := gaps.Range{First: min(limit, s.getExecutedHeight()) + 1, Last: math.MaxUint64}
+	return s.config.Chain.ListGaps().RemoveRange(above).GetHighest().Last
 }

@@ -88,6 +88,10 @@ type Syncer struct {
 	installedHeight atomic.Uint64
 	// peerPruneLimit is the last result of pollPeerPruneLimit.
 	peerPruneLimit atomic.Uint64
+	// highestPeerPruneLimit is the highest reply in that poll.
+	highestPeerPruneLimit atomic.Uint64
+	// hasSnapshotFailed is set once the validators have refused a snapshot, or have not delivered it in time.
+	hasSnapshotFailed atomic.Bool
 	// needsAllBuilders is set from a failure of the validators of selectBuilders until the next installation.
 	needsAllBuilders atomic.Bool
 	// hasInstalledChunks is set from an installation until config.Directory is deleted.
@@ -137,6 +141,7 @@ func (s *Syncer) alternateRoutes(ctx context.Context) error {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case errors.Is(err, errkind.ErrUnavailable):
+			s.hasSnapshotFailed.Store(true)
 			s.config.Logger.Warn("snapshot download failed; selecting a route again", "height", selected.Height, "error", err)
 		case err != nil:
 			return fmt.Errorf("install the snapshot of block %d: %w", selected.Height, err)
@@ -200,6 +205,10 @@ func (s *Syncer) suspendReplayWhileBehind(ctx context.Context) error {
 	s.config.Observer.SetSuspended(true)
 	defer s.config.Observer.SetSuspended(false)
 	for startTime := time.Now(); concurrency.Sleep(ctx, pollInterval/10); {
+		if s.hasSnapshotFailed.Load() {
+			s.config.Logger.Warn("the validators serve no snapshot; replaying until they do")
+			break
+		}
 		if time.Since(startTime) > minRateWindow && s.config.Readiness.GetHeights().Network < s.getExecutedHeight()+snapshotInterval {
 			break
 		}

@@ -14,7 +14,11 @@ import (
 // RunCommand executes root with a context that ends on SIGINT, SIGTERM or SIGHUP, or when the
 // parent that called Start exits. It exits with status 1 if the command fails.
 func RunCommand(root *cobra.Command) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // A handler would undo nohup.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	watchParent(stop)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	err := root.ExecuteContext(ctx)

@@ -1,0 +1,38 @@
+package statesync
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+)
+
+func TestValidatorsThatStopPruningTogetherReportTheHistoryAsPruned(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(20)
+	h.pruneSource(10)
+	for _, server := range h.servers {
+		server.config.RetainedBlocks = 0
+	}
+	emptyIndex := len(h.servers)
+	h.joiner = h.servers[0]
+	h.startSyncers(h.servers...)
+	h.cluster.StopMesh(emptyIndex)
+	h.waitForStatus(func(status pinapi.SyncStatus) bool { return status.Stage == pinapi.StageCurrent })
+	require.EqualValues(t, 11, h.joiner.GetStatus().FirstRetainedHeight)
+}
+
+func TestSnapshotRouteReplaysIfTheValidatorsRefuse(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(snapshotInterval)
+	h.joiner.config.Route, h.joiner.selector.route = RouteSnapshot, RouteSnapshot
+	h.startSyncers(h.servers[0], h.joiner)
+	for index := 1; index < len(h.servers); index++ { // One validator cannot certify a manifest.
+		h.cluster.StopMesh(index)
+	}
+	h.waitForJoiner()
+	require.Zero(t, h.joiner.GetStatus().SnapshotHeight)
+}
