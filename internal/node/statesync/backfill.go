@@ -3,7 +3,6 @@ package statesync
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -105,8 +104,7 @@ func (s *Syncer) getPruneLimit() protocol.Height {
 
 // getUnretainedHeight is getPruneLimit, or the highest missing height that every peer has pruned.
 func (s *Syncer) getUnretainedHeight() protocol.Height {
-	obtainable := gaps.Range{First: protocol.Height(s.peerPruneLimit.Load()) + 1, Last: math.MaxUint64}
-	return max(s.getPruneLimit(), s.config.Chain.ListGaps().RemoveRange(obtainable).GetHighest().Last)
+	return max(s.getPruneLimit(), s.findMissingHeight(protocol.Height(s.peerPruneLimit.Load())))
 }
 
 // listNeededGaps returns what to backfill. Until the node is current, that is only what execution needs.
