@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 const (

@@ -150,7 +150,7 @@ func Run(ctx context.Context, config Config) error {
 	if c.Monitoring != nil {
 		server := c.newMonitoringServer()
 		defer server.Close()
-		go func() { _ = server.Serve(c.Monitoring) }()
+		go func() { _ = server.Serve(process.LimitMonitoringListener(c.Monitoring)) }()
 		c.Logger.Info("serving /healthz and /metrics", "url", "http://"+c.Monitoring.Addr().String())
 	}
 	for rounds, saves := time.Tick(roundInterval), time.Tick(saveInterval); ; {

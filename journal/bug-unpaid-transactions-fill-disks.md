@@ -1,0 +1,22 @@
+# Unpaid transactions were ordered in every block
+
+Found by an independent model tester (review). One wallet wrote 300 MB to every payload log in 15 s, for the price of 170 KB.
+
+**Cause.** The pool judged a sender by its last balance. EIP-7702 code spent that within the block, so one entry was skipped and the large ones behind it were deferred and selected again. The same happened without code: the forecast ignored the cost of a sender's executed and ordered transactions.
+
+**Fix.** The forecast deducts those costs. No forecast can cover a delegated sender, so `unpaidLimiter` bounds the loss: each 128 KiB that blocks skip for a nonce or a balance restricts all delegated senders to their first 4 KiB for 1 s. The limit is part of `iterateExecutable`, which the leader and the voters share, and depends only on blocks.
+
+Rejected on paper:
+
+- One pending transaction for a delegated sender, as in go-ethereum. Many senders with one large transaction each avoid it.
+- A penalty for the sender. A new account has none.
+- Counting skipped bytes toward the base fee. A wallet could then raise everybody's fee almost for free.
+
+Two things stay open:
+
+- An authorization in the same or an unexecuted block invalidates the entries of a sender that is not yet delegated. That costs one upload and 12,500 gas or more for each 128 KiB. `TestEntryThatAnAuthorizationInvalidatesIsNotOrderedRepeatedly` shows it. The forecast needs each authorization's signer, and recovering those before they are paid for needs its own bound.
+- A leader or a wallet can cause restrictions on purpose, and so delay the large transactions of delegated senders.
+
+**Cost.** One more read of a cached account for each admission. During a restriction, a delegated sender waits for up to 30 s with whatever exceeds 4 KiB.
+
+**Test.** Each of `TestDrainedSendersStoreFewUnpaidBytes` and `TestEntriesThatEarlierNoncesMakeUnaffordableAreNotOrdered` failed without the fix. The tester's script passed once on the fixed programs, on 4 cores.
