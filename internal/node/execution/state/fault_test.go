@@ -11,7 +11,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -88,10 +87,6 @@ func TestFailedDiskReadIsReportedAndNotCached(t *testing.T) {
 	initial, failures := newModel(modelSlotCount), &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Reads)}
 	database := initial.openDatabase(t, newConfig(errorfs.Wrap(vfs.NewMem(), failures)))
 	defer database.Close()
-	require.Eventually(t, func() bool { // A failed read of a background job would end the process.
-		tables := database.disk.Metrics().Table
-		return tables.InitialStatsCollectionComplete && tables.PendingStatsCollectionCount == 0
-	}, time.Minute, time.Millisecond)
 	failures.On()
 	require.ErrorAs(t, initial.compareSnapshot(database.GetHead()), new(errorfs.LabelledError))
 	failures.Off()

@@ -1,11 +1,13 @@
 package loanmodel
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/chainmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
@@ -14,6 +16,8 @@ import (
 var payeeScriptClasses = []txscript.ScriptClass{
 	txscript.PubKeyHashTy, txscript.ScriptHashTy, txscript.WitnessV0PubKeyHashTy, txscript.WitnessV0ScriptHashTy, txscript.WitnessV1TaprootTy,
 }
+
+var listPayoutsSelector = crypto.Keccak256([]byte("listPayouts(uint256,uint256)"))[:selectorBytes]
 
 // Payout is a PayoutCreated event.
 type Payout struct {
@@ -102,4 +106,16 @@ func decodeRefreshPayout(arguments *decoder) *Call {
 		m.emitEvent(m.book.Lend, eventPayoutRefreshed, id, m.external.GetPinnedHash(answer.Height))
 		return nil
 	}}
+}
+
+// CountViewQueries returns the queries of a call of Dolmen Lend's listPayouts with input, and 0 for any other input.
+func (m *Model) CountViewQueries(input []byte) uint64 {
+	const queriesPerPayout = 2 // for the deposit and for the status
+	data, isList := bytes.CutPrefix(input, listPayoutsSelector)
+	if !isList {
+		return 0
+	}
+	arguments := decoder{data: data}
+	startIndex, maxCount := arguments.readUint(64), arguments.readUint(64)
+	return queriesPerPayout * min(maxCount, m.payoutCount-min(m.payoutCount, startIndex))
 }
