@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	_ "net/http/pprof" // Registers with http.DefaultServeMux, which only the profiler uses.
 	"time"
@@ -99,9 +100,13 @@ func newHTTPService(address string, handler http.Handler) func(context.Context) 
 		if address == "" {
 			return nil
 		}
-		server := &http.Server{Addr: address, Handler: handler, ReadHeaderTimeout: httpReadTimeout, IdleTimeout: httpReadTimeout}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		server := &http.Server{Handler: handler, ReadHeaderTimeout: httpReadTimeout, IdleTimeout: httpReadTimeout}
 		context.AfterFunc(ctx, func() { _ = server.Close() })
-		if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(process.LimitMonitoringListener(listener)); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil

@@ -75,6 +75,8 @@ type Monitor struct {
 	// hasLostData is set from RecordDataLoss until RecordRecovery, which sets recoveredHeight.
 	hasLostData     bool
 	recoveredHeight protocol.Height
+	// isRecovering is hasLostData, unless the node has become a follower since.
+	isRecovering bool
 }
 
 // NewMonitor returns the monitor of a node that does not answer yet.
@@ -121,7 +123,8 @@ func (m *Monitor) getProgressState() pinapi.NodeState {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now, heights := m.config.Now(), m.readHeights()
-	hasLease := !m.isStopped && heights.Certified > m.startHeight && !m.isExpired(m.leaseStart, now)
+	// A validator that has lost data counts as faulty until its recovery ends, so it must not appear ready before.
+	hasLease := !m.isStopped && !m.isRecovering && heights.Certified > m.startHeight && !m.isExpired(m.leaseStart, now)
 	hasProgress, hasWork := !m.isExpired(m.certifiedAt, now), heights.Finalized > heights.Executed
 	switch {
 	case hasLease && hasWork && (!hasProgress || heights.Finalized-heights.Executed > m.CountBlocks(minBacklog)):
@@ -244,6 +247,7 @@ func (m *Monitor) ResetLag() {
 	defer m.mutex.Unlock()
 	m.lag, m.probeLag = lagDetector{quorumHeight: m.lag.quorumHeight}, lagDetector{}
 	m.isLagging.Store(false)
+	m.isRecovering = false
 }
 
 // RecordStop ends the lease for good, because the node no longer compares its results with certificates.

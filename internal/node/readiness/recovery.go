@@ -6,7 +6,7 @@ import "github.com/pinchain/pinchain/internal/protocol"
 func (m *Monitor) RecordDataLoss() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.hasLostData = true
+	m.hasLostData, m.isRecovering = true, true
 }
 
 // HasLostData reports whether no RecordRecovery has followed a RecordDataLoss.
@@ -20,7 +20,7 @@ func (m *Monitor) HasLostData() bool {
 func (m *Monitor) RecordRecovery(finalizedHeight protocol.Height) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.hasLostData, m.recoveredHeight = false, max(m.recoveredHeight, finalizedHeight)
+	m.hasLostData, m.isRecovering, m.recoveredHeight = false, false, max(m.recoveredHeight, finalizedHeight)
 }
 
 // GetMaxShownHeight returns a final height above which the node has shown no block, also before its start, unless HasLostData.

@@ -27,6 +27,8 @@ type logBuffer struct {
 	writing *logBatch
 	// Records below obsoleteBelow may be deleted, and those below prunedBelow have been.
 	obsoleteBelow, prunedBelow View
+	// hasLostVotes is that of the last WriteLog.
+	hasLostVotes bool
 
 	// isAnnouncementDue is set after a certificate of a leader change. The latest certificates travel
 	// with the next votes, or alone if no vote is waiting.
@@ -51,12 +53,14 @@ func (m *Machine) logBlock(ref BlockRef, block *Block) {
 // flushLog starts the next write. A block waits for its vote, because verification is faster than a second fsync.
 func (m *Machine) flushLog() {
 	l := &m.log
-	if l.writing == nil && (len(l.next.votes) > 0 || len(l.next.records) >= maxBufferedRecords) {
+	// The certificates of the first poll bound every lost vote, so a log that holds them needs no further such poll.
+	hasLostVotes := m.recovery.hasLostVotes && m.recovery.barrierView == 0
+	if l.writing == nil && (hasLostVotes != l.hasLostVotes || len(l.next.votes) > 0 || len(l.next.records) >= maxBufferedRecords) {
 		if l.obsoleteBelow >= l.prunedBelow+pruneStepViews {
 			l.prunedBelow = l.obsoleteBelow
 		}
-		l.writing, l.next = new(l.next), logBatch{}
-		m.emit(WriteLog{Records: l.writing.records, PruneBelow: l.prunedBelow, HasLostVotes: m.recovery.hasLostVotes})
+		l.writing, l.next, l.hasLostVotes = new(l.next), logBatch{}, hasLostVotes
+		m.emit(WriteLog{Records: l.writing.records, PruneBelow: l.prunedBelow, HasLostVotes: hasLostVotes})
 	}
 	isVoteWaiting := l.writing != nil && len(l.writing.votes)+len(l.next.votes) > 0
 	if l.isAnnouncementDue && !isVoteWaiting {

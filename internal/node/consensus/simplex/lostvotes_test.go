@@ -103,3 +103,20 @@ func TestFinalizeVoteThatARecoveryExplainsIsNoEvidence(t *testing.T) {
 		require.Len(t, listEffects[ReportEvidence](h), expectedCount, "distance %d", distance)
 	}
 }
+
+func TestCompletedPollOutlastsARestartBeforeTheFirstVote(t *testing.T) {
+	h := newHarness(t, 4)
+	_, ref := h.newBlock(firstView, genesisRef, "a")
+	h.log, h.hasLostVotes = nil, true
+	h.restartMachine()
+	h.receiveCertificate(Ballot{Finalize, ref})
+	nonce := h.machine.recovery.poll.nonce
+	for _, peer := range h.peers {
+		require.True(t, h.hasLostVotes)
+		h.receiveMessage(peer, &RecoveryReply{Nonce: nonce})
+	}
+	require.True(t, h.machine.recovery.isActive)
+	h.restartMachine()
+	require.Equal(t, ref.View, h.machine.getBaseView())
+	require.Equal(t, 2, h.countRepliesUntilRecovery())
+}

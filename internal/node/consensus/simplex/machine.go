@@ -97,6 +97,7 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 		succession: newSuccessionState(config.Network),
 		pace:       pace{voteAt: -noDeadline},
 		recovery:   recovery{isActive: true, hasCompleteLog: config.HasCompleteLog, hasLostVotes: config.HasLostVotes},
+		log:        logBuffer{hasLostVotes: config.HasLostVotes},
 		delivery:   deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
 		syncer:     NewSyncer(set, set.Size(), random),
 	}
