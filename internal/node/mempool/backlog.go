@@ -89,7 +89,9 @@ func (b *backlog) sumDurationAhead(candidate rank) time.Duration {
 func (m *Machine) checkBacklog(candidate rank) error {
 	arrivalLimit := maxQueueDelay / arrivalShareDivisor / time.Duration(m.countValidators())
 	limit := maxQueueDelay + m.getExtraInterval()
-	if m.isCongested(m.config.Now()) {
+	// Without blocks the recent throughput is zero, which says nothing about the load.
+	now := m.config.Now()
+	if isOutage := now.Sub(m.payloads.lastFinalizedAt) >= outageTime+m.getExtraInterval(); m.isCongested(now) && !isOutage {
 		limit = max(m.capacity.computeLocalThroughput(limit), arrivalLimit)
 	}
 	if b := &m.backlog; b.total.all <= limit || (candidate.isInFirstRound() && b.total.firstRound <= arrivalLimit) || b.sumDurationAhead(candidate) <= limit {
