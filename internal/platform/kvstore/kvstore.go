@@ -66,6 +66,12 @@ type ProcessExiter interface {
 	ExitProcess(cause error)
 }
 
+// BackgroundErrorRecorder is a simulated filesystem whose process continues after a failed background
+// job, which Pebble then retries. A simulated exit could not stop the goroutine of the test.
+type BackgroundErrorRecorder interface {
+	RecordBackgroundError(cause error)
+}
+
 // completeOptions returns a copy of options with this package's filesystem and failure handling.
 func completeOptions(options *pebble.Options, logger *slog.Logger) *pebble.Options {
 	options = options.Clone()
@@ -85,7 +91,11 @@ func completeOptions(options *pebble.Options, logger *slog.Logger) *pebble.Optio
 	}
 	listener := *cmp.Or(options.EventListener, &pebble.EventListener{})
 	monitored, _ := filesystem.(*monitoredFS)
-	listener.BackgroundError = newBackgroundErrorHandler(monitored, exitProcess)
+	reportFailure := exitProcess
+	if recorder, isSimulated := filesystem.(BackgroundErrorRecorder); isSimulated {
+		reportFailure = recorder.RecordBackgroundError
+	}
+	listener.BackgroundError = newBackgroundErrorHandler(monitored, reportFailure)
 	// Pebble's default listener exits the process. A read returns the error, and a compaction passes it to BackgroundError.
 	corruptionLog := &rate.Sometimes{Interval: time.Minute}
 	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {

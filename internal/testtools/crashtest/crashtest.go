@@ -111,9 +111,17 @@ func (s Subject) fillDisk(t *testing.T, writePointCount int) {
 	}
 }
 
-// verifyInProcess also returns the error with which a background job of the store ends the simulated process.
-func (s Subject) verifyInProcess(t *testing.T, disk *disk, confirmedStep int) error {
-	return disk.runProcess(func() error { return s.Verify(t, disk, confirmedStep) })
+// verifyOnDisk returns the error of Verify and the first error of a background job, without nil values.
+// Verify runs on the calling goroutine, so that it cannot outlive t.
+func (s Subject) verifyOnDisk(t *testing.T, disk *disk, confirmedStep int) (failures []error) {
+	recording := &errorRecordingDisk{disk: disk}
+	if err := s.Verify(t, recording, confirmedStep); err != nil {
+		failures = append(failures, err)
+	}
+	if cause := recording.firstError.Load(); cause != nil {
+		failures = append(failures, *cause)
+	}
+	return failures
 }
 
 func (s Subject) flipBits(t *testing.T, start image) {
@@ -125,7 +133,7 @@ func (s Subject) flipBits(t *testing.T, start image) {
 			runCase(t, fmt.Sprintf("%s byte %d bit %d", path, offset, bit), func(t *testing.T) {
 				files := start.cloneFiles()
 				getContent(t, files, path)[offset] ^= 1 << bit
-				if err := s.verifyInProcess(t, newDisk(files, func(errorfs.Op) error { return nil }), start.confirmedStep); err != nil {
+				for _, err := range s.verifyOnDisk(t, newDisk(files, func(errorfs.Op) error { return nil }), start.confirmedStep) {
 					require.ErrorIs(t, err, errkind.ErrCorrupt)
 				}
 			})
@@ -134,21 +142,22 @@ func (s Subject) flipBits(t *testing.T, start image) {
 }
 
 func (s Subject) failReads(t *testing.T, start image) {
-	verifyWithFailure := func(t *testing.T, failedIndex int) (readCount int, err error) {
+	verifyWithFailure := func(t *testing.T, failedIndex int) (readCount int, failures []error) {
 		var count atomic.Int64
-		err = s.verifyInProcess(t, newDisk(start.cloneFiles(), func(operation errorfs.Op) error {
+		failures = s.verifyOnDisk(t, newDisk(start.cloneFiles(), func(operation errorfs.Op) error {
 			if isFileRead(operation) && count.Add(1)-1 == int64(failedIndex) {
 				return syscall.EIO
 			}
 			return nil
 		}), start.confirmedStep)
-		return int(count.Load()), err
+		return int(count.Load()), failures
 	}
-	readCount, err := verifyWithFailure(t, -1)
-	require.NoError(t, err)
+	readCount, failures := verifyWithFailure(t, -1)
+	require.Empty(t, failures)
 	for _, failedIndex := range sampleIndexes(readCount, s.MaxCaseCount) {
 		runCase(t, fmt.Sprintf("read %d", failedIndex), func(t *testing.T) {
-			if _, err := verifyWithFailure(t, failedIndex); err != nil {
+			_, failures := verifyWithFailure(t, failedIndex)
+			for _, err := range failures {
 				require.ErrorContains(t, err, syscall.EIO.Error())
 			}
 		})

@@ -1,7 +1,6 @@
 package crashtest
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -58,15 +57,7 @@ func isFileRead(operation errorfs.Op) bool {
 
 // runWorkload returns the result of subject.Write, or the cause that was passed to ExitProcess.
 func (d *disk) runWorkload(subject Subject) error {
-	return d.runProcess(func() error { return subject.Write(d, d.confirmStep) })
-}
-
-func (d *disk) runProcess(run func() error) error {
-	go func() {
-		err := errors.New("an assertion failed") // testing.T.FailNow ends the goroutine.
-		defer func() { d.recordExit(err) }()
-		err = run()
-	}()
+	go func() { d.recordExit(subject.Write(d, d.confirmStep)) }()
 	select {
 	case err := <-d.exits:
 		return err
@@ -85,6 +76,16 @@ func (d *disk) recordExit(cause error) {
 func (d *disk) ExitProcess(cause error) {
 	d.recordExit(cause)
 	select {}
+}
+
+// errorRecordingDisk implements kvstore.BackgroundErrorRecorder.
+type errorRecordingDisk struct {
+	*disk
+	firstError atomic.Pointer[error]
+}
+
+func (d *errorRecordingDisk) RecordBackgroundError(cause error) {
+	d.firstError.CompareAndSwap(nil, &cause)
 }
 
 func (d *disk) confirmStep(step int) {

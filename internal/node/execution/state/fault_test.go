@@ -83,9 +83,17 @@ func TestDiskFaults(t *testing.T) {
 	})
 }
 
+// retryingFS implements kvstore.BackgroundErrorRecorder: an injected error can also hit a background job of Pebble.
+type retryingFS struct {
+	vfs.FS
+	t *testing.T
+}
+
+func (f retryingFS) RecordBackgroundError(cause error) { f.t.Logf("background job failed: %v", cause) }
+
 func TestFailedDiskReadIsReportedAndNotCached(t *testing.T) {
 	initial, failures := newModel(modelSlotCount), &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Reads)}
-	database := initial.openDatabase(t, newConfig(errorfs.Wrap(vfs.NewMem(), failures)))
+	database := initial.openDatabase(t, newConfig(retryingFS{errorfs.Wrap(vfs.NewMem(), failures), t}))
 	defer database.Close()
 	failures.On()
 	require.ErrorAs(t, initial.compareSnapshot(database.GetHead()), new(errorfs.LabelledError))
