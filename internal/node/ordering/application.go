@@ -159,7 +159,7 @@ func (a *Application) decodeFinalized(ctx context.Context, encodings [][]byte) (
 	last := a.Log.Last().Load()
 	for _, encoding := range encodings {
 		if a.Network.IsEndedBy(last) {
-			if err := checkRepetition(last, encoding); err != nil {
+			if err := checkDeliveryAfterEnd(a.Network, last, encoding); err != nil {
 				return nil, err
 			}
 			continue

@@ -25,3 +25,12 @@ func checkRepetition(last *protocol.SealedPayload, encoding []byte) error {
 	}
 	return nil
 }
+
+// checkDeliveryAfterEnd is checkRepetition for a finalized payload. That may also be an ancestor of last, if a
+// snapshot moved the log to last while the delivery was queued.
+func checkDeliveryAfterEnd(network *protocol.Network, last *protocol.SealedPayload, encoding []byte) error {
+	if payload, err := network.DecodePayload(encoding); err == nil && payload.Height < last.Height {
+		return nil
+	}
+	return checkRepetition(last, encoding)
+}

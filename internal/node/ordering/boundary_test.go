@@ -63,3 +63,16 @@ func TestLastPayloadHasOnlyAValidChange(t *testing.T) {
 		require.ErrorIs(t, application.VerifyPayload(t.Context(), nil, payload.Seal().Encoding), errkind.ErrInvalid, name)
 	}
 }
+
+func TestDeliveryContinuesAfterASkipToTheLastPayload(t *testing.T) {
+	application, services := newApplication(t, 0)
+	parent := application.Network.GenesisPayload()
+	skipped := parent.NewChild(parent.Timestamp + 1).Seal()
+	last := skipped.NewLastChild(skipped.Timestamp+1, protocoltest.NewFixture(t, 4, omitRulesVersion).SignChange(protocoltest.DeriveKeys(1, 4))).Seal()
+	require.NoError(t, application.Log.Append(skipped))
+	require.NoError(t, application.Log.Append(last))
+	require.NoError(t, application.DeliverPayload(t.Context(), skipped.Encoding))
+	require.Empty(t, services.finalized)
+	require.ErrorIs(t, application.VerifyPayload(t.Context(), last.Encoding, skipped.Encoding), errkind.ErrInvalid)
+	require.ErrorIs(t, application.DeliverPayload(t.Context(), last.NewChild(last.Timestamp+1).Seal().Encoding), errkind.ErrInvalid)
+}
