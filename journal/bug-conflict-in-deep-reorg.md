@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** More anchors are verified during a catch-up.
 
-**Test.** `TestConflictAtTheStartOfADeepReorgIsRecorded`.
+**Test.** `TestConflictAtTheStartOfADeepReorgIsRecorded`. With the fix disabled, each named test failed. The tester's scenario passes with it.

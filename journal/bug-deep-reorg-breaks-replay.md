@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** Disk space grows with the external chain: by calculation 144 MB a day for 1 MB blocks on mainnet, and 43 GB at 2 s. Nodes with `sync.retained_blocks` prune as before.
 
-**Test.** `TestPinnedBodiesAreRetainedAndBackfilled`.
+**Test.** `TestPinnedBodiesAreRetainedAndBackfilled`. With its part of the fix disabled, each named test failed.

@@ -12,4 +12,4 @@ Junk in blocks that the node has never seen still delays it, by one signature ch
 
 **Cost.** A new file, `end-scan-answered`, with one synced write for each external block.
 
-**Test.** `TestRestartedNodeWaitsOnlyForTheBlocksThatItMissed`, `TestStartingNodeDoesNotWaitForLaterBlocks`.
+**Test.** `TestRestartedNodeWaitsOnlyForTheBlocksThatItMissed`, `TestStartingNodeDoesNotWaitForLaterBlocks`. With its part of the fix disabled, each named test failed.

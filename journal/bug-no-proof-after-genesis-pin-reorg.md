@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** An earlier verifier still refuses such a proof.
 
-**Test.** `TestProofNeedsOnlyTheWorkOfAnOrphanedGenesisPin`.
+**Test.** `TestProofNeedsOnlyTheWorkOfAnOrphanedGenesisPin`. With the fix disabled, each named test failed. The tester's scenario passes with it.

@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** The index keeps spent records and replaced generations for as long as `state.history` needs them.
 
-**Test.** `TestOrphanedBranchWithoutHeadersServesViewsAgain`, `TestRetainedHeightCoversTheForksOfOrphanedPins`, `TestRetainedPinOutlastsARebuildForAnotherBranch`.
+**Test.** `TestOrphanedBranchWithoutHeadersServesViewsAgain`, `TestRetainedHeightCoversTheForksOfOrphanedPins`, `TestRetainedPinOutlastsARebuildForAnotherBranch`. With its part of the fix disabled, each named test failed.

@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** That of the [long split](bug-restart-in-long-split.md).
 
-**Test.** `TestTipFollowsPeersWhileThePinOfACurrentNodeStalls`.
+**Test.** `TestTipFollowsPeersWhileThePinOfACurrentNodeStalls`. With the fix disabled, each named test was still waiting at a timeout of 90 s.

@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** After a snapshot or an upgrade, a node downloads the external blocks since the genesis pin in the background. No format or protocol changes.
 
-**Test.** `TestPinnedBodiesAreRetainedAndBackfilled`, `TestOrphanedBranchAlsoComesFromExternalPeers`.
+**Test.** `TestPinnedBodiesAreRetainedAndBackfilled`, `TestOrphanedBranchAlsoComesFromExternalPeers`. With the fix disabled, each named test was still waiting at a timeout of 90 s. The operator tester's scenario passes.

@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** Bodies and the index grow for as long as the pin stalls.
 
-**Test.** `TestTipFollowsPeersWhileThePinOfACurrentNodeStalls`.
+**Test.** `TestTipFollowsPeersWhileThePinOfACurrentNodeStalls`. With the fix disabled, each named test was still waiting at a timeout of 90 s.

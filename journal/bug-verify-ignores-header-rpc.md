@@ -10,4 +10,4 @@ Found by an independent model tester (operator).
 
 **Cost.** None.
 
-**Test.** `TestOtherSourcesSupplyThePrunedHeadersBelowTheHead`.
+**Test.** `TestOtherSourcesSupplyThePrunedHeadersBelowTheHead`. With the fix disabled, each named test failed. The tester's scenario passes with it.

@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** One pass over the index after a snapshot, in steps of one range or 65,536 records. It was not measured at full size.
 
-**Test.** `TestWalletFindsCoinsOfSkippedBlocks`.
+**Test.** `TestWalletFindsCoinsOfSkippedBlocks`. With the fix disabled, each named test failed. The tester's scenario passes with it. No test kills the node during the search.

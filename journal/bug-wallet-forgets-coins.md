@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** Each unspent coin takes one lookup for each block. A reorg of 16 blocks or more costs a pass over the index.
 
-**Test.** `TestWalletSurvivesAReorgOfMoreAnchorsThanItRemembers`, and `TestSmallOutputsNeitherGrowWalletNorDisplaceFunds`, which had asserted the truncated balance.
+**Test.** `TestWalletSurvivesAReorgOfMoreAnchorsThanItRemembers`, and `TestSmallOutputsNeitherGrowWalletNorDisplaceFunds`, which had asserted the truncated balance. With the fix disabled, each named test failed. The tester's scenario passes with it.

@@ -45,6 +45,18 @@ func TestWalletFindsCoinsOfSkippedBlocks(t *testing.T) {
 	require.EqualValues(t, fundingValue, v.getStatus().Balance)
 }
 
+func TestWalletFileOfAnotherKeyIsRebuilt(t *testing.T) {
+	s := startSimulation(t, 4)
+	s.mineBlocks(40)
+	v := s.validators[0]
+	balance := v.getStatus().Balance
+	require.Positive(t, balance)
+	v.restartFrom(s.validators[1].disk.CrashClone(vfs.CrashCloneCfg{}))
+	s.advanceClock(time.Second)
+	require.Equal(t, 1, v.countLogLines("belongs to the key with script"))
+	require.Equal(t, balance, v.getStatus().Balance)
+}
+
 func TestWalletSurvivesAReorgOfMoreAnchorsThanItRemembers(t *testing.T) {
 	s := startSimulation(t, 1)
 	const depth = 270

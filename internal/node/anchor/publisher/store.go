@@ -79,7 +79,7 @@ func OpenStore(fileSystem vfs.FS, directory string, config Config) (*Store, erro
 }
 
 // LoadSnapshot returns the last saved snapshot, or the zero value if there is no file. For a damaged
-// file the error wraps errkind.ErrCorrupt, and the caller may continue from the zero value.
+// file, or that of another key, the error wraps errkind.ErrCorrupt, and the caller may continue from the zero value.
 func (s *Store) LoadSnapshot() (Snapshot, error) {
 	file, err := s.fileSystem.Open(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -142,8 +142,11 @@ func (s *Store) decodeSnapshot(content []byte) (Snapshot, error) {
 	if err := rlp.DecodeBytes(body[1:], &record); err != nil {
 		return Snapshot{}, errkind.Corruptf("decode record: %w", err)
 	}
-	if record.GenesisHash != s.genesisHash || !bytes.Equal(record.WalletScript, s.walletScript) {
-		return Snapshot{}, fmt.Errorf("belongs to genesis %s and script %x, expected %s and %x", record.GenesisHash, record.WalletScript, s.genesisHash, s.walletScript)
+	if record.GenesisHash != s.genesisHash {
+		return Snapshot{}, fmt.Errorf("belongs to genesis %s, expected %s", record.GenesisHash, s.genesisHash)
+	}
+	if !bytes.Equal(record.WalletScript, s.walletScript) {
+		return Snapshot{}, errkind.Corruptf("belongs to the key with script %x, expected %x", record.WalletScript, s.walletScript)
 	}
 	snapshot := Snapshot{ScannedHash: record.ScannedHash}
 	for _, saved := range record.Coins {

@@ -199,6 +199,7 @@ func TestUnannouncedVerificationsAndCandidatesAreBounded(t *testing.T) {
 
 	h.MineEmptyBlocks(6 + retentionBlocks)
 	h.executeUpTo(200)
+	require.Len(t, h.tracker.candidates, maxUnannouncedVerifications)
 	for _, c := range h.tracker.candidates {
 		require.Equal(t, relationConflicts, c.relation)
 	}

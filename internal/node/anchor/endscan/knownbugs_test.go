@@ -1,0 +1,55 @@
+package endscan
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
+)
+
+func TestRestartWithoutAPeerIgnoresTheHeadersOfAnotherBranch(t *testing.T) {
+	h := newHarness(t)
+	genesis := h.chain.Tip.Ref
+	require.NoError(t, h.mineAndCheck(30))
+	checkAfterRestart := func() error {
+		h.restartScanner()
+		h.indexedTip = genesis // No peer announces a chain.
+		h.scanner.startTime = h.scanner.startTime.Add(-firstTipTimeout)
+		h.scanner.config.GetPinHeight = func() external.Height { return 27 }
+		return h.scanner.CheckEpochs()
+	}
+	require.NoError(t, checkAfterRestart())
+	h.chain.ReplaceBlocks(20)
+	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
+	err := checkAfterRestart()
+	knownbug.ExpectFailure(t, "has searched for changes of validators", func(t testing.TB) { require.NoError(t, err) })
+}
+
+func TestMissedUncertifiedAnchorsDoNotCostOneSignatureCheckEach(t *testing.T) {
+	const anchorCount = 64
+	h := newHarness(t)
+	var checkpoints []protocol.CertifiedCheckpoint
+	for height := range protocol.Height(anchorCount) {
+		uncertified := h.chain.SignCheckpoint(0, protocol.Checkpoint{Height: height + 1})
+		uncertified.ChangeHash[0]++
+		checkpoints = append(checkpoints, uncertified.CertifiedCheckpoint)
+	}
+	h.chain.MineAnchors(checkpoints...)
+	anchors := h.scanner.listAnchors(h.chain.Tip.MsgBlock)
+	require.Len(t, anchors, anchorCount)
+	var checkCount atomic.Int64
+	end, err := h.scanner.findAnchor(t.Context(), anchors, func(anchor anchorscript.Anchor) bool {
+		checkCount.Add(1)
+		return h.scanner.isCertified(anchor)
+	})
+	require.NoError(t, err)
+	require.Nil(t, end)
+	knownbug.ExpectFailure(t, "signature checks", func(t testing.TB) {
+		require.Less(t, checkCount.Load(), int64(anchorCount), "signature checks")
+	})
+}
