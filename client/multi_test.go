@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func preferNode(index int) SendOptions { return SendOptions{Route: Route{PreferredIndex: &index}} }
@@ -48,7 +49,7 @@ func TestNodeThatReportsLagIsAvoidedUntilItRecovers(t *testing.T) {
 }
 
 func TestHotSenderUsesOneNodeAndLeavesAFaultyOne(t *testing.T) {
-	const seriesLength, hedgeDelay = 200, baseLatency + lagTolerance
+	const seriesLength, hedgeDelay = 200, baseLatency + 100*time.Millisecond
 	for name, test := range map[string]struct {
 		behavior   nodeBehavior
 		maxLatency time.Duration
@@ -127,14 +128,24 @@ func TestHotSenderLeavesOneRefusingNodeWithoutAPause(t *testing.T) {
 	})
 }
 
-func TestNodeThatAcceptsAndDropsCostsOneHedgeAndIsThenAvoided(t *testing.T) {
+// measureDroppingNodeLatency returns the highest latency behind a node that starts to drop transactions after receiptCount receipts.
+func measureDroppingNodeLatency(t *testing.T, receiptCount int) (maxLatency time.Duration) {
 	const seriesLength = 1500
-	runSimulation(t, 4, seriesLength+900, seriesLength+900, func(t *testing.T, network *simulatedNetwork) {
-		network.sendSeries(800, SendOptions{}) // These earn the hedges.
+	runSimulation(t, 4, receiptCount+seriesLength+100, receiptCount+seriesLength+100, func(t *testing.T, network *simulatedNetwork) {
+		network.sendSeries(receiptCount, SendOptions{}) // These earn the hedges.
 		network.nodes[0].behavior.Store(nodeBehavior{isDropping: true})
-		require.LessOrEqual(t, slices.Max(network.sendSeries(seriesLength, preferNode(0))), 3*baseLatency+lagTolerance)
+		maxLatency = slices.Max(network.sendSeries(seriesLength, preferNode(0)))
 		require.Equal(t, baseLatency, slices.Max(network.sendSeries(100, preferNode(0))))
 	})
+	return maxLatency
+}
+
+func TestNodeThatAcceptsAndDropsCostsOneHedgeAndIsThenAvoided(t *testing.T) {
+	require.LessOrEqual(t, measureDroppingNodeLatency(t, 800), 3*baseLatency+lagTolerance)
+}
+
+func TestNodeThatAcceptsAndDropsCostsANewClientOneHedge(t *testing.T) {
+	require.LessOrEqual(t, measureDroppingNodeLatency(t, 100), 3*baseLatency+lagTolerance)
 }
 
 func TestDroppingNodeIsLeftAlthoughTheFirstHedgesAreDroppedToo(t *testing.T) {
@@ -187,16 +198,26 @@ func TestSuspensionMovesOnlyAsManyOpenRequestsAsItsBudget(t *testing.T) {
 	})
 }
 
-func TestRefusedSenderPausesWithoutAMoveIfTheBudgetIsSpent(t *testing.T) {
-	const capacity = 10
-	runSimulation(t, 2, 1, 2*capacity, func(t *testing.T, network *simulatedNetwork) {
+// countPausedSends returns how often a sender is held back whose node refuses more than capacity pending transactions.
+func countPausedSends(t *testing.T, capacity, moveTokenCount int64) int64 {
+	var heldBackCount atomic.Int64
+	seriesLength := int(capacity) + 10
+	runSimulation(t, 2, 1, seriesLength, func(_ *testing.T, network *simulatedNetwork) {
 		network.delay.Store(12 * time.Second)
 		network.nodes[0].behavior.Store(nodeBehavior{maxPendingCount: capacity})
-		network.client.moveTokens.balance.Store(0)
-		var heldBackCount atomic.Int64
-		network.sendSeries(2*capacity, countHeldBack(preferNode(0), &heldBackCount))
-		require.Positive(t, heldBackCount.Load())
+		network.client.moveTokens.balance.Store(moveTokenCount * receiptsPerMove)
+		network.sendSeries(seriesLength, countHeldBack(preferNode(0), &heldBackCount))
 	})
+	return heldBackCount.Load()
+}
+
+func TestRefusedSenderPausesWithoutAMoveIfTheBudgetIsSpent(t *testing.T) {
+	require.Positive(t, countPausedSends(t, 10, 0))
+}
+
+func TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOld(t *testing.T) {
+	pausedCount := countPausedSends(t, int64(6*time.Second/sendInterval)+1, maxMoveTokens)
+	knownbug.ExpectFailure(t, "paused sends", func(t testing.TB) { require.Positive(t, pausedCount, "paused sends") })
 }
 
 func TestOverloadedSenderKeepsTheNodeBusyWithFewRetries(t *testing.T) {

@@ -45,10 +45,28 @@ pauses of both followers gave 133 stale answers with blocks of 200 ms, and 1,349
 
 An independent review of changed tests left these open.
 
-- `failover.toml` ends `extreme_messages` with a restart. Without one, the repaired validator stayed syncing for over two minutes, probably because its peers throttle the invalid messages that it had queued. No test covers that case.
+- `failover.toml` ends `extreme_messages` with a restart. Without one, the repaired validator stayed syncing for over two minutes, probably because its peers throttle the invalid messages that it had queued. `TestQueuedInvalidMessagesDelayARepairedPeerForUnderTwoMinutes` shows that delay on one link, as an expected failure.
 - It requires 3 junk payloads instead of 10, and bounds invalid proposals at 4 s for each short lie instead of 1.5 s over 35 s. `mission-faults.toml` has no invalid proposals or empty disk.
 - An invalid receipt proof is not held against a validator within 200 ms before its own lie starts. On separate machines such proofs were recorded 52 to 77 ms early. That fits clock skew, which was not measured.
 - The test of a replaced transaction compares its offers in any order, so it would miss a resend of the older one.
 - `mission-faults.toml` was cut from 675 to 480 s. It requires 2 junk payloads instead of 10, and lost the 16-block reorg. Its power loss and partition are 5 s shorter, their steady windows last 13 s instead of 18, and the healthy one 30 s instead of 40.
 - At half of the capacity, the pool's censoring test covers three leaders in a row. It covered six until the excuse was lowered again, which excuses the later ones.
 - `mission-faults.toml` and `capacity.toml` have not passed at any size.
+
+## Stricter forms that were restored
+
+An expected failure uses `knownbug.ExpectFailure`, and the weaker test remains beside it.
+
+| Strict form | Test | State |
+|---|---|---|
+| Six censoring leaders miss the deadline at half of the capacity | `TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity` | Expected failure: the fourth is excused. |
+| One outbidding wallet hardly delays users at 30% load | `TestOneWalletWithAHigherTipHardlyDelaysOtherUsers` | Expected failure: 1.32 s against a limit of 1 s. |
+| f faulty leaders at most double the timeout | `TestFaultyLeadersAtMostDoubleTheTimeout` | Expected failure. The faster backoff is deliberate and documented. |
+| Retries have a byte budget, and the lowest nonces go first | `TestEveryRetrySpendsItsBudgetOnTheLowestNonces` | The order holds. Expected failure for the budget: 6 MB a second against 2 MiB. |
+| An exhausted relay quota hides no censorship | `TestExhaustedRelayQuotaHidesNoCensorship` | Expected failure: that witness counts no wait. One with an unused quota does. |
+| A node drops transactions after 100 receipts | `TestNodeThatAcceptsAndDropsCostsANewClientOneHedge` | Passes. |
+| Tips rise from 10 to 60 | `TestSixfoldRiseOfTipsCannotGrowTheBacklog` | Passes. |
+| The latency bound allows 100 ms before a hedge | `TestHotSenderUsesOneNodeAndLeavesAFaultyOne` | Passes. |
+| A refused sender with a backlog of over 6 s does not move | `TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOld` | Expected failure: the client has no such rule. |
+| An overload after a warm-up skips nothing | `TestOverloadAfterAWarmUpSkipsNoTransaction` | Passes. |
+| Each planted consensus bug is caught within 200 seeds | `TestPlantedBugsAreCaught` | Not tried. It searches 999 seeds, while the real code gets 200. |

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func getMeteredRules(t *testing.T) *protocol.Rules {
@@ -86,4 +87,30 @@ func TestWorkReportEncodingKeepsAnOverdraft(t *testing.T) {
 	limit := getMeteredRules(t).MaxBudget
 	report := protocol.WorkReport{Paid: limit.Scale(2), Remaining: limit.Scale(-1), ElapsedMilliseconds: 1<<31 - 1, ParallelClasses: 1<<31 + 1}
 	require.Equal(t, report, protocol.DecodeWorkReport(report.Encode()))
+}
+
+func TestUnusedGasOfTransfersAddsNoSerialWork(t *testing.T) {
+	sumSerialWork := func(transferGasLimit uint64) int64 {
+		tally := protocol.GetCurrentRules().NewWorkTally()
+		for range 6 { // The transfers of one sender depend on each other, so they have no parallel work.
+			tally.AddEntry(transferGasLimit, protocol.TransactionWork{Work: protocol.Work{Total: 21_000, Serial: 5000}})
+		}
+		for range 12 {
+			tally.AddEntry(1_000_000, protocol.TransactionWork{Work: protocol.Work{Total: 900_000, Serial: 5000}, Parallel: 895_000})
+		}
+		return tally.Sum.Serial
+	}
+	knownbug.ExpectFailure(t, "serial work", func(t testing.TB) {
+		require.InEpsilon(t, sumSerialWork(params.TxGas), sumSerialWork(params.MaxTxGas), 0.1, "serial work")
+	})
+}
+
+func TestFullBlocksRaiseTheBaseFeeAtALongBlockInterval(t *testing.T) {
+	checkBaseFee := func(t testing.TB, intervalMilliseconds int64) {
+		rules, baseFee := protocol.GetCurrentRules(), big.NewInt(100*params.GWei)
+		report := protocol.WorkReport{Paid: rules.AccrueBudget(protocol.Work{}, intervalMilliseconds), ElapsedMilliseconds: intervalMilliseconds}
+		require.Greater(t, rules.ComputeNextBaseFee(baseFee, report).Int64(), baseFee.Int64(), "base fee after a full block")
+	}
+	checkBaseFee(t, 100)
+	knownbug.ExpectFailure(t, "base fee after a full block", func(t testing.TB) { checkBaseFee(t, 500) })
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 const testTimeout = time.Minute
@@ -133,4 +134,51 @@ func TestNewLinkToTheLeaderRepeatsLostBatches(t *testing.T) {
 	n.nodes[3].ObserveConnection(0)
 	n.runFor(2 * linkDelay)
 	require.Contains(t, n.listHolders(raw), n.leaders[0])
+}
+
+// recordForwarded submits 300 transactions of 20 KB from firstNonce on to node, the highest nonce first. It drops all
+// messages, and returns the transactions that node sends to the leader in each of 5 retry intervals.
+func (n *testNetwork) recordForwarded(node *networkNode, firstNonce uint64) (intervals [5][][]byte) {
+	for offset := range uint64(300) {
+		if _, err := node.Submit(n.ledger.NewTransaction(mempooltest.Transaction{Nonce: firstNonce + 299 - offset, DataBytes: 20_000})); err != nil {
+			require.ErrorIs(n.t, err, ErrOverloaded)
+		}
+	}
+	for index := range intervals {
+		n.isDropped = func(message testMessage) bool {
+			if kind, items, _ := DecodeMessage(message.encoding); kind == KindForwarded && message.to == n.leaders[0] {
+				intervals[index] = append(intervals[index], items...)
+			}
+			return true
+		}
+		n.runFor(retryInterval)
+	}
+	return intervals
+}
+
+func TestEveryRetrySpendsItsBudgetOnTheLowestNonces(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 4)
+	intervals := n.recordForwarded(n.nodes[3], 0)
+	for _, retried := range intervals[2:] {
+		require.NotEmpty(t, retried)
+		for nonce, raw := range retried {
+			require.EqualValues(t, nonce, n.nodes[3].table.findEncoding(raw).nonce)
+		}
+		knownbug.ExpectFailure(t, "retried bytes", func(t testing.TB) {
+			require.LessOrEqual(t, len(slices.Concat(retried...)), 2<<20, "retried bytes")
+		})
+	}
+}
+
+func TestFollowerForwardsNoFasterThanItsUpstreamReads(t *testing.T) {
+	t.Parallel()
+	const upstreamBytesPerSecond = 2 << 20
+	n := newTestNetwork(t, 4)
+	follower := n.nodes[3]
+	follower.EnterEpoch(n.network, 4) // This index is outside the validator set.
+	intervals := n.recordForwarded(follower, 1)
+	knownbug.ExpectFailure(t, "forwarded bytes", func(t testing.TB) {
+		require.LessOrEqual(t, len(slices.Concat(slices.Concat(intervals[:]...)...)), len(intervals)*upstreamBytesPerSecond, "forwarded bytes")
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // censorTransaction makes the leader replace censored by the results of buildFiller.
@@ -274,4 +275,29 @@ func TestWitnessRelaysABoundedWeightOfUnpaidTransactions(t *testing.T) {
 		n.runFor(blockInterval)
 	}
 	require.InDelta(t, computeLateLimit(150), relayedCount, 40)
+}
+
+func TestExhaustedRelayQuotaHidesNoCensorship(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 16)
+	witness, filler := n.nodes[1], mempooltest.Transaction{Tip: 1, DataBytes: 120 << 10, GasLimit: 2_000_000}
+	// Paid work excuses the wait of the fillers, but not that of a higher tip.
+	n.editProposal = func([][]byte) [][]byte { return n.buildFullBlock(filler.Tip) }
+	n.isDropped = func(message testMessage) bool { return message.to == 0 }
+	n.runFor(2 * usageWindow)
+	for origin := 11; origin < 16; origin++ {
+		var batch [][]byte
+		for _, spec := range slices.Concat(n.repeatWithNewSenders(filler, 28), n.repeatWithNewSenders(mempooltest.Transaction{Tip: 1}, 128)) {
+			batch = append(batch, n.ledger.NewTransaction(spec))
+		}
+		n.sendLateBatch(origin, listValidators(1, 2), batch)
+	}
+	n.runFor(3 * blockInterval)
+	require.Less(t, witness.GetInclusionWait(), inclusionDeadline)
+	n.sendLateBatch(3, listValidators(1, 3), [][]byte{n.ledger.NewTransaction(mempooltest.Transaction{Tip: 2})})
+	n.runFor(1400 * time.Millisecond)
+	require.Greater(t, n.nodes[2].GetInclusionWait(), inclusionDeadline, "wait at a witness with an unused quota")
+	knownbug.ExpectFailure(t, "exhausted quota", func(t testing.TB) {
+		require.Greater(t, witness.GetInclusionWait(), inclusionDeadline, "wait at the witness with an exhausted quota")
+	})
 }

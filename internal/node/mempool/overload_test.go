@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // newClient returns a client that offers percent, a multiple of 10, of a capacity of one transaction in duration.
@@ -18,37 +19,50 @@ func newClient(percent int, tip int64, duration time.Duration) *testClient {
 	return &testClient{countPerStep: percent / 10, spec: mempooltest.Transaction{Tip: tip, Work: computeWork(duration)}}
 }
 
+// checkOverload returns the number of entries that were skipped until 4 s after the overload's onset.
+func checkOverload(t testing.TB, slowdown, warmUpTime time.Duration) (onsetSkippedCount int) {
+	n := newTestNetwork(t, 7)
+	for _, node := range n.nodes {
+		node.slowdown = slowdown
+	}
+	duration := time.Millisecond / max(slowdown, 1) // The capacity is 1,000 transactions a second.
+	ordinary, urgent := newClient(190, 1, duration), newClient(10, 2, duration)
+	n.runClients(warmUpTime, urgent)
+	n.runClients(4*time.Second, ordinary, urgent)
+	require.Positive(t, ordinary.refusedCount)
+	require.Zero(t, urgent.refusedCount)
+	onsetSkippedCount, n.skippedCount = n.skippedCount, 0
+
+	n.runClients(5*time.Second, ordinary, urgent)
+	require.GreaterOrEqual(t, ordinary.executedCount+urgent.executedCount, 4800)
+	require.Less(t, ordinary.maxLatency, 3*time.Second)
+	require.Less(t, urgent.maxLatency, 600*time.Millisecond)
+	require.Zero(t, urgent.refusedCount+n.skippedCount)
+	require.EqualValues(t, 1, n.nodes[5].GetCompetingTip().Int64())
+
+	ordinary.countPerStep = 2
+	n.runClients(2*time.Second, ordinary)
+	n.runClients(time.Second, ordinary)
+	require.Zero(t, ordinary.refusedCount)
+	require.Less(t, ordinary.maxLatency, 400*time.Millisecond)
+	require.Nil(t, n.nodes[5].GetCompetingTip())
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+	return onsetSkippedCount
+}
+
 func TestOverloadIsRefusedAtPeakThroughputWithoutComplaints(t *testing.T) {
 	t.Parallel()
 	for _, slowdown := range []time.Duration{0, 1, 8} {
 		t.Run(fmt.Sprintf("slowdown %d", slowdown), func(t *testing.T) {
-			n := newTestNetwork(t, 7)
-			for _, node := range n.nodes {
-				node.slowdown = slowdown
-			}
-			duration := time.Millisecond / max(slowdown, 1) // The capacity is 1,000 transactions a second.
-			ordinary, urgent := newClient(190, 1, duration), newClient(10, 2, duration)
-			n.runClients(4*time.Second, ordinary, urgent)
-			require.Positive(t, ordinary.refusedCount)
-			require.Zero(t, urgent.refusedCount)
-			require.Less(t, n.skippedCount, 1000, "only the proposals before the first estimate exceed the budget")
-			n.skippedCount = 0
-
-			n.runClients(5*time.Second, ordinary, urgent)
-			require.GreaterOrEqual(t, ordinary.executedCount+urgent.executedCount, 4800)
-			require.Less(t, ordinary.maxLatency, 3*time.Second)
-			require.Less(t, urgent.maxLatency, 600*time.Millisecond)
-			require.Zero(t, urgent.refusedCount+n.skippedCount)
-			require.EqualValues(t, 1, n.nodes[5].GetCompetingTip().Int64())
-
-			ordinary.countPerStep = 2
-			n.runClients(2*time.Second, ordinary)
-			n.runClients(time.Second, ordinary)
-			require.Zero(t, ordinary.refusedCount)
-			require.Less(t, ordinary.maxLatency, 400*time.Millisecond)
-			require.Nil(t, n.nodes[5].GetCompetingTip())
-			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+			require.Less(t, checkOverload(t, slowdown, 0), 1000, "only the proposals before the first estimate exceed the budget")
 		})
+	}
+}
+
+func TestOverloadAfterAWarmUpSkipsNoTransaction(t *testing.T) {
+	t.Parallel()
+	for _, slowdown := range []time.Duration{0, 1, 8} {
+		t.Run(fmt.Sprintf("slowdown %d", slowdown), func(t *testing.T) { require.Zero(t, checkOverload(t, slowdown, time.Second)) })
 	}
 }
 
@@ -82,40 +96,51 @@ func TestNeitherHighLoadNorAStallNorBlockedTransactionsCauseRefusals(t *testing.
 	}
 }
 
+type hostileLoad struct {
+	count, senderCount, calleeCount uint64
+	tip                             int64
+	work                            protocol.Work
+}
+
+func checkHostileLoad(t testing.TB, attack hostileLoad) {
+	n := newTestNetwork(t, 4)
+	users := newClient(30, 1, time.Millisecond)
+	n.runClients(time.Second, users)
+	for index := range attack.count {
+		n.submitTransaction(int(index%attack.senderCount%4), mempooltest.Transaction{
+			Sender: 1<<20 + index%attack.senderCount, Nonce: index / attack.senderCount, Callee: 1 + index%attack.calleeCount,
+			Tip: attack.tip, GasLimit: params.MaxTxGas, Work: attack.work,
+		})
+	}
+	n.runClients(2*time.Second, users)
+	require.Less(t, users.maxLatency, time.Second)
+	require.Zero(t, users.refusedCount)
+
+	n.skippedCount = 0
+	n.runClients(3*time.Second, users)
+	require.Less(t, users.maxLatency, 500*time.Millisecond)
+	require.Zero(t, users.refusedCount+n.skippedCount)
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
 func TestHostileTransactionsHardlyDelayOtherUsers(t *testing.T) {
 	t.Parallel()
 	heavy, cheap := protocol.Work{Total: int64(params.MaxTxGas), Serial: int64(params.MaxTxGas)}, computeWork(20*time.Microsecond)
-	for name, attack := range map[string]struct {
-		count, senderCount, calleeCount uint64
-		tip                             int64
-		work                            protocol.Work
-	}{
+	for name, attack := range map[string]hostileLoad{
 		"one wallet computes":              {284, 1, 1, 1, heavy},
 		"many wallets and callees compute": {284, 284, 284, 1, heavy},
 		"logs":                             {400, 1, 1, 1, protocol.Work{Total: 4 << 20, Serial: 2 << 20, Bytes: 2 << 20}},
 		"unused gas with a higher tip":     {8000, 8000, 8000, 2, cheap},
 	} {
-		t.Run(name, func(t *testing.T) {
-			n := newTestNetwork(t, 4)
-			users := newClient(30, 1, time.Millisecond)
-			n.runClients(time.Second, users)
-			for index := range attack.count {
-				n.submitTransaction(int(index%attack.senderCount%4), mempooltest.Transaction{
-					Sender: 1<<20 + index%attack.senderCount, Nonce: index / attack.senderCount, Callee: 1 + index%attack.calleeCount,
-					Tip: attack.tip, GasLimit: params.MaxTxGas, Work: attack.work,
-				})
-			}
-			n.runClients(2*time.Second, users)
-			require.Less(t, users.maxLatency, time.Second)
-			require.Zero(t, users.refusedCount)
-
-			n.skippedCount = 0
-			n.runClients(3*time.Second, users)
-			require.Less(t, users.maxLatency, 500*time.Millisecond)
-			require.Zero(t, users.refusedCount+n.skippedCount)
-			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
-		})
+		t.Run(name, func(t *testing.T) { checkHostileLoad(t, attack) })
 	}
+}
+
+func TestOneWalletWithAHigherTipHardlyDelaysOtherUsers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `is not less than "1s"`, func(t testing.TB) {
+		checkHostileLoad(t, hostileLoad{284, 1, 1, 10, protocol.Work{Total: int64(params.MaxTxGas), Serial: int64(params.MaxTxGas)}})
+	})
 }
 
 func TestHigherTipsLeaveAShareForTheOldestTransactions(t *testing.T) {
@@ -142,15 +167,24 @@ func TestGappedTransactionIsRefusedWhileItsTipIs(t *testing.T) {
 	n.submitTransaction(1, mempooltest.Transaction{Nonce: 1, Tip: 2})
 }
 
-func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
-	t.Parallel()
+func checkRisingTips(t testing.TB, firstTip, endTip int64) {
 	n := newTestNetwork(t, 4)
-	client := newClient(200, 100, time.Millisecond)
-	for ; client.spec.Tip < 140; client.spec.Tip++ {
+	client := newClient(200, firstTip, time.Millisecond)
+	for ; client.spec.Tip < endTip; client.spec.Tip++ {
 		n.runClients(2*blockInterval, client)
 	}
 	require.Less(t, len(client.open), 2500)
 	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
+func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
+	t.Parallel()
+	checkRisingTips(t, 100, 140)
+}
+
+func TestSixfoldRiseOfTipsCannotGrowTheBacklog(t *testing.T) {
+	t.Parallel()
+	checkRisingTips(t, 10, 60)
 }
 
 func TestCongestionRefusesAHotSenderButNoOther(t *testing.T) {
@@ -280,20 +314,32 @@ func TestOverloadThatEveryLeaderLimitsCausesNoSeriesOfLeaderChanges(t *testing.T
 	t.Logf("%d changes of leader, %d executed, %d relayed", changeCount, executedCount, relayedCount)
 	require.LessOrEqual(t, changeCount, 3)
 	require.Less(t, relayedCount, 5*executedCount)
+	t.Run("no honest leader is replaced", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "leader changes", func(t testing.TB) { require.Zero(t, changeCount, "leader changes") })
+	})
+}
+
+func checkCensoringLeaders(t testing.TB, percent, leaderCount int) {
+	n := newTestNetwork(t, 7)
+	client := newClient(percent, 1, time.Millisecond)
+	n.runClients(15*time.Second, client)
+	n.censorTransaction(n.submitTransaction(6, mempooltest.Transaction{Tip: 1}), func() [][]byte { return nil })
+	for index := range leaderCount {
+		n.runClients(handoverTime+1400*time.Millisecond, client)
+		require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline, "censoring leader %d at %d%% of the capacity", index+1, percent)
+		n.changeLeader(n.leaders[1])
+		clear(n.maxWaits)
+	}
 }
 
 func TestCensoringLeadersGainTheirSuccessorsNoExcuse(t *testing.T) {
 	t.Parallel()
 	for percent, leaderCount := range map[int]int{50: 3, 30: 6} {
-		n := newTestNetwork(t, 7)
-		client := newClient(percent, 1, time.Millisecond)
-		n.runClients(15*time.Second, client)
-		n.censorTransaction(n.submitTransaction(6, mempooltest.Transaction{Tip: 1}), func() [][]byte { return nil })
-		for range leaderCount {
-			n.runClients(handoverTime+1400*time.Millisecond, client)
-			require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline, "at %d%% of the capacity", percent)
-			n.changeLeader(n.leaders[1])
-			clear(n.maxWaits)
-		}
+		checkCensoringLeaders(t, percent, leaderCount)
 	}
+}
+
+func TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "censoring leader 4 ", func(t testing.TB) { checkCensoringLeaders(t, 50, 6) })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
@@ -122,4 +123,23 @@ func FuzzReceiveSample(f *testing.F) {
 		})
 		require.Zero(t, clock.estimator.GetCorrection([]quorum.ValidatorIndex{1, 2}, trueTime, 0))
 	})
+}
+
+func TestConsecutiveShortClockErrorsDoNotMoveTheTime(t *testing.T) {
+	// The clock of each peer is wrong for one sample, at its index times errorInterval.
+	checkCorrection := func(t testing.TB, errorInterval time.Duration) {
+		estimator, peers := newEstimator(4), []quorum.ValidatorIndex{1, 2}
+		for elapsed := time.Duration(0); elapsed < 3*errorInterval; elapsed += sampleInterval {
+			for _, peer := range peers {
+				peerTime := trueTime.Add(elapsed)
+				if elapsed == time.Duration(peer)*errorInterval {
+					peerTime = peerTime.Add(8 * time.Hour)
+				}
+				estimator.AddSample(peer, peerTime, elapsed)
+			}
+			require.Zero(t, estimator.GetCorrection(peers, trueTime.Add(elapsed), elapsed), "correction of an accurate clock at %s", elapsed)
+		}
+	}
+	checkCorrection(t, 10*sampleInterval)
+	knownbug.ExpectFailure(t, "correction of an accurate clock", func(t testing.TB) { checkCorrection(t, 3*sampleInterval) })
 }

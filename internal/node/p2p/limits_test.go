@@ -18,6 +18,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // measureReadTime returns the fake time in which validator 1 gets count copies of f through a new priority link.
@@ -37,16 +38,21 @@ func TestFrameAndByteRatesAreLimitedAcrossLinks(t *testing.T) {
 	})
 }
 
+// measureInvalidReadTime is measureReadTime for count messages that their handler reports as invalid with cause.
+func measureInvalidReadTime(t *testing.T, mesh *Mesh, cause error, count int) time.Duration {
+	var channel *Channel
+	mesh.runContext.Store(new(t.Context()))
+	channel = mesh.OpenChannel(ChannelConfig{ID: ChannelClock, Handle: func(from quorum.ValidatorIndex, _ []byte) { channel.ReportInvalid(from, cause) }})
+	return measureReadTime(t, mesh, newFrame(frameMessage, ChannelClock, 0, nil), count)
+}
+
 func TestInvalidMessagesHaveABoundedRateAndLogText(t *testing.T) {
 	fixture := protocoltest.NewFixture(t, 2)
 	synctest.Test(t, func(t *testing.T) {
 		var log bytes.Buffer
-		var channel *Channel
 		mesh, cause := newTestMesh(t, fixture), errors.New(strings.Repeat("x", 1<<20))
 		mesh.config.Logger = slog.New(slog.NewTextHandler(&log, nil))
-		mesh.runContext.Store(new(t.Context()))
-		channel = mesh.OpenChannel(ChannelConfig{ID: ChannelClock, Handle: func(from quorum.ValidatorIndex, _ []byte) { channel.ReportInvalid(from, cause) }})
-		elapsed := measureReadTime(t, mesh, newFrame(frameMessage, ChannelClock, 0, nil), invalidMessageBurst+30*invalidMessagesPerSecond)
+		elapsed := measureInvalidReadTime(t, mesh, cause, invalidMessageBurst+30*invalidMessagesPerSecond)
 		require.InDelta(t, 30, elapsed.Seconds(), 0.01)
 		require.Equal(t, 1, strings.Count(log.String(), "\n"))
 		require.Less(t, log.Len(), costtest.MaxErrorBytes)
@@ -117,5 +123,15 @@ func TestOccasionalRequestPrecedesThoseOfBusyPeers(t *testing.T) {
 		require.LessOrEqual(t, waitTime, serveTime)
 		require.Equal(t, maxConcurrentServes, slots.freeCount)
 		require.Empty(t, slots.waiters)
+	})
+}
+
+func TestQueuedInvalidMessagesDelayARepairedPeerForUnderTwoMinutes(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 2)
+	synctest.Test(t, func(t *testing.T) {
+		elapsed := measureInvalidReadTime(t, newTestMesh(t, fixture), errors.New("invalid message"), 1000)
+		knownbug.ExpectFailure(t, "delay of the next message", func(t testing.TB) {
+			require.Less(t, elapsed, 2*time.Minute, "delay of the next message")
+		})
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // scanAPI serves its function as test_scan.
@@ -139,4 +140,17 @@ func TestOneClientCannotKeepAllSubscriptionsOrFilters(t *testing.T) {
 			require.NoError(t, other.Call(nil, method, parameters...))
 		}
 	}
+}
+
+func TestResubmissionWithManyLogsIsLimitedLikeAReadOfItsReceipt(t *testing.T) {
+	t.Parallel()
+	node := startNode(t)
+	transaction := node.signCall(0, nil, slices.Repeat(program.New().Op(vm.PUSH0, vm.PUSH0, vm.LOG0).Bytes(), 170))
+	require.Len(t, node.commitBlock(transaction).Receipts[0].Logs, 170)
+	node.occupyWorkers(countReadWorkers(), node.server.workers.RunTask)
+	require.True(t, client.IsOverloaded(getError(node.callMethod("eth_getTransactionReceipt", transaction.Hash()))))
+	err := getError(node.client.SendTransactionSync(t.Context(), transaction, nil))
+	knownbug.ExpectFailure(t, "without a free worker: <nil>", func(t testing.TB) {
+		require.True(t, client.IsOverloaded(err), "error of a resubmission without a free worker: %v", err)
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestSeedBindsItsLeaderAndTermAndShufflesTheSuccessors(t *testing.T) {
@@ -34,15 +35,26 @@ func endTerms(m *Monitor, count int, cause consensus.Cause) {
 	}
 }
 
-func TestFaultyLeadersAtMostQuadrupleTheTimeout(t *testing.T) {
-	for failedCount, expectedFactor := range map[int]time.Duration{2: 1, 3: 2, 11: 2, 12: 4, 49: 4, 50: 8, 100: 32} {
+// checkTimeoutFactors takes expectedFactors by the number of failed terms that follow earlierFailedCount others and a planned end.
+func checkTimeoutFactors(t testing.TB, earlierFailedCount int, expectedFactors map[int]time.Duration) {
+	for failedCount, expectedFactor := range expectedFactors {
 		m := NewMonitor(DefaultSettings(), 49, 0)
-		endTerms(m, 2, consensus.CauseTimeout)
+		endTerms(m, earlierFailedCount, consensus.CauseTimeout)
 		endTerms(m, 1, consensus.CausePlanned)
 		endTerms(m, 100, consensus.CauseInvalid)
 		endTerms(m, failedCount, consensus.CauseTimeout)
 		require.Equal(t, expectedFactor*m.GetBaseTimeout(), m.GetTimeout(), "%d failed terms", failedCount)
 	}
+}
+
+func TestFaultyLeadersAtMostQuadrupleTheTimeout(t *testing.T) {
+	checkTimeoutFactors(t, 2, map[int]time.Duration{2: 1, 3: 2, 11: 2, 12: 4, 49: 4, 50: 8, 100: 32})
+}
+
+func TestFaultyLeadersAtMostDoubleTheTimeout(t *testing.T) {
+	knownbug.ExpectFailure(t, "failed terms", func(t testing.TB) {
+		checkTimeoutFactors(t, 7, map[int]time.Duration{7: 1, 8: 2, 49: 2, 50: 4, 100: 32})
+	})
 }
 
 func TestTimeoutDecaysOnlyWhileTheHalfWouldSuffice(t *testing.T) {

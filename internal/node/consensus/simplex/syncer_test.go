@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 	"github.com/pinchain/pinchain/internal/testtools/costtest/extremerlp"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
@@ -90,4 +91,27 @@ func TestFollowerRejectsExtremeSegmentsAtLinearCost(t *testing.T) {
 			require.ErrorIs(t, err, errkind.ErrInvalid)
 		}
 	}
+}
+
+func TestShortSegmentOfOnePeerDoesNotShortenTheRequestsToOthers(t *testing.T) {
+	const lastHeight, peerCount = 3000, 3
+	h := newHarness(t, 4)
+	checkRequests := func(t testing.TB, replyBlockCount int) {
+		syncer := NewSyncer(h.network.ValidatorSet, peerCount, rand.New(rand.NewPCG(1, 0)))
+		for peer := range peerCount {
+			syncer.SetPeerHeight(peer, lastHeight)
+		}
+		var peers []int
+		syncer.RequestSegments(0, 1, lastHeight, func(peer int, _ *SegmentRequest) { peers = append(peers, peer) })
+		require.NoError(t, syncer.AddSegment(peers[0], h.buildSegment(replyBlockCount)))
+		var maxBlockCount uint64
+		syncer.RequestSegments(segmentTimeout, syncer.TakeSegment(1).LastHeight()+1, lastHeight, func(peer int, request *SegmentRequest) {
+			if peer != peers[0] {
+				maxBlockCount = max(maxBlockCount, request.BlockCount)
+			}
+		})
+		require.GreaterOrEqual(t, maxBlockCount, uint64(initialRangeBlocks), "largest request to another peer")
+	}
+	checkRequests(t, initialRangeBlocks)
+	knownbug.ExpectFailure(t, "largest request", func(t testing.TB) { checkRequests(t, 1) })
 }

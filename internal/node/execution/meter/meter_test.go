@@ -21,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/meter"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func getBalance(t *testing.T, h *executiontest.Harness, address common.Address) *big.Int {
@@ -189,4 +190,27 @@ func TestEstimateCoversTheCodeOfADelegatedSender(t *testing.T) {
 	estimate, err := h.GetHeadState().EstimateGas(t.Context(), ethereum.CallMsg{From: sender.Address, To: &target, Value: common.Big1})
 	require.NoError(t, err)
 	require.Equal(t, types.ReceiptStatusSuccessful, executePaidCall(t, h, &target, estimate, nil).Status)
+}
+
+func TestTransactionWithLessWorkThanGasSucceedsInAnyOrderOfOperations(t *testing.T) {
+	t.Parallel()
+	type loop struct {
+		iterationCount int
+		body           []byte
+	}
+	executeLoops := func(loops ...loop) (status uint64) {
+		code := program.New()
+		for _, next := range loops {
+			_, start := code.Push(next.iterationCount).Jumpdest()
+			code.Append(next.body).Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(start).Op(vm.JUMPI, vm.POP)
+		}
+		return executePaidCall(t, newHarness(t, workload{code: code.Bytes()}, 1), &target, params.MaxTxGas, nil).Status
+	}
+	hashes := loop{51_000, bytes.Repeat(program.New().Op(vm.PUSH0, vm.PUSH0, vm.KECCAK256, vm.POP).Bytes(), 4)}
+	stores := loop{300, program.New().Op(vm.DUP1, vm.DUP1, vm.SSTORE).Bytes()}
+	require.Equal(t, types.ReceiptStatusSuccessful, executeLoops(stores, hashes))
+	status := executeLoops(hashes, stores)
+	knownbug.ExpectFailure(t, "status with the hashes first", func(t testing.TB) {
+		require.Equal(t, types.ReceiptStatusSuccessful, status, "status with the hashes first")
+	})
 }

@@ -1,0 +1,92 @@
+package mempool
+
+import (
+	"math/big"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
+)
+
+func TestBacklogOfOneSenderWithRisingTipsCausesNoComplaint(t *testing.T) {
+	t.Parallel()
+	checkWaits := func(t testing.TB, tipStep int64) {
+		n := newTestNetwork(t, 4)
+		for nonce := range int64(100) {
+			n.submitTransaction(1, mempooltest.Transaction{Nonce: uint64(nonce), Tip: 1 + nonce*tipStep, GasLimit: params.MaxTxGas, Work: computeWork(170 * time.Millisecond)})
+		}
+		n.runFor(5 * time.Second)
+		require.Less(t, slices.Max(n.maxWaits), inclusionDeadline, "inclusion waits %v", n.maxWaits)
+	}
+	checkWaits(t, 0)
+	knownbug.ExpectFailure(t, "inclusion waits", func(t testing.TB) { checkWaits(t, 1) })
+}
+
+func TestRepeatedlySkippedVariantDoesNotExcludeARelayedOne(t *testing.T) {
+	t.Parallel()
+	const blockCount = 10
+	isRelayedExecuted := func(hasVariant bool) bool {
+		node := newTestNode(t, addDrainContract)
+		node.pool.config.NextLeaders = func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{0} }
+		node.DelegateAccount(node.Accounts[1], drainAddress)
+		relayed := node.signTransfer(1, 2)
+		for nonce := range uint64(blockCount) {
+			require.NoError(t, node.pool.ReceiveMessage(1, EncodeMessages(KindRelayed, [][]byte{relayed})[0]))
+			// The order by tip is: the drain of account 1, the variant, the refund, relayed.
+			node.forwardTransactions(2, node.signAccountCall(1, 0), node.signTransfer(2, nonce, raiseFees(20), func(data *types.DynamicFeeTx) {
+				data.To, data.Value, data.Gas = &node.Accounts[1].Address, big.NewInt(params.Ether), 100_000
+			}))
+			if hasVariant {
+				node.forwardTransactions(2, node.signTransfer(1, 2, raiseFees(50)))
+			}
+			node.commitProposal()
+			node.advanceTime(blockInterval)
+		}
+		_, isExecuted, err := node.Chain.GetTransactionLocation(crypto.Keccak256Hash(relayed))
+		require.NoError(t, err)
+		return isExecuted
+	}
+	require.True(t, isRelayedExecuted(false))
+	isExecuted := isRelayedExecuted(true)
+	knownbug.ExpectFailure(t, "the relayed transaction is pending", func(t testing.TB) {
+		require.True(t, isExecuted, "the relayed transaction is pending after %d blocks", blockCount)
+	})
+}
+
+func TestBlocksAtALowGasLimitCountAsFull(t *testing.T) {
+	t.Parallel()
+	const callsPerBlock = 4
+	node, code := newTestNode(t, func(genesis *protocol.Genesis) { genesis.Limits.Gas = 30_000_000 }), program.New()
+	for slot := range 330 {
+		code.Sstore(slot, 1)
+	}
+	var baseFees []uint64
+	for index := range uint64(usageWindow / blockInterval) {
+		var transactions [][]byte
+		for offset := range uint64(callsPerBlock + 1) {
+			transactions = append(transactions, node.signTransfer(0, index*callsPerBlock+offset, func(data *types.DynamicFeeTx) {
+				data.To, data.Data, data.Gas = nil, code.Bytes(), 7_500_000
+			}))
+		}
+		block := node.ExecuteBlock(nil, transactions...)
+		block.ExecutionTime = 0 // The result must not depend on the machine's speed.
+		require.Len(t, block.Skipped, 1)
+		require.InEpsilon(t, block.GasLimit(), block.GasUsed(), 0.05)
+		baseFees = append(baseFees, block.BaseFee().Uint64())
+		node.advanceTime(0)
+	}
+	knownbug.ExpectFailure(t, "used capacity", func(t testing.TB) {
+		require.GreaterOrEqual(t, node.pool.capacity.computeUsedPercent(0), int64(busyPercent), "used capacity in percent")
+	})
+	knownbug.ExpectFailure(t, "last base fee", func(t testing.TB) { require.Greater(t, baseFees[len(baseFees)-1], baseFees[0], "last base fee") })
+}

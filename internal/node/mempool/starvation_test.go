@@ -1,0 +1,98 @@
+package mempool
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
+)
+
+func TestUnderestimatedCallsWithoutATipDoNotStarveAHighTip(t *testing.T) {
+	t.Parallel()
+	const senderCount = 200
+	// With a calleeOffset of 0, the costly calls have the estimates of the cheap ones.
+	checkInclusion := func(t testing.TB, calleeOffset uint64) {
+		n := newTestNetwork(t, 4)
+		for nonce, duration := range []time.Duration{2 * time.Millisecond, 200 * time.Millisecond} {
+			for index := range uint64(senderCount) {
+				n.submitTransaction(int(index%4), mempooltest.Transaction{
+					Sender: 1 + index, Callee: 1 + index + uint64(nonce)*calleeOffset, Nonce: uint64(nonce), GasLimit: params.MaxTxGas, Work: computeWork(duration),
+				})
+			}
+			n.runFor(time.Second)
+		}
+		urgent := n.submitTransaction(1, mempooltest.Transaction{Tip: 10_000 * params.GWei})
+		n.runFor(3 * time.Second)
+		require.True(t, n.isExecuted(urgent), "the highest tip is pending after 3 s")
+	}
+	checkInclusion(t, senderCount)
+	knownbug.ExpectFailure(t, "the highest tip is pending", func(t testing.TB) { checkInclusion(t, 0) })
+}
+
+func TestLaterTransactionsWithAnEqualTipDoNotStarveALargeOne(t *testing.T) {
+	t.Parallel()
+	const userCount, smallDuration = 80, 8 * time.Millisecond
+	checkInclusion := func(t testing.TB, duration time.Duration) {
+		n := newTestNetwork(t, 4)
+		users, spec := newClient(10, 1, smallDuration), mempooltest.Transaction{Callee: 1, Tip: 1, GasLimit: 5_000_000, Work: computeWork(duration)}
+		runUsers := func(duration time.Duration) {
+			for range duration / stepDuration {
+				users.countPerStep = userCount - len(users.open)
+				n.runClients(stepDuration, users)
+			}
+		}
+		n.submitTransaction(1, spec) // Its execution sets the estimate.
+		n.runClients(time.Second, users)
+		runUsers(blockInterval)
+		spec.Nonce++
+		raw := n.submitTransaction(1, spec)
+		runUsers(5 * time.Second)
+		require.True(t, n.isExecuted(raw), "the oldest transaction is pending after 5 s")
+	}
+	checkInclusion(t, smallDuration)
+	knownbug.ExpectFailure(t, "the oldest transaction is pending", func(t testing.TB) { checkInclusion(t, 2*smallDuration) })
+}
+
+func TestUnfundedTransactionsWithAHighTipCauseNoRefusalOfFundedOnes(t *testing.T) {
+	t.Parallel()
+	const fundedCount, unfundedPerFunded = 50, 40
+	n := newTestNetwork(t, 4)
+	n.ledger.IsUnfunded[mempooltest.GetAddress(0)] = true
+	unfunded := slices.Repeat([][]byte{n.ledger.NewTransaction(mempooltest.Transaction{Tip: params.Ether})}, unfundedPerFunded)
+	var transactions [][]byte
+	for _, spec := range n.repeatWithNewSenders(mempooltest.Transaction{Tip: 1000 * params.GWei}, fundedCount) {
+		transactions = append(append(transactions, unfunded...), n.ledger.NewTransaction(spec))
+	}
+	var acceptedCount atomic.Int64
+	synctest.Test(t, func(*testing.T) {
+		results := time.Tick(time.Millisecond)
+		queue := &recoveryQueue{getTime: time.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (*execution.Transaction, error) {
+			<-results
+			return n.ledger.DecodeSubmitted(raw, 0)
+		}}
+		n.nodes[1].environment.DecodeSubmitted = queue.decodeSubmission
+		var clients sync.WaitGroup
+		for _, raw := range transactions {
+			clients.Go(func() {
+				if _, err := n.nodes[1].Submit(raw); err == nil {
+					acceptedCount.Add(1)
+				}
+			})
+			time.Sleep(370 * time.Microsecond) // Arrivals seldom coincide with results.
+		}
+		clients.Wait()
+	})
+	require.Positive(t, acceptedCount.Load())
+	knownbug.ExpectFailure(t, "accepted funded transactions", func(t testing.TB) {
+		require.EqualValues(t, fundedCount, acceptedCount.Load(), "accepted funded transactions")
+	})
+}
