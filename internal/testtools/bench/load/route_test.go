@@ -32,34 +32,65 @@ func (feeOracle) GasPrice() hexutil.Uint64 { return 100 }
 
 // recordRefusedLoad runs plan against overloaded nodes, whose suggested tip rises at riseOffset.
 func recordRefusedLoad(t *testing.T, plan *Plan, riseOffset time.Duration) []*record.Submission {
+	submissions, _ := recordRefusedAttempts(t, plan, riseOffset, 4)
+	return submissions
+}
+
+// recordingNode is an overloadedNode that records each transaction before it refuses it.
+type recordingNode struct {
+	overloadedNode
+	arrivals *memoryRecorder
+}
+
+func (n recordingNode) SendRawTransactionWithProof(raw hexutil.Bytes) error {
+	n.arrivals.Write(&record.Submission{Transaction: raw})
+	return n.overloadedNode.SendRawTransactionWithProof(raw)
+}
+
+// recordRefusedAttempts returns the attempts as the generator recorded them, and as nodeCount nodes received them.
+func recordRefusedAttempts(t *testing.T, plan *Plan, riseOffset time.Duration, nodeCount int) (recorded, received []*record.Submission) {
+	var recorder, arrivals memoryRecorder
 	verifier, err := client.LoadVerifier(plan.dataset.Directory().GenesisPath())
 	require.NoError(t, err)
 	methods, clock := rpc.NewServer(), Clock{time.Now().Add(2 * time.Second)}
-	require.NoError(t, methods.RegisterName("pin", overloadedNode{verifier.GenesisHash()}))
+	require.NoError(t, methods.RegisterName("pin", recordingNode{overloadedNode{verifier.GenesisHash()}, &arrivals}))
 	require.NoError(t, methods.RegisterName("eth", feeOracle{clock.Start.Add(riseOffset)}))
 	server := httptest.NewServer(methods)
 	defer server.Close()
-	var recorder memoryRecorder
 	_, err = Run(t.Context(), Config{
 		Plan: plan, Clock: clock, Drain: 5 * time.Second, Count: 1,
-		URLs: slices.Repeat([]string{server.URL}, 4), Verifier: verifier, Feed: new(Feed), Recorder: &recorder,
+		URLs: slices.Repeat([]string{server.URL}, nodeCount), Verifier: verifier, Feed: new(Feed), Recorder: &recorder,
 	})
 	require.NoError(t, err)
-	return recorder.submissions
+	server.Close() // It waits for the handlers that write to arrivals.
+	return recorder.submissions, arrivals.submissions
+}
+
+// listOffers returns the nonce offset, tip and fee cap of each of submissions.
+func listOffers(t *testing.T, plan *Plan, submissions []*record.Submission) (offers [][3]uint64) {
+	for _, submission := range submissions {
+		var transaction types.Transaction
+		require.NoError(t, transaction.UnmarshalBinary(submission.Transaction))
+		offers = append(offers, [3]uint64{transaction.Nonce() - plan.dataset.OperatorNonce, transaction.GasTipCap().Uint64(), transaction.GasFeeCap().Uint64()})
+	}
+	return offers
 }
 
 func TestRefusedTransactionIsReplacedOnceWhenTheSuggestionRises(t *testing.T) {
 	t.Parallel()
 	plan := newTestPlan(t, "duration=1s", "load.rate=0", "load.fees.cap_factor=1", "load.clients.retry_refused=true")
-	var offers [][3]uint64
-	for _, submission := range recordRefusedLoad(t, plan, time.Second) {
-		var transaction types.Transaction
-		require.NoError(t, transaction.UnmarshalBinary(submission.Transaction))
-		offers = append(offers, [3]uint64{transaction.Nonce() - plan.dataset.OperatorNonce, transaction.GasTipCap().Uint64(), transaction.GasFeeCap().Uint64()})
-	}
+	offers := listOffers(t, plan, recordRefusedLoad(t, plan, time.Second))
 	// An attempt is recorded when it ends, which can be after its replacement was sent.
 	slices.SortFunc(offers, func(a, b [3]uint64) int { return slices.Compare(a[:], b[:]) })
 	require.Equal(t, [][3]uint64{{0, 7, 107}, {0, 14, 120}}, slices.Compact(offers))
+}
+
+// With one node there is no hedge, so the order of arrival is the order of sending.
+func TestOlderOfferIsNotSentAfterItsReplacement(t *testing.T) {
+	t.Parallel()
+	plan := newTestPlan(t, "validators=1", "duration=1s", "load.rate=0", "load.fees.cap_factor=1", "load.clients.retry_refused=true")
+	_, received := recordRefusedAttempts(t, plan, time.Second, 1)
+	require.Equal(t, [][3]uint64{{0, 7, 107}, {0, 14, 120}}, slices.Compact(listOffers(t, plan, received)))
 }
 
 func TestAccountsAreSpreadLikeTheValidatorsAndHaveAGeneratorInTheirRegion(t *testing.T) {
