@@ -6,7 +6,7 @@ Found by an independent model tester (external view).
 
 **Cause.** The tracker ignored blocks over 70 below the pin, even on a branch that it had never scanned.
 
-**Fix.** It scans new blocks and keeps possible conflicts for the whole spent window, in which a claim is valid, and keeps no anchor beyond it. A conflict with a local block over 8,191 back is still not recorded, because the state lacks that hash.
+**Fix.** It scans new blocks and keeps possible conflicts for the whole spent window, in which a claim is valid, and keeps no anchor beyond it.
 
 **Cost.** More anchors are verified during a catch-up.
 

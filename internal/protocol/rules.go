@@ -29,6 +29,8 @@ type Rules struct {
 	SystemTransactionGas uint64
 	// RejectsPrecompileValue makes a call of the external chain precompile revert if it transfers native tokens.
 	RejectsPrecompileValue bool
+	// ArchivesBlockHashes keeps the hashes that leave the EIP-2935 contract in the system account, for the anchor rule.
+	ArchivesBlockHashes bool
 
 	// IsMetered reports whether the fields below apply. Without them, the sum of gas limits caps a
 	// payload, and the base fee follows EIP-1559.
@@ -73,6 +75,7 @@ func newVersion3Rules() *Rules {
 	rules := version2Rules
 	rules.Version = 3
 	rules.RejectsPrecompileValue = true
+	rules.ArchivesBlockHashes = true
 	return &rules
 }
 

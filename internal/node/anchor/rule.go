@@ -115,8 +115,8 @@ func (b BlockContext) getEpochs(epoch quorum.Epoch) (signers, next *protocol.Net
 // the state already reflects it.
 //
 // A checkpoint at or above the executing height conflicts: those blocks commit to a pin above the
-// anchor, so the anchor cannot contain their hashes. A checkpoint whose block hash has left the
-// state is accepted on its certificate alone.
+// anchor, so the anchor cannot contain their hashes. A checkpoint whose block hash had left the
+// state before the rules archived it is accepted on its certificate alone.
 func (b BlockContext) classifyAnchor(claimed anchorscript.Anchor, next *protocol.Network) (EventKind, bool) {
 	checkpoint, contradictsEpoch := claimed.Checkpoint, claimed.IsEnd()
 	if next != nil {

@@ -31,6 +31,7 @@ type Storage interface {
 //	"conflict-marker" + height + block hash   1 if "conflicts" holds the checkpoint
 //	"anchored-epoch"                          Frontier.Epoch
 //	"epoch-end" + epoch                       the external height of its end anchor, below "anchored-epoch"
+//	"block-hash" + height                     the archived hash of that local block
 const keyNamespace = "pinchain/anchor/v1/"
 
 const (
@@ -39,6 +40,7 @@ const (
 	conflictMarkerName   = "conflict-marker"
 	anchoredEpochName    = "anchored-epoch"
 	epochEndName         = "epoch-end"
+	blockHashName        = "block-hash"
 
 	acceptedList recordList = "accepted"
 	conflictList recordList = "conflicts"
@@ -89,6 +91,21 @@ func GetConflict(storage Reader, index uint64) Record { return conflictList.load
 // HasConflict reports whether checkpoint is recorded as a conflict.
 func HasConflict(storage Reader, checkpoint protocol.Checkpoint) bool {
 	return loadUint64(storage, deriveConflictMarkerKey(checkpoint)) != 0
+}
+
+// ArchiveBlockHash stores the hash of the local block at height, with which anchors of any age are compared.
+func ArchiveBlockHash(storage Storage, height protocol.Height, hash common.Hash) {
+	storage.Store(deriveBlockHashKey(height), hash)
+}
+
+// GetArchivedBlockHash returns false if ArchiveBlockHash was not called for height.
+func GetArchivedBlockHash(storage Reader, height protocol.Height) (common.Hash, bool) {
+	hash := storage.Load(deriveBlockHashKey(height))
+	return hash, hash != common.Hash{}
+}
+
+func deriveBlockHashKey(height protocol.Height) common.Hash {
+	return deriveKey(blockHashName, binary.BigEndian.AppendUint64(nil, uint64(height))...)
 }
 
 func deriveKey(name string, arguments ...byte) common.Hash {

@@ -48,7 +48,7 @@ func (c Claims) SelectClaim(parent *protocol.SealedPayload, pin *headertree.Node
 		}
 		if candidate.isConflict(parent.Height) {
 			// Execution would take a conflict for a valid anchor once the block hash has left the state.
-			isDetectable := parent.Height+1 <= candidate.Height || parent.Height+1-candidate.Height <= params.HistoryServeWindow
+			isDetectable := candidate.isArchived || parent.Height+1 <= candidate.Height || parent.Height+1-candidate.Height <= params.HistoryServeWindow
 			if selected == nil && isDetectable {
 				selected = &candidate.claim
 			}

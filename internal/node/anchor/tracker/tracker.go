@@ -48,6 +48,8 @@ type candidate struct {
 	claim    protocol.AnchorClaim
 	block    *headertree.Node
 	relation relation
+	// isArchived is set if the executed state keeps the hash of the local block for good.
+	isArchived bool
 }
 
 // Tracker holds the verified anchors near and above the pin. It is not safe for concurrent use.
@@ -101,6 +103,15 @@ func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reade
 		return c.block.Height() <= floor || mayBeRecorded && anchor.HasConflict(storage, c.Checkpoint)
 	})
 	for index, c := range t.candidates {
+		if c.relation != relationMatches && !c.isArchived && c.Height < head.Height {
+			// The state also decides for a block whose header this node has pruned or skipped.
+			if hash, isArchived := anchor.GetArchivedBlockHash(storage, c.Height); isArchived {
+				if c.isArchived = true; c.relation == relationUnknown {
+					c.relation = compareHashes(hash, c.BlockHash)
+				}
+				t.candidates[index] = c
+			}
+		}
 		if c.relation != relationUnknown {
 			continue
 		}
@@ -172,12 +183,15 @@ func (t *Tracker) compareWithHistory(checkpoint anchorscript.Anchor) (relation, 
 		return relationUnknown, nil
 	}
 	hash, isKnown, err := t.history.GetBlockHash(checkpoint.Height)
-	switch {
-	case err != nil || !isKnown:
+	if err != nil || !isKnown {
 		return relationUnknown, err
-	case hash == checkpoint.BlockHash:
-		return relationMatches, nil
-	default:
-		return relationConflicts, nil
 	}
+	return compareHashes(hash, checkpoint.BlockHash), nil
+}
+
+func compareHashes(localHash, anchoredHash common.Hash) relation {
+	if localHash == anchoredHash {
+		return relationMatches
+	}
+	return relationConflicts
 }

@@ -22,6 +22,7 @@ type harness struct {
 	storage systemtest.MemoryStorage
 
 	hashReadCount int
+	isPruned      bool
 }
 
 func newHarness(t testing.TB) *harness {
@@ -33,7 +34,7 @@ func newHarness(t testing.TB) *harness {
 
 func (h *harness) GetBlockHash(height protocol.Height) (common.Hash, bool, error) {
 	h.hashReadCount++
-	return anchortest.ComputeBlockHash(height), true, nil
+	return anchortest.ComputeBlockHash(height), !h.isPruned, nil
 }
 
 func (h *harness) executeUpTo(height protocol.Height) {
@@ -55,6 +56,12 @@ func (h *harness) mineAndScan(checkpoints ...protocol.CertifiedCheckpoint) []*pr
 	claims := h.MineAnchors(checkpoints...)
 	require.NoError(h.t, h.tracker.ScanBlock(h.GetTipNode(), h.Tip.MsgBlock))
 	return claims
+}
+
+func (h *harness) mineDeepAnchor(checkpoint protocol.CertifiedCheckpoint) *protocol.AnchorClaim {
+	claim := h.mineAndScan(checkpoint)[0]
+	h.MineEmptyBlocks(5)
+	return claim
 }
 
 func (h *harness) selectClaim() *protocol.AnchorClaim {
@@ -152,6 +159,19 @@ func TestConflictIsNotClaimedOnceExecutionCannotDetectIt(t *testing.T) {
 	require.Equal(t, claim, h.selectClaim())
 	h.executeUpTo(200 + params.HistoryServeWindow)
 	require.Nil(t, h.selectClaim())
+}
+
+func TestConflictWithAnArchivedHashIsClaimed(t *testing.T) {
+	for _, isPruned := range []bool{false, true} {
+		h := newHarness(t)
+		h.executeUpTo(10 * params.HistoryServeWindow)
+		h.executeClaim(h.mineDeepAnchor(h.CertifyHeight(300)))
+		anchor.ArchiveBlockHash(h.storage, 200, anchortest.ComputeBlockHash(200))
+		h.isPruned = isPruned
+		claim := h.mineDeepAnchor(h.CertifyConflict(200))
+		h.executeUpTo(h.parent.Height + 1)
+		require.Equal(t, claim, h.selectClaim(), "isPruned %t", isPruned)
+	}
 }
 
 func TestJunkDoesNotDisplaceAnnouncedAnchor(t *testing.T) {

@@ -50,6 +50,12 @@ func GetAncestorHash(stateDB vm.StateDB, currentHeight, height protocol.Height) 
 func ApplyPayload(network *protocol.Network, stateDB vm.StateDB, view external.View, parentPin protocol.Pin, payload *protocol.Payload) ([]*types.Log, error) {
 	var logs []*types.Log
 	records := NewRecords(stateDB)
+	if payload.GetActiveRules().ArchivesBlockHashes && payload.Height >= params.HistoryServeWindow {
+		// The next block overwrites this hash in the history contract.
+		oldestHeight := payload.Height - params.HistoryServeWindow
+		hash, _ := GetAncestorHash(stateDB, payload.Height, oldestHeight)
+		anchor.ArchiveBlockHash(records, oldestHeight, hash)
+	}
 	if payload.Pin.Hash != parentPin.Hash {
 		records.SetPinMovedAt(payload.Timestamp.Seconds())
 	}
@@ -67,7 +73,10 @@ func ApplyPayload(network *protocol.Network, stateDB vm.StateDB, view external.V
 		Storage: records,
 		View:    view,
 		GetBlockHash: func(height protocol.Height) (common.Hash, bool) {
-			return GetAncestorHash(stateDB, payload.Height, height)
+			if hash, isRecent := GetAncestorHash(stateDB, payload.Height, height); isRecent {
+				return hash, true
+			}
+			return anchor.GetArchivedBlockHash(records, height)
 		},
 	}, payload.AnchorClaim)
 	if err != nil {
