@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -238,6 +240,48 @@ func TestCorruptionThatACompactionFindsReachesTheMonitor(t *testing.T) {
 	err = waitForFailure(t, monitor.failures)
 	require.ErrorIs(t, err, errkind.ErrCorrupt)
 	require.ErrorIs(t, err, errTestStore)
+}
+
+func TestTruncationOfAnOpenTableReachesTheMonitor(t *testing.T) {
+	directory, monitor := t.TempDir(), NewMonitor()
+	db, err := Open(directory, Identity{FormatVersion: 1}, &pebble.Options{FS: monitor.WrapFS(vfs.Default, errTestStore)}, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer db.Close()
+	var keys [][]byte
+	for index := range tableRecordCount {
+		key, value := buildFixtureRecord(index)
+		require.NoError(t, db.Set(key, value, pebble.NoSync))
+		keys = append(keys, key)
+	}
+	require.NoError(t, db.Flush())
+	_, _, err = Get(db, keys[0]) // This opens the table.
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(directory, "*"+tableSuffix))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(paths[0], fixtureValueBytes))
+
+	_, _, err = Get(db, keys[len(keys)-1])
+	require.ErrorIs(t, err, errkind.ErrCorrupt)
+	require.ErrorIs(t, waitForFailure(t, monitor.failures), errTestStore)
+}
+
+func TestDamagedChunkLengthLosesNoRecord(t *testing.T) {
+	const lengthOffset = 4
+	filesystem := createFixture(t)
+	paths := listPaths(t, filesystem, logSuffix)
+	path := paths[len(paths)-2]
+	logNumber, _ := parseFileNumber(filesystem.PathBase(path), logSuffix)
+	countRecords := func(content []byte) (recordCount int) {
+		scanLog(content, logNumber, func(_, _ []byte) { recordCount++ })
+		return recordCount
+	}
+	expectedCount := countRecords(readFile(t, filesystem, path))
+	require.Greater(t, expectedCount, 2*logBlockBytes/fixtureValueBytes)
+	for bit := range 16 {
+		content := readFile(t, filesystem, path)
+		content[logBlockBytes+lengthOffset+bit/8] ^= 1 << (bit % 8)
+		require.Equal(t, expectedCount, countRecords(content), "bit %d", bit)
+	}
 }
 
 func FuzzScanFile(f *testing.F) {

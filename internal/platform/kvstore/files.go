@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -132,6 +134,17 @@ func decodeLogNumber(edit *bufio.Reader) uint64 {
 		return 0
 	}
 	return readNumber()
+}
+
+// tableFile reports a read beyond its end as corruption: Pebble reads only ranges that it has written.
+type tableFile struct{ vfs.File }
+
+func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if count < len(buffer) && errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: the table ends before offset %d", pebble.ErrCorruption, offset+int64(len(buffer)))
+	}
+	return count, err
 }
 
 // classifyOpenError is ClassifyError for an operation that opens files of a database. Pebble does

@@ -46,13 +46,11 @@ func scanLog(content []byte, logNumber uint64, visit func(key, value []byte)) {
 	var batch []byte // nil unless every chunk since a first one was intact
 	for remainder := range slices.Chunk(content, logBlockBytes) {
 		for len(remainder) >= chunkHeaderBytes {
-			chunk := remainder[:min(chunkHeaderBytes+int(binary.LittleEndian.Uint16(remainder[crc32.Size:])), len(remainder))]
+			chunk, isIntact := findChunk(remainder, logNumber)
 			remainder = remainder[len(chunk):]
 			chunkType := chunk[chunkTypeOffset]
 			switch {
-			// A recycled file ends with the chunks of an earlier log.
-			case !matchesChecksum(chunk, crc32.Checksum(chunk[chunkTypeOffset:], castagnoliTable)),
-				binary.LittleEndian.Uint32(chunk[chunkTypeOffset+1:]) != uint32(logNumber):
+			case !isIntact:
 				batch = nil
 			case chunkType == fullChunk || chunkType == firstChunk:
 				batch = append([]byte{}, chunk[chunkHeaderBytes:]...)
@@ -65,6 +63,26 @@ func scanLog(content []byte, logNumber uint64, visit func(key, value []byte)) {
 			}
 		}
 	}
+}
+
+// findChunk returns the chunk at the start of content. The checksum does not cover the stored length,
+// so after a mismatch the chunk ends where the checksum matches, if it does anywhere. A search for the
+// next header instead could accept one that a transaction contains.
+func findChunk(content []byte, logNumber uint64) (chunk []byte, isIntact bool) {
+	chunk = content[:min(chunkHeaderBytes+int(binary.LittleEndian.Uint16(content[crc32.Size:])), len(content))]
+	if binary.LittleEndian.Uint32(chunk[chunkTypeOffset+1:]) != uint32(logNumber) {
+		return chunk, false // A recycled file ends with the chunks of an earlier log.
+	}
+	if matchesChecksum(chunk, crc32.Checksum(chunk[chunkTypeOffset:], castagnoliTable)) {
+		return chunk, true
+	}
+	var checksum uint32
+	for end := chunkTypeOffset + 1; end <= len(content); end++ {
+		if checksum = crc32.Update(checksum, castagnoliTable, content[end-1:end]); end >= chunkHeaderBytes && matchesChecksum(content, checksum) {
+			return content[:end], true
+		}
+	}
+	return chunk, false
 }
 
 func scanBatch(batch []byte, visit func(key, value []byte)) {

@@ -111,7 +111,11 @@ func (m *markingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	if strings.HasPrefix(m.PathBase(path), "OPTIONS-") {
 		return vfs.NewMemFile(nil), nil
 	}
-	return m.FS.Open(path, options...)
+	file, err := m.FS.Open(path, options...)
+	if err == nil && strings.HasSuffix(path, tableSuffix) {
+		file = tableFile{file}
+	}
+	return file, err
 }
 
 func (m *markingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
