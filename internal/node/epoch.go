@@ -185,10 +185,26 @@ func (v *validator) wireOrdering(e *epoch) (err error) {
 	return err
 }
 
+// waitForGenesis exempts a follower, which does not vote and has no corrected clock.
+func (v *validator) waitForGenesis(ctx context.Context, e *epoch) error {
+	if e.isFollower() {
+		return nil
+	}
+	return e.clock.WaitForGenesis(ctx, time.UnixMilli(int64(v.network.Timestamp)), func() bool {
+		heights := v.readiness.GetHeights()
+		return max(heights.Finalized, heights.Network, heights.Quorum) > 0
+	})
+}
+
 func (v *validator) listEpochServices(e *epoch) serviceTable {
 	services := serviceTable{
-		"clock":      e.clock.Run,
-		"consensus":  func(ctx context.Context) error { return v.runConsensus(ctx, e) },
+		"clock": e.clock.Run,
+		"consensus": func(ctx context.Context) error {
+			if err := v.waitForGenesis(ctx, e); err != nil {
+				return err
+			}
+			return v.runConsensus(ctx, e)
+		},
 		"execution":  e.syncer.Run,
 		"checkpoint": e.checkpoints.Run,
 	}

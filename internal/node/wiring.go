@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -109,6 +110,7 @@ func (v *validator) openStores() (err error) {
 	observerConfig.FetchFromValidators = func(ctx context.Context, hash chainhash.Hash) ([]byte, error) {
 		return v.getEpoch().bodies.FetchBlock(ctx, hash)
 	}
+	observerConfig.GetNetworkTime = func() (time.Time, bool) { return v.getEpoch().clock.Now(), !v.getEpoch().isFollower() }
 	v.observer, err = observer.Open(observerConfig)
 	if err != nil {
 		return err

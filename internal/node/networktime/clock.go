@@ -23,6 +23,8 @@ const (
 	messageBytes = 8
 	// minLoggedCorrection keeps the delay of a slow link out of the log.
 	minLoggedCorrection = 500 * time.Millisecond
+	// genesisPollInterval is the period at which WaitForGenesis reads the clock, which can step.
+	genesisPollInterval = 100 * time.Millisecond
 )
 
 // Config holds the dependencies of a Clock.
@@ -68,6 +70,22 @@ func (c *Clock) Run(ctx context.Context) error {
 			warning.Do(func() {
 				c.config.Logger.Warn("the system clock differs from the median of the validators; check its synchronization", "correction", correction)
 			})
+		}
+	}
+	return nil
+}
+
+// WaitForGenesis returns once the corrected time reaches genesisTime, or hasBlocks returns true. Before
+// genesisTime, timestamps could advance by only 1 ms for each block, and the work budget with them.
+func (c *Clock) WaitForGenesis(ctx context.Context, genesisTime time.Time, hasBlocks func() bool) error {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for c.Now().Before(genesisTime) && !hasBlocks() {
+		warning.Do(func() {
+			c.config.Logger.Warn("consensus waits for timestamp_ms of the genesis file; if it is wrong, create the file again on a host with a synchronized clock",
+				"genesis_time", genesisTime.UTC(), "network_time", c.Now().UTC())
+		})
+		if !concurrency.Sleep(ctx, genesisPollInterval) {
+			return ctx.Err()
 		}
 	}
 	return nil

@@ -26,20 +26,25 @@ type Estimator struct {
 	minClockCount int
 	// origins holds, by validator and oldest first, what each sample implies that its clock read at elapsed 0.
 	origins [][]time.Time
+	// lastReadings holds the time in the newest sample of each validator.
+	lastReadings []time.Time
 }
 
 // NewEstimator returns an estimator without samples.
 func NewEstimator(set *quorum.Set) *Estimator {
-	return &Estimator{minClockCount: 2*set.MaxFaulty() + 1, origins: make([][]time.Time, set.Size())}
+	return &Estimator{minClockCount: 2*set.MaxFaulty() + 1, origins: make([][]time.Time, set.Size()), lastReadings: make([]time.Time, set.Size())}
 }
 
-// AddSample records that a reading of the clock of peer arrived at elapsed.
+// AddSample records that a reading of the clock of peer arrived at elapsed. Readings are taken at least
+// sampleInterval apart, so a smaller difference shows that the clock was set back, which invalidates the earlier samples.
 func (e *Estimator) AddSample(peer quorum.ValidatorIndex, peerTime time.Time, elapsed time.Duration) {
 	origins := e.origins[peer]
-	if len(origins) == sampleCount {
+	if peerTime.Sub(e.lastReadings[peer]) < sampleInterval-maxUncorrectedOffset {
+		origins = nil
+	} else if len(origins) == sampleCount {
 		origins = slices.Delete(origins, 0, 1)
 	}
-	e.origins[peer] = append(origins, peerTime.Add(-elapsed))
+	e.origins[peer], e.lastReadings[peer] = append(origins, peerTime.Add(-elapsed)), peerTime
 }
 
 // DiscardSamples discards the samples of peer, which may have restarted with another clock.
@@ -51,8 +56,10 @@ func (e *Estimator) GetCorrection(peers []quorum.ValidatorIndex, localTime time.
 	localOrigin, offsets := localTime.Add(-elapsed), make([]time.Duration, 1, 1+len(peers))
 	for _, peer := range peers {
 		if origins := e.origins[peer]; len(origins) > 0 {
-			// Delay only makes a clock appear earlier, so the latest origin is the most accurate.
-			offsets = append(offsets, slices.MaxFunc(origins, time.Time.Compare).Sub(localOrigin))
+			// Delay only makes a clock appear earlier, so the latest origin is the most accurate. The chain's time cannot
+			// move back, so a step forward counts only from its second sample, when every corrected clock has been sampled too.
+			confirmed := origins[:max(1, len(origins)-1)]
+			offsets = append(offsets, slices.MaxFunc(confirmed, time.Time.Compare).Sub(localOrigin))
 		}
 	}
 	slices.Sort(offsets)

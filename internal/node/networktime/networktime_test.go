@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,6 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
@@ -125,21 +125,45 @@ func FuzzReceiveSample(f *testing.F) {
 	})
 }
 
-func TestConsecutiveShortClockErrorsDoNotMoveTheTime(t *testing.T) {
-	// The clock of each peer is wrong for one sample, at its index times errorInterval.
-	checkCorrection := func(t testing.TB, errorInterval time.Duration) {
+// Peers 1 and 2 are sampled at different phases, and their clocks are ahead during consecutive periods.
+func TestConsecutiveClockErrorsDoNotMoveTheTime(t *testing.T) {
+	const step = 100 * time.Millisecond
+	propertytest.Check(t, func(t *rapid.T) {
+		drawDuration := func(name string, limit time.Duration) time.Duration {
+			return step * time.Duration(rapid.IntRange(0, int(limit/step)-1).Draw(t, name))
+		}
 		estimator, peers := newEstimator(4), []quorum.ValidatorIndex{1, 2}
-		for elapsed := time.Duration(0); elapsed < 3*errorInterval; elapsed += sampleInterval {
+		clockError := rapid.SampledFrom([]time.Duration{time.Second, 8 * time.Hour}).Draw(t, "clockError")
+		phases := []time.Duration{1: drawDuration("firstPhase", sampleInterval), 2: drawDuration("secondPhase", sampleInterval)}
+		errorStarts := []time.Duration{1: 2 * sampleInterval, 0, 0}
+		errorStarts[2] = errorStarts[1] + drawDuration("firstErrorDuration", 30*time.Second)
+		errorStarts[3] = errorStarts[2] + drawDuration("secondErrorDuration", 30*time.Second)
+		for elapsed := time.Duration(0); elapsed < errorStarts[3]+time.Minute; elapsed += step {
 			for _, peer := range peers {
 				peerTime := trueTime.Add(elapsed)
-				if elapsed == time.Duration(peer)*errorInterval {
-					peerTime = peerTime.Add(8 * time.Hour)
+				if elapsed >= errorStarts[peer] && elapsed < errorStarts[peer+1] {
+					peerTime = peerTime.Add(clockError)
 				}
-				estimator.AddSample(peer, peerTime, elapsed)
+				if elapsed%sampleInterval == phases[peer] {
+					estimator.AddSample(peer, peerTime, elapsed)
+				}
 			}
-			require.Zero(t, estimator.GetCorrection(peers, trueTime.Add(elapsed), elapsed), "correction of an accurate clock at %s", elapsed)
+			if correction := estimator.GetCorrection(peers, trueTime.Add(elapsed), elapsed); correction != 0 {
+				t.Fatalf("correction of an accurate clock at %s is %s, expected 0", elapsed, correction)
+			}
 		}
-	}
-	checkCorrection(t, 10*sampleInterval)
-	knownbug.ExpectFailure(t, "correction of an accurate clock", func(t testing.TB) { checkCorrection(t, 3*sampleInterval) })
+	})
+}
+
+func TestWaitForGenesisEndsAtTheGenesisTimeOrWithTheFirstBlock(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 4)
+	clock := newClock(fixture, p2ptest.NewCluster(t, fixture).Meshes[0], 0)
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		genesisTime := startTime.Add(time.Minute)
+		require.NoError(t, clock.WaitForGenesis(t.Context(), genesisTime, func() bool { return time.Since(startTime) >= time.Second }))
+		require.Equal(t, time.Second, time.Since(startTime))
+		require.NoError(t, clock.WaitForGenesis(t.Context(), genesisTime, func() bool { return false }))
+		require.Equal(t, time.Minute, time.Since(startTime))
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestGetVoteDelayAppliesBothBounds(t *testing.T) {
@@ -54,24 +53,4 @@ func TestOldPayloadWithTransactionsGetsNoVoteButIsDelivered(t *testing.T) {
 	require.ErrorIs(t, application.VerifyPayload(t.Context(), nil, encoding), errkind.ErrInvalid, "a ClockError implies validity")
 	services.pinErr = nil
 	require.NoError(t, application.DeliverPayload(t.Context(), encoding))
-}
-
-func TestFutureGenesisTimestampDoesNotThrottleTheWorkBudget(t *testing.T) {
-	const intervalMilliseconds = 100
-	application, _ := newApplication(t, -8*time.Hour)
-	parent, err := application.BuildPayload(t.Context(), nil)
-	require.NoError(t, err)
-	now := application.Now().Add(intervalMilliseconds * time.Millisecond)
-	application.Now = func() time.Time { return now }
-	var elapsedMilliseconds int64
-	application.ObserveProposal = func(payload *protocol.Payload) {
-		elapsedMilliseconds = payload.Timestamp.CountMillisecondsSince(application.Network.Timestamp)
-	}
-	child, err := application.BuildPayload(t.Context(), parent)
-	require.NoError(t, err)
-	// Validators may also withhold their votes until the genesis time.
-	voteErr := application.VerifyPayload(t.Context(), parent, child)
-	knownbug.ExpectFailure(t, "the work budget accrued", func(t testing.TB) {
-		require.True(t, voteErr != nil || elapsedMilliseconds >= intervalMilliseconds/2, "the work budget accrued for %d of %d ms", elapsedMilliseconds, intervalMilliseconds)
-	})
 }

@@ -57,6 +57,8 @@ type Config struct {
 	Peers []string
 	// Dial is peers.Config.Dial.
 	Dial peers.DialFunc
+	// GetNetworkTime is peers.Config.GetNetworkTime.
+	GetNetworkTime func() (time.Time, bool)
 	// Name is the comment in the BIP 14 user agent.
 	Name        string
 	SpentWindow uint32
@@ -124,6 +126,7 @@ func Open(config Config) (*Observer, error) {
 	var err error
 	o.peers, err = peers.NewSet(peers.Config{
 		Params: config.Params, Addresses: config.Peers, Dial: config.Dial, Name: config.Name, Handler: peerHandler{o}, Logger: config.Logger,
+		GetNetworkTime: config.GetNetworkTime,
 	})
 	if err != nil {
 		return nil, err

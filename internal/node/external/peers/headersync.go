@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxFutureTimestamp is Bitcoin's limit on how far a header may be ahead of the local clock.
+	// maxFutureTimestamp is Bitcoin's limit on how far a header may be ahead of the current time.
 	maxFutureTimestamp = blockchain.MaxTimeOffsetSeconds * time.Second
 	// denseLocatorLength is the number of consecutive hashes that start a block locator.
 	denseLocatorLength = 10
@@ -28,8 +28,9 @@ const (
 // the link, however slow that is, and no timer repeats the request. A request starts below the
 // peer's last header, so that the reply ends at its tip even if that has moved back.
 type headerSync struct {
-	peer    *peer
-	handler Handler
+	peer           *peer
+	handler        Handler
+	getCurrentTime func() time.Time
 
 	mutex sync.Mutex
 	// request is the latest one.
@@ -74,7 +75,7 @@ func (h *headerSync) handleHeaders(received []*wire.BlockHeader) error {
 	request := &h.request
 	request.messageCount++
 	h.peer.updateStatus(func(status *Status) { status.IgnoresHeaderRequests = false })
-	headers := dropFutureHeaders(received, time.Now())
+	headers := dropFutureHeaders(received, h.getCurrentTime())
 	switch err := h.handler.HandleHeaders(h.peer.id, headers); {
 	case errors.Is(err, errkind.ErrUnavailable):
 		if !request.isPending {

@@ -72,6 +72,8 @@ type Config struct {
 	Addresses []string
 	// Dial, unless nil, replaces the operating system's network.
 	Dial DialFunc
+	// GetNetworkTime, unless nil, returns the median of the validators' clocks, or false if this process does not receive them.
+	GetNetworkTime func() (time.Time, bool)
 	// Name is the comment in the BIP 14 user agent.
 	Name    string
 	Handler Handler
@@ -100,6 +102,8 @@ type peer struct {
 	userAgent string
 	// connection is nil while the peer is disconnected.
 	connection atomic.Pointer[connection]
+	// clock is nil until the first handshake.
+	clock atomic.Pointer[peerClock]
 
 	mutex  sync.Mutex
 	status Status
@@ -201,7 +205,7 @@ func (s *Set) runPeer(ctx context.Context, p *peer) error {
 }
 
 func (s *Set) newSession(c *connection) *session {
-	return &session{headerSync: headerSync{peer: c.peer, handler: s.config.Handler}, connection: c, rejections: s.rejections}
+	return &session{headerSync: headerSync{peer: c.peer, handler: s.config.Handler, getCurrentTime: s.getCurrentTime}, connection: c, rejections: s.rejections}
 }
 
 // BroadcastTransaction queues transaction for every connected peer that accepts transactions, and returns

@@ -30,6 +30,7 @@ type session struct {
 // run returns the reason for which the connection ended.
 func (s *session) run(ctx context.Context) error {
 	s.peer.updateStatus(func(status *Status) { *status = newStatus(s.connection.version) })
+	s.peer.clock.Store(&peerClock{s.connection.version.Timestamp, time.Now()})
 	s.setConnection(s.connection)
 	defer s.setConnection(nil)
 	s.pollHeaders()

@@ -86,7 +86,7 @@ func (s *Set) CheckSynced(id ID, tip *headertree.Node) error {
 		return nil
 	case tip.Height() == 0 && status.StartHeight > 0:
 		return fmt.Errorf("it is still syncing: it reports height %d, but returns no headers", status.StartHeight)
-	case external.Network(s.config.Params.Name).IsStaleTip(tip.Header().Timestamp, time.Now()):
+	case external.Network(s.config.Params.Name).IsStaleTip(tip.Header().Timestamp, s.getCurrentTime()):
 		return fmt.Errorf("it is still syncing: its headers end at height %d, on %s", tip.Height(), tip.Header().Timestamp.UTC().Format(time.DateOnly))
 	}
 	return nil

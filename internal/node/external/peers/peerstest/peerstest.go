@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -28,6 +29,8 @@ type Behavior struct {
 	IsSyncing bool
 	// FeeFilter, unless zero, is sent after the handshake.
 	FeeFilter int64
+	// ClockOffset is added to the timestamp of the handshake.
+	ClockOffset time.Duration
 }
 
 // Peer is a Bitcoin node. It serves the bodies of its best chain only, and records and rejects
@@ -171,6 +174,7 @@ func (p *Peer) handleMessage(c *client, message wire.Message) bool {
 func (p *Peer) sendHandshake(c *client) {
 	version := wire.NewMsgVersion(&wire.NetAddress{}, &wire.NetAddress{}, 1, int32(p.tip.Ref.Height))
 	version.Services, version.DisableRelayTx = wire.SFNodeWitness|wire.SFNodeNetworkLimited, p.behavior.IsBlocksOnly
+	version.Timestamp = version.Timestamp.Add(p.behavior.ClockOffset)
 	if !p.behavior.IsPruned {
 		version.AddService(wire.SFNodeNetwork)
 	}
