@@ -1,17 +1,22 @@
 package e2e
 
 import (
+	"encoding/json"
 	"math/big"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // With validator 3 down, every block needs the vote of the skewed validator.
@@ -45,4 +50,19 @@ func getBlockTime(t *testing.T, entry *client.Client, height *big.Int) time.Time
 	header, err := entry.HeaderByNumber(t.Context(), height)
 	require.NoError(t, err)
 	return time.Unix(int64(header.Time), 0)
+}
+
+func TestNoBlockPrecedesTheGenesisTime(t *testing.T) {
+	runInParallel(t)
+	_, externalPeers := startExternalChain(t)
+	operators := setUpOperators(t, externalPeers, common.Address{1})[:3]
+	var genesis protocol.Genesis
+	require.NoError(t, json.Unmarshal([]byte(operators[0].readFile("genesis.json")), &genesis))
+	genesis.Timestamp += 8000
+	for _, o := range operators {
+		require.NoError(t, configfile.WriteJSON(filepath.Join(o.directory, "genesis.json"), genesis, 0o644))
+		o.startNode()
+	}
+	waitForStatus(t, operators[0].dialReadyNode(), func(status pinapi.NodeStatus) bool { return status.OrderedHeight > 0 })
+	require.GreaterOrEqual(t, time.Now().UnixMilli(), int64(genesis.Timestamp))
 }

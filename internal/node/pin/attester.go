@@ -11,11 +11,13 @@ import (
 )
 
 const (
-	// maxAttestedHeaders bounds the successors that a validator attests at once, so that a long
-	// stall clears in bounded steps.
+	// maxAttestedHeaders bounds the consecutive successors that a validator attests at once, and the votes of one message.
 	maxAttestedHeaders = 32
+	// maxAttestedSpan is the number of lowest successors of which a validator attests every maxAttestedHeaders-th, so that
+	// a long stall clears in few moves. With the default rules, every anchor can still be claimed at one of those pins.
+	maxAttestedSpan = 31 * maxAttestedHeaders
 	// votesPerValidator holds an honest validator's attestations for both live slots, on several branches.
-	votesPerValidator = 8 * maxAttestedHeaders
+	votesPerValidator = 16 * maxAttestedHeaders
 )
 
 // Vote is a signed attestation. A message on p2p.ChannelPinAttestation is an RLP list of votes,
@@ -23,8 +25,8 @@ const (
 type Vote struct {
 	Attestation protocol.PinAttestation
 	Signature   quorum.Signature
-	// Headers is set in the last vote of a message, and is not signed. It runs from the lowest header that the signer
-	// attests to the pin_lag-th descendant of this one, so that a validator on another branch can build the proof.
+	// Headers is set in the last vote of a batch, and is not signed. It runs from the lowest header that the signer attests
+	// to the pin_lag-th descendant of the last consecutive one, so that a validator on another branch can build the proof.
 	Headers []protocol.RawHeader `rlp:"optional"`
 }
 
@@ -68,7 +70,7 @@ func (a *Attester) Attest(finalized protocol.PayloadHeader, tip *headertree.Node
 		ownVotes, newVotes = append(ownVotes, vote), append(newVotes, vote)
 	}
 	if count := len(successors); count > 0 {
-		last := tip.Ancestor(successors[count-1].Height() + external.Height(a.network.External.PinLag))
+		last := tip.Ancestor(successors[min(count, maxAttestedHeaders)-1].Height() + external.Height(a.network.External.PinLag))
 		ownVotes[count-1].Headers = encodePath(successors[0].Parent(), last)
 		if len(newVotes) > 0 {
 			newVotes[len(newVotes)-1].Headers = ownVotes[count-1].Headers
@@ -97,15 +99,17 @@ func (a *Attester) AddVote(signer quorum.ValidatorIndex, vote Vote) bool {
 	return voteCount == a.network.ValidatorSet.WeakQuorum()
 }
 
-// listSuccessors returns, in ascending order, the lowest successors of pin that are at least
-// pin_lag below tip.
+// listSuccessors returns, in ascending order, the successors of pin to attest. They are at least
+// pin_lag below tip, and validators with different tips on one chain select the same ones.
 func (a *Attester) listSuccessors(pin protocol.Pin, tip *headertree.Node) []*headertree.Node {
 	candidateCount := int(tip.Height()) - int(a.network.External.PinLag) - int(pin.Height)
 	getCandidate := func(index int) *headertree.Node { return tip.Ancestor(pin.Height + 1 + external.Height(index)) }
 	first := sort.Search(candidateCount, func(index int) bool { return getCandidate(index).Ref().IsSuccessorOf(pin.BlockRef) })
 	var successors []*headertree.Node
-	for index := first; index < min(candidateCount, first+maxAttestedHeaders); index++ {
-		successors = append(successors, getCandidate(index))
+	for index := first; index < min(candidateCount, first+maxAttestedSpan); index++ {
+		if distance := index - first + 1; distance <= maxAttestedHeaders || distance%maxAttestedHeaders == 0 {
+			successors = append(successors, getCandidate(index))
+		}
 	}
 	return successors
 }

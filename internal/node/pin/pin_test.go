@@ -170,7 +170,7 @@ func TestPinWaitsForTheHeightOfAShorterHeavierBranch(t *testing.T) {
 func TestLongStallClearsInBoundedSteps(t *testing.T) {
 	c, tip := newPinnedCluster(t, 4)
 	c.setTips(0, c.mineBlocks(tip, 70))
-	for _, expectedHeight := range []external.Height{17 + 32, 17 + 64, 87, 87} {
+	for _, expectedHeight := range []external.Height{17 + 64, 87, 87} {
 		require.Equal(t, expectedHeight, c.finalizeBlock(0).Height)
 	}
 }
@@ -300,4 +300,19 @@ func BenchmarkVerify(b *testing.B) {
 			b.ReportMetric(float64(len(protocol.MustEncodeRLP(payload.PinProof))), "proof-bytes")
 		})
 	}
+}
+
+func TestPinRecoversFromALongStallInFewMoves(t *testing.T) {
+	t.Parallel()
+	// A move takes about 4 local blocks of 100 ms, so these take 5 s.
+	const stallLength, maxMoveCount = 10_000, 12
+	c, tip := newPinnedCluster(t, 4)
+	tip = c.mineBlocks(tip, stallLength)
+	for index := range c.tips {
+		c.tips[index] = tip.Ancestor(tip.Height() - external.Height(index))
+	}
+	for move := range maxMoveCount {
+		c.finalizeBlock(move % len(c.tips))
+	}
+	require.Equal(t, getLaggedPin(c.tips[2], 0), c.finalized.Pin)
 }

@@ -2,6 +2,7 @@ package pin
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,11 +92,13 @@ func TestLeaderWithoutVotesProposesAPinThatIsReportedOverTheMesh(t *testing.T) {
 
 func TestLargestMessagesFitTheirChannels(t *testing.T) {
 	c := newCluster(t, protocoltest.NewFixture(t, 1))
-	votes := c.attesters[0].Attest(c.finalized.PayloadHeader, c.mineBlocks(c.tree.Genesis(), 2*maxAttestedHeaders))
+	votes := c.attesters[0].Attest(c.finalized.PayloadHeader, c.mineBlocks(c.tree.Genesis(), 2*maxAttestedSpan))
 	for index := range votes {
 		votes[index].Attestation.Slot, votes[index].Attestation.ReorgCount = math.MaxUint64, math.MaxUint64
 	}
-	require.LessOrEqual(t, len(protocol.MustEncodeRLP(votes)), getMaxMessageBytes(c.Network))
+	for _, message := range slices.Concat(encodeVotes(votes), encodeVotes(votes[len(votes)-maxAttestedHeaders:])) {
+		require.LessOrEqual(t, len(message), getMaxMessageBytes(c.Network))
+	}
 	certificate := quorum.Certificate{Signers: make([]byte, quorum.MaxValidators/8+1)}
 	report := Report{votes[0].Attestation, certificate, make([]protocol.RawHeader, protocol.MaxProofHeaders)}
 	require.LessOrEqual(t, len(protocol.MustEncodeRLP(report)), maxReportBytes)

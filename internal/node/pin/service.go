@@ -3,6 +3,7 @@ package pin
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -20,6 +21,14 @@ import (
 // getMaxMessageBytes fits maxAttestedHeaders votes of at most 153 bytes, and their headers.
 func getMaxMessageBytes(network *protocol.Network) int {
 	return 160*maxAttestedHeaders + encodedHeaderBytes*(maxAttestedHeaders+int(network.External.PinLag))
+}
+
+// encodeVotes returns messages of at most getMaxMessageBytes, which is also the limit of earlier releases.
+func encodeVotes(votes []Vote) (messages [][]byte) {
+	for chunk := range slices.Chunk(votes, maxAttestedHeaders) {
+		messages = append(messages, protocol.MustEncodeRLP(chunk))
+	}
+	return messages
 }
 
 // Observer is the part of the external chain observer that pinning uses.
@@ -82,8 +91,8 @@ func (s *Service) Run(ctx context.Context) error {
 		s.mutex.Lock()
 		votes := s.attester.Attest(finalized.PayloadHeader, tip)
 		s.mutex.Unlock()
-		if len(votes) > 0 {
-			s.channel.Broadcast(protocol.MustEncodeRLP(votes))
+		for _, message := range encodeVotes(votes) {
+			s.channel.Broadcast(message)
 		}
 		select {
 		case <-ctx.Done():
@@ -190,7 +199,7 @@ func (s *Service) receiveReport(message []byte) error {
 func (s *Service) resendVotes(peer quorum.ValidatorIndex) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if votes := s.attester.OwnVotes(); len(votes) > 0 {
-		s.channel.Send(peer, protocol.MustEncodeRLP(votes))
+	for _, message := range encodeVotes(s.attester.OwnVotes()) {
+		s.channel.Send(peer, message)
 	}
 }
