@@ -1,7 +1,8 @@
 # A node refused a light load as an overload during an outage
 
 Found by `chaos.toml` with 16 validators, which failed twice with 58 and 37 refusals. In the second run they all fell in one block gap of 3 s.
-`171c36d` failed likewise in its one run, beside a build. A build with the pool of `171c36d` passed its one run. So the cause is not isolated.
+The fix below did not end these failures: they follow the CPU time that the validators get. On 11 otherwise idle cores, three runs passed. On 8 cores, one run each of this code and of `171c36d` failed,
+with 1,361 and 793 refusals after all validators were killed. There, blocks took 7 to 10 times their budget, and admission scales the backlog by that factor.
 
 **Cause, by reading.** A congestion that holds when blocks stop renews itself, because submissions keep waiting. Its limit is the recent throughput, which is then zero.
 
