@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,4 +116,16 @@ func TestNewFollowerKeepsItsCertifiedHeightAndStopsLagging(t *testing.T) {
 	require.NoError(t, follower.followCertificates(ctx))
 	assert.EqualValues(t, 2, follower.Certified().Load().Height)
 	assert.False(t, monitor.IsLagging())
+}
+
+func TestWaitForLeaseNeedsALaterProbeAndRequestsIt(t *testing.T) {
+	p := startProbers(t, protocoltest.NewFixture(t, 4), 3)[0]
+	var readingCount atomic.Int64
+	p.config.Now = func() time.Time { return blockTime.Add(time.Duration(readingCount.Add(1))) }
+	go p.sendProbes(t.Context())
+	require.NoError(t, p.config.Readiness.WaitForLease(t.Context(), blockTime))
+	ctx, cancel := context.WithTimeout(t.Context(), probeInterval-rejoinProbeInterval)
+	defer cancel()
+	require.NoError(t, p.config.Readiness.WaitForLease(ctx, p.config.Now()))
+	require.ErrorIs(t, p.config.Readiness.WaitForLease(ctx, blockTime.Add(time.Second)), context.DeadlineExceeded)
 }

@@ -67,7 +67,7 @@ func (p *prober) sendProbes(ctx context.Context) {
 	)
 	for concurrency.Sleep(ctx, rejoinProbeInterval) {
 		height := p.config.Readiness.GetHeights().Certified
-		if time.Since(probedAt) >= probeInterval || height > probedHeight && p.config.Readiness.CheckCurrent() != nil {
+		if time.Since(probedAt) >= probeInterval || p.config.Readiness.IsLeaseAwaited() || height > probedHeight && p.config.Readiness.CheckCurrent() != nil {
 			probedHeight, probedAt = height, time.Now()
 			p.channel.Broadcast(protocol.MustEncodeRLP(&probeMessage{ID: p.openProbe(p.getMinHeight())}))
 		}

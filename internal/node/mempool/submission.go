@@ -3,6 +3,7 @@ package mempool
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -31,6 +32,8 @@ type Submission struct {
 	declaredLateAt time.Time
 	// isHeldBack is set while the submission is outside the forwarding window.
 	isHeldBack bool
+	// admissionCount counts the calls of SubmitTracked that found or placed the transaction in the pool.
+	admissionCount atomic.Int64
 }
 
 func newSubmission(hash common.Hash) *Submission {
@@ -39,6 +42,9 @@ func newSubmission(hash common.Hash) *Submission {
 
 // Hash returns the transaction's hash.
 func (s *Submission) Hash() common.Hash { return s.hash }
+
+// IsRepeated reports whether the transaction was submitted more than once, or after its execution.
+func (s *Submission) IsRepeated() bool { return s.admissionCount.Load() != 1 }
 
 // Done returns a channel that is closed when the transaction has left the pool.
 func (s *Submission) Done() <-chan struct{} { return s.done }
@@ -77,6 +83,9 @@ func (m *Machine) SubmitTracked(raw []byte) (*Submission, error) {
 		return nil, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
 	}
 	submission, err := m.admitSubmission(raw)
+	if err == nil {
+		submission.admissionCount.Add(1)
+	}
 	isRetryable := errors.Is(err, ErrOverloaded)
 	if !errors.Is(err, core.ErrNonceTooLow) && !isRetryable {
 		return submission, err

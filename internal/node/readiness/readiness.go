@@ -14,6 +14,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -62,6 +63,9 @@ type Monitor struct {
 	// before a restart, and its peers may certify lower ones again after theirs.
 	startHeight protocol.Height
 	isLagging   atomic.Bool
+	// renewals publishes leaseStart.
+	renewals         watch.Value[time.Time]
+	leaseWaiterCount atomic.Int64
 
 	mutex                          sync.Mutex
 	certifiedHeight, networkHeight protocol.Height
@@ -196,6 +200,7 @@ func (m *Monitor) renewLease(now time.Time) {
 		}
 		if pending.RequestedAt.After(m.leaseStart) && (!m.isExpired(m.leaseStart, now) || now.Sub(pending.ReceivedAt) <= maxRejoinLag) {
 			m.leaseStart = pending.RequestedAt
+			m.renewals.Store(m.leaseStart)
 		}
 		return true
 	})

@@ -61,6 +61,15 @@ type testNode struct {
 	isLate          watch.Value[bool]
 	// These errors, if set, are the results of CheckCurrent, FindCertificate and GetView.
 	currentError, certificateError, viewError watch.Value[error]
+	// waitForLease, if set, implements WaitForLease.
+	waitForLease watch.Value[func(context.Context) error]
+}
+
+func (n *testNode) WaitForLease(ctx context.Context, _ time.Time) error {
+	if wait := n.waitForLease.Load(); wait != nil {
+		return wait(ctx)
+	}
+	return nil
 }
 
 func (n *testNode) Certified() *watch.Value[protocol.CertifiedCheckpoint] { return &n.certified }

@@ -31,7 +31,9 @@ const (
 	// Encoding longResultBytes takes about fairshare.TimeSlice.
 	longResultBytes = 2 << 20
 	// maxInlineLogBytes bounds the JSON of the logs that a synchronous send encodes without a worker.
+	// For a repeated transaction the bound is maxUnpaidLogBytes, whose encoding unpaidSendCost covers.
 	maxInlineLogBytes = 64 << 10
+	maxUnpaidLogBytes = 4 << 10
 
 	// maxLogRangeBlocks is 55 hours at 10 blocks a second.
 	maxLogRangeBlocks = 2_000_000
@@ -51,6 +53,9 @@ const (
 
 // statusCost is an upper estimate of the CPU time of a status method; see BenchmarkStatusMethods.
 const statusCost = 100 * time.Microsecond
+
+// unpaidSendCost is an estimate of the CPU time of a refused or repeated send: a sender recovery, state reads and a small reply.
+const unpaidSendCost = 200 * time.Microsecond
 
 // backlogWindow is the time for which reads yield after execution has had a backlog. It spans the gaps between costly blocks.
 const backlogWindow = time.Second

@@ -21,7 +21,7 @@ import (
 
 // SendRawTransaction implements eth_sendRawTransaction. The returned hash promises nothing.
 func (api ethAPI) SendRawTransaction(ctx context.Context, raw hexutil.Bytes) (json.RawMessage, error) {
-	return api.server.serveSend(ctx, raw, func(_ context.Context, submission *mempool.Submission) (any, error) {
+	return api.server.serveSend(ctx, raw, defaultReceiptTimeout, func(_ context.Context, submission *acceptedSend) (any, error) {
 		api.server.sendTimes.Add(submission.Hash(), time.Now())
 		return submission.Hash(), nil
 	})
@@ -52,22 +52,20 @@ func parseReceiptTimeout(parameter *json.RawMessage) time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
 }
 
-// serveSend submits raw to the mempool and replies with the result of getResult. CodeSyncing and
-// CodeOverloaded carry the transaction's hash once the mempool has accepted it, because it may then execute.
-func (s *Server) serveSend(ctx context.Context, raw []byte, getResult func(context.Context, *mempool.Submission) (any, error)) (json.RawMessage, error) {
-	var accepted *mempool.Submission
-	result, err := s.admitRequest(ctx, func(ctx context.Context) (any, error) {
+// serveSend submits raw to the mempool and replies with the result of getResult. An error without other data
+// carries the transaction's hash once the mempool has accepted it.
+func (s *Server) serveSend(ctx context.Context, raw []byte, timeout time.Duration, getResult func(context.Context, *acceptedSend) (any, error)) (json.RawMessage, error) {
+	var accepted *acceptedSend
+	result, err := s.admitRequest(ctx, func(ctx context.Context) (_ any, err error) {
 		if err := cmp.Or(s.config.Checkpoints.CheckCurrent(), jsonrpc.BeginWait(ctx)); err != nil {
 			return nil, err
 		}
-		submission, err := s.config.Pool.SubmitTracked(raw)
-		if err != nil {
-			return nil, refusal{err}
+		if accepted, err = s.submitTransaction(ctx, raw, timeout); err != nil {
+			return nil, err
 		}
-		accepted = submission
-		return getResult(ctx, submission)
+		return getResult(ctx, accepted)
 	})
-	if reply, failed := errors.AsType[*rpcError](err); failed && accepted != nil && (reply.code == pinapi.CodeSyncing || reply.code == pinapi.CodeOverloaded) {
+	if reply, failed := errors.AsType[*rpcError](err); failed && accepted != nil && reply.data == nil {
 		return nil, &rpcError{code: reply.code, message: reply.message, data: accepted.Hash()}
 	}
 	return result, err
@@ -78,32 +76,38 @@ type resultWaiter func(context.Context, execution.TransactionLocation) (any, err
 
 func (s *Server) serveSynchronousSend(ctx context.Context, raw []byte, timeout time.Duration, waitForResult resultWaiter) (_ json.RawMessage, err error) {
 	startTime := time.Now()
-	var accepted *mempool.Submission
-	defer func() { s.config.ObserveSubmission(startTime, accepted, err) }()
-	return s.serveSend(ctx, raw, func(ctx context.Context, submission *mempool.Submission) (any, error) {
-		accepted = submission
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+	var submission *mempool.Submission
+	defer func() { s.config.ObserveSubmission(startTime, submission, err) }()
+	return s.serveSend(ctx, raw, timeout, func(ctx context.Context, accepted *acceptedSend) (any, error) {
+		submission = accepted.Submission
+		ctx, cancel := context.WithDeadline(ctx, startTime.Add(timeout))
 		defer cancel()
-		result, err := s.followSubmission(ctx, submission, waitForResult)
+		result, err := s.followSubmission(ctx, accepted, waitForResult)
 		switch {
 		case errors.Is(err, context.DeadlineExceeded):
 			err = fmt.Errorf("the transaction was added to the mempool but was not processed in %v", timeout)
 		case errors.Is(err, context.Canceled) && s.lifetime.Err() != nil:
 			// CodeSyncing would claim that the transaction was refused, but a leader may hold it.
 			err = errors.New("the transaction was added to the mempool, but the node is stopping")
-		case !errors.Is(err, mempool.ErrExpired):
+		case errors.Is(err, context.Canceled) && !errors.Is(context.Cause(ctx), jsonrpc.ErrOutOfMemory):
+			err = fmt.Errorf("the transaction was added to the mempool, but the request ended: %w", context.Cause(ctx))
+		case !errors.Is(err, errOutcomeUnknown):
 			return result, err
 		}
-		return nil, &rpcError{code: pinapi.CodeReceiptTimeout, message: err.Error(), data: submission.Hash()}
+		return nil, &rpcError{code: pinapi.CodeReceiptTimeout, message: err.Error()}
 	})
 }
 
-func (s *Server) followSubmission(ctx context.Context, submission *mempool.Submission, waitForResult resultWaiter) (any, error) {
-	location, err := s.waitForExecution(ctx, submission)
+func (s *Server) followSubmission(ctx context.Context, accepted *acceptedSend, waitForResult resultWaiter) (any, error) {
+	location, err := s.waitForExecution(ctx, accepted)
 	if err != nil {
 		return nil, err
 	}
-	if s.isReplyCheap(location) {
+	maxLogBytes := maxInlineLogBytes
+	if accepted.IsRepeated() {
+		maxLogBytes = maxUnpaidLogBytes
+	}
+	if s.isReplyCheap(location, maxLogBytes) {
 		return waitForResult(ctx, location)
 	}
 	if err := s.certifiedWaiters.waitForHeight(ctx, location.Height); err != nil {
@@ -112,38 +116,37 @@ func (s *Server) followSubmission(ctx context.Context, submission *mempool.Submi
 	return s.runOnWorker(ctx, func(ctx context.Context) (any, error) { return waitForResult(ctx, location) })
 }
 
-// isReplyCheap reports whether the receipt or proof at location is small and its block is in memory. Any
-// other reply needs a worker, because a client can resubmit a transaction any number of times.
-func (s *Server) isReplyCheap(location execution.TransactionLocation) bool {
+// isReplyCheap reports whether the receipt or proof at location has at most maxLogBytes of logs and its block is in
+// memory. Any other reply needs a worker.
+func (s *Server) isReplyCheap(location execution.TransactionLocation, maxLogBytes int) bool {
 	block, isCached := s.config.Chain.GetCachedBlock(location.Height)
 	if !isCached || location.Height+proofCacheBlocks <= s.config.Checkpoints.Certified().Load().Height {
 		return false
 	}
 	// A proof has the preceding receipt too.
 	return !slices.ContainsFunc(block.Receipts[max(location.Index, 1)-1:location.Index+1], func(receipt *types.Receipt) bool {
-		return estimateListBytes(receipt.Logs) > maxInlineLogBytes
+		return estimateListBytes(receipt.Logs) > maxLogBytes
 	})
 }
 
 // waitForExecution returns the location of a submitted transaction, which may not be certified yet.
-func (s *Server) waitForExecution(ctx context.Context, submission *mempool.Submission) (execution.TransactionLocation, error) {
+func (s *Server) waitForExecution(ctx context.Context, accepted *acceptedSend) (execution.TransactionLocation, error) {
 	select {
-	case <-submission.Done():
+	case <-accepted.Done():
 	case <-ctx.Done():
 		return execution.TransactionLocation{}, ctx.Err()
 	}
-	if location := submission.Location(); location != nil {
+	if location := accepted.Location(); location != nil {
 		return *location, nil
 	}
-	// The chain decides: a transaction that the mempool dropped may have executed from a leader's copy.
-	location, found, err := s.config.Chain.GetTransactionLocation(submission.Hash())
+	if accepted.Err() != nil {
+		return s.resolveDrop(ctx, accepted)
+	}
+	location, found, err := s.config.Chain.GetTransactionLocation(accepted.Hash())
 	if err != nil || found {
 		return location, err
 	}
-	if err := submission.Err(); err != nil {
-		return location, refusal{err}
-	}
-	return location, fmt.Errorf("executed transaction %s is not in the transaction index", submission.Hash())
+	return location, fmt.Errorf("executed transaction %s is not in the transaction index", accepted.Hash())
 }
 
 func (s *Server) waitForReceipt(ctx context.Context, location execution.TransactionLocation) (any, error) {

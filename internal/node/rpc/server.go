@@ -49,6 +49,7 @@ type Checkpoints interface {
 	Certified() *watch.Value[protocol.CertifiedCheckpoint]
 	FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error)
 	CheckCurrent() error
+	WaitForLease(ctx context.Context, minStart time.Time) error
 	IsLagging() bool
 }
 
@@ -79,7 +80,7 @@ type Config struct {
 	AllowedOrigins []string
 	// Version is the program version in web3_clientVersion.
 	Version string
-	// Now is the clock in pin_getStatus.
+	// Now is the clock in pin_getStatus, and that of Checkpoints.
 	Now func() time.Time
 	// GetSyncStatus is statesync.Syncer.GetStatus.
 	GetSyncStatus func() pinapi.SyncStatus

@@ -114,7 +114,7 @@ func TestStoppingEndsWaitingRequestsWithRetryableErrors(t *testing.T) {
 		require.True(t, client.IsRetryable(err), "%v", err)
 		require.False(t, client.IsSyncing(err), "an accepted transaction is reported as refused: %v", err)
 	}
-	require.True(t, client.IsSyncing(getError(node.server.serveSend(t.Context(), nil, nil))))
+	require.True(t, client.IsSyncing(getError(node.server.serveSend(t.Context(), nil, 0, nil))))
 }
 
 func TestFailedReadIsNoAnswerAndCorruptionStopsTheServer(t *testing.T) {

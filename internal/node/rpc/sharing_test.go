@@ -20,7 +20,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // scanAPI serves its function as test_scan.
@@ -120,7 +119,7 @@ func TestLargeLogsAreServedWithinTheirEstimate(t *testing.T) {
 	node.waitUntilPooled(transaction)
 	block := node.commitBlock()
 	expected := block.Receipts[0].Logs[0]
-	require.False(t, node.server.isReplyCheap(execution.TransactionLocation{Height: block.Height()}))
+	require.False(t, node.server.isReplyCheap(execution.TransactionLocation{Height: block.Height()}, maxInlineLogBytes))
 	require.Equal(t, expected.Data, mustSucceed(waitForReceipt())(t).Logs[0].Data)
 	requireEqualJSON(t, expected, receiveValue(t, logs))
 	receipt := newReceiptJSON(block.ExtractTransaction(0))
@@ -150,7 +149,5 @@ func TestResubmissionWithManyLogsIsLimitedLikeAReadOfItsReceipt(t *testing.T) {
 	node.occupyWorkers(countReadWorkers(), node.server.workers.RunTask)
 	require.True(t, client.IsOverloaded(getError(node.callMethod("eth_getTransactionReceipt", transaction.Hash()))))
 	err := getError(node.client.SendTransactionSync(t.Context(), transaction, nil))
-	knownbug.ExpectFailure(t, "without a free worker: <nil>", func(t testing.TB) {
-		require.True(t, client.IsOverloaded(err), "error of a resubmission without a free worker: %v", err)
-	})
+	require.True(t, client.IsOverloaded(err), "error of a resubmission without a free worker: %v", err)
 }

@@ -1,0 +1,143 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// stateDependentRefusals lists the errors of the mempool that a later block can make false.
+var stateDependentRefusals = []error{
+	core.ErrInsufficientFunds, core.ErrFeeCapTooLow, core.ErrNonceTooLow, txpool.ErrReplaceUnderpriced, txpool.ErrGasLimit, gaps.ErrMissing,
+}
+
+// errOutcomeUnknown marks an accepted transaction that left the mempool, but that another node's copy can still execute.
+var errOutcomeUnknown = errors.New("the transaction left this node's mempool, but may still execute")
+
+// acceptedSend is a request whose transaction the mempool has accepted.
+type acceptedSend struct {
+	*mempool.Submission
+	raw []byte
+	// priorHeight was executed before the admission, so no block up to it has a transaction that the mempool drops later.
+	priorHeight protocol.Height
+}
+
+// submitTransaction refuses raw only on a state that has the blocks from before the arrival of the request.
+// A lease alone allows the state to be seconds older.
+func (s *Server) submitTransaction(ctx context.Context, raw []byte, timeout time.Duration) (*acceptedSend, error) {
+	accepted, err := s.submitOnce(ctx, raw)
+	if !slices.ContainsFunc(stateDependentRefusals, func(target error) bool { return errors.Is(err, target) }) {
+		return accepted, err
+	}
+	if s.waitForCurrentState(ctx, timeout) != nil {
+		return nil, errkind.Unavailablef("this node cannot confirm that its state is the latest; on that state the transaction fails with %q", err.Error())
+	}
+	return s.submitOnce(ctx, raw)
+}
+
+// submitOnce charges the client for the validation of a refused or repeated transaction, for which no fee pays.
+func (s *Server) submitOnce(ctx context.Context, raw []byte) (*acceptedSend, error) {
+	priorHeight := s.config.Chain.Head().Load().Height()
+	submission, err := s.config.Pool.SubmitTracked(raw)
+	if err == nil && submission.IsRepeated() || err != nil && !errors.Is(err, mempool.ErrOverloaded) {
+		_ = jsonrpc.ChargeTime(ctx, unpaidSendCost) // A failure cancels ctx, and the reply must still report an acceptance.
+	}
+	switch {
+	case errors.Is(err, execution.ErrStatePruned):
+		return nil, errkind.Unavailablef("%w", err)
+	case err != nil:
+		return nil, refusal{err}
+	}
+	return &acceptedSend{submission, raw, priorHeight}, nil
+}
+
+func (s *Server) waitForCurrentState(ctx context.Context, timeout time.Duration) error {
+	elapsed := time.Since(jsonrpc.GetArrivalTime(ctx))
+	arrivalTime := s.config.Now().Add(-elapsed)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := s.config.Checkpoints.WaitForLease(ctx, arrivalTime); err != nil {
+		return err
+	}
+	// The peers that granted the lease may be behind too, by less than their own lease. A later timestamp excludes that.
+	// This wait compares the clocks of two machines, so its end is no error.
+	clockCtx, cancelClockWait := context.WithTimeout(ctx, readiness.MinLeaseDuration-elapsed)
+	defer cancelClockWait()
+	_, _ = s.config.Chain.Head().WaitUntil(clockCtx, func(head *execution.Block) bool {
+		return head.ExtractHeader().Payload.Timestamp >= protocol.Timestamp(arrivalTime.UnixMilli())
+	})
+	return ctx.Err()
+}
+
+// resolveDrop returns the location of a transaction that the mempool dropped, which may have executed from another
+// node's copy. Its error is final only if another transaction has used the nonce.
+func (s *Server) resolveDrop(ctx context.Context, dropped *acceptedSend) (location execution.TransactionLocation, err error) {
+	isNonceUsed := errors.Is(dropped.Err(), core.ErrNonceTooLow)
+	if errors.Is(dropped.Err(), mempool.ErrReplaced) {
+		if err := s.waitForNonceUse(ctx, dropped.raw); err != nil {
+			return location, fmt.Errorf("%w: %s", errOutcomeUnknown, dropped.Err().Error())
+		}
+		isNonceUsed = true
+	}
+	location, found, err := s.config.Chain.GetTransactionLocation(dropped.Hash())
+	switch {
+	case found || err != nil && !errors.Is(err, gaps.ErrMissing):
+		return location, err
+	case errors.Is(dropped.Err(), mempool.ErrOverloaded), isNonceUsed && s.config.Chain.ListGaps().GetHighest().Last <= dropped.priorHeight:
+		return location, refusal{dropped.Err()}
+	default:
+		return location, fmt.Errorf("%w: %s", errOutcomeUnknown, dropped.Err().Error())
+	}
+}
+
+// waitForNonceUse returns nil once a certified transaction has the sender and nonce of raw.
+func (s *Server) waitForNonceUse(ctx context.Context, raw []byte) error {
+	var transaction types.Transaction
+	if err := transaction.UnmarshalBinary(raw); err != nil {
+		return err
+	}
+	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(s.config.Network.ChainID))
+	for {
+		certified, changed := s.config.Checkpoints.Certified().Watch()
+		var nonce uint64
+		err := s.workers.RunTask(ctx, jsonrpc.GetClient(ctx), func(context.Context) error {
+			sender, err := types.Sender(signer, &transaction)
+			if err == nil {
+				nonce, err = s.readNonce(certified.Height, sender)
+			}
+			return err
+		})
+		if err != nil || nonce > transaction.Nonce() {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *Server) readNonce(height protocol.Height, address common.Address) (uint64, error) {
+	state, err := s.config.Chain.GetState(height)
+	if err != nil {
+		return 0, err
+	}
+	return state.GetNonce(address)
+}

@@ -1,0 +1,133 @@
+package rpc
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+)
+
+// signPayment returns a transfer of value with nonce 0, whose fees are feeFactor times the usual ones.
+func (n *testNode) signPayment(sender *executiontest.Account, recipient common.Address, value, feeFactor int64) *types.Transaction {
+	return types.MustSignNewTx(sender.Key, n.client.Verifier().Signer(), &types.DynamicFeeTx{
+		Gas: params.TxGas, GasFeeCap: big.NewInt(feeFactor * executiontest.GasFeeCap), GasTipCap: big.NewInt(feeFactor), To: &recipient, Value: big.NewInt(value),
+	})
+}
+
+func TestNodeThatIsBehindDoesNotRefuseAFinalTransaction(t *testing.T) {
+	node, ctx := startNode(t), t.Context()
+	user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
+	funding := node.signPayment(node.Accounts[0], crypto.PubkeyToAddress(user.Key.PublicKey), params.Ether, 1)
+	payment := node.signPayment(user, common.Address{1}, 1, 1)
+
+	node.waitForLease.Store(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+	_, err := node.client.SendTransactionSync(ctx, payment, new(time.Millisecond))
+	require.True(t, client.IsSyncing(err), "%v", err)
+
+	steps := make(chan struct{})
+	node.waitForLease.Store(func(context.Context) error { <-steps; <-steps; return nil })
+	waitForReceipt := node.startSend(node.client, payment)
+	steps <- struct{}{}
+	node.commitBlock(funding)
+	block := node.commitBlock(payment)
+	close(steps)
+	require.Equal(t, block.Hash(), mustSucceed(waitForReceipt())(t).BlockHash)
+}
+
+func TestPrunedNodeReportsWhyItDroppedATransaction(t *testing.T) {
+	node := startNode(t, func(config *Config) {
+		config.GetSyncStatus = func() pinapi.SyncStatus { return pinapi.SyncStatus{FirstRetainedHeight: 2} }
+	})
+	node.commitBlock()
+	require.NoError(t, node.Chain.PruneBlocks(2))
+	require.NotEmpty(t, node.Chain.ListGaps())
+	dropped := node.signTransfer(0)
+	waitForReceipt := node.startSend(node.client, dropped)
+	node.waitUntilPooled(dropped)
+	node.Accounts[0].Nonce--
+	node.certifyBlock(node.executePayload(node.NewPayload(node.GetHeadPayload(), nil, node.SignCall(node.Accounts[0], nil, nil))))
+	_, err := waitForReceipt()
+	requireCode(t, codeRefused, "nonce too low", err)
+	var reply ethrpc.DataError
+	require.ErrorAs(t, err, &reply)
+	require.Equal(t, dropped.Hash().Hex(), reply.ErrorData())
+}
+
+func TestReplacedTransactionHasNoOutcomeUntilItsNonceIsUsed(t *testing.T) {
+	node := startNode(t)
+	for index, doesOriginalExecute := range []bool{true, false} {
+		original := node.signPayment(node.Accounts[index], common.Address{1}, 1, 1)
+		waitForReceipt := node.startSend(node.client, original)
+		node.waitUntilPooled(original)
+		require.NoError(t, node.client.SendTransaction(t.Context(), node.signPayment(node.Accounts[index], common.Address{1}, 1, 2)))
+		node.executePayload(node.NewPayload(node.GetHeadPayload(), nil))
+		if doesOriginalExecute {
+			block := node.certifyBlock(node.executePayload(node.NewPayload(node.GetHeadPayload(), nil, mustSucceed(original.MarshalBinary())(t))))
+			require.Equal(t, block.Hash(), mustSucceed(waitForReceipt())(t).BlockHash)
+		} else {
+			node.commitBlock()
+			requireCode(t, codeRefused, "was replaced", getError(waitForReceipt()))
+		}
+	}
+}
+
+func TestRefusalWaitsForABlockWithALaterTimestamp(t *testing.T) {
+	var clock watch.Value[time.Time]
+	node := startNode(t, func(config *Config) { config.Now = clock.Load })
+	user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
+	payment := node.signPayment(user, common.Address{1}, 1, 1)
+	clock.Store(time.UnixMilli(int64(node.GetHeadPayload().Timestamp + executiontest.BlockInterval)))
+	_, err := node.client.SendTransactionSync(t.Context(), payment, new(20*time.Millisecond))
+	require.True(t, client.IsSyncing(err), "%v", err)
+	node.commitBlock()
+	requireCode(t, codeRefused, "insufficient funds", getError(node.client.SendTransactionSync(t.Context(), payment, nil)))
+}
+
+func TestSkippedTransactionGetsARetryableError(t *testing.T) {
+	node := startNode(t)
+	user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
+	node.commitBlock(node.signPayment(node.Accounts[0], crypto.PubkeyToAddress(user.Key.PublicKey), params.Ether, 1))
+	skipped := types.MustSignNewTx(user.Key, node.client.Verifier().Signer(), &types.DynamicFeeTx{
+		Nonce: 1, Gas: params.TxGas, GasFeeCap: big.NewInt(executiontest.GasFeeCap), To: &common.Address{1}, Value: big.NewInt(params.Ether / 2),
+	})
+	waitForReceipt := node.startSend(node.client, skipped)
+	node.waitUntilPooled(skipped)
+	block := node.commitBlock(node.signPayment(user, common.Address{1}, params.Ether/2, 1), skipped)
+	require.Len(t, block.Skipped, 1)
+	requireCode(t, pinapi.CodeReceiptTimeout, "insufficient funds", getError(waitForReceipt()))
+}
+
+func TestRefusedAndRepeatedSendsAreThrottled(t *testing.T) {
+	t.Parallel()
+	node := startNode(t)
+	executed, pooled := node.signTransfer(0), node.signTransfer(1)
+	node.commitBlock(executed)
+	unfunded := node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1)
+	for _, transaction := range []*types.Transaction{executed, pooled, unfunded} {
+		// The throttle grants 250 ms at once, so these calls need 250 ms more.
+		batchCount := countTransportCores() * int(500*time.Millisecond/unpaidSendCost) / 500
+		batch := slices.Repeat([]ethrpc.BatchElem{{
+			Method: "eth_sendRawTransaction", Args: []any{hexutil.Bytes(mustSucceed(transaction.MarshalBinary())(t))}, Result: new(common.Hash),
+		}}, 500)
+		time.Sleep(250 * time.Millisecond)
+		startTime := time.Now()
+		for range batchCount {
+			require.NoError(t, node.client.Client.Client().BatchCall(batch))
+		}
+		require.GreaterOrEqual(t, time.Since(startTime), 240*time.Millisecond)
+	}
+}

@@ -1,0 +1,19 @@
+# A send got a final error although its transaction executed
+
+**Found by** independent model testers (execution; clients).
+
+**Symptom.** A validator that was two blocks behind answered a final transaction with "insufficient funds". A pruned node answered an evicted send with code 4444.
+A replaced or skipped transaction got -32000 while another node's copy could still execute.
+
+**Cause.** A lease lets a node answer from state that is seconds old, and the pool's verdict on that state was returned as final. After a drop, the error of the index lookup
+took precedence over the pool's reason, and every reason but expiry and eviction was final.
+
+**Fix.** Before a refusal that depends on state, the node gets a lease that it requested after the request arrived, waits up to 5 s for a block with a later timestamp, and submits again.
+The timestamp covers a follower whose upstream is behind too. An accepted transaction gets a final error only if another has used its nonce and no block since its admission is missing.
+Every other drop, and a canceled request, gives code 4 or -32005 with the hash.
+
+**Limit.** No node can rule out that somebody submits a refused transaction later, once it is valid. The Go client therefore still marks refusals with `ErrOutcomeUnknown`.
+
+**Cost.** Such a refusal takes up to about 0.4 s, and up to 5 s on a node whose clock is ahead of the chain's. While one waits, a validator probes its peers four times a second.
+
+**Tests.** `internal/node/rpc/refusals_test.go`, and `TestWaitForLeaseNeedsALaterProbeAndRequestsIt`.
