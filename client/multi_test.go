@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func preferNode(index int) SendOptions { return SendOptions{Route: Route{PreferredIndex: &index}} }
@@ -217,7 +216,7 @@ func TestRefusedSenderPausesWithoutAMoveIfTheBudgetIsSpent(t *testing.T) {
 
 func TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOld(t *testing.T) {
 	pausedCount := countPausedSends(t, int64(6*time.Second/sendInterval)+1, maxMoveTokens)
-	knownbug.ExpectFailure(t, "paused sends", func(t testing.TB) { require.Positive(t, pausedCount, "paused sends") })
+	require.Positive(t, pausedCount, "paused sends")
 }
 
 func TestOverloadedSenderKeepsTheNodeBusyWithFewRetries(t *testing.T) {

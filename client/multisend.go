@@ -11,8 +11,13 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 )
 
-// attemptTimeout exceeds a node's own timeout for a receipt. Hedges detect a stalled node much sooner.
-const attemptTimeout = 30 * time.Second
+const (
+	// attemptTimeout exceeds a node's own timeout for a receipt. Hedges detect a stalled node much sooner.
+	attemptTimeout = 30 * time.Second
+	// A backlog of maxMovableBacklogAge shows an overload of the network, so a refusal does not move its sender.
+	// Successive faulty leaders cause a shorter wait.
+	maxMovableBacklogAge = 6 * time.Second
+)
 
 var errLagging = errors.New("the node did not deliver a receipt that another node had delivered")
 
@@ -64,6 +69,7 @@ type send struct {
 	SendOptions
 	client      *MultiClient
 	transaction *types.Transaction
+	createdAt   time.Time
 	shard       *senderShard
 	queue       *senderQueue
 	// isOutsideWindow, under the mutex of shard, asks queue to signal queueChanged.
@@ -106,7 +112,7 @@ func (m *MultiClient) SendTransactionVerified(ctx context.Context, transaction *
 		options.Sender, _ = types.Sender(m.verifier.Signer(), transaction)
 	}
 	shard := &m.shards[int(options.Sender[common.AddressLength-1])%senderShardCount]
-	s := &send{SendOptions: options, client: m, shard: shard, transaction: transaction, queueChanged: make(chan struct{}, 1)}
+	s := &send{SendOptions: options, client: m, shard: shard, transaction: transaction, createdAt: time.Now(), queueChanged: make(chan struct{}, 1)}
 	shard.mutex.Lock()
 	if s.queue = shard.queueBySender[s.Sender]; s.queue == nil {
 		s.queue = &senderQueue{window: maxSenderWindow}
@@ -313,7 +319,8 @@ func (s *send) handleOverloadRefusal(node, alternative *endpoint) {
 	m, q := s.client, s.queue
 	m.recordNodeLatency(node, m.latencies.getMean()+maxRetryDelay)
 	node.refusedAt.advanceTo(time.Now(), 0)
-	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow || alternative.refusedAt.isAfter(time.Now().Add(-minRetryDelay))
+	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow || alternative.refusedAt.isAfter(time.Now().Add(-minRetryDelay)) ||
+		time.Since(q.sends[0].createdAt) >= maxMovableBacklogAge
 	s.wasRefused = true
 	if isSenderOverloaded || alternative == node || !alternative.isAvailable.Load() || !m.moveTokens.takeToken() {
 		if q.recordRefusal(s); q.node == nil {
