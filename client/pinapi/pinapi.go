@@ -53,7 +53,7 @@ type NodeStatus struct {
 	// Syncing means that the node refuses reads, and that the values below may be old.
 	Syncing bool       `json:"syncing"`
 	Sync    SyncStatus `json:"sync"`
-	// Late means that the node executes blocks after most validators, and refuses new transactions.
+	// Late means that the node executes blocks after most validators, so its receipts are late.
 	Late bool `json:"late"`
 	// CertifiedHeight is the height of the latest block: the highest with a checkpoint certificate.
 	// It is 0 between a start of the node and its first certificate.
@@ -89,6 +89,13 @@ type NodeStatus struct {
 	// AnchorPublisher describes this validator's own anchors and wallet.
 	AnchorPublisher PublisherStatus `json:"anchorPublisher"`
 }
+
+// IsCertifiedKnown reports whether CertifiedHeight, CertifiedHash and Pin describe the chain. They are those
+// of the genesis block between a start of the node and its first certificate.
+func (s NodeStatus) IsCertifiedKnown() bool { return !s.Syncing || s.CertifiedHeight > 0 }
+
+// IsSuperfinalKnown reports whether SuperfinalHeight and AnchoredHeight describe the chain.
+func (s NodeStatus) IsSuperfinalKnown() bool { return !s.Syncing || s.SuperfinalHeight > 0 }
 
 // ValidatorActivity is what a node has seen of one validator since its own start. A height is 0 if it saw none.
 type ValidatorActivity struct {

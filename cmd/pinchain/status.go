@@ -79,15 +79,35 @@ func fetchStatus(ctx context.Context, url string) (status pinapi.NodeStatus, hea
 	return status, health, nil
 }
 
-func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi.ExternalHealth) error {
-	table, state := newTable(command), "ready"
-	if status.Syncing {
-		state = "syncing: the values below may be old"
+func describeReadiness(status pinapi.NodeStatus) string {
+	const warning = ": the values below may be old"
+	switch {
+	case !status.Syncing:
+		return "ready"
+	case status.ValidatorIndex >= 0 && status.ValidatorPeerCount+1 < status.Quorum:
+		return "no quorum" + warning
+	case status.Sync.State == pinapi.StateStalled:
+		return "stalled" + warning
+	case status.Sync.Stage == pinapi.StageWaiting:
+		return "waiting for a quorum" + warning
+	default:
+		return "syncing" + warning
 	}
+}
+
+func formatIfKnown(isKnown bool, format string, values ...any) string {
+	if !isKnown {
+		return "unknown"
+	}
+	return fmt.Sprintf(format, values...)
+}
+
+func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi.ExternalHealth) error {
+	table := newTable(command)
 	printRow := func(label, format string, values ...any) {
 		fmt.Fprintf(table, "%s\t%s\n", label, fmt.Sprintf(format, values...))
 	}
-	printRow("State", "%s", state)
+	printRow("State", "%s", describeReadiness(status))
 	printRow("Stage", "%s", status.Sync)
 	if sync := status.Sync; sync.MissingBlockCount+sync.MissingBranchCount > 0 {
 		printRow("Missing history", "%d blocks, %d external branches", sync.MissingBlockCount, sync.MissingBranchCount)
@@ -111,10 +131,10 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 	for _, problem := range health.PeerProblems {
 		printRow(fmt.Sprintf("External peer %d", problem.Peer), "%s: %s", problem.Kind, problem.Detail)
 	}
-	printRow("Blocks", "finalized %d, executed %d, certified %d", status.OrderedHeight, status.ExecutedHeight, status.CertifiedHeight)
-	printRow("Superfinal", "%d (anchored %d)", status.SuperfinalHeight, status.AnchoredHeight)
+	printRow("Blocks", "finalized %d, executed %d, certified %s", status.OrderedHeight, status.ExecutedHeight, formatIfKnown(status.IsCertifiedKnown(), "%d", status.CertifiedHeight))
+	printRow("Superfinal", "%s", formatIfKnown(status.IsSuperfinalKnown(), "%d (anchored %d)", status.SuperfinalHeight, status.AnchoredHeight))
 	printRow("External tip", "%d:%x (headers to %d)", status.ObserverTip.Height, status.ObserverTip.Hash[:], status.ObserverHeaderHeight)
-	printRow("Pin", "%d:%x (reorg count %d)", status.Pin.Height, status.Pin.Hash[:], status.Pin.ReorgCount)
+	printRow("Pin", "%s", formatIfKnown(status.IsCertifiedKnown(), "%d:%x (reorg count %d)", status.Pin.Height, status.Pin.Hash[:], status.Pin.ReorgCount))
 	publisher := status.AnchorPublisher
 	printRow("Anchor wallet", "%s, %d satoshis", publisher.Address, publisher.Balance)
 	printRow("Anchors", "%d published, %d confirming, %d skipped for lack of funds", publisher.PublishedCount, publisher.ConfirmingCount, publisher.UnfundedCount)

@@ -13,11 +13,13 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/btcsuite/btcd/chaincfg/v2"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
@@ -38,7 +40,7 @@ type syncingNode struct {
 
 func (n *syncingNode) GetStatus() pinapi.NodeStatus {
 	n.callCount.Add(1)
-	return pinapi.NodeStatus{Syncing: true}
+	return pinapi.NodeStatus{Syncing: true, Pin: pinapi.Pin{ExternalBlock: pinapi.ExternalBlock{Hash: external.ToDisplayOrder(*chaincfg.RegressionNetParams.GenesisHash)}}}
 }
 
 func newTestHandler(t *testing.T, node any) http.Handler {
@@ -73,6 +75,12 @@ func TestNodeIsReadOnlyOnRequestAndOnceForAllViewers(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNodeWithoutACertificateDrawsNoPin(t *testing.T) {
+	body := getPage(newTestHandler(t, &syncingNode{}), "/api/overview").Body.String()
+	require.Contains(t, body, `"isCertifiedKnown":false,"isSuperfinalKnown":false`)
+	require.NotContains(t, body, `"confirmations":1`)
 }
 
 // nodeWithoutBlocks is a current follower that does not serve pin_getBlockSummaries.

@@ -21,6 +21,8 @@ const (
 	// pin. Elsewhere only the ends of each branch are, so a fork of any depth fits.
 	recentHeightCount = 24
 	pinnedHeightCount = 8
+	// maxTipDistance allows for a block that arrives while the tips are collected.
+	maxTipDistance = 1
 )
 
 // branch is a run of external blocks that no earlier branch contains. The first has the
@@ -47,14 +49,16 @@ const (
 	// stateUnknownBranch means that the validator reported no tip, or one beyond maxBranches.
 	stateUnknownBranch validatorState = "unknown"
 	// stateBehind means that the tip is an ancestor of the pin.
-	stateBehind       validatorState = "behind"
+	stateBehind validatorState = "behind"
+	// stateTrailing means that another validator on the branch has a tip that is over maxTipDistance higher.
+	stateTrailing     validatorState = "trailing"
 	stateDisconnected validatorState = "disconnected"
 )
 
 type validator struct {
 	Name  string         `json:"name"`
 	State validatorState `json:"state"`
-	// BranchIndex is meaningful only with stateFollowing, and TipHeight also with stateBehind.
+	// BranchIndex is meaningful only with stateFollowing, and TipHeight also with stateBehind and stateTrailing.
 	BranchIndex int             `json:"branchIndex"`
 	TipHeight   external.Height `json:"tipHeight"`
 }
@@ -215,6 +219,17 @@ func (g *forkGraph) classifyValidators(names []string, validatorTips []*headertr
 			entry.State, entry.BranchIndex, entry.TipHeight = stateFollowing, g.findBranch(tip), tip.Height()
 		}
 		validators[index] = entry
+	}
+	var highestTips [maxBranches]external.Height
+	for _, entry := range validators {
+		if entry.State == stateFollowing {
+			highestTips[entry.BranchIndex] = max(highestTips[entry.BranchIndex], entry.TipHeight)
+		}
+	}
+	for index, entry := range validators {
+		if entry.State == stateFollowing && entry.TipHeight+maxTipDistance < highestTips[entry.BranchIndex] {
+			validators[index].State = stateTrailing
+		}
 	}
 	return validators
 }

@@ -49,6 +49,16 @@ func TestValidatorsAreGroupedByTheBranchOfTheirTip(t *testing.T) {
 	}, graph.classifyValidators(make([]string, len(tips)), tips, []quorum.ValidatorIndex{0, 1, 2, 3, 4}))
 }
 
+func TestValidatorBelowTheOthersIsNotCountedAtTheirTip(t *testing.T) {
+	tree := newTestTree(t)
+	tip := tree.extendBranch(tree.Genesis(), 20)
+	tips := []*headertree.Node{tip, tip.Ancestor(19), tip.Ancestor(18), tip.Ancestor(10)}
+	graph := newForkGraph(tree.Tree, convertNode(tip), convertNode(tip.Ancestor(7)), tips)
+	require.Equal(t, []validator{
+		{State: stateFollowing, TipHeight: 20}, {State: stateFollowing, TipHeight: 19}, {State: "trailing", TipHeight: 18}, {State: "trailing", TipHeight: 10},
+	}, graph.classifyValidators(make([]string, len(tips)), tips, []quorum.ValidatorIndex{0, 1, 2, 3}))
+}
+
 func TestOrphanedAnchorIsDrawnOnTheOldBranch(t *testing.T) {
 	tree := newTestTree(t)
 	fork := tree.extendBranch(tree.Genesis(), 5)

@@ -3,6 +3,8 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/lend"
@@ -30,8 +32,11 @@ func (s *server) readLendingStatus(ctx context.Context) (status lendingStatus, e
 		return status, err
 	}
 	status.PinAgeSeconds = header.Time - min(pin.MovedAt, header.Time) // The pin may be from a later block.
-	if status.IsDeployed = deploymentErr == nil; !status.IsDeployed {
+	if status.IsDeployed = !errors.Is(deploymentErr, fs.ErrNotExist); !status.IsDeployed {
 		return status, nil
+	}
+	if deploymentErr != nil {
+		return status, errors.New("the deployment record lend.json is unreadable or invalid") // deploymentErr names a local path.
 	}
 	parameters, parametersErr := reader.GetParameters(ctx)
 	price, priceErr := reader.GetPrice(ctx)

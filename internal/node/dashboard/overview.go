@@ -25,6 +25,9 @@ type overview struct {
 	PinLag            uint32            `json:"pinLag"`
 	ConfirmationDepth uint32            `json:"confirmationDepth"`
 	Status            pinapi.NodeStatus `json:"status"`
+	// IsCertifiedKnown and IsSuperfinalKnown are the results of the methods of Status.
+	IsCertifiedKnown  bool              `json:"isCertifiedKnown"`
+	IsSuperfinalKnown bool              `json:"isSuperfinalKnown"`
 	Branches          []branch          `json:"branches"`
 	Validators        []validator       `json:"validators"`
 	Latencies         metrics.Latencies `json:"latencies"`
@@ -69,6 +72,10 @@ func (s *server) buildOverview(ctx context.Context) (*overview, error) {
 		Version: s.Version, ExternalNetwork: rules.Network, Quorum: status.Quorum,
 		PinLag: rules.PinLag, ConfirmationDepth: rules.ConfirmationDepth,
 		Status: status, Latencies: s.ReadLatencies(), Reorgs: []pinapi.Reorg{},
+		IsCertifiedKnown: status.IsCertifiedKnown(), IsSuperfinalKnown: status.IsSuperfinalKnown(),
+	}
+	if !result.IsCertifiedKnown {
+		result.Status.Pin = pinapi.Pin{} // No block has the zero hash, so none is drawn as pinned.
 	}
 	var anchors []pinapi.Anchor
 	var blocks []pinapi.BlockSummary
@@ -95,7 +102,7 @@ func (s *server) buildOverview(ctx context.Context) (*overview, error) {
 		connected = append(connected, quorum.ValidatorIndex(self))
 		tips[self] = s.Headers.Get(external.FromDisplayOrder(status.ObserverTip.Hash))
 	}
-	graph := newForkGraph(s.Headers, status.ObserverTip, status.Pin.ExternalBlock, tips)
+	graph := newForkGraph(s.Headers, status.ObserverTip, result.Status.Pin.ExternalBlock, tips)
 	graph.addAnchors(anchors, result.Reorgs)
 	result.Branches = graph.listBranches()
 	result.Validators = graph.classifyValidators(names, tips, connected)

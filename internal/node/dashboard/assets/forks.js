@@ -25,7 +25,7 @@ const digitWidth = 7;
 const getTip = (branch) => branch.blocks[branch.blocks.length - 1];
 
 /** @type {(branches: Branch[], blockHash: string) => number} */
-function findBranchIndex(branches, blockHash) {
+export function findBranchIndex(branches, blockHash) {
   return branches.findIndex((branch) => branch.blocks.some((block) => block.hash === blockHash));
 }
 
@@ -166,8 +166,13 @@ function drawBranch(overview, branchIndex, validatorCount, layout) {
   }
   if (validatorCount > 0) {
     const label = `${formatBranchName(branchIndex)}: ${formatCount(validatorCount, "validator")}`;
+    const members = overview.validators.filter((member) => member.state === "following" && member.branchIndex === branchIndex);
+    const tipHeight = Math.max(...members.map((member) => member.tipHeight));
     const x = layout.getX(getTip(branch).height) + blockSize - 4;
     elements.push(createSvgElement("text", { class: "branch-label", x, y: y + 4 }, label));
+    if (tipHeight < getTip(branch).height) {
+      elements.push(createSvgElement("text", { class: "branch-label", x, y: y + 18 }, `at height ${tipHeight}`));
+    }
   }
   const colorClass = branchIndex === 0 || validatorCount > 0 ? `branch-${branchIndex}` : "abandoned";
   return createSvgElement("g", { class: `branch ${colorClass}` }, ...elements);
@@ -186,7 +191,8 @@ export function renderForks(overview) {
   );
   // Later branches are painted first, so that the block at each fork covers the link that leaves it.
   const branches = validatorCounts.map((count, index) => drawBranch(overview, index, count, layout)).reverse();
-  const description = `The tip is at height ${overview.status.observerTip.height} and the pin at ${overview.status.pin.height}`;
+  const pinText = overview.isCertifiedKnown ? ` and the pin at ${overview.status.pin.height}` : "";
+  const description = `The tip is at height ${overview.status.observerTip.height}${pinText}`;
   const attributes = { width: layout.width, height: layout.height, role: "img", "aria-label": description };
   setContent("forks", createSvgElement("svg", attributes, ...drawAxis(layout), ...branches));
   setContent("confirmed-label", `${overview.confirmationDepth} or more confirmations at the pin`);

@@ -27,7 +27,10 @@ export function renderLeader({ status, validators }) {
     ["Leader", validators[leader].name],
     ["Next", validators[nextLeader].name],
     ["Term", formatNumber(term)],
-    ["Last term ended", termEndCause ? `${termEndCause}: ${descriptionByCause[termEndCause]}` : "not since this node started"],
+    [
+      "Last term ended",
+      termEndCause ? `${termEndCause}: ${descriptionByCause[termEndCause]}` : "none that this node has seen in this epoch",
+    ],
   ];
   setContent(
     "leader",

@@ -10,6 +10,8 @@ import { computeRates, renderThroughput } from "./throughput.js";
 import { renderValidators } from "./validators.js";
 
 const rateWindowSeconds = 10;
+/** A reply takes up to a second while a validator does not report its tip. */
+const replyTimeoutMs = 2000;
 const latencyWindow = new LatencyWindow();
 
 /** @param {Overview} overview */
@@ -32,5 +34,12 @@ function renderFailure(error) {
   renderStates([{ label: "unreachable", severity: "failed", warning }]);
 }
 
+async function refreshOverview() {
+  const timer = setTimeout(renderFailure, replyTimeoutMs, `no reply in ${replyTimeoutMs} ms`);
+  await fetchJson("api/overview")
+    .finally(() => clearTimeout(timer))
+    .then(renderOverview, renderFailure);
+}
+
 connectLookupForm();
-startPolling(() => fetchJson("api/overview").then(renderOverview, renderFailure));
+startPolling(refreshOverview);

@@ -33,6 +33,10 @@ function getUnreadyState({ status, quorum }) {
     const warning = `No new block arrives, so these values may be old. Fewer than ${quorum} validators vote, or this node is cut off.`;
     return { label: "stalled", severity: "failed", warning };
   }
+  if (stage === "waiting") {
+    const warning = "This node has no block to execute, and no quorum confirms that it is current, so these values may be old.";
+    return { label: "waiting", severity: "syncing", warning };
+  }
   const warning =
     `This node is catching up or cut off, so these values may be old. It has executed ${status.executedHeight} of ` +
     `${status.orderedHeight} finalized blocks, and indexed ${status.observerTip.height} of ${status.observerHeaderHeight} external blocks. ` +
@@ -55,12 +59,9 @@ function listDegradedStates(overview) {
   /** @type {[isPresent: boolean, label: string, warning: string][]} */
   const conditions = [
     [status.sync.state === "backlog", "backlog", `Execution is ${backlog} behind ordering, so receipts are delayed.`],
-    [
-      status.sync.state === "lagging",
-      "lagging",
-      "This node executes blocks after most validators, and refuses new transactions.",
-    ],
+    [status.sync.state === "lagging", "lagging", "This node executes blocks after most validators, so its receipts are late."],
     [isPinStalled(overview), "pin stalled", pinWarning],
+    [lending.error !== "", "lending unknown", `The state of the pin or of Dolmen Lend is not available: ${lending.error}`],
     [lending.isPaused, "lending paused", "Dolmen Lend is paused, and refuses loans."],
     [lending.isPriceStale, "price stale", "Dolmen Lend has no recent price, and refuses loans."],
   ];
@@ -71,7 +72,7 @@ function listDegradedStates(overview) {
  * Returns the warnings that do not change the badge.
  * @param {Overview} overview
  */
-function listOtherWarnings({ status, lending, throughputError }) {
+function listOtherWarnings({ status, throughputError }) {
   const warnings = [];
   if (!status.syncing && status.validatorIndex >= 0 && status.anchorPublisher.balance === 0) {
     warnings.push(`The anchor wallet is empty. Fund ${status.anchorPublisher.address} on the external chain.`);
@@ -81,7 +82,6 @@ function listOtherWarnings({ status, lending, throughputError }) {
   }
   if (status.externalPeerCount === 0) warnings.push("This node reaches none of its external peers.");
   if (status.anchorConflictCount > 0) warnings.push("A certified anchor contradicts this chain. See pin_getAnchorConflicts.");
-  if (lending.error) warnings.push(`The state of the pin or of Dolmen Lend is not available: ${lending.error}`);
   if (throughputError) warnings.push(`Throughput is not available: ${throughputError}`);
   return warnings;
 }

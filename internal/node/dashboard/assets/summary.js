@@ -2,6 +2,7 @@
 
 /** @import {Overview, Reorg} from "./types.js" */
 import { createElement, createTable, setContent } from "./dom.js";
+import { findBranchIndex } from "./forks.js";
 import { formatCount, formatDuration, formatNumber } from "./format.js";
 import { isPinStalled } from "./state.js";
 
@@ -38,7 +39,10 @@ function createTile(label, value, note, isHighlighted = false) {
 export function renderTiles(overview, rates, receiptLatency) {
   const { status, pinLag } = overview;
   const pinDistance = status.observerTip.height - status.pin.height;
-  const pinNote = `${formatCount(Math.abs(pinDistance), "block")} ${pinDistance < 0 ? "above" : "below"} the tip`;
+  const pinBranchIndex = findBranchIndex(overview.branches, status.pin.hash);
+  let pinNote = `${formatCount(Math.abs(pinDistance), "block")} ${pinDistance < 0 ? "above" : "below"} the tip`;
+  if (pinBranchIndex !== 0) pinNote = pinBranchIndex < 0 ? "not in this node’s headers" : "on another branch than the tip";
+  const isPinHighlighted = pinBranchIndex !== 0 || pinDistance > pinLag + maxPinDelay || isPinStalled(overview);
   const isAnchorOrphaned = status.anchoredHeight < status.superfinalHeight;
   const superfinalNote = isAnchorOrphaned
     ? `anchored only to ${formatNumber(status.anchoredHeight)}`
@@ -48,9 +52,15 @@ export function renderTiles(overview, rates, receiptLatency) {
   const peerNote = formatCount(status.externalPeerCount, "external peer");
   setContent(
     "tiles",
-    createTile("Finalized block", formatNumber(status.certifiedHeight), `${formatNumber(rates.blocks)} blocks/s`),
-    createTile("Superfinal block", formatNumber(status.superfinalHeight), superfinalNote, isAnchorOrphaned),
-    createTile("Pin", formatNumber(status.pin.height), pinNote, pinDistance > pinLag + maxPinDelay || isPinStalled(overview)),
+    overview.isCertifiedKnown
+      ? createTile("Finalized block", formatNumber(status.certifiedHeight), `${formatNumber(rates.blocks)} blocks/s`)
+      : createTile("Finalized block", formatNumber(status.orderedHeight), "no certificate since the start"),
+    overview.isSuperfinalKnown
+      ? createTile("Superfinal block", formatNumber(status.superfinalHeight), superfinalNote, isAnchorOrphaned)
+      : createTile("Superfinal block", "unknown", "until the node is ready"),
+    overview.isCertifiedKnown
+      ? createTile("Pin", formatNumber(status.pin.height), pinNote, isPinHighlighted)
+      : createTile("Pin", "unknown", "until the first certificate"),
     createTile("External tip", formatNumber(status.observerTip.height), peerNote, status.externalPeerCount === 0),
     createTile("Transactions/s", formatNumber(rates.transactions), `${formatNumber(rates.queries)} queries/s`),
     createTile("Receipt p99", formatDuration(receiptLatency.p99), latencyNote),

@@ -4,7 +4,7 @@
 /** @typedef {{localHeight: number, txid: string, orphaned: boolean}} Anchor */
 /** @typedef {ExternalBlock & {confirmations: number, anchor: Anchor | null}} Block */
 /** @typedef {{fork: ExternalBlock | null, blocks: Block[]}} Branch */
-/** @typedef {"following" | "unknown" | "behind" | "disconnected"} ValidatorState */
+/** @typedef {"following" | "unknown" | "behind" | "trailing" | "disconnected"} ValidatorState */
 /** @typedef {{name: string, state: ValidatorState, branchIndex: number, tipHeight: number}} Validator */
 /** @typedef {{count: number, cumulativeCounts: number[]}} Histogram */
 /** @typedef {{startMs: number, bucketSeconds: number[], receipt: Histogram, stages: Record<string, Histogram>}} Latencies */
@@ -66,6 +66,8 @@
  * @property {number} pinLag
  * @property {number} confirmationDepth
  * @property {NodeStatus} status
+ * @property {boolean} isCertifiedKnown
+ * @property {boolean} isSuperfinalKnown
  * @property {Branch[]} branches
  * @property {Validator[]} validators
  * @property {Latencies} latencies

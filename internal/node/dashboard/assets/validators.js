@@ -7,6 +7,7 @@ const maxNamedValidators = 16;
 
 const labelByState = {
   unknown: "Branch unknown to this node",
+  trailing: "Below the other validators of their branch",
   behind: "On the pinned chain, below the pin",
   disconnected: "Not connected to this node",
 };

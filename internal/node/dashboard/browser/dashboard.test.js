@@ -1,6 +1,8 @@
 // The subtests share one devnet, and run in order. The external chain advances only on request.
 
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { startDevnet } from "../../../../test/clients/devnet.js";
@@ -122,7 +124,41 @@ async function checkStalledPin(page, devnet) {
   await waitForElement(page, "#state.ready", "ready");
   await devnet.runCommand("lend", "pause");
   await waitForElement(page, "#state.degraded", "lending paused");
+  const deploymentPath = join(devnet.workingDirectory, "devnet", "lend.json");
+  const deployment = await readFile(deploymentPath);
+  await writeFile(deploymentPath, "");
+  await waitForElement(page, "#state.degraded", "lending unknown").finally(() => writeFile(deploymentPath, deployment));
   await devnet.runCommand("lend", "unpause");
+}
+
+/**
+ * The warning has the text of the short timeout, so the test fails if only the timeout of the request changes the badge.
+ * @type {PageTest}
+ */
+async function checkMissingReply(page) {
+  await waitForElement(page, ".tile");
+  await page.route("**/api/overview", () => {});
+  await waitForElement(page, "#warning", "no reply in 2000 ms");
+  await waitForElement(page, "#state.failed", "unreachable");
+}
+
+/** @type {PageTest} */
+async function checkUnknownValues(page) {
+  const overview = await fetchOverview(page);
+  await page.route("**/api/overview", (route) => route.fulfill({ json: overview }));
+  const { height, hash } = overview.branches[0].blocks.at(-3) ?? assert.fail("expected 3 blocks");
+  overview.status.pin = { height: height + 1, hash: `0x${"ab".repeat(32)}`, reorgCount: 0 };
+  overview.branches.push({ fork: { height, hash }, blocks: [{ ...overview.status.pin, confirmations: 1, anchor: null }] });
+  overview.validators[3].state = "trailing";
+  delete overview.status.termEndCause;
+  await waitForElement(page, ".tile.highlighted", "on another branch than the tip");
+  await waitForElement(page, "#validators .trailing", "1 of 4validator-3");
+  await waitForElement(page, "#leader", "in this epoch");
+  Object.assign(overview, { isCertifiedKnown: false, isSuperfinalKnown: false });
+  Object.assign(overview.status, { syncing: true, certifiedHeight: 0, superfinalHeight: 0, orderedHeight: 90 });
+  Object.assign(overview.status.sync, { state: "syncing", stage: "waiting" });
+  await waitForElement(page, "#tiles", /Finalized block90.*Superfinal blockunknown.*Pinunknown/);
+  await waitForElement(page, "#state", "waiting");
 }
 
 /**
@@ -292,6 +328,8 @@ test("the dashboard of a devnet", async (context) => {
   await runSubtest("looks up transactions, outputs and loans, and updates an open result", checkLookups);
   await runSubtest("never shows an earlier result under a new query", checkSlowLookup);
   await runSubtest("names each state in which the node is behind", checkRareStates);
+  await runSubtest("shows no value that the node does not know", checkUnknownValues);
+  await runSubtest("is not green while a reply is overdue", checkMissingReply);
   await runSubtest("is not green while loans are refused", checkStalledPin);
   await runSubtest("keeps markup in queries and names as text", checkMarkupStaysText);
   await runSubtest("groups validators by branch during a split", checkSplit);
