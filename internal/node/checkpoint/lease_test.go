@@ -123,9 +123,13 @@ func TestWaitForLeaseNeedsALaterProbeAndRequestsIt(t *testing.T) {
 	var readingCount atomic.Int64
 	p.config.Now = func() time.Time { return blockTime.Add(time.Duration(readingCount.Add(1))) }
 	go p.sendProbes(t.Context())
-	require.NoError(t, p.config.Readiness.WaitForLease(t.Context(), blockTime))
-	ctx, cancel := context.WithTimeout(t.Context(), probeInterval-rejoinProbeInterval)
+	const leaseCount = 5
+	ctx, cancel := context.WithTimeout(t.Context(), (leaseCount-1)*probeInterval)
 	defer cancel()
-	require.NoError(t, p.config.Readiness.WaitForLease(ctx, p.config.Now()))
+	for range leaseCount {
+		require.NoError(t, p.config.Readiness.WaitForLease(ctx, p.config.Now()))
+	}
+	ctx, cancel = context.WithTimeout(t.Context(), 2*rejoinProbeInterval)
+	defer cancel()
 	require.ErrorIs(t, p.config.Readiness.WaitForLease(ctx, blockTime.Add(time.Second)), context.DeadlineExceeded)
 }

@@ -90,10 +90,10 @@ func TestRefusalWaitsForABlockWithALaterTimestamp(t *testing.T) {
 	node := startNode(t, func(config *Config) { config.Now = clock.Load })
 	user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
 	payment := node.signPayment(user, common.Address{1}, 1, 1)
-	clock.Store(time.UnixMilli(int64(node.GetHeadPayload().Timestamp + executiontest.BlockInterval)))
+	clock.Store(time.UnixMilli(int64(node.GetHeadPayload().Timestamp)).Add(time.Hour))
 	_, err := node.client.SendTransactionSync(t.Context(), payment, new(20*time.Millisecond))
 	require.True(t, client.IsSyncing(err), "%v", err)
-	node.commitBlock()
+	clock.Store(time.UnixMilli(int64(node.GetHeadPayload().Timestamp)))
 	requireCode(t, codeRefused, "insufficient funds", getError(node.client.SendTransactionSync(t.Context(), payment, nil)))
 }
 
