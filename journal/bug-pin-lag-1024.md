@@ -6,7 +6,9 @@ Found by an independent model tester (external view).
 
 **Cause.** The tip stopped 1,024 blocks above the pin, one below what an attestation needs.
 
-**Fix.** The tip of a node that has caught up has no limit. The ranges of the other genesis parameters were not tested.
+**Fix.** The tip of a node that has caught up has no limit.
+
+Three networks of 4 validators then ran with the lowest and the highest accepted `pin_lag`, `confirmation_depth`, `spent_window` and `limits`, and with `timestamp_ms` 1. Each executed transactions, reached superfinality, followed a reorg and restored an emptied node. A change has the same ranges for `limits`. A future `timestamp_ms` was [a bug of its own](bug-future-genesis-time.md).
 
 **Cost.** That of the [long split](bug-restart-in-long-split.md).
 

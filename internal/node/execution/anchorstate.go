@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
 
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
@@ -11,11 +12,11 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// GetBlockHash returns false if the chain does not hold the block at height.
+// GetBlockHash returns false if the chain holds neither the block at height nor its hash in the history contract.
 func (c *Chain) GetBlockHash(height protocol.Height) (common.Hash, bool, error) {
 	header, err := c.GetHeader(height)
 	if errors.Is(err, errkind.ErrUnavailable) {
-		return common.Hash{}, false, nil
+		return c.readAncestorHash(height)
 	}
 	if err != nil {
 		return common.Hash{}, false, err
@@ -23,14 +24,26 @@ func (c *Chain) GetBlockHash(height protocol.Height) (common.Hash, bool, error) 
 	return header.Hash(), true, nil
 }
 
+func (c *Chain) readAncestorHash(height protocol.Height) (hash common.Hash, isKnown bool, err error) {
+	err = c.readHeadState(func(head *Block, stateDB vm.StateDB) error {
+		hash, isKnown = system.GetAncestorHash(stateDB, head.Height(), height)
+		return nil
+	})
+	return hash, isKnown, err
+}
+
 // ReadHead calls read with the last executed block and its system storage.
 func (c *Chain) ReadHead(read func(protocol.PayloadHeader, anchor.Reader) error) error {
+	return c.readHeadState(func(head *Block, stateDB vm.StateDB) error { return read(head.Payload, system.NewRecords(stateDB)) })
+}
+
+func (c *Chain) readHeadState(read func(*Block, vm.StateDB) error) error {
 	for {
 		head := c.Head().Load()
 		var readErr error
 		state, err := c.GetState(head.Height())
 		if err == nil {
-			err = state.ReadRecords(func(records system.Records) { readErr = read(head.Payload, records) })
+			err = state.readStateDB(func(stateDB vm.StateDB) { readErr = read(head, stateDB) })
 		}
 		// During a replay, execution can prune the state of head before it is read.
 		if !errors.Is(err, ErrStatePruned) || head == c.Head().Load() {

@@ -89,6 +89,9 @@ func TestSkippedAndPrunedBlocksAreAnErrorUntilBackfilled(t *testing.T) {
 
 	for _, height := range []protocol.Height{4, 3, 1} {
 		expected, _ := exportBlock(t, h.Chain, height)
+		hash, _, err := chain.GetBlockHash(height)
+		require.NoError(t, err)
+		require.Equal(t, expected.Hash(), hash, "hash of missing block %d", height)
 		readAll := func() []error {
 			_, blockErr := chain.GetBlock(height)
 			_, logsErr := chain.FilterLogs(t.Context(), execution.LogFilter{From: height, To: 8, MaxLogs: 100})

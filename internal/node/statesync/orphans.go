@@ -26,11 +26,11 @@ type orphanBackfill struct {
 	orphanedHeights map[external.Height]bool
 }
 
-// countMissingBranches counts the pinned chain as one branch.
+// countMissingBranches counts the pinned chain as one branch, unless no source has its next body.
 func (b *orphanBackfill) countMissingBranches() uint64 {
 	completeCount := b.completeCount.Load()
 	pin := b.config.Chain.Head().Load().Payload.Pin
-	if b.config.Observer.HoldsPinnedBodies(pin.Hash) {
+	if b.config.Observer.HoldsPinnedBodies(pin.Hash) || b.config.Observer.IsPinnedBackfillBlocked() {
 		completeCount++
 	}
 	return pin.ReorgCount + 1 - completeCount

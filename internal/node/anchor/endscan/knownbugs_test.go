@@ -6,29 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
-
-func TestRestartWithoutAPeerIgnoresTheHeadersOfAnotherBranch(t *testing.T) {
-	h := newHarness(t)
-	genesis := h.chain.Tip.Ref
-	require.NoError(t, h.mineAndCheck(30))
-	checkAfterRestart := func() error {
-		h.restartScanner()
-		h.indexedTip = genesis // No peer announces a chain.
-		h.scanner.startTime = h.scanner.startTime.Add(-firstTipTimeout)
-		h.scanner.config.GetPinHeight = func() external.Height { return 27 }
-		return h.scanner.CheckEpochs()
-	}
-	require.NoError(t, checkAfterRestart())
-	h.chain.ReplaceBlocks(20)
-	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
-	err := checkAfterRestart()
-	knownbug.ExpectFailure(t, "has searched for changes of validators", func(t testing.TB) { require.NoError(t, err) })
-}
 
 func TestMissedUncertifiedAnchorsDoNotCostOneSignatureCheckEach(t *testing.T) {
 	const anchorCount = 64

@@ -30,6 +30,7 @@ type harness struct {
 	tip     watch.Value[*headertree.Node]
 	// indexedTip, unless zero, replaces the tip of chain in the status.
 	indexedTip external.BlockRef
+	hasNoPeer  bool
 	// firstBodyHeight is the first external block that the node holds.
 	firstBodyHeight external.Height
 	fileSystem      vfs.FS
@@ -47,7 +48,11 @@ func (h *harness) Headers() *headertree.Tree           { return h.chain.Headers 
 func (h *harness) Tip() *watch.Value[*headertree.Node] { return &h.tip }
 
 func (h *harness) GetStatus() observer.Status {
-	return observer.Status{HeaderHeight: h.chain.Tip.Ref.Height, Tip: cmp.Or(h.indexedTip, h.chain.Tip.Ref)}
+	status := observer.Status{HeaderHeight: h.chain.Tip.Ref.Height, Tip: cmp.Or(h.indexedTip, h.chain.Tip.Ref)}
+	if status.AnnouncedHeight = status.Tip.Height; !h.hasNoPeer && h.chain.GetTipNode().Contains(h.Headers().Get(status.Tip.Hash)) {
+		status.AnnouncedHeight = status.HeaderHeight
+	}
+	return status
 }
 
 func (h *harness) FilterBlock(hash chainhash.Hash, _ func([]byte) bool) (*wire.MsgBlock, error) {

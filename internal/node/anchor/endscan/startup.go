@@ -3,13 +3,13 @@ package endscan
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -39,7 +39,7 @@ func (s *Scanner) CheckEpochs() error {
 		return err
 	}
 	status := s.config.Observer.GetStatus()
-	target := s.selectTarget(status.Tip)
+	target := s.selectTarget(status)
 	if target == nil || !s.coversBlock(s.answered.Load(), target) && !s.hasPassed(published, target) {
 		return errkind.Unavailablef("this node has searched for changes of validators up to external block %d of %d", published.Scanned.Height, status.HeaderHeight)
 	}
@@ -58,12 +58,12 @@ func (s *Scanner) coversBlock(last position, block *headertree.Node) bool {
 }
 
 // selectTarget returns nil while the observer has not reached the tip of its peers.
-func (s *Scanner) selectTarget(tipRef external.BlockRef) *headertree.Node {
+func (s *Scanner) selectTarget(status observer.Status) *headertree.Node {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if tipRef.Height == 0 && time.Since(s.startTime) < firstTipTimeout || s.isIndexingChain(tipRef) {
+	if status.Tip.Height == 0 && time.Since(s.startTime) < firstTipTimeout || s.isIndexingChain(status) {
 		s.target = nil
-	} else if tip := s.config.Observer.Headers().Get(tipRef.Hash); s.target == nil || !tip.Contains(s.target) {
+	} else if tip := s.config.Observer.Headers().Get(status.Tip.Hash); s.target == nil || !tip.Contains(s.target) {
 		s.target = s.findDeepBlock(tip)
 	}
 	return s.target
@@ -74,13 +74,10 @@ func (s *Scanner) findDeepBlock(tip *headertree.Node) *headertree.Node {
 	return tip.Ancestor(tip.Height() - min(tip.Height(), external.Height(s.config.Network.External.SuperfinalDepth()-1)))
 }
 
-// isIndexingChain reports whether many known headers extend tip. A branch that forks below tip does
-// not count, because its bodies may never arrive.
-func (s *Scanner) isIndexingChain(tip external.BlockRef) bool {
-	minHeight := max(tip.Height, s.config.GetPinHeight()) + maxUnindexedBlocks + 1
-	return slices.ContainsFunc(s.config.Observer.Headers().ListTips(minHeight), func(header *headertree.Node) bool {
-		return header.Ancestor(tip.Height).Hash() == tip.Hash
-	})
+// isIndexingChain reports whether a connected peer has announced many blocks above the tip. Neither a branch
+// that forks below the tip nor stored headers count, because their bodies may be invalid or never arrive.
+func (s *Scanner) isIndexingChain(status observer.Status) bool {
+	return status.AnnouncedHeight > max(status.Tip.Height, s.config.GetPinHeight())+maxUnindexedBlocks
 }
 
 // trackAnsweredBlocks runs beside the scan, which may spend many seconds in one block.

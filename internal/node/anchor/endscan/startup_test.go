@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -40,4 +41,21 @@ func TestStartingNodeDoesNotWaitForLaterBlocks(t *testing.T) {
 	h.chain.MineEmptyBlocks(20)
 	require.NoError(t, h.scanner.ScanChain(t.Context(), firstTip))
 	require.NoError(t, h.scanner.CheckEpochs())
+}
+
+func TestRestartWithoutAPeerIgnoresTheHeadersOfAnotherBranch(t *testing.T) {
+	h := newHarness(t)
+	genesis := h.chain.Tip.Ref
+	require.NoError(t, h.mineAndCheck(30))
+	checkAfterRestart := func() error {
+		h.restartScanner()
+		h.indexedTip, h.hasNoPeer = genesis, true
+		h.scanner.startTime = h.scanner.startTime.Add(-firstTipTimeout)
+		h.scanner.config.GetPinHeight = func() external.Height { return 27 }
+		return h.scanner.CheckEpochs()
+	}
+	require.NoError(t, checkAfterRestart())
+	h.chain.ReplaceBlocks(20)
+	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
+	require.NoError(t, checkAfterRestart())
 }

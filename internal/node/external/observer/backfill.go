@@ -18,6 +18,10 @@ import (
 // backfillWindow bounds the old bodies of one branch behind which a new block can queue on a peer's connection.
 const backfillWindow = 8
 
+// exhaustiveFetchCount is the number of failed calls of Config.FetchFromValidators, each of which asks
+// up to 8 other validators, after which all have been asked. They take at least a minute.
+const exhaustiveFetchCount = 40
+
 // bodyQueue lists blocks whose bodies were missing, lowest first. They are fetched from the end, because
 // a reorg is likeliest to make the highest unobtainable.
 type bodyQueue struct{ nodes []*headertree.Node }
@@ -62,6 +66,17 @@ func (o *Observer) HoldsPinnedBodies(pinHash chainhash.Hash) bool {
 	}
 	o.pinned.checkedPin = pin
 	return len(o.pinned.missing.listNeeded(isNeeded)) == 0
+}
+
+// IsPinnedBackfillBlocked reports whether every external peer has pruned the highest body that HoldsPinnedBodies
+// misses, and no validator has it either, as after an upgrade from a release that did not retain it. The requests continue.
+func (o *Observer) IsPinnedBackfillBlocked() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	s, missing := o.scheduler, o.pinned.missing.nodes
+	return len(missing) > 0 && s.isPrunedByAllPeers(missing[len(missing)-1]) && slices.ContainsFunc(s.branches, func(b *branch) bool {
+		return b.missing == &o.pinned.missing && b.pipelines[len(b.pipelines)-1].failureCount >= exhaustiveFetchCount
+	})
 }
 
 // BackfillPinnedBodies requests the bodies that HoldsPinnedBodies misses, from external peers and validators.

@@ -1,11 +1,17 @@
 package observer
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/node/external/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -77,4 +83,37 @@ func TestTipFollowsPeersWhileThePinOfACurrentNodeStalls(t *testing.T) {
 	limit := h.chain.MineEmptyBlocks(h.base, maxLookaheadBlocks)
 	h.advanceTip(limit)
 	h.advanceTip(h.chain.MineEmptyBlocks(limit, 100))
+}
+
+func TestPinnedBackfillIsBlockedOnlyWhileNoSourceHasTheBody(t *testing.T) {
+	runOnLink(t, 1, 1e9, func(h *harness, _ *peerstest.Link) {
+		h.nextConfig.RetainsPinnedBodies = true
+		h.startObserver()
+		pin := h.chain.MineEmptyBlocks(h.base, 300)
+		h.advanceTip(pin)
+		h.stopObserver()
+		var isHeld atomic.Bool
+		h.nextConfig.FetchFromValidators = func(_ context.Context, hash chainhash.Hash) ([]byte, error) {
+			if !isHeld.Load() {
+				return nil, errkind.ErrUnavailable
+			}
+			return externaltest.EncodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
+		}
+		h.fakePeers[0].SetBehavior(peerstest.Behavior{IsPruned: true})
+		h.startObserver()
+		require.NoError(h.t, h.store.DeleteBody(h.base.Ref.Hash))
+		backfillFor := func(duration time.Duration) {
+			for range duration / time.Second {
+				require.NoError(h.t, h.BackfillPinnedBodies(pin.Ref.Hash))
+				time.Sleep(time.Second)
+			}
+		}
+		backfillFor(time.Minute)
+		require.False(h.t, h.IsPinnedBackfillBlocked())
+		backfillFor(time.Minute)
+		require.True(h.t, h.IsPinnedBackfillBlocked())
+		isHeld.Store(true)
+		backfillFor(5 * time.Second)
+		require.True(h.t, h.HoldsPinnedBodies(pin.Ref.Hash))
+	})
 }

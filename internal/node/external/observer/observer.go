@@ -79,6 +79,8 @@ type Status struct {
 	// HeaderHeight is the height of the highest known header.
 	HeaderHeight external.Height
 	Tip          external.BlockRef
+	// AnnouncedHeight is the height to which a connected peer's chain extends Tip, without blocks that are known to be invalid.
+	AnnouncedHeight external.Height
 	// TipAge is the time since Tip last changed, or since Open.
 	TipAge time.Duration
 	// PeerCount is the number of connected external peers.
@@ -205,8 +207,12 @@ func (o *Observer) Tip() *watch.Value[*headertree.Node] { return &o.tip }
 
 // GetStatus returns the observer's progress.
 func (o *Observer) GetStatus() Status {
+	tip := o.tip.Load()
+	o.mutex.Lock()
+	announcedHeight := o.scheduler.getAnnouncedHeight(tip)
+	o.mutex.Unlock()
 	return Status{
-		HeaderHeight: o.headers.getHeight(), Tip: o.tip.Load().Ref(), TipAge: time.Since(o.tipChangeTime.Load()),
+		HeaderHeight: o.headers.getHeight(), Tip: tip.Ref(), AnnouncedHeight: announcedHeight, TipAge: time.Since(o.tipChangeTime.Load()),
 		PeerCount: o.peers.CountConnected(), PeerProblems: o.listPeerProblems(),
 	}
 }

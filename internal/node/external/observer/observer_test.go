@@ -200,3 +200,23 @@ func TestRunRejectsGenesisPinWithWrongHeight(t *testing.T) {
 	require.ErrorContains(t, observer.Run(t.Context()), "contradicts its header")
 	require.NoError(t, observer.Close())
 }
+
+func TestAnnouncedHeightCountsOnlyValidChainsOfConnectedPeers(t *testing.T) {
+	h := newHarness(t, 1)
+	h.startObserver()
+	h.waitForTip(h.base)
+	peer, invalid := h.fakePeers[0], h.chain.MineCustomBlock(h.base, func(block *wire.MsgBlock) { block.Transactions[0].TxOut[0].Value++ })
+	last := h.chain.MineEmptyBlocks(invalid, 100)
+	peer.SetBodyReply(invalid, nil)
+	peer.SetTip(last)
+	h.waitUntil("the chain is announced", func() bool { return h.GetStatus().AnnouncedHeight == last.Ref.Height })
+	peer.SetBodyReply(invalid, invalid.MsgBlock)
+	h.failRequest(request{0, invalid.Ref.Hash})
+	h.waitUntil("the invalid chain is excluded", func() bool { return h.GetStatus().AnnouncedHeight == h.base.Ref.Height })
+
+	h.stopObserver()
+	h.nextConfig.Peers = nil
+	h.startObserver()
+	require.Equal(t, last.Ref.Height, h.GetStatus().HeaderHeight)
+	require.Zero(t, h.GetStatus().AnnouncedHeight)
+}

@@ -48,6 +48,8 @@ type pipeline struct {
 	// backoff is zero unless the last outcome was a failure.
 	backoff   time.Duration
 	retryTime time.Time
+	// failureCount is the number of failures since the last delivery.
+	failureCount int
 }
 
 func (p *pipeline) hasExceeded(timeout time.Duration, now time.Time) bool {
@@ -92,7 +94,7 @@ func (s *scheduler) recordBody(source sourceID, header wire.BlockHeader, now tim
 			continue
 		}
 		if p.source == source {
-			p.progressTime, p.backoff = now, 0
+			p.progressTime, p.backoff, p.failureCount = now, 0, 0
 		} else if p.hasExceeded(s.computeStallTimeout(), now) {
 			// Without this, a silent source whose requests others complete would never fail.
 			p.backoff = max(p.backoff, minRequestBackoff)
@@ -109,7 +111,7 @@ func (s *scheduler) recordFailure(failed request, now time.Time) {
 	for p := range s.iteratePipelines {
 		if p.source == failed.source && slices.Contains(p.pending, failed.hash) {
 			backoff := min(max(2*p.backoff, minRequestBackoff), maxRequestBackoff)
-			*p = pipeline{source: p.source, backoff: backoff, retryTime: now.Add(backoff)}
+			*p = pipeline{source: p.source, backoff: backoff, retryTime: now.Add(backoff), failureCount: p.failureCount + 1}
 		}
 	}
 }

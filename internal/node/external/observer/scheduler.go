@@ -169,11 +169,7 @@ func (s *scheduler) recordAnnouncement(peer sourceID, tip *headertree.Node) {
 	if s.ignoresAnnouncedTips {
 		return
 	}
-	for _, invalid := range s.invalidBlocks {
-		if tip.Contains(invalid) {
-			tip = invalid.Parent()
-		}
-	}
+	tip = s.findValidPrefix(tip)
 	isFromPeer := func(b *branch) bool { return b.kind == announced && b.pipelines[0].source == peer }
 	target := &branch{kind: announced, pipelines: []*pipeline{{source: peer}}}
 	if i := slices.IndexFunc(s.branches, func(b *branch) bool { return isFromPeer(b) && tip.Contains(s.headers.Get(b.tipHash)) }); i >= 0 {
@@ -184,6 +180,27 @@ func (s *scheduler) recordAnnouncement(peer sourceID, tip *headertree.Node) {
 	target.tipHash = tip.Hash()
 	s.evictBranch(isFromPeer, maxBranchesPerPeer)
 	s.insertBranch(target)
+}
+
+// findValidPrefix returns the highest block on the chain of tip that has no known invalid ancestor, and is not invalid itself.
+func (s *scheduler) findValidPrefix(tip *headertree.Node) *headertree.Node {
+	for _, invalid := range s.invalidBlocks {
+		if tip.Contains(invalid) {
+			tip = invalid.Parent()
+		}
+	}
+	return tip
+}
+
+// getAnnouncedHeight returns the height to which the valid chains of the connected peers extend tip.
+func (s *scheduler) getAnnouncedHeight(tip *headertree.Node) external.Height {
+	height := tip.Height()
+	for _, peer := range s.peers {
+		if peer.hasAnnounced(tip) {
+			height = max(height, s.findValidPrefix(peer.lastHeader).Height())
+		}
+	}
+	return height
 }
 
 // addCertifiedBranch requests the chain of hash until the caller removes the returned branch.
