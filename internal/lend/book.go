@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,6 +18,9 @@ import (
 
 // PositionPageLength is the most positions that one ListPositions call returns.
 const PositionPageLength = 32
+
+// maxEventAccounts bounds the memory that a node can consume with the unverified events of version 1.
+const maxEventAccounts = 1 << 21
 
 // Position is the position of one account.
 type Position struct {
@@ -70,7 +74,13 @@ func (b *Book) ListPositions(ctx context.Context, r *Reader, startIndex int) (po
 // listPositions splits a range that exceeds the gas limit of a call, as one with many migrations can.
 func (r *Reader) listPositions(ctx context.Context, startIndex, count int) (positions []Position, _ error) {
 	input := lendBinding.PackListPositions(big.NewInt(int64(startIndex)), big.NewInt(int64(count)))
-	page, err := readContract(ctx, r.node, r.Deployment.Lend, input, lendBinding.UnpackListPositions)
+	page, err := readContract(ctx, r.node, r.Deployment.Lend, input, func(output []byte) (contracts.ListPositionsOutput, error) {
+		page, err := lendBinding.UnpackListPositions(output)
+		if len(page.Positions) > count {
+			return contracts.ListPositionsOutput{}, errOversizedPage
+		}
+		return page, err
+	})
 	if firstCount := count / 2; firstCount > 0 && isOutOfGas(err) {
 		if positions, err = r.listPositions(ctx, startIndex, firstCount); err != nil || len(positions) < firstCount {
 			return positions, err
@@ -120,6 +130,9 @@ func (b *Book) scanEvents(ctx context.Context, r *Reader) error {
 		return err
 	}
 	for b.nextHeight <= latest.Number.Uint64() {
+		if len(b.accounts) > maxEventAccounts {
+			return fmt.Errorf("the node reports credits of more than %d accounts", maxEventAccounts)
+		}
 		lastHeight := min(latest.Number.Uint64(), b.nextHeight+logPageBlocks-1)
 		err := r.visitLogs(ctx, b.nextHeight, lastHeight, func(log *types.Log) {
 			if event, err := lendBinding.UnpackDepositCreditedEvent(log); err == nil {

@@ -56,6 +56,9 @@ type PayoutOrder struct {
 	LocalHeight uint64
 }
 
+// GetDepositValue returns the value of the output that o spends.
+func (o PayoutOrder) GetDepositValue() uint64 { return o.PayeeValue + o.SurplusValue + o.MigrationFee }
+
 // GetVerifiedPayout returns the payout at index, read from the verified receipt that created it,
 // and that receipt. localHeight only tells the node in which block to search.
 func (r *Reader) GetVerifiedPayout(ctx context.Context, index, localHeight uint64) (PayoutOrder, *types.Receipt, error) {
@@ -100,7 +103,7 @@ func (c *Client) RecordPayoutViews(ctx context.Context, startIndex uint64) ([]co
 	if err != nil {
 		return nil, nil, err
 	}
-	views, err := lendBinding.UnpackListPayouts(output)
+	views, err := unpackListPayouts(output)
 	return views, receipt, err
 }
 

@@ -74,7 +74,15 @@ func (r *Reader) GetPayout(ctx context.Context, id external.OutputID) (contracts
 
 // ListPayouts returns the payouts from startIndex on. The last page is shorter than PayoutPageLength.
 func (r *Reader) ListPayouts(ctx context.Context, startIndex uint64) ([]contracts.PayoutView, error) {
-	return readContract(ctx, r.node, r.Deployment.Lend, packListPayouts(startIndex), lendBinding.UnpackListPayouts)
+	return readContract(ctx, r.node, r.Deployment.Lend, packListPayouts(startIndex), unpackListPayouts)
+}
+
+func unpackListPayouts(output []byte) ([]contracts.PayoutView, error) {
+	views, err := lendBinding.UnpackListPayouts(output)
+	if len(views) > PayoutPageLength {
+		return nil, errOversizedPage
+	}
+	return views, err
 }
 
 func packListPayouts(startIndex uint64) []byte {
@@ -158,6 +166,9 @@ func readContract[Result any](
 		}
 		if len(output) == 0 {
 			return result, fmt.Errorf("no contract at address %s", contract)
+		}
+		if err := checkCallOutput(input, output); err != nil {
+			return result, err
 		}
 		return unpack(output)
 	})

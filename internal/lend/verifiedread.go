@@ -46,6 +46,9 @@ func (s *sender) recordCall(ctx context.Context, contract common.Address, input 
 		return nil, nil, DecodeRevert(reverted.Output)
 	}
 	recorded, err := recorderBinding.UnpackCallRecordedEvent(receipt.Logs[0])
+	if err == nil {
+		err = checkCallOutput(input, recorded.Output)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -15,6 +15,9 @@ import (
 const (
 	// sweepPagesPerRound bounds the time by which a sweep delays the next payments.
 	sweepPagesPerRound = 128
+	// maxAffectedAccounts bounds the memory that a node can consume with an endless sweep. Above it the accounts
+	// are dropped, and the next sweep finds those that still need an audit.
+	maxAffectedAccounts = 1 << 17
 	// auditBatchLength accounts fit one transaction even if all their deposits are being migrated.
 	auditBatchLength = 16
 	// Without a reorg, the next sweep starts after minSweepInterval plus sweepIdleFactor times the
@@ -50,6 +53,9 @@ func (c *custodian) sweepPositions(ctx context.Context, s session) error {
 			return nil
 		}
 		s.sweep = &sweep{reorgCount: s.pin.ReorgCount}
+	}
+	if len(s.affectedAccounts) > maxAffectedAccounts {
+		clear(s.affectedAccounts)
 	}
 	for range sweepPagesPerRound {
 		startTime := time.Now()

@@ -46,6 +46,11 @@ func (c *custodian) refreshPayouts(ctx context.Context, s session) (lastErr erro
 // readReorgs marks each payout that is open, or was paid above the fork point of a new reorg. It
 // starts at the first reorg, so it misses none that happened while the custodian was down.
 func (c *custodian) readReorgs(ctx context.Context, s session) error {
+	// Only payouts that the node has invented exceed this count. Reading the reorgs again restores the others.
+	if len(s.affectedPayouts) > len(c.state.Payouts)+len(c.state.PaymentHeights)+2*maxListedPayouts {
+		s.reorgCount = 0
+		clear(s.affectedPayouts)
+	}
 	if s.reorgCount >= s.pin.ReorgCount {
 		return nil
 	}
