@@ -5,6 +5,7 @@
 //   - It signs a payment only for a payout in a verified receipt whose block is superfinal by its own
 //     scan of the external chain. Every term of the payment comes from a verified receipt.
 //   - A payment spends exactly the deposit's output, so all attempts to pay one payout conflict.
+//   - After a reorg of a payment with a credited output, it signs only that payment for the payout.
 //   - Payouts are verified in index order with no gaps, and each stays open for as long as the
 //     scanned chain has no spend of its output.
 //   - The state file is a cache. If it is lost, all but the fee levels is recomputed from the external
@@ -128,6 +129,8 @@ type nodeProgress struct {
 	affectedAccounts map[common.Address]common.Hash
 	affectedPayouts  map[external.OutputID]common.Hash
 	reorgCount       uint64
+	// listedHeights holds the getWatchHeight of each unverified payout in the last list.
+	listedHeights map[external.OutputID]external.Height
 	// waitHeights holds the external height since which each open payout waits.
 	waitHeights map[external.OutputID]external.Height
 
@@ -347,6 +350,9 @@ func (c *custodian) DisconnectBlocks(forkHeight external.Height) {
 		if height > forkHeight {
 			delete(c.state.PaymentHeights, id)
 			c.watchedOutputs[id] = true
+			if height+lend.MinConfirmations-1 > c.state.Cursor.Height {
+				delete(c.state.CreditableOutputs, id)
+			}
 		}
 	}
 }

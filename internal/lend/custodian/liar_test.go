@@ -14,6 +14,8 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // lyingNode edits the replies of an honest node. A nil function edits nothing.
@@ -155,4 +157,35 @@ func TestPaymentsOfAnOrphanedDepositDoNotRaiseItsFee(t *testing.T) {
 	f.runRounds()
 	f.MineBlocks(resendBlocks, transaction)
 	f.requireRelease(outpoint, firstFee)
+}
+
+func TestInventedAccountsAndPayoutsDoNotAccumulate(t *testing.T) {
+	f := newFixture(t)
+	progress := f.custodian.progressByURL["honest"]
+	for index := range int64(maxAffectedAccounts + 1) {
+		progress.affectedAccounts[common.BigToAddress(big.NewInt(index))] = common.Hash{}
+		progress.affectedPayouts[external.OutputID(common.BigToHash(big.NewInt(index)))] = common.Hash{}
+	}
+	s := session{nodeProgress: progress, node: f.Node, lend: f.operator}
+	require.NoError(t, f.custodian.sweepPositions(t.Context(), s))
+	require.NoError(t, f.custodian.readReorgs(t.Context(), s))
+	require.Zero(t, len(progress.affectedAccounts)+len(progress.affectedPayouts))
+}
+
+func TestPaymentIsFoundAlthoughTheListOfTheFirstScanLackedItsPayout(t *testing.T) {
+	f := newFixture(t)
+	fork := f.Pin
+	deposit, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	payment := f.requireRelease(outpoint, firstFee)
+	f.MineBranch(fork, 20, deposit)
+	f.AnchorHead()
+	f.MineBlocks(lendtest.SpentWindow+1, payment)
+	f.nodeByURL["liar"], f.config.RPCURLs = lyingNode{Node: f.Node, hidesPayouts: true}, []string{"liar", "honest"}
+	f.replaceDisk()
+	require.Empty(t, f.runRounds())
+	f.MineBlocks(1)
+	require.Empty(t, f.runRounds())
+	f.requirePayoutStatus(lend.PayoutPaid, outpoint)
+	require.Empty(t, f.custodian.listOpenPayouts())
 }

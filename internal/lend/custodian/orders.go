@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
@@ -37,20 +39,62 @@ func (m *failureMarker[Subject]) recordFailure(subject Subject) (isRepeated bool
 // listNewPayouts sets watchedOutputs, and returns what the node reports of the payouts after the
 // verified ones. On failure it returns those that it has read.
 func (c *custodian) listNewPayouts(ctx context.Context, s session) (views []contracts.PayoutView, err error) {
+	defer func() { c.watchPayouts(s, views) }()
+	for {
+		page, err := s.lend.ListPayouts(ctx, uint64(len(c.state.Payouts)+len(views)))
+		for index := range page {
+			page[index].PayeeScript, page[index].SurplusScript = nil, nil // They would retain the whole reply.
+		}
+		if views = append(views, page...); err != nil || len(page) < lend.PayoutPageLength || len(views) >= maxListedPayouts {
+			return views, err
+		}
+	}
+}
+
+// watchPayouts watches the open payouts, and those in the last list of each node. views is that of s.
+func (c *custodian) watchPayouts(s session, views []contracts.PayoutView) {
+	listedHeights := make(map[external.OutputID]external.Height)
+	for _, view := range views {
+		listedHeights[view.Deposit.OutputId] = c.getWatchHeight(view.Deposit.OutputId)
+	}
+	s.listedHeights = listedHeights
 	c.watchedOutputs, c.openPayouts = make(map[external.OutputID]bool), make(map[external.OutputID]*payout)
 	for _, p := range c.state.Payouts {
 		if !c.isPaid(p) {
 			c.watchedOutputs[p.OutputID], c.openPayouts[p.OutputID] = true, p
 		}
 	}
-	for {
-		page, err := s.lend.ListPayouts(ctx, uint64(len(c.state.Payouts)+len(views)))
-		for index, view := range page {
-			c.watchedOutputs[view.Deposit.OutputId] = true
-			page[index].PayeeScript, page[index].SurplusScript = nil, nil // They would retain the whole reply.
+	for _, progress := range c.progressByURL {
+		for id := range progress.listedHeights {
+			c.watchedOutputs[id] = true
 		}
-		if views = append(views, page...); err != nil || len(page) < lend.PayoutPageLength || len(views) >= maxListedPayouts {
-			return views, err
+	}
+}
+
+// getWatchHeight returns the height above which the scan has watched the output of an unverified payout.
+func (c *custodian) getWatchHeight(id external.OutputID) external.Height {
+	for _, progress := range c.progressByURL {
+		if height, isListed := progress.listedHeights[id]; isListed {
+			return height
+		}
+	}
+	return c.state.Cursor.Height
+}
+
+// appendPayout sets RescanHeight if the payout may have been superfinal before any node listed it.
+func (c *custodian) appendPayout(order lend.PayoutOrder) {
+	p, genesisHeight := &payout{PayoutOrder: order}, c.Network.External.Pin().Height
+	c.state.Payouts, c.watchedOutputs[order.OutputID] = append(c.state.Payouts, p), true
+	watchHeight, paymentFloor := c.getWatchHeight(order.OutputID), genesisHeight
+	if localHeight := protocol.Height(order.LocalHeight); localHeight > c.TrustedBlock.Height {
+		covering, _ := c.verifier.FindFirstAnchor(localHeight)
+		paymentFloor = max(covering.ExternalHeight, genesisHeight)
+	}
+	if watchHeight > paymentFloor {
+		// The first anchor may be one that the state has not kept.
+		p.RescanHeight = max(paymentFloor-min(paymentFloor, anchorIntervalBlocks), genesisHeight, 1)
+		for _, progress := range c.progressByURL {
+			progress.affectedPayouts[order.OutputID] = common.Hash{}
 		}
 	}
 }
@@ -97,7 +141,7 @@ func (c *custodian) verifyPayouts(ctx context.Context, s session) error {
 			}
 			return fmt.Errorf("payout %d: %w", index, err)
 		}
-		c.state.Payouts = append(c.state.Payouts, &payout{PayoutOrder: order})
+		c.appendPayout(order)
 	}
 	return nil
 }
@@ -134,7 +178,7 @@ func (c *custodian) acceptRecordedPayouts(ctx context.Context, s session, superf
 		}
 		for offset, order := range page.Orders {
 			if page.StartIndex+offset == len(c.state.Payouts) {
-				c.state.Payouts = append(c.state.Payouts, &payout{PayoutOrder: order})
+				c.appendPayout(order)
 			}
 		}
 		c.state.RecordedPages = c.state.RecordedPages[1:]

@@ -69,7 +69,7 @@ func (t paymentTerms) buildPayment(policy FeePolicy, sendCount int) (*wire.MsgTx
 }
 
 func (t paymentTerms) signPayment(ctx context.Context, signer Signer, payment *wire.MsgTx) error {
-	deposit := wire.NewTxOut(int64(t.PayeeValue+t.SurplusValue+t.MigrationFee), t.scheme.BuildOutputScript(t.Account))
+	deposit := wire.NewTxOut(int64(t.GetDepositValue()), t.scheme.BuildOutputScript(t.Account))
 	return signer.signTransaction(ctx, payment, deposit, t.scheme.BuildWitnessScript(t.Account))
 }
 

@@ -33,6 +33,9 @@ type payout struct {
 	lend.PayoutOrder
 	// Highest is the attempt with the highest fee, from which a restart continues.
 	Highest attempts
+	// RescanHeight is the external height from which the scan may have missed the payment, or 0. Those blocks
+	// are searched again once a node reports that the output is not payable.
+	RescanHeight external.Height
 
 	// recordedView is from a verified receipt, and has the terms that no event states. It is nil before the first attempt.
 	recordedView *contracts.PayoutView
@@ -42,7 +45,8 @@ type payout struct {
 	// attemptsByURL paces each node separately, so that the status that one node reports delays no other's attempts.
 	attemptsByURL map[string]attempts
 	// sendHeights holds the external height at which each txid was last sent.
-	sendHeights map[chainhash.Hash]external.Height
+	sendHeights  map[chainhash.Hash]external.Height
+	creditSearch creditSearch
 }
 
 // attempts paces the work on an open payout.
@@ -63,6 +67,7 @@ func (c *custodian) recordPayments(height external.Height, transaction *btcutil.
 	for _, input := range transaction.MsgTx().TxIn {
 		if id := external.NewOutputID(input.PreviousOutPoint); c.watchedOutputs[id] {
 			c.state.PaymentHeights[id] = height
+			c.state.recordCreditableOutput(id, transaction)
 			c.Logger.Info("payment is mined", "output", input.PreviousOutPoint, "txid", transaction.Hash().String(), "external_height", height)
 		}
 	}
@@ -146,6 +151,10 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 	}
 	last, height := p.attemptsByURL[s.url], c.state.Cursor.Height
 	if status != lend.PayoutPayable {
+		if p.RescanHeight > 0 {
+			c.state.scheduleRescan(p.RescanHeight)
+			p.RescanHeight = 0
+		}
 		skipCount := min(last.skipCount+1, maxRetryBlocks)
 		p.attemptsByURL[s.url] = attempts{NextHeight: height + external.Height(skipCount), skipCount: skipCount, reportedStatus: status}
 		return nil
@@ -156,6 +165,9 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 		}
 	}
 	p.LocalHeight = cmp.Or(p.LocalHeight, p.recordedView.LocalHeight) // The state file of version 1 lacks it.
+	if isWaiting, err := c.hasUnsentParent(ctx, s, index); isWaiting || err != nil {
+		return err
+	}
 	if err := c.sendPayment(ctx, s, p, last.SendCount); err != nil {
 		p.attemptsByURL[s.url] = attempts{SendCount: last.SendCount, NextHeight: height + 1, failure: err}
 		return err
@@ -171,12 +183,33 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 	return nil
 }
 
+// hasUnsentParent reports whether the payout at index spends the output of a migration that is neither mined
+// nor sent. No fee could get its payment mined. Once the migration is sent, the fee pays for both.
+func (c *custodian) hasUnsentParent(ctx context.Context, s session, index int) (bool, error) {
+	child := c.state.Payouts[index]
+	for parentIndex, parent := range c.state.Payouts[:index] {
+		if parent.MigrationFee == 0 || parent.Account != child.Account || parent.PayeeValue != child.GetDepositValue() ||
+			len(parent.sendHeights) > 0 || c.isPaid(parent) {
+			continue
+		}
+		if parent.recordedView == nil {
+			if err := c.recordViews(ctx, s, parentIndex); err != nil {
+				return false, err
+			}
+		}
+		if external.NewOutputID(lend.GetSuccessor(*parent.recordedView)) == child.OutputID {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 func (c *custodian) sendPayment(ctx context.Context, s session, p *payout, sendCount int) error {
 	terms, err := c.completeTerms(p.PayoutOrder, *p.recordedView)
 	if err != nil {
 		return err
 	}
-	transaction, fee, err := terms.buildPayment(c.Fees, sendCount)
+	transaction, fee, err := c.selectPayment(ctx, s, p, terms, sendCount)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 // the most that one round searches.
 const rescanBlocks = 144
 
-// rescanRange holds the scanned external blocks above Floor, up to Last, that may pay scripts which were unknown then.
+// rescanRange holds the scanned external blocks above Floor, up to Last, that may pay scripts or spend outputs which were unknown then.
 type rescanRange struct{ Floor, Last external.Height }
 
 // scheduleRescan adds the scanned blocks above height, and the rescanBlocks up to it.
@@ -31,7 +31,7 @@ func (s *state) truncateRescans(height external.Height) {
 	}
 }
 
-// rescanDeposits searches the highest scheduled blocks. Unlike a lower cursor, it leaves the anchors and payments of
+// rescanDeposits searches the highest scheduled blocks. Unlike a lower cursor, it leaves the anchors of
 // those blocks, whose verification may need history that is now pruned.
 // It returns the last failure, whose block stays scheduled.
 func (c *custodian) rescanDeposits(ctx context.Context, s session) (lastErr error) {
@@ -50,6 +50,7 @@ func (c *custodian) rescanDeposits(ctx context.Context, s session) (lastErr erro
 			continue
 		}
 		for _, transaction := range block.Transactions() {
+			c.recordPayments(height, transaction)
 			c.recordDeposits(height, transaction)
 		}
 		c.state.completeRescan(height)

@@ -1,0 +1,163 @@
+package custodian
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
+)
+
+// replacePayment returns the second payment of the only open payout, which has twice the first fee.
+func (f *fixture) replacePayment() *wire.MsgTx {
+	require.Len(f.t, f.runRounds(), 1)
+	f.MineBlocks(resendBlocks)
+	payments := f.runRounds()
+	require.Len(f.t, payments, 1)
+	return payments[0]
+}
+
+func TestCreditedSurplusKeepsItsTxidAfterAReorg(t *testing.T) {
+	t.Parallel()
+	releaseSurplus := func(f *fixture, surplus wire.OutPoint) {
+		f.requireSuccess(f.borrower.RequestRelease(f.t.Context(), external.NewOutputID(surplus), payeeScript))
+	}
+	for name, useSurplus := range map[string]func(*fixture, wire.OutPoint){
+		"in the position":    func(*fixture, wire.OutPoint) {},
+		"pending release":    releaseSurplus,
+		"superfinal release": func(f *fixture, surplus wire.OutPoint) { releaseSurplus(f, surplus); f.AnchorHead() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, outpoint := f.creditDeposit()
+			f.liquidateDeposit(outpoint)
+			payment := f.replacePayment()
+			fork := f.Pin
+			f.MineBlocks(lend.MinConfirmations, payment)
+			f.runRounds()
+			f.requireState(lend.DepositCredited, externaltest.GetOutpoint(payment, 1))
+			useSurplus(f, externaltest.GetOutpoint(payment, 1))
+			f.reorganizeChain(fork)
+			if name == "superfinal release" {
+				f.AnchorHead()
+			}
+
+			f.config.Fees.MinFeeRate = 5
+			f.replaceDisk()
+			for attempt := range 3 {
+				f.requirePayment(outpoint, payment.TxOut...)
+				f.MineBlocks((attempt + 1) * resendBlocks)
+			}
+		})
+	}
+}
+
+func TestCreditedPaymentToADepositAddressKeepsItsTxidAfterAReorg(t *testing.T) {
+	t.Parallel()
+	for name, isRegistered := range map[string]bool{"registered payee and lost state": true, "unregistered payee": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, outpoint := f.creditDeposit()
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), f.scheme.BuildOutputScript(f.operator.Address())))
+			f.AnchorHead()
+			payment := f.replacePayment()
+			fork := f.Pin
+			f.MineBlocks(lend.MinConfirmations, payment)
+			f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, externaltest.GetOutpoint(payment, 0)))
+			f.runRounds()
+			f.reorganizeChain(fork)
+			if f.restartWithState(); isRegistered {
+				f.writeAccounts(f.operator.Address().Hex())
+				f.replaceDisk()
+			}
+			f.requirePayment(outpoint, payment.TxOut...)
+		})
+	}
+}
+
+func TestFeeRisesAfterAReorgOfAPaymentThatHadNoCredit(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.creditDeposit()
+	f.liquidateDeposit(outpoint)
+	payments, fork := f.runRounds(), f.Pin
+	f.MineBlocks(1, payments...)
+	f.runRounds()
+	f.reorganizeChain(fork)
+	require.EqualValues(t, 0.85*coin-2*firstFee, f.replacePayment().TxOut[0].Value)
+}
+
+func TestEveryPaymentIsRebuiltFromEachOfItsOutputs(t *testing.T) {
+	t.Parallel()
+	values := []uint64{0, 300, 546, 900, 1500, 3000, coin}
+	for _, payeeValue := range values {
+		for _, surplusValue := range values {
+			terms := paymentTerms{PayoutOrder: lend.PayoutOrder{PayeeScript: payeeScript, PayeeValue: payeeValue, SurplusValue: surplusValue}, surplusScript: attackerScript}
+			for index := range 12 {
+				payment, _, err := terms.buildPayment(FeePolicy{MinFeeRate: 1 + int64(index%3)*3, MaxFee: 2000}, index/3)
+				if err != nil {
+					continue
+				}
+				for vout, output := range payment.TxOut {
+					credit := creditedOutput{external.NewOutputID(externaltest.GetOutpoint(payment, vout)), uint64(output.Value)}
+					require.Equal(t, payment.TxOut, terms.rebuildOutputs(t.Context(), credit, 4000), "payee %d, surplus %d, index %d", payeeValue, surplusValue, index)
+				}
+			}
+		}
+	}
+}
+
+func TestCreditSelectsNoPaymentOutsideTheTerms(t *testing.T) {
+	const maxFee = 2000
+	terms := paymentTerms{PayoutOrder: lend.PayoutOrder{PayeeScript: payeeScript, PayeeValue: coin}}
+	for _, output := range []*wire.TxOut{wire.NewTxOut(coin-maxFee-1, payeeScript), wire.NewTxOut(coin-1, payeeScript), wire.NewTxOut(coin-firstFee, attackerScript)} {
+		id := external.NewOutputID(wire.OutPoint{Hash: lend.BuildPayment(terms.outpoint, output).TxHash()})
+		require.Nil(t, terms.rebuildOutputs(t.Context(), creditedOutput{id, uint64(output.Value)}, maxFee))
+	}
+}
+
+func TestPaymentWaitsUntilTheMigrationOfItsInputIsSent(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.creditDeposit()
+	f.addKey()
+	approvalErr := errors.New("not approved")
+	f.config.Signers = append(f.config.Signers, newApprovingSigner(f.config.Key, func(wire.OutPoint) error { return approvalErr }))
+	f.restartWithState()
+	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), external.NewOutputID(outpoint), firstFee))
+	view, err := f.operator.GetPayout(t.Context(), external.NewOutputID(outpoint))
+	require.NoError(t, err)
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(lend.GetSuccessor(view)), payeeScript))
+	f.AnchorHead()
+	for attempt := range 3 {
+		require.Empty(t, f.runRounds())
+		f.MineBlocks((attempt + 1) * resendBlocks)
+	}
+	approvalErr = nil
+	for _, expectedFee := range []int64{firstFee, 2 * firstFee} {
+		payments := append(f.runRounds(), f.runRounds()...)
+		require.Len(t, payments, 2)
+		require.Contains(t, [][]*wire.TxOut{payments[0].TxOut, payments[1].TxOut}, []*wire.TxOut{wire.NewTxOut(coin-firstFee-expectedFee, payeeScript)})
+		f.MineBlocks(resendBlocks)
+	}
+}
+
+func TestSurplusIsCreditedOnceIfANewBranchHasAReplacedPayment(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.creditDeposit()
+	f.liquidateDeposit(outpoint)
+	payments := f.runRounds()
+	f.MineBlocks(resendBlocks)
+	fork, creditCount := f.Pin, 0
+	for index, payment := range append(payments, f.runRounds()...) {
+		f.MineBranch(fork, lend.MinConfirmations+index, payment)
+		f.runRounds()
+		if _, err := f.borrower.GetDeposit(t.Context(), externaltest.GetOutpoint(payment, 1)); err == nil {
+			creditCount++
+		}
+	}
+	knownbug.ExpectFailure(t, "actual  : 2", func(t testing.TB) { require.Equal(t, 1, creditCount) })
+}
