@@ -16,6 +16,6 @@ So the rule holds after a lost state file, with other fee flags and for a second
 **Still open.** A payment that was replaced with a higher fee has two signed versions. If the new branch of a deep reorg holds the other one, its surplus is credited as a new deposit, as after any depositor's
 double spend of that depth. The two credits never count together. No custodian can revoke a signature, and the contract cannot see a transaction's inputs.
 
-**Cost.** Three local transactions for each attempt of a payment with a surplus or a P2WSH payee. The fee of a repeated payment no longer rises; a release of its surplus pays for both.
+**Cost.** The benchmark's checker now counts the queries of the two further recorded views. Three local transactions for each attempt of a payment with a surplus or a P2WSH payee. The fee of a repeated payment no longer rises; a release of its surplus pays for both.
 
 **Tests.** `TestCreditedSurplusKeepsItsTxidAfterAReorg`, `TestCreditedPaymentToADepositAddressKeepsItsTxidAfterAReorg`, and `TestSurplusIsCreditedOnceIfANewBranchHasAReplacedPayment`, which is expected to fail.

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node/external"
@@ -63,6 +65,18 @@ func (c *custody) checkPayments() check.Verdict {
 	h.Network.HasCustodian, h.InjectedSpends = true, c.injectedSpends
 	_, verdicts := c.checkHistory(c.t, h)
 	return verdicts[check.PayoutOnce]
+}
+
+func TestQueriesOfRecordedViewsAreCounted(t *testing.T) {
+	c := newCustody(t)
+	for _, input := range [][]byte{
+		lendBinding.PackListPayouts(common.Big1, common.Big32), lendBinding.PackGetPosition(c.Accounts[2].Address),
+		lendBinding.PackGetPayout(external.NewOutputID(c.payments[0].TxIn[0].PreviousOutPoint)), lendBinding.PackGetPayout(external.NewOutputID(c.credited)),
+	} {
+		c.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(c.book.Lend, input)...))
+	}
+	_, verdicts := c.checkHistory(t, c.buildHistory())
+	require.Empty(t, verdicts[check.QueryAnswers].Violations)
 }
 
 func TestPayoutOnce(t *testing.T) {

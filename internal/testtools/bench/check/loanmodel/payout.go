@@ -17,7 +17,11 @@ var payeeScriptClasses = []txscript.ScriptClass{
 	txscript.PubKeyHashTy, txscript.ScriptHashTy, txscript.WitnessV0PubKeyHashTy, txscript.WitnessV0ScriptHashTy, txscript.WitnessV1TaprootTy,
 }
 
-var listPayoutsSelector = crypto.Keccak256([]byte("listPayouts(uint256,uint256)"))[:selectorBytes]
+var (
+	listPayoutsSelector = crypto.Keccak256([]byte("listPayouts(uint256,uint256)"))[:selectorBytes]
+	getPayoutSelector   = crypto.Keccak256([]byte("getPayout(bytes32)"))[:selectorBytes]
+	getPositionSelector = crypto.Keccak256([]byte("getPosition(address)"))[:selectorBytes]
+)
 
 // Payout is a PayoutCreated event.
 type Payout struct {
@@ -108,14 +112,22 @@ func decodeRefreshPayout(arguments *decoder) *Call {
 	}}
 }
 
-// CountViewQueries returns the queries of a call of Dolmen Lend's listPayouts with input, and 0 for any other input.
+// CountViewQueries returns the queries of a call of Dolmen Lend's listPayouts, getPayout or getPosition with input,
+// and 0 for any other input.
 func (m *Model) CountViewQueries(input []byte) uint64 {
-	const queriesPerPayout = 2 // for the deposit and for the status
-	data, isList := bytes.CutPrefix(input, listPayoutsSelector)
-	if !isList {
-		return 0
+	const (
+		queriesPerPayout  = 2 // for the deposit and for the status
+		queriesPerDeposit = 2 // for the collateral and for the deposit
+	)
+	arguments := decoder{data: input[min(selectorBytes, len(input)):]}
+	switch {
+	case bytes.HasPrefix(input, listPayoutsSelector):
+		startIndex, maxCount := arguments.readUint(64), arguments.readUint(64)
+		return queriesPerPayout * min(maxCount, m.payoutCount-min(m.payoutCount, startIndex))
+	case bytes.HasPrefix(input, getPayoutSelector) && m.payoutOutputs[arguments.readWord()] != nil:
+		return queriesPerPayout
+	case bytes.HasPrefix(input, getPositionSelector):
+		return queriesPerDeposit * uint64(len(m.positions[arguments.readAddress()].deposits))
 	}
-	arguments := decoder{data: data}
-	startIndex, maxCount := arguments.readUint(64), arguments.readUint(64)
-	return queriesPerPayout * min(maxCount, m.payoutCount-min(m.payoutCount, startIndex))
+	return 0
 }
