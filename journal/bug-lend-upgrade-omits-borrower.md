@@ -10,8 +10,8 @@
 `--accounts` is listed at every run, which repairs an earlier omission. With a single `--rpc` node, completeness still rests on that node: a proof would need every header and receipt since the deployment.
 The tester's script waits for contract version 2, so it was run as a copy that waits for version 3.
 
-**Elsewhere.** `migrate` and `retire-custodian-key` also acted on one list, and now take the union.
+**Elsewhere.** `migrate` and `retire-custodian-key` also acted on one list, and now read it from verified receipts.
 
 **Cost.** Two more transactions. The command fails while too few nodes answer.
 
-**Tests.** `TestOneNodeCannotOmitAnAccountFromAnUpgrade`, `TestRepeatedUpgradeListsAnOmittedAccount`.
+**Tests.** `TestOneNodeCannotOmitAnAccountFromAnUpgrade`, `TestRepeatedUpgradeListsAnOmittedAccount`, and `TestOnlyNodeCannotOmitAnAccountFromAnUpgrade`, which is expected to fail.

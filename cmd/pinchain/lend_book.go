@@ -35,16 +35,12 @@ func (s *lendSession) loadKnownAccounts() ([]common.Address, error) {
 
 // visitPositions fails if it may have missed an account, unless --accounts is given.
 func (s *lendSession) visitPositions(ctx context.Context, visit func(lend.Position)) error {
-	return s.visitPositionsAt(ctx, s.reader, visit)
-}
-
-func (s *lendSession) visitPositionsAt(ctx context.Context, reader *lend.Reader, visit func(lend.Position)) error {
 	accounts, err := s.loadKnownAccounts()
 	if err != nil {
 		return err
 	}
 	book := lend.NewBook(accounts)
-	if err = book.VisitPositions(ctx, reader, visit); err == nil && !book.IsComplete() && s.accountsPath == "" {
+	if err = book.VisitPositions(ctx, s.reader, visit); err == nil && !book.IsComplete() && s.accountsPath == "" {
 		return lend.ErrAccountsPruned
 	}
 	return err

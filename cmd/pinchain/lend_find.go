@@ -39,7 +39,7 @@ func (s *lendSession) findOutputs(ctx context.Context, args []string, blockCount
 	}
 	config := locate.Config{Reader: s.reader, Accounts: append(accounts, knownAccounts...), BlockCount: blockCount}
 	scope := "the node only; blocks above the pin and uncredited outputs of an address need --external-peer"
-	if _, err := s.directory.ReadEndpoints(); blockCount > 0 && (err == nil || len(s.externalPeers) > 0) {
+	if blockCount > 0 && s.hasExternalPeers() {
 		if _, config.Chain, err = s.syncFollower(ctx, "find"); err != nil {
 			return err
 		}

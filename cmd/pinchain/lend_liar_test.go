@@ -11,6 +11,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -28,12 +29,20 @@ type lyingNode struct {
 	wordIndex int
 	word      common.Hash
 	nonceLag  uint64
+	// output replaces the whole answer, unless it is nil.
+	output []byte
 }
 
 func (n lyingNode) CallContract(ctx context.Context, message ethereum.CallMsg, number *big.Int) ([]byte, error) {
 	output, err := n.lendFixture.CallContract(ctx, message, number)
-	if method, exists := contracts.NewDolmenLend().GetABI().Methods[n.viewName]; exists && err == nil && bytes.HasPrefix(message.Data, method.ID) {
-		copy(output[n.wordIndex*common.HashLength:], n.word[:])
+	for _, contract := range []abi.ABI{contracts.NewDolmenLend().GetABI(), contracts.NewIExternalChain().GetABI()} {
+		if method, exists := contract.Methods[n.viewName]; !exists || !bytes.HasPrefix(message.Data, method.ID) {
+			continue
+		} else if n.output != nil {
+			return n.output, nil
+		} else if err == nil {
+			copy(output[n.wordIndex*common.HashLength:], n.word[:])
+		}
 	}
 	return output, err
 }
@@ -51,8 +60,10 @@ func (n lyingNode) SendTransactionVerified(ctx context.Context, transaction *typ
 	return n.lendFixture.SendTransactionVerified(ctx, transaction)
 }
 
-func (n lyingNode) executeCommand(commandLine string) error {
-	command := newLendCommand(func(context.Context, []string, string) (lendNode, error) { return n, nil })
+func (n lyingNode) executeCommand(commandLine string) error { return n.executeAtNode(n, commandLine) }
+
+func (n lyingNode) executeAtNode(node lendNode, commandLine string) error {
+	command := newLendCommand(func(context.Context, []string, string) (lendNode, error) { return node, nil })
 	command.SetOut(n.t.Output())
 	command.SilenceUsage, command.SilenceErrors = true, true
 	command.SetArgs(append([]string{"--dir", string(n.directory)}, strings.Fields(commandLine)...))
@@ -65,6 +76,12 @@ func (f *lendFixture) creditDeposit() wire.OutPoint {
 	outpoint, err := lend.ParseOutpoint(output)
 	require.NoError(f.t, err)
 	return outpoint
+}
+
+func (f *lendFixture) getDepositScript() []byte {
+	script, err := lend.ParseExternalAddress(f.requireOutput("address", "bcrt1q"), f.External.Params)
+	require.NoError(f.t, err)
+	return script
 }
 
 func (f *lendFixture) addKey() {
@@ -109,6 +126,34 @@ func TestNodeCannotCauseAMigration(t *testing.T) {
 	deposit := f.creditDeposit()
 	require.NoError(t, lyingNode{lendFixture: f, viewName: "listPositions", wordIndex: keyVersionWordIndex}.executeCommand("migrate"))
 	f.requireOutput("output "+deposit.String(), "credited")
+}
+
+func TestOnlyNodeCannotOmitAMigration(t *testing.T) {
+	f := newLendFixture(t)
+	deposit := f.creditDeposit()
+	f.addKey()
+	emptyPage := make([]byte, 3*common.HashLength)
+	emptyPage[common.HashLength-1], emptyPage[2*common.HashLength-1] = 64, 96
+	require.NoError(t, lyingNode{lendFixture: f, viewName: "listPositions", output: append(emptyPage, make([]byte, common.HashLength)...)}.executeCommand("migrate"))
+	f.requireOutput("output "+deposit.String(), "migrated")
+}
+
+func TestRetirementWaitsForTheReleaseOfASmallSurplus(t *testing.T) {
+	f := newLendFixture(t)
+	surplus, seized := wire.NewTxOut(1_000, f.getDepositScript()), f.creditDeposit()
+	for _, commandLine := range []string{"borrow 33333", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
+		f.requireOutput(commandLine, "receipt verified")
+	}
+	payment := lend.BuildPayment(seized, surplus)
+	f.addKey()
+	f.MineBlocks(lend.MinConfirmations, payment)
+	_, err := f.runCommand("retire-custodian-key 0")
+	require.ErrorContains(t, err, "1 liquidations owe a surplus")
+	const countWordIndex = 1
+	err = lyingNode{lendFixture: f, viewName: "listPayouts", wordIndex: countWordIndex}.executeCommand("retire-custodian-key 0")
+	require.ErrorContains(t, err, "1 liquidations owe a surplus", "the only node hides the payout")
+	f.requireOutput("release "+payment.TxID()+":0 "+lendPayeeAddress, "DepositReleased")
+	f.requireOutput("retire-custodian-key 0", "retired=true")
 }
 
 func TestReleaseRefusesAnAddressThatDecodesToAnother(t *testing.T) {

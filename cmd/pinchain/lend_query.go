@@ -15,6 +15,11 @@ import (
 func (s *lendSession) newQueryVerbs() []*cobra.Command {
 	payouts := s.newVerb("payouts", "List releases and liquidations with their payment status", s.printPayouts)
 	payouts.Flags().Uint64("start", 0, "index of the first payout")
+	waitPayout := s.newVerb("wait-payout OUTPUT", "Show progress until a released or seized output is paid", s.waitForPayment)
+	keys := s.newVerb("keys", "List the custodian keys, and what each still controls", s.printKeys)
+	for _, verb := range []*cobra.Command{payouts, waitPayout, keys} {
+		s.addExternalPeerFlag(verb.Flags())
+	}
 	return []*cobra.Command{
 		s.newVerb("status", "Show the contract's addresses, pool, price and parameters", s.printStatus),
 		s.newVerb("address [ACCOUNT]", "Print an account's deposit address on the external chain", s.printDepositAddress),
@@ -24,8 +29,8 @@ func (s *lendSession) newQueryVerbs() []*cobra.Command {
 		s.newFindVerb(),
 		s.newVerb("output OUTPUT", "Show the state of a credited output", s.printOutput),
 		payouts,
-		markLongRunning(s.newVerb("wait-payout OUTPUT", "Show progress until a released or seized output is paid", s.waitForPayment)),
-		markLongRunning(s.addAccountsFlag(s.newVerb("keys", "List the custodian keys, and what each still controls", s.printKeys))),
+		markLongRunning(waitPayout),
+		markLongRunning(s.addAccountsFlag(keys)),
 		s.newReconcileVerb(),
 	}
 }
@@ -147,18 +152,18 @@ func (s *lendSession) printPayouts(ctx context.Context, _ []string) error {
 	if err != nil {
 		return err
 	}
-	payoutCount := 0
-	if err := s.reader.VisitPayouts(ctx, startIndex, func(index uint64, payout contracts.PayoutView) {
-		s.printPayout(index, payout)
-		payoutCount++
-	}); err != nil {
+	payouts, err := s.listPayouts(ctx, startIndex)
+	if err != nil {
 		return err
 	}
-	s.printField("payouts listed", payoutCount)
+	for offset, payout := range payouts {
+		s.printPayout(startIndex+uint64(offset), payout)
+	}
+	s.printField("payouts listed", len(payouts))
 	return nil
 }
 
-func (s *lendSession) printPayout(index uint64, payout contracts.PayoutView) {
+func (s *lendSession) printPayout(index uint64, payout *contracts.PayoutView) {
 	s.printField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, recorded in block %d", lend.PayoutStatus(payout.Status), payout.LocalHeight))
 	if lend.PayoutStatus(payout.Status) == lend.PayoutUnpayable {
 		s.printField("caution", "a reorg removed the output's block; it is unpaid only if `lend reconcile` says orphaned")

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/spf13/cobra"
 
@@ -45,14 +43,13 @@ func (s *lendSession) retireKey(ctx context.Context, args []string) (*types.Rece
 		return nil, fmt.Errorf("key version %d is the newest: run add-custodian-key first", keyVersion)
 	}
 	if !s.isFlagSet("force") && !s.isFlagSet("undo") {
-		counts, err := lend.CollectCurrentAnswers(ctx, s.client, func(ctx context.Context, reader *lend.Reader) (int, error) {
-			return reader.CountUncreditedSurpluses(ctx, schemes[keyVersion])
-		})
+		count, err := s.client.NewVerifiedReader().CountUncreditedSurpluses(ctx, schemes[keyVersion])
 		if err != nil {
 			return nil, err
 		}
-		if count := slices.Max(counts); count > 0 {
-			return nil, fmt.Errorf("%d liquidations owe a surplus to key version %d that is not credited yet: wait until each is paid and claimed, or give --force", count, keyVersion)
+		if count > 0 {
+			return nil, fmt.Errorf("%d liquidations owe a surplus to key version %d that is not credited yet: "+
+				"wait until each is paid and claimed, or released if it is below min-deposit, or give --force", count, keyVersion)
 		}
 	}
 	return s.client.SetKeyRetired(ctx, keyVersion, !s.isFlagSet("undo"))
@@ -92,35 +89,13 @@ func (s *lendSession) selectMigrations(ctx context.Context, args []string) (depo
 		deposit, err := s.findDeposit(ctx, args[0])
 		return []contracts.DepositView{deposit}, err
 	}
-	hasOldKey := func(deposit contracts.DepositView) bool {
-		return int(deposit.KeyVersion) < len(s.reader.Deployment.CustodianKeys)-1
-	}
-	lists, err := lend.CollectCurrentAnswers(ctx, s.client, func(ctx context.Context, reader *lend.Reader) (outpoints []wire.OutPoint, err error) {
-		err = s.visitPositionsAt(ctx, reader, func(position lend.Position) {
-			for _, deposit := range position.Deposits {
-				if hasOldKey(deposit) {
-					outpoints = append(outpoints, lend.GetOutpoint(deposit))
-				}
+	err = s.client.NewVerifiedReader().VisitListedPositions(ctx, func(position lend.Position) {
+		for _, deposit := range position.Deposits {
+			if int(deposit.KeyVersion) < len(s.reader.Deployment.CustodianKeys)-1 {
+				deposits = append(deposits, deposit)
 			}
-		})
-		return outpoints, err
-	})
-	// The union omits no deposit, and a verified read removes each that a node has invented.
-	isChecked := make(map[wire.OutPoint]bool)
-	for _, outpoints := range lists {
-		for _, outpoint := range outpoints {
-			if isChecked[outpoint] {
-				continue
-			}
-			deposit, err := s.client.NewVerifiedReader().GetDeposit(ctx, outpoint)
-			if lend.IsRevert(err, "UnknownDeposit") || (err == nil && !hasOldKey(deposit)) {
-				break // This list is a liar's.
-			} else if err != nil {
-				return nil, err
-			}
-			isChecked[outpoint], deposits = true, append(deposits, deposit)
 		}
-	}
+	})
 	return deposits, err
 }
 
@@ -135,12 +110,14 @@ func (s *lendSession) printKeys(ctx context.Context, _ []string) error {
 	}); err != nil {
 		return err
 	}
-	if err := s.reader.VisitPayouts(ctx, 0, func(_ uint64, payout contracts.PayoutView) {
+	payouts, err := s.listPayouts(ctx, 0)
+	if err != nil {
+		return err
+	}
+	for _, payout := range payouts {
 		if lend.PayoutStatus(payout.Status) != lend.PayoutPaid {
 			payoutCounts[payout.Deposit.KeyVersion]++
 		}
-	}); err != nil {
-		return err
 	}
 	table := newTable(s.command)
 	fmt.Fprintln(table, "VERSION\tRETIRED\tDEPOSITS\tVALUE\tUNPAID PAYOUTS\tPUBLIC KEY")

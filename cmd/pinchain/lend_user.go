@@ -2,10 +2,10 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -140,28 +140,31 @@ func (s *lendSession) auditPositions(ctx context.Context, args []string) (*types
 	return nil, s.client.AuditInBatches(ctx, accounts, s.printReceipt)
 }
 
-func (s *lendSession) requestRelease(ctx context.Context, args []string) (*types.Receipt, error) {
+func (s *lendSession) requestRelease(ctx context.Context, args []string) (receipt *types.Receipt, _ error) {
 	deposit, payeeScript, err := s.parsePayout(ctx, args)
+	if err == nil {
+		receipt, err = s.client.RequestRelease(ctx, deposit.OutputId, payeeScript)
+	}
 	if lend.IsRevert(err, "UnknownDeposit") && payeeScript != nil {
 		return s.releaseSmallOutput(ctx, args[0], payeeScript, err)
-	} else if err != nil {
-		return nil, err
 	}
-	return s.client.RequestRelease(ctx, deposit.OutputId, payeeScript)
+	return receipt, err
 }
 
-// releaseSmallOutput returns unknownErr unless the output pays an address of the signing account. The contract
-// checks the key version that the node's answer selects.
+// releaseSmallOutput tries each key version, so that no node selects one. It returns unknownErr unless the
+// output pays an address of the signing account.
 func (s *lendSession) releaseSmallOutput(ctx context.Context, text string, payeeScript []byte, unknownErr error) (*types.Receipt, error) {
-	outpoint, parseErr := lend.ParseOutpoint(text)
-	output, readErr := s.reader.GetOutput(ctx, outpoint)
-	schemes, schemesErr := s.reader.ListDepositSchemes()
-	for _, scheme := range schemes {
-		if output.ScriptHash == sha256.Sum256(scheme.BuildOutputScript(s.client.Address())) {
-			return s.client.ReleaseSmallOutput(ctx, scheme.KeyVersion, outpoint, payeeScript)
+	outpoint, err := lend.ParseOutpoint(text)
+	if err != nil {
+		return nil, err
+	}
+	for keyVersion := range slices.Backward(s.client.Deployment.CustodianKeys) {
+		receipt, err := s.client.ReleaseSmallOutput(ctx, uint8(keyVersion), outpoint, payeeScript)
+		if !lend.IsRevert(err, "ScriptMismatch", "OutputNotFound") {
+			return receipt, err
 		}
 	}
-	return nil, errors.Join(unknownErr, parseErr, readErr, schemesErr)
+	return nil, unknownErr
 }
 
 func (s *lendSession) liquidateDeposit(ctx context.Context, args []string) (*types.Receipt, error) {

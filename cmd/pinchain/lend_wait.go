@@ -101,28 +101,36 @@ func (s *lendSession) confirmPayment(ctx context.Context, id external.OutputID) 
 
 // waitForPayment follows the payout of the argument OUTPUT until it is paid.
 func (s *lendSession) waitForPayment(ctx context.Context, args []string) error {
-	deposit, err := s.findDeposit(ctx, args[0])
+	outpoint, err := lend.ParseOutpoint(args[0])
 	if err != nil {
 		return err
 	}
+	spends := spendSearch{lendSession: s}
+	defer spends.close()
 	err = s.pollProgress(ctx, func() (string, error) {
-		payout, err := s.reader.GetPayout(ctx, deposit.OutputId)
-		if s.client != nil && lend.IsRevert(err, "UnknownPayout") {
+		payout, err := s.reader.PollPayout(ctx, outpoint)
+		if s.client != nil && lend.IsRevert(err, "UnknownDeposit", "UnknownPayout") {
 			return "the node has not reached the block of the receipt", nil
+		} else if err != nil {
+			return "", err
 		}
 		switch lend.PayoutStatus(payout.Status) {
 		case lend.PayoutPending:
-			return fmt.Sprintf("block %d is not superfinal", payout.LocalHeight), err
+			return fmt.Sprintf("block %d is not superfinal", payout.LocalHeight), nil
 		case lend.PayoutPayable:
-			return "the payout is superfinal, and the pin has not reached the custodian's payment", err
+			return "the payout is superfinal, and the pin has not reached the custodian's payment", nil
 		case lend.PayoutPaid:
-			return s.confirmPayment(ctx, deposit.OutputId)
-		default:
-			return "a reorg has removed the output's block; `lend reconcile` tells whether it was mined again and paid", err
+			return s.confirmPayment(ctx, external.NewOutputID(outpoint))
 		}
+		if err := spends.correctStatuses(ctx, &payout); err != nil {
+			return "a reorg has removed the output's block, and the search for its payment failed: " + err.Error(), nil
+		} else if lend.PayoutStatus(payout.Status) != lend.PayoutPaid {
+			return "a reorg has removed the output's block; `lend reconcile` tells whether it was mined again and paid", nil
+		}
+		return "", nil
 	})
 	if err == nil {
-		s.printLine("The payout of %s is paid.", lend.GetOutpoint(deposit))
+		s.printLine("The payout of %s is paid.", outpoint)
 	}
 	return err
 }

@@ -96,8 +96,18 @@ func (r *Reader) listPositions(ctx context.Context, startIndex, count int) (posi
 
 // VisitPositions calls visit with each position. Each page is read at the block that is then the latest.
 func (b *Book) VisitPositions(ctx context.Context, r *Reader, visit func(Position)) error {
+	return visitPositionPages(func(index int) ([]Position, error) { return b.ListPositions(ctx, r, index) }, visit)
+}
+
+// VisitListedPositions is Book.VisitPositions for version 2 and later. It never relies on events, so for a
+// verified reader no node can omit a position.
+func (r *Reader) VisitListedPositions(ctx context.Context, visit func(Position)) error {
+	return visitPositionPages(func(index int) ([]Position, error) { return r.listPositions(ctx, index, PositionPageLength) }, visit)
+}
+
+func visitPositionPages(listPage func(startIndex int) ([]Position, error), visit func(Position)) error {
 	for index := 0; ; index += PositionPageLength {
-		positions, err := b.ListPositions(ctx, r, index)
+		positions, err := listPage(index)
 		for _, position := range positions {
 			visit(position)
 		}

@@ -101,7 +101,7 @@ func (c *Client) AuditInBatches(ctx context.Context, accounts []common.Address, 
 func (c *Client) ReleaseSmallOutput(ctx context.Context, keyVersion uint8, outpoint wire.OutPoint, payeeScript []byte) (*types.Receipt, error) {
 	receipt, err := c.sendToLend(ctx, lendBinding.PackReleaseSmallOutput(keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
 	if IsRevert(err, "") {
-		return nil, fmt.Errorf("%w, and a contract below version %d cannot release it: run `pinchain lend upgrade`", newRevertError("UnknownDeposit", nil), replaceParametersVersion)
+		return nil, fmt.Errorf("%w, and a contract below version %d cannot release an output below min-deposit: for that, run `pinchain lend upgrade`", newRevertError("UnknownDeposit", nil), replaceParametersVersion)
 	}
 	return receipt, err
 }
@@ -149,6 +149,12 @@ func (c *Client) SetPrice(ctx context.Context, price *big.Int) (*types.Receipt, 
 	if err == nil && slices.Min(versions) < accountListVersion {
 		err = c.checkPriceChange(ctx, price)
 	}
+	if IsRevert(err, "PriceChangeTooLarge") {
+		// Only a later version can prove itself, because version 1 lacks the view.
+		if version, readErr := c.NewVerifiedReader().GetVersion(ctx); readErr == nil && version >= accountListVersion {
+			err = nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -168,8 +174,8 @@ func (c *Client) checkPriceChange(ctx context.Context, price *big.Int) error {
 
 // ForcePrice is SetPrice without the bound on the change. It needs RoleAdmin, or RolePriceFeed for version 1.
 func (c *Client) ForcePrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
-	receipt, err := c.sendToCurrentVersion(ctx, lendBinding.PackForcePrice(price))
-	if errors.Is(err, ErrUpgradeRequired) {
+	receipt, err := c.sendToLend(ctx, lendBinding.PackForcePrice(price))
+	if IsRevert(err, "") {
 		return c.sendToLend(ctx, lendBinding.PackSetPrice(price))
 	}
 	return receipt, err

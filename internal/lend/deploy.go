@@ -173,6 +173,10 @@ func Deploy(ctx context.Context, node Node, operatorKey *ecdsa.PrivateKey, param
 
 // FetchDeployment asks node to describe the deployment at contract. The answer is not verified.
 func FetchDeployment(ctx context.Context, node Node, contract common.Address) (Deployment, error) {
+	return QueryAnyNode(ctx, node, func(ctx context.Context, node Node) (Deployment, error) { return readDeployment(ctx, node, contract) })
+}
+
+func readDeployment(ctx context.Context, node Node, contract common.Address) (Deployment, error) {
 	token, err := readContract(ctx, node, contract, lendBinding.PackGetToken(), lendBinding.UnpackGetToken)
 	if err != nil {
 		return Deployment{}, fmt.Errorf("read the Dolmen Lend contract %s: %w", contract, err)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // member serializes the requests of a group to one test node. Its fields from isPaused on are faults.
@@ -109,4 +110,13 @@ func TestRepeatedUpgradeListsAnOmittedAccount(t *testing.T) {
 	f.requireSuccess(lend.NewClient(member{Node: f.Node, mutex: new(sync.Mutex), omitsLogs: true}, f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context()))
 	f.requireSuccess(f.operator.UpgradeContract(t.Context(), f.borrower.Address()))
 	f.requireAccounts(f.borrower.Address())
+}
+
+func TestOnlyNodeCannotOmitAnAccountFromAnUpgrade(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployReleased)
+	f.creditDeposits(coin)
+	f.requireSuccess(lend.NewClient(member{Node: f.Node, mutex: new(sync.Mutex), omitsLogs: true}, f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context()))
+	positions, err := lend.NewBook(nil).ListPositions(t.Context(), f.operator.Reader, 0)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "but has 0", func(t testing.TB) { require.Len(t, positions, 1) })
 }

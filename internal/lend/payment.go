@@ -11,6 +11,10 @@ const (
 	PaymentVirtualBytes = 175
 	// MigrationVirtualBytes is that bound for a migration.
 	MigrationVirtualBytes = 132
+	// MinOutputValue is the highest relay dust threshold of any address type.
+	MinOutputValue = 546
+	// minReleaseValue is the contract's MIN_RELEASE_VALUE.
+	minReleaseValue = MinOutputValue + PaymentVirtualBytes
 	// OverdueBlocks is the number of external blocks after the first anchor of its block at which an
 	// unpaid payout is overdue. A payment normally follows within 11, and its fourth fee within 28.
 	OverdueBlocks = 30

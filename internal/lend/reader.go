@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
@@ -70,6 +71,30 @@ func GetOutpoint(deposit contracts.DepositView) wire.OutPoint {
 // GetPayout returns the payout of a released or seized deposit.
 func (r *Reader) GetPayout(ctx context.Context, id external.OutputID) (contracts.PayoutView, error) {
 	return readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetPayout(id), lendBinding.UnpackGetPayout)
+}
+
+// PollPayout asks all nodes for the payout of outpoint, and returns the answer with the most frequent status. A tie
+// favors PAID, so a node can neither hide a payment nor outvote the others; the result still needs a confirmation.
+func (r *Reader) PollPayout(ctx context.Context, outpoint wire.OutPoint) (contracts.PayoutView, error) {
+	deployment := r.Deployment
+	views, err := pollNodes(ctx, r.node, func(ctx context.Context, node Node) (contracts.PayoutView, error) {
+		reader := NewReader(node, deployment)
+		deposit, err := reader.GetDeposit(ctx, outpoint)
+		if err != nil {
+			return contracts.PayoutView{}, err
+		}
+		view, err := reader.GetPayout(ctx, deposit.OutputId)
+		view.Deposit = deposit
+		return view, err
+	})
+	if err != nil {
+		return contracts.PayoutView{}, err
+	}
+	scoreByStatus := map[uint8]int{uint8(PayoutPaid): 1}
+	for _, view := range views {
+		scoreByStatus[view.Status] += 2
+	}
+	return slices.MaxFunc(views, func(a, b contracts.PayoutView) int { return scoreByStatus[a.Status] - scoreByStatus[b.Status] }), nil
 }
 
 // ListPayouts returns the payouts from startIndex on. The last page is shorter than PayoutPageLength.

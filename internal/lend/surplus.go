@@ -9,8 +9,8 @@ import (
 	"github.com/pinchain/pinchain/contracts"
 )
 
-// CountUncreditedSurpluses counts the liquidations that owe a claimable surplus to an address of scheme, and
-// whose borrower has no deposit that is this surplus.
+// CountUncreditedSurpluses counts the liquidations that owe to an address of scheme a surplus that can be claimed
+// or released, and whose borrower has no deposit that is this surplus.
 func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositScheme) (count int, _ error) {
 	parameters, err := r.GetParameters(ctx)
 	if err != nil {
@@ -32,7 +32,7 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 		if PayoutStatus(payout.Status) != PayoutPaid {
 			count++
 			continue
-		} else if payout.SurplusValue < parameters.MinDepositValue {
+		} else if payout.SurplusValue < max(MinOutputValue, min(parameters.MinDepositValue, minReleaseValue)) {
 			continue
 		}
 		position, err := r.GetPosition(ctx, payout.Deposit.Account)

@@ -36,6 +36,23 @@ func TestDepositIsClaimedWhenDeepRegisteredAndUnpaused(t *testing.T) {
 	require.Empty(t, f.custodian.state.Deposits)
 }
 
+func TestCoinbaseDepositIsClaimedWhenMatureAndPaid(t *testing.T) {
+	f := newFixture(t)
+	block := f.External.MineCustomBlock(f.Pin, func(block *wire.MsgBlock) {
+		block.Transactions[0].TxOut[0] = wire.NewTxOut(coin, f.scheme.BuildOutputScript(f.borrower.Address()))
+	})
+	outpoint := wire.OutPoint{Hash: block.Transactions[0].TxHash()}
+	f.MineBranch(block, 98)
+	f.runRounds()
+	f.requireState(0, outpoint)
+	f.MineBlocks(1)
+	f.runRounds()
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), payeeScript))
+	f.MineBlocks(1) // An anchor spends the coinbase output that has just matured.
+	f.AnchorHead()
+	f.requireRelease(outpoint, firstFee)
+}
+
 func TestReorgIsAuditedUntilTheDepositIsRestored(t *testing.T) {
 	f := newFixture(t)
 	fork := f.Pin

@@ -12,8 +12,7 @@ import (
 
 const (
 	paymentVirtualBytes = lend.PaymentVirtualBytes
-	// minOutputValue is the highest relay dust threshold of any address type.
-	minOutputValue = 546
+	minOutputValue      = lend.MinOutputValue
 	// maxFeeDoublings takes every valid FeePolicy to its MaxFee, without overflow.
 	maxFeeDoublings = 32
 )

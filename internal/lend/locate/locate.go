@@ -20,9 +20,10 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/follower"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
 )
 
-// probedOutputCount is the number of outputs of a transaction that the node is asked for, beside those that the scan finds.
+// probedOutputCount is the number of indexes that are searched for an evicted deposit whose transaction is absent. No list has those.
 const probedOutputCount = 256
 
 // Query selects outputs by Txid, or else by Scripts, which are those of one account.
@@ -58,6 +59,8 @@ type search struct {
 	ownerByScriptHash map[[sha256.Size]byte]*Owner
 	outputs           map[wire.OutPoint]*Output
 	hasReadBook       bool
+	// tip is nil without a Chain.
+	tip *headertree.Node
 }
 
 // FindOutputs returns the outputs that match query. Of a transaction that pays a known deposit
@@ -67,7 +70,7 @@ func FindOutputs(ctx context.Context, config Config, query Query) ([]*Output, er
 	if err != nil {
 		return nil, err
 	}
-	s := &search{config, query, schemes, make(map[[sha256.Size]byte]*Owner), make(map[wire.OutPoint]*Output), false}
+	s := &search{config, query, schemes, make(map[[sha256.Size]byte]*Owner), make(map[wire.OutPoint]*Output), false, nil}
 	for _, account := range s.Accounts {
 		s.addAccount(account)
 	}
@@ -100,19 +103,26 @@ func (s *search) addAccount(account common.Address) {
 // script that belongs to none of Accounts.
 func (s *search) findOwner(ctx context.Context, scriptHash [sha256.Size]byte) (_ *Owner, err error) {
 	if s.ownerByScriptHash[scriptHash] == nil && !s.hasReadBook {
-		s.hasReadBook = true
-		err = lend.NewBook(nil).VisitPositions(ctx, s.Reader, func(p lend.Position) { s.addAccount(p.Account) })
+		err = s.readBook(ctx, func(contracts.DepositView) {})
 	}
 	return s.ownerByScriptHash[scriptHash], err
+}
+
+// readBook adds the account of each position, and calls visit with its deposits.
+func (s *search) readBook(ctx context.Context, visit func(contracts.DepositView)) error {
+	s.hasReadBook = true
+	return lend.NewBook(nil).VisitPositions(ctx, s.Reader, func(p lend.Position) {
+		s.addAccount(p.Account)
+		for _, deposit := range p.Deposits {
+			visit(deposit)
+		}
+	})
 }
 
 // addNodeOutputs adds the outputs that the node may know at any age: those of Txid, or the credits of Scripts.
 func (s *search) addNodeOutputs(ctx context.Context) error {
 	if s.query.Txid != nil {
-		for vout := range uint32(probedOutputCount) {
-			s.addOutput(wire.OutPoint{Hash: *s.query.Txid, Index: *cmp.Or(s.query.Vout, &vout)})
-		}
-		return nil
+		return s.addTransactionOutputs(ctx, *s.query.Txid)
 	}
 	owner, err := s.findOwner(ctx, sha256.Sum256(s.query.Scripts[0]))
 	if err != nil || owner == nil {
@@ -134,6 +144,55 @@ func (s *search) addNodeOutputs(ctx context.Context) error {
 	return s.Reader.VisitPayouts(ctx, 0, func(_ uint64, p contracts.PayoutView) { addDeposit(p.Deposit) })
 }
 
+// addTransactionOutputs takes the outputs of txid from its block. Without that, it takes those at the pin and in the loan book.
+func (s *search) addTransactionOutputs(ctx context.Context, txid chainhash.Hash) error {
+	if s.query.Vout != nil {
+		s.addOutput(wire.OutPoint{Hash: txid, Index: *s.query.Vout})
+	}
+	if len(s.outputs) > 0 {
+		return nil
+	}
+	confirmations, err := s.Reader.GetConfirmations(ctx, txid)
+	if err == nil && confirmations > 0 {
+		if s.scanPinnedBlock(ctx, confirmations); len(s.outputs) > 0 {
+			return nil
+		}
+		var outpoints []wire.OutPoint
+		outpoints, err = s.Reader.ListPinnedOutputs(ctx, txid)
+		for _, outpoint := range outpoints {
+			s.addOutput(outpoint)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for vout := range uint32(probedOutputCount) {
+		s.addOutput(wire.OutPoint{Hash: txid, Index: vout})
+	}
+	addDeposit := func(d contracts.DepositView) {
+		if outpoint := lend.GetOutpoint(d); outpoint.Hash == txid {
+			s.addOutput(outpoint)
+		}
+	}
+	if err := s.readBook(ctx, addDeposit); err != nil {
+		return err
+	}
+	return s.Reader.VisitPayouts(ctx, 0, func(_ uint64, p contracts.PayoutView) { addDeposit(p.Deposit) })
+}
+
+// scanPinnedBlock scans the block that has confirmations at the pin, if an external peer serves it.
+func (s *search) scanPinnedBlock(ctx context.Context, confirmations uint32) {
+	if s.tip == nil {
+		return
+	}
+	pin, err := s.Reader.GetPin(ctx)
+	if height := pin.Height + 1 - confirmations; err == nil && height <= uint32(s.tip.Height()) {
+		if block, err := s.Chain.FetchBlock(ctx, s.tip.Ancestor(external.Height(height))); err == nil {
+			s.ConnectBlock(external.Height(height), block)
+		}
+	}
+}
+
 func (s *search) classifyOutputs(ctx context.Context) error {
 	for _, output := range s.outputs {
 		if err := s.classifyOutput(ctx, output); err != nil {
@@ -152,7 +211,7 @@ func (s *search) scanChain(ctx context.Context) error {
 		return err
 	}
 	start := tip.Ancestor(tip.Height() - external.Height(min(uint32(tip.Height()), s.BlockCount)))
-	_, err = s.Chain.Scan(ctx, new(follower.NewCursor(start.Ref())), s)
+	s.tip, err = s.Chain.Scan(ctx, new(follower.NewCursor(start.Ref())), s)
 	return err
 }
 

@@ -1,0 +1,55 @@
+package lend
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/node/external"
+)
+
+const (
+	// maxTransactionOutputs outputs of 9 bytes fill an external block.
+	maxTransactionOutputs = 1_000_000 / 9
+	// outputBatchLength queries need under 2 million gas.
+	outputBatchLength = 4096
+	// summaryStatusOffset is the byte with the status in the first word of a result of getOutputBatch.
+	summaryStatusOffset = 11
+)
+
+// GetReorg returns the reorg of the pin at index.
+func (r *Reader) GetReorg(ctx context.Context, index uint64) (contracts.IExternalChainReorg, error) {
+	return readContract(ctx, r.node, system.Address, externalBinding.PackGetReorg(index), externalBinding.UnpackGetReorg)
+}
+
+// GetConfirmations returns the confirmations of txid at the pin, or 0 if all of its outputs are absent.
+func (r *Reader) GetConfirmations(ctx context.Context, txid chainhash.Hash) (uint32, error) {
+	result, err := readContract(ctx, r.node, system.Address, externalBinding.PackGetConfirmations(external.ToDisplayOrder(txid)), externalBinding.UnpackGetConfirmations)
+	return result.Confirmations, err
+}
+
+// ListPinnedOutputs returns the outputs of txid that are not absent at the pin. No query tells their count,
+// so it asks for every index that a transaction can have.
+func (r *Reader) ListPinnedOutputs(ctx context.Context, txid chainhash.Hash) (outpoints []wire.OutPoint, _ error) {
+	displayTxid := external.ToDisplayOrder(txid)
+	for firstVout := uint32(0); firstVout < maxTransactionOutputs; firstVout += outputBatchLength {
+		var queries []byte
+		for offset := range uint32(outputBatchLength) {
+			queries = binary.BigEndian.AppendUint32(append(queries, displayTxid[:]...), firstVout+offset)
+		}
+		words, err := readContract(ctx, r.node, system.Address, externalBinding.PackGetOutputBatch(queries), externalBinding.UnpackGetOutputBatch)
+		if err != nil {
+			return nil, err
+		}
+		for offset := range min(len(words)/2, outputBatchLength) {
+			if external.Status(words[2*offset][summaryStatusOffset]) != external.StatusAbsent {
+				outpoints = append(outpoints, wire.OutPoint{Hash: txid, Index: firstVout + uint32(offset)})
+			}
+		}
+	}
+	return outpoints, nil
+}
