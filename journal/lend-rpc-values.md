@@ -8,7 +8,7 @@ A list is verified page by page. Only the accounts of version 1 have no view, so
 | Value | Use | What one node could do | Now |
 |---|---|---|---|
 | Pending nonce | Signed; the addresses of a deployment | Repeat an old transaction, or make one execute later | Random access list; the nonce that t+1 nodes have reached |
-| Gas estimate, base fee, tip | Signed | Make the transaction fail | Medians; gas and tip stay capped |
+| Gas estimate, base fee, tip | Signed | Make the transaction fail | Medians, or [an empty transaction](bug-lend-false-quote.md) in a dispute; gas and tip stay capped |
 | Revert of an estimate | Final error; the trigger of an approval | Refuse any command | t+1 nodes, or all that answer. Nothing was signed. |
 | Revert of a repeated call | Text beside a verified failure | Give a wrong reason | Checked with the other nodes |
 | `getDeposit`: output id | Signed | Choose the deposit | Computed locally |

@@ -107,7 +107,7 @@ func (f *custodianFlags) connectNodes() (*client.MultiClient, error) {
 	for _, url := range urls {
 		verifierByURL[url] = verifier.CopyAtGenesis()
 	}
-	f.config.TrustCheckpoint = verifier.TrustCheckpoint
+	f.config.TrustCheckpoint, f.config.AllNodes = verifier.TrustCheckpoint, newNodeGroup(nodes, len(urls), verifier)
 	f.config.Dial = func(ctx context.Context, url string) (custodian.Node, error) {
 		connection, err := client.DialWithVerifier(ctx, url, verifierByURL[url])
 		return &routedNode{connection, nodes, slices.Index(urls, url)}, err

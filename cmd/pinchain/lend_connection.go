@@ -30,11 +30,15 @@ func dialLendNode(_ context.Context, urls []string, genesisPath string) (lendNod
 	if err != nil {
 		return nil, err
 	}
-	members := make([]lend.Node, len(urls))
+	return &lendConnection{newNodeGroup(nodes, len(urls), verifier), nodes}, nil
+}
+
+func newNodeGroup(nodes *client.MultiClient, nodeCount int, verifier *client.Verifier) *lend.NodeGroup {
+	members := make([]lend.Node, nodeCount)
 	for index := range members {
 		members[index] = memberNode{nodes, index, verifier}
 	}
-	return &lendConnection{lend.NewNodeGroup(members...), nodes}, nil
+	return lend.NewNodeGroup(members...)
 }
 
 func (c *lendConnection) Close() { c.nodes.Close() }

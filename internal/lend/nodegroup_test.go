@@ -2,9 +2,12 @@ package lend_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/big"
+	"slices"
 	"sync"
 	"testing"
 
@@ -27,6 +30,9 @@ type member struct {
 	refusal                              error
 	nonceOffset                          int
 	gasShift                             uint
+	// gas and baseFee replace the true values, unless they are zero.
+	gas     uint64
+	baseFee *big.Int
 }
 
 func serveRequest[Result any](ctx context.Context, m member, answer func() (Result, error)) (result Result, _ error) {
@@ -50,7 +56,14 @@ func (m member) CallContract(ctx context.Context, message ethereum.CallMsg, numb
 
 func (m member) EstimateGas(ctx context.Context, message ethereum.CallMsg) (uint64, error) {
 	gas, err := serveRequest(ctx, m, func() (uint64, error) { return m.Node.EstimateGas(ctx, message) })
-	return gas >> m.gasShift, err
+	return cmp.Or(m.gas, gas>>m.gasShift), err
+}
+
+func (m member) HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error) {
+	header, err := m.Node.HeaderByNumber(ctx, number)
+	header = types.CopyHeader(header)
+	header.BaseFee = cmp.Or(m.baseFee, header.BaseFee)
+	return header, err
 }
 
 func (m member) PendingNonceAt(ctx context.Context, account common.Address) (uint64, error) {
@@ -95,6 +108,43 @@ func TestFaultyFirstNodeCannotPreventAnOperation(t *testing.T) {
 			f.requireSuccess(lend.NewClient(group, f.deployment, f.Accounts[0].Key).MigrateDeposit(t.Context(), id, migrationFee))
 		})
 	}
+}
+
+func TestOneLiarOfTwoNodesCannotPreventAnOperation(t *testing.T) {
+	t.Parallel()
+	for name, liar := range map[string]member{
+		"old nonce": {nonceOffset: -1}, "future nonce": {nonceOffset: 1}, "overflowing gas": {gas: math.MaxUint64/5*4 - 100_000},
+		"high base fee": {baseFee: new(big.Int).Lsh(common.Big1, 100)}, "low base fee": {baseFee: common.Big1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			liar.Node, liar.mutex = f.Node, new(sync.Mutex)
+			group := lend.NewNodeGroup(member{Node: f.Node, mutex: liar.mutex}, liar)
+			f.requireSuccess(lend.NewClient(group, f.deployment, f.Accounts[0].Key).Pause(t.Context()))
+		})
+	}
+}
+
+// feeCapRecorder retains the highest fee cap that was signed.
+type feeCapRecorder struct {
+	member
+	highestFeeCap *big.Int
+}
+
+func (r *feeCapRecorder) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	r.highestFeeCap = slices.MaxFunc([]*big.Int{r.highestFeeCap, transaction.GasFeeCap()}, (*big.Int).Cmp)
+	return r.member.SendTransactionVerified(ctx, transaction)
+}
+
+func TestFalseQuoteOfTheOwnNodeIsNotSigned(t *testing.T) {
+	f := newFixture(t)
+	liar := member{Node: f.Node, mutex: new(sync.Mutex), nonceOffset: 1000, baseFee: big.NewInt(1e15)}
+	honest, recorder := member{Node: f.Node, mutex: liar.mutex}, &feeCapRecorder{liar, common.Big0}
+	operator := lend.NewClient(recorder, f.deployment, f.Accounts[0].Key)
+	operator.CheckQuotesWith(lend.NewNodeGroup(liar, honest))
+	f.requireSuccess(operator.Pause(t.Context()))
+	require.Negative(t, recorder.highestFeeCap.Cmp(liar.baseFee))
 }
 
 func TestOneNodeCannotOmitAnAccountFromAnUpgrade(t *testing.T) {

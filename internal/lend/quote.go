@@ -25,6 +25,8 @@ const (
 type quote struct {
 	nonce, gas   uint64
 	tip, baseFee *big.Int
+	// disputing holds the quotes of all nodes if too few of them confirm the nonce and the base fee.
+	disputing []quote
 }
 
 // fetchQuote combines the quotes of all nodes that have reached minHeight. While they disagree on the
@@ -40,7 +42,7 @@ func fetchQuote(ctx context.Context, node Node, message ethereum.CallMsg, minHei
 		combined, err := combineQuotes(p.results, p.group.countToleratedLiars()), p.getError()
 		isSettled := err == nil && !slices.ContainsFunc(p.results, func(q quote) bool { return q.nonce > combined.nonce })
 		if isSettled || time.Now().After(deadline) {
-			return combined, err
+			return combined.markDispute(p.results, p.group.countToleratedLiars()), err
 		}
 		if !concurrency.Sleep(ctx, catchUpPollInterval) {
 			return quote{}, ctx.Err()

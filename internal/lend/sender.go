@@ -50,8 +50,11 @@ type sender struct {
 	address common.Address
 	// nonceMutex is held from reading a nonce until its transaction has an outcome.
 	nonceMutex sync.Mutex
-	// receiptHeight is the block of the last receipt.
-	receiptHeight uint64
+	// receiptHeight and receiptGasPrice are the block and the effective gas price of the last receipt.
+	receiptHeight   uint64
+	receiptGasPrice *big.Int
+	// witnessNodes is the argument of Client.CheckQuotesWith, or nil.
+	witnessNodes Node
 }
 
 func newSender(node Node, key *ecdsa.PrivateKey) *sender {
@@ -64,7 +67,8 @@ func (s *sender) sendCall(ctx context.Context, call Call) (*types.Receipt, error
 	return receipt, err
 }
 
-// sendCallAtNonce takes the account's next nonce if fixedNonce is nil. It also returns the nonce that it used.
+// sendCallAtNonce takes the account's next nonce if fixedNonce is nil, as it must be before the first receipt.
+// It also returns the nonce that it used.
 func (s *sender) sendCallAtNonce(ctx context.Context, call Call, fixedNonce *uint64) (*types.Receipt, uint64, error) {
 	s.nonceMutex.Lock()
 	defer s.nonceMutex.Unlock()
@@ -72,6 +76,13 @@ func (s *sender) sendCallAtNonce(ctx context.Context, call Call, fixedNonce *uin
 	q, err := fetchQuote(ctx, s.node, message, s.receiptHeight)
 	if err != nil {
 		return nil, 0, err
+	}
+	if q = s.checkQuote(ctx, q); q.disputing != nil && fixedNonce != nil {
+		q.baseFee = s.receiptGasPrice
+	} else if q.disputing != nil {
+		if q, err = s.settleDispute(ctx, q); err != nil {
+			return nil, 0, err
+		}
 	}
 	if fixedNonce != nil {
 		q.nonce = *fixedNonce
@@ -89,7 +100,7 @@ func (s *sender) executeMessage(ctx context.Context, message ethereum.CallMsg, q
 	if err != nil {
 		return nil, err
 	}
-	s.receiptHeight = receipt.BlockNumber.Uint64()
+	s.receiptHeight, s.receiptGasPrice = receipt.BlockNumber.Uint64(), receipt.EffectiveGasPrice
 	if receipt.Status == types.ReceiptStatusSuccessful {
 		return receipt, nil
 	}
@@ -108,6 +119,7 @@ func (s *sender) signTransaction(message ethereum.CallMsg, q quote) (*types.Tran
 	if limit := big.NewInt(maxGasTip); q.tip.Cmp(limit) > 0 {
 		q.tip = limit
 	}
+	q.gas = min(q.gas, params.MaxTxGas)
 	var salt common.Address
 	_, _ = rand.Read(salt[:]) // It never returns an error.
 	return types.SignNewTx(s.key, s.node.Verifier().Signer(), &types.DynamicFeeTx{

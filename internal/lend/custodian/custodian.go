@@ -74,7 +74,9 @@ type Config struct {
 	// RPCURLs lists at least one node, and none twice. Dial connects to one of them.
 	RPCURLs []string
 	Dial    func(ctx context.Context, url string) (Node, error)
-	Chain   *follower.Follower
+	// AllNodes is the group of RPCURLs, which checks the nonce and the base fee that one of them quotes.
+	AllNodes lend.Node
+	Chain    *follower.Follower
 	// TrustedBlock is that of verify.Verifier.
 	TrustedBlock protocol.Checkpoint
 	// TrustCheckpoint is client.Verifier.TrustCheckpoint of the verifier that all nodes share for sent transactions.
@@ -269,6 +271,7 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 	}
 	defer s.node.Close()
 	s.lend = lend.NewClient(s.node, c.Deployment, crypto.ToECDSAUnsafe(c.Key.Serialize()))
+	s.lend.CheckQuotesWith(c.AllNodes)
 
 	// Payouts are listed before the scan, so that a scan of old blocks recognizes their payments.
 	listPayouts := func(ctx context.Context, _ session) (err error) {
