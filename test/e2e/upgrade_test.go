@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -72,9 +74,34 @@ func (r recordedDevnet) requireReceipts(t *testing.T, node *client.Client) {
 	}
 }
 
+// activateCurrentRules follows "Rolling upgrade" in docs/operations.md, and returns once the rules apply.
+func (d *runningDevnet) activateCurrentRules() {
+	var operators []*operator
+	for index := range 4 {
+		operators = append(operators, &operator{t: d.t, configPath: d.getConfigPath(index)})
+	}
+	node := d.dialValidator(0)
+	require.Less(d.t, waitForStatus(d.t, node, func(pinapi.NodeStatus) bool { return true }).RulesVersion, uint32(protocol.CurrentRulesVersion))
+	change := operators[0].proposeChange("--rules-version", fmt.Sprint(protocol.CurrentRulesVersion))
+	// If its recorded port is in use, the validator with the replaced key is unreachable for the probe.
+	operators[0].waitForCheck(change, `Ready +[34] of 4`)
+	change.addSignatures(operators[1:]...)
+	operators[0].runNetworkCommand(change.listSubmitArguments()...)
+	waitForStatus(d.t, node, func(status pinapi.NodeStatus) bool { return status.RulesVersion == uint32(protocol.CurrentRulesVersion) })
+}
+
 func TestKilledDevnetOfTheFirstReleaseResumesAndReplays(t *testing.T) {
+	checkUpgrade(t, "testdata/devnet-0.1.0.tar.zst")
+}
+
+func TestKilledDevnetOfTheSecondReleaseResumesAndReplays(t *testing.T) {
+	checkUpgrade(t, "testdata/devnet-171c36d.tar.zst")
+}
+
+// checkUpgrade follows the steps of CHANGELOG.md on the devnet in archivePath.
+func checkUpgrade(t *testing.T, archivePath string) {
 	runInParallel(t)
-	recorded := extractDevnet(t, "testdata/devnet-0.1.0.tar.zst")
+	recorded := extractDevnet(t, archivePath)
 	devnet := startDevnet(t, recorded.directory, "--custodian")
 
 	// A loan of the old contract is repaid, and a new deposit is credited.
@@ -85,6 +112,17 @@ func TestKilledDevnetOfTheFirstReleaseResumesAndReplays(t *testing.T) {
 	receipt, err := devnet.dialValidator(0).GetVerifiedReceipt(t.Context(), repayment)
 	require.NoError(t, err)
 	require.Greater(t, receipt.EffectiveGasPrice.Uint64(), protocol.GetCurrentRules().MinBaseFee)
+
+	devnet.activateCurrentRules()
+	devnet.runCommand("lend", "upgrade")
+	require.Regexp(t, `contract version:? +3\n`, devnet.runCommand("lend", "status"))
+	repayment = common.HexToHash(transactionHashPattern.FindString(devnet.runCommand("lend", "repay", "1")))
+	receipt, err = devnet.dialValidator(0).GetVerifiedReceipt(t.Context(), repayment)
+	require.NoError(t, err)
+
+	// The second payout was unpaid at the kill, and a new one follows the upgrade.
+	devnet.runCommand("lend", "release", outpoint, payeeAddress, "--wait")
+	waitForText(t, "held: 3, with 3 coin paid: 3, with 3 coin The loan book agrees", func() string { return strings.Join(strings.Fields(devnet.runCommand("lend", "reconcile")), " ") })
 
 	// Validator 3 was killed first, so it has to fetch blocks of the old rules.
 	validatorIndexes := []int{0, 3}

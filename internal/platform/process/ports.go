@@ -24,18 +24,11 @@ var (
 // ReserveAddresses returns count loopback TCP addresses on which nothing listens. No other call,
 // in any process, returns them while this process lives.
 func ReserveAddresses(count int) ([]string, error) {
-	reservationMutex.Lock()
-	defer reservationMutex.Unlock()
 	addresses := make([]string, 0, count)
 	start := rand.IntN(reservablePortCount)
 	for offset := 0; offset < reservablePortCount && len(addresses) < count; offset++ {
 		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstReservablePort+(start+offset)%reservablePortCount))
-		reservation, err := net.ListenPacket("udp", address)
-		if err != nil {
-			continue
-		}
-		reservations = append(reservations, reservation)
-		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
+		if ReserveAddress(address) {
 			addresses = append(addresses, address)
 		}
 	}
@@ -43,4 +36,17 @@ func ReserveAddresses(count int) ([]string, error) {
 		return nil, fmt.Errorf("found %d free loopback ports, expected %d", len(addresses), count)
 	}
 	return addresses, nil
+}
+
+// ReserveAddress is ReserveAddresses for one given address. It reports whether address was free.
+func ReserveAddress(address string) bool {
+	reservationMutex.Lock()
+	defer reservationMutex.Unlock()
+	reservation, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return false
+	}
+	reservations = append(reservations, reservation)
+	listener, err := net.Listen("tcp", address)
+	return err == nil && listener.Close() == nil
 }

@@ -47,7 +47,7 @@ type Network struct {
 	Validators []*Validator
 }
 
-// Start launches or resumes the devnet that Create wrote, on fresh ports, and returns once every
+// Start launches or resumes the devnet that Create wrote, on fresh RPC ports, and returns once every
 // validator answers at the latest block. ctx bounds only the start.
 func Start(ctx context.Context, directory layout.Directory, config StartConfig) (*Network, error) {
 	genesis, err := protocol.LoadNetwork(directory.GenesisPath())
@@ -83,6 +83,7 @@ func (n *Network) startValidators(count int, config StartConfig) error {
 	if config.FirstRPCAddress != "" {
 		topology.RPCAddresses[0] = config.FirstRPCAddress
 	}
+	topology.reuseMeshAddresses(n.Directory)
 	var rpcURLs []string
 	for index := range count {
 		if err := n.startValidator(index, topology.ConfigureValidator(index), config); err != nil {

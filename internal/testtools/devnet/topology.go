@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
@@ -37,6 +38,18 @@ func NewTopology(addresses, externalPeers []string) Topology {
 func ReserveTopology(validatorCount int, externalPeers []string) (Topology, error) {
 	addresses, err := process.ReserveAddresses(PortsPerValidator * validatorCount)
 	return NewTopology(addresses, externalPeers), err
+}
+
+// reuseMeshAddresses keeps each validator of directory on its previous mesh address, if that is free. After a
+// replacement of its key, the others know only the address that the change has recorded.
+func (t Topology) reuseMeshAddresses(directory layout.Directory) {
+	for index := range t.MeshAddresses {
+		var previous node.Config
+		_, configPath := NewValidatorSpec("", directory, index)
+		if configfile.ReadTOML(configPath, &previous) == nil && process.ReserveAddress(previous.Validators.ListenAddress) {
+			t.MeshAddresses[index] = previous.Validators.ListenAddress
+		}
+	}
 }
 
 // ConfigureValidator returns the configuration of the validator at index, for its directory in a devnet.

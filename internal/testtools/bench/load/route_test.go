@@ -32,7 +32,7 @@ func (feeOracle) GasPrice() hexutil.Uint64 { return 100 }
 
 // recordRefusedLoad runs plan against overloaded nodes, whose suggested tip rises at riseOffset.
 func recordRefusedLoad(t *testing.T, plan *Plan, riseOffset time.Duration) []*record.Submission {
-	submissions, _ := recordRefusedAttempts(t, plan, riseOffset, 4)
+	submissions, _ := recordRefusedAttempts(t, plan, riseOffset)
 	return submissions
 }
 
@@ -47,8 +47,8 @@ func (n recordingNode) SendRawTransactionWithProof(raw hexutil.Bytes) error {
 	return n.overloadedNode.SendRawTransactionWithProof(raw)
 }
 
-// recordRefusedAttempts returns the attempts as the generator recorded them, and as nodeCount nodes received them.
-func recordRefusedAttempts(t *testing.T, plan *Plan, riseOffset time.Duration, nodeCount int) (recorded, received []*record.Submission) {
+// recordRefusedAttempts returns the attempts as the generator recorded them, and as the nodes received them.
+func recordRefusedAttempts(t *testing.T, plan *Plan, riseOffset time.Duration) (recorded, received []*record.Submission) {
 	var recorder, arrivals memoryRecorder
 	verifier, err := client.LoadVerifier(plan.dataset.Directory().GenesisPath())
 	require.NoError(t, err)
@@ -59,7 +59,7 @@ func recordRefusedAttempts(t *testing.T, plan *Plan, riseOffset time.Duration, n
 	defer server.Close()
 	_, err = Run(t.Context(), Config{
 		Plan: plan, Clock: clock, Drain: 5 * time.Second, Count: 1,
-		URLs: slices.Repeat([]string{server.URL}, nodeCount), Verifier: verifier, Feed: new(Feed), Recorder: &recorder,
+		URLs: slices.Repeat([]string{server.URL}, 4), Verifier: verifier, Feed: new(Feed), Recorder: &recorder,
 	})
 	require.NoError(t, err)
 	server.Close() // It waits for the handlers that write to arrivals.
@@ -85,11 +85,11 @@ func TestRefusedTransactionIsReplacedOnceWhenTheSuggestionRises(t *testing.T) {
 	require.Equal(t, [][3]uint64{{0, 7, 107}, {0, 14, 120}}, slices.Compact(offers))
 }
 
-// With one node there is no hedge, so the order of arrival is the order of sending.
+// Without failover there is no hedge, so the order of arrival is the order of sending.
 func TestOlderOfferIsNotSentAfterItsReplacement(t *testing.T) {
 	t.Parallel()
-	plan := newTestPlan(t, "validators=1", "duration=1s", "load.rate=0", "load.fees.cap_factor=1", "load.clients.retry_refused=true")
-	_, received := recordRefusedAttempts(t, plan, time.Second, 1)
+	plan := newTestPlan(t, "duration=1s", "load.rate=0", "load.fees.cap_factor=1", "load.clients.retry_refused=true", "load.clients.failover=false")
+	_, received := recordRefusedAttempts(t, plan, time.Second)
 	require.Equal(t, [][3]uint64{{0, 7, 107}, {0, 14, 120}}, slices.Compact(listOffers(t, plan, received)))
 }
 
