@@ -87,7 +87,9 @@ func (d *runningDevnet) activateCurrentRules() {
 	operators[0].waitForCheck(change, `Ready +[34] of 4`)
 	change.addSignatures(operators[1:]...)
 	operators[0].runNetworkCommand(change.listSubmitArguments()...)
-	waitForStatus(d.t, node, func(status pinapi.NodeStatus) bool { return status.RulesVersion == uint32(protocol.CurrentRulesVersion) })
+	waitForStatus(d.t, node, func(status pinapi.NodeStatus) bool {
+		return status.RulesVersion == uint32(protocol.CurrentRulesVersion)
+	})
 }
 
 func TestKilledDevnetOfTheFirstReleaseResumesAndReplays(t *testing.T) {
