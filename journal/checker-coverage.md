@@ -47,8 +47,7 @@ An independent review of changed tests left these open.
 
 - `failover.toml` ends `extreme_messages` with a restart. Without one, the repaired validator stayed syncing for over two minutes, probably because its peers throttle the invalid messages that it had queued. `TestQueuedInvalidMessagesDelayARepairedPeerForUnderTwoMinutes` shows that delay on one link, as an expected failure.
 - It requires 3 junk payloads instead of 10, and bounds invalid proposals at 4 s for each short lie instead of 1.5 s over 35 s. `mission-faults.toml` has no invalid proposals or empty disk.
-- An invalid receipt proof is not held against a validator within 200 ms before its own lie starts. On separate machines such proofs were recorded 52 to 77 ms early. That fits clock skew, which was not measured.
-- The test of a replaced transaction compares its offers in any order, so it would miss a resend of the older one.
+- On several machines, an invalid receipt proof is [not held against a validator](bug-early-agreement-violations.md) within 200 ms before its own lie starts.
 - `mission-faults.toml` was cut from 675 to 480 s. It requires 2 junk payloads instead of 10, and lost the 16-block reorg. Its power loss and partition are 5 s shorter, their steady windows last 13 s instead of 18, and the healthy one 30 s instead of 40.
 - At half of the capacity, the pool's censoring test covers three leaders in a row. It covered six until the excuse was lowered again, which excuses the later ones.
 - `mission-faults.toml` and `capacity.toml` have not passed at any size.
@@ -69,4 +68,6 @@ An expected failure uses `knownbug.ExpectFailure`, and the weaker test remains b
 | The latency bound allows 100 ms before a hedge | `TestHotSenderUsesOneNodeAndLeavesAFaultyOne` | Passes. |
 | A refused sender with a backlog of over 6 s does not move | `TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOld` | Expected failure: the client has no such rule. |
 | An overload after a warm-up skips nothing | `TestOverloadAfterAWarmUpSkipsNoTransaction` | Passes. |
+| On one machine, an invalid proof just before a lie is a violation | `TestAgreement` | Passes. |
+| An older offer is not sent after its replacement | `TestOlderOfferIsNotSentAfterItsReplacement` | Passes. |
 | Each planted consensus bug is caught within 200 seeds | `TestPlantedBugsAreCaught` | Not tried. It searches 999 seeds, while the real code gets 200. |

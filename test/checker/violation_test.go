@@ -86,6 +86,10 @@ func TestAgreement(t *testing.T) {
 	s.requireViolation(t, "invalid proof", check.Agreement, "honest validator 0", func(h *history) {
 		h.Submissions[0].Receipt, h.Submissions[0].Error = nil, client.ErrInvalidProof.Error()
 	})
+	s.requireViolation(t, "invalid proof just before a lie", check.Agreement, "honest validator 0", func(h *history) {
+		h.Submissions[0].Receipt, h.Submissions[0].Error = nil, client.ErrInvalidProof.Error()
+		h.Faults = append(h.Faults, &record.Fault{Effect: record.EffectLying, Validators: []uint{0}, Start: h.Submissions[0].AnsweredAt.Add(time.Millisecond)})
+	})
 	s.requireViolation(t, "lie after its fault", check.Agreement, "validator 2", func(h *history) {
 		forgeHash(h)
 		h.addFault(record.EffectLying, 1, blockInterval, 2)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,6 +59,8 @@ type host struct {
 	finalHeight uint64
 	// downloadPublicFile is fault.Config.DownloadPublicFile.
 	downloadPublicFile func(ctx context.Context, index int, name string) error
+	// hostClockSkew is fault.Config.HostClockSkew.
+	hostClockSkew time.Duration
 	// lostValidators are those whose host stopped answering the coordinator.
 	lostValidators []uint
 
@@ -124,7 +127,7 @@ func (h *host) addValidator(index int) (*supervisor.Validator, error) {
 func (h *host) startInjector() (err error) {
 	config := fault.Config{
 		Schedule: h.schedule, Dataset: h.dataset, Validators: h.validators, URLs: h.listURLs("http"), Verifier: h.verifier, Record: h.record, Logger: h.Logger,
-		NodeExecutable: h.Node.Path, PublicDirectory: h.joinPath(publicResource), DownloadPublicFile: h.downloadPublicFile,
+		NodeExecutable: h.Node.Path, PublicDirectory: h.joinPath(publicResource), DownloadPublicFile: h.downloadPublicFile, HostClockSkew: h.hostClockSkew,
 	}
 	if h.simulator != nil {
 		config.Simulator = h.simulator.Controller()

@@ -106,7 +106,7 @@ func newRoleHost(ctx context.Context, s *scenario.Scenario, options Options, rol
 		return nil, err
 	}
 	r.name, r.topology = r.role.Name, r.Hosts.BuildTopology(r.role)
-	r.downloadPublicFile = r.downloadOperatorFile
+	r.downloadPublicFile, r.hostClockSkew = r.downloadOperatorFile, maxHostClockSkew
 	r.followerAddresses = r.Hosts.Coordinator.ListFollowerAddresses(s.FollowerCount)
 	// Adding to time.Now keeps the monotonic reading, so a step of the wall clock does not move the schedule.
 	r.clock.Start = time.Now().Add(time.Until(r.StartTime) + s.WarmUp.Duration)

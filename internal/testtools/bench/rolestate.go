@@ -17,6 +17,8 @@ const (
 	contactTimeout = time.Minute
 	// maxClockError bounds the difference between the clocks of a role and the coordinator.
 	maxClockError = 500 * time.Millisecond
+	// maxHostClockSkew is how far a generator's clock may be behind that of a validator which starts to lie.
+	maxHostClockSkew = 200 * time.Millisecond
 )
 
 // roleState only increases.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"hash/maphash"
 	"strings"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -65,14 +64,10 @@ func (c *checker) computeFingerprint(encoding []byte, sender common.Address, rec
 	return hash.Sum64()
 }
 
-// maxHostClockSkew is how far a generator's clock may be behind that of a validator which starts to lie.
-const maxHostClockSkew = 200 * time.Millisecond
-
 func (c *checker) checkSubmission(submission *record.Submission) {
 	receipt := submission.Receipt
 	if receipt == nil {
-		period := interval{submission.ScheduledAt, submission.AnsweredAt.Add(maxHostClockSkew)}
-		if strings.Contains(submission.Error, client.ErrInvalidProof.Error()) && !c.isLying(submission.Validator, period) {
+		if strings.Contains(submission.Error, client.ErrInvalidProof.Error()) && !c.isLying(submission.Validator, interval{submission.ScheduledAt, submission.AnsweredAt}) {
 			c.addViolation(Agreement, "at %s honest validator %d answered a submission with: %s", submission.AnsweredAt, submission.Validator, submission.Error)
 		}
 		return

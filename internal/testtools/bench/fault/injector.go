@@ -23,6 +23,8 @@ import (
 
 // Config describes one host of a run.
 type Config struct {
+	// HostClockSkew is how far the clock of a generator may be behind that of this process. It is 0 on one machine.
+	HostClockSkew time.Duration
 	Schedule *Schedule
 	Dataset  *dataset.Dataset
 	// Validators lists the local validators. None may have started: NewInjector changes their peer addresses.
@@ -218,6 +220,9 @@ func (r *faultRun) runProcessAction(ctx context.Context, action processAction, i
 // writeRecord tells the checker that effect applied to the validators at indexes from start until now.
 func (r *faultRun) writeRecord(effect record.Effect, start record.Time, indexes ...int) {
 	entry := &record.Fault{Name: r.Name, Effect: effect, Start: start, End: record.Now()}
+	if effect == record.EffectLying {
+		entry.Start = start.Add(-r.HostClockSkew)
+	}
 	for _, index := range indexes {
 		entry.Validators = append(entry.Validators, uint(index))
 	}
