@@ -116,6 +116,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		Network: e.network, Signer: e.signer, Mesh: e.mesh, Directory: v.config.GetCheckpointDirectory(),
 		Readiness: v.readiness, GetTopology: e.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		GetFinalized: v.payloads.Last().Load, Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
+		FetchCurrentHeight: func(ctx context.Context) (protocol.Height, error) { return e.changes.FetchCurrentHeight(ctx) },
 	}
 	var previousChanges *epochs.Service
 	if previous := v.getEpoch(); previous != nil {

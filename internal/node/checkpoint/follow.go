@@ -16,12 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-const (
-	// maxBlockAge bounds the delay that a Byzantine upstream validator can hide. It compares the
-	// clocks of different machines, so it is far above the tolerated skew.
-	maxBlockAge      = time.Minute
-	followRetryDelay = 100 * time.Millisecond
-)
+const followRetryDelay = 100 * time.Millisecond
 
 // followCertificates is Run for a follower, which receives no votes. It polls the latest certificate,
 // and compares it with its own block once that is executed.
@@ -58,7 +53,8 @@ func (t *Tracker) acceptLatestCertificate(ctx context.Context, latest protocol.C
 	if err != nil {
 		return err
 	}
-	if t.config.Now().Sub(time.Unix(int64(header.Time), 0)) < maxBlockAge {
+	t.age.blockTime.Store(time.Unix(int64(header.Time), 0))
+	if t.age.estimateAge(t.config.Now()) < maxBlockAge {
 		t.config.Readiness.RecordReport(report)
 	}
 	return t.publishCertified(latest)

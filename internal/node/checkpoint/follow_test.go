@@ -1,20 +1,21 @@
 package checkpoint
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/ordering"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestFollowerIsCurrentAtAnyTimestampThatVotersAccept(t *testing.T) {
 	_, _, validators := startValidators(t)
 	v := validators[0]
 	v.executed.Store(1)
-	v.elapsed.Store(2 * maxBlockAge)
+	v.elapsed.Store(maxBlockAge)
 	payload := &protocol.Payload{PayloadHeader: protocol.PayloadHeader{RulesVersion: protocol.RulesVersion, Timestamp: protocol.Timestamp(blockTime.UnixMilli())}}
 	voteErr := ordering.CheckClock(payload.Timestamp-1, payload, protocol.Timestamp(v.getTime().UnixMilli()))
 
@@ -22,7 +23,31 @@ func TestFollowerIsCurrentAtAnyTimestampThatVotersAccept(t *testing.T) {
 	vote, err := v.signBlock(1)
 	require.NoError(t, err)
 	require.NoError(t, follower.acceptLatestCertificate(t.Context(), protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint}, v.getTime()))
-	knownbug.ExpectFailure(t, "the follower refuses requests", func(t testing.TB) {
-		require.True(t, voteErr != nil || v.CheckCurrent() == nil, "voters accept a timestamp that is %s old, but the follower refuses requests", v.elapsed.Load())
-	})
+	require.True(t, voteErr != nil || v.CheckCurrent() == nil, "voters accept a timestamp that is %s old, but the follower refuses requests", v.elapsed.Load())
+}
+
+func TestFollowerWithAFastClockAnswersForAMinuteAfterEachConfirmation(t *testing.T) {
+	_, _, validators := startValidators(t)
+	v := validators[0]
+	follower := &Tracker{config: v.config, certifiedState: &certifiedState{store: v.store}}
+	acceptNextBlock := func(elapsed time.Duration) error {
+		v.elapsed.Store(elapsed)
+		v.executed.Store(v.executed.Load() + 1)
+		vote, err := v.signBlock(v.executed.Load())
+		require.NoError(t, err)
+		require.NoError(t, follower.acceptLatestCertificate(t.Context(), protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint}, v.getTime()))
+		return v.CheckCurrent()
+	}
+	confirmHeight := func(height protocol.Height) error {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // confirmHeight does not wait for a later block.
+		follower.config.FetchCurrentHeight = func(context.Context) (protocol.Height, error) { return height, nil }
+		return follower.confirmHeight(ctx)
+	}
+	require.Error(t, acceptNextBlock(time.Hour))
+	require.Error(t, confirmHeight(100))
+	require.Error(t, acceptNextBlock(time.Hour))
+	require.NoError(t, confirmHeight(2))
+	require.NoError(t, acceptNextBlock(time.Hour+maxBlockAge/2))
+	require.Error(t, acceptNextBlock(time.Hour+maxBlockAge))
 }

@@ -61,6 +61,8 @@ type Config struct {
 	WatchExecuted func() (protocol.Height, <-chan struct{})
 	// GetHeader returns the header of an executed block.
 	GetHeader func(protocol.Height) (*types.Header, error)
+	// FetchCurrentHeight is that of epochs.Service. Only a follower calls it.
+	FetchCurrentHeight func(context.Context) (protocol.Height, error)
 	// GetFinalized returns the last payload of the log.
 	GetFinalized func() *protocol.SealedPayload
 	Now          func() time.Time
@@ -79,6 +81,7 @@ type certifiedState struct {
 	retention                  kvstore.Retention
 	certified, quorumCertified watch.Value[protocol.CertifiedCheckpoint]
 	coverage                   watch.Value[coverage]
+	age                        blockAge
 }
 
 // Tracker exchanges the checkpoint votes of one epoch, and publishes the certified heights.
@@ -134,7 +137,7 @@ func newTracker(config Config, state *certifiedState) *Tracker {
 		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveMessage,
 	})
 	t.certificateFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, t.openService(p2p.ChannelCheckpointCertificate, t.serveCertificate))
-	t.latestFetcher = peerfetch.New(config.Mesh, t.openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate))
+	t.latestFetcher = peerfetch.NewPoller(config.Mesh, t.openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate))
 	t.signatureService = t.openService(p2p.ChannelCheckpointSignature, t.serveVote)
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
 		if vote := t.latestOwnVote.Load(); vote != nil {
@@ -193,6 +196,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 			}
 		}()
 		if t.config.Signer == nil {
+			group.Go(func() error { t.confirmHeights(ctx); return nil })
 			return t.followCertificates(ctx)
 		}
 		group.Go(func() error { t.prober.sendProbes(ctx); return nil })

@@ -19,7 +19,7 @@ type ClockError struct {
 
 func (e *ClockError) Error() string {
 	if e.IsStale {
-		return "the rules version, or the timestamp of a payload with transactions, is too old"
+		return "the rules version or the timestamp is too old"
 	}
 	return fmt.Sprintf("the timestamp is ahead of the local clock and delays the vote by %s", e.Delay)
 }

@@ -63,13 +63,17 @@ func (s *Service) ProbeValidators(ctx context.Context, change *protocol.NetworkC
 	if err := s.config.Network.CheckChange(change); err != nil {
 		return nil, err
 	}
+	return s.probeAll(ctx, change.Validators), nil
+}
+
+func (s *Service) probeAll(ctx context.Context, validators []protocol.NamedValidator) []ValidatorStatus {
 	var probes sync.WaitGroup
-	statuses := make([]ValidatorStatus, len(change.Validators))
-	for index, validator := range change.Validators {
+	statuses := make([]ValidatorStatus, len(validators))
+	for index, validator := range validators {
 		probes.Go(func() { statuses[index] = s.probeValidator(ctx, validator) })
 	}
 	probes.Wait()
-	return statuses, nil
+	return statuses
 }
 
 func (s *Service) probeValidator(ctx context.Context, validator protocol.NamedValidator) ValidatorStatus {

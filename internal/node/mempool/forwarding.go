@@ -31,6 +31,8 @@ type recipient struct {
 	index  quorum.ValidatorIndex
 	queue  []*entry
 	sentAt time.Time
+	// busyUntil is when the validator of a follower will have read what it was sent.
+	busyUntil time.Time
 }
 
 type forwarder struct {
@@ -130,6 +132,10 @@ func (m *Machine) listUnordered(now time.Time, minAge time.Duration) (unordered 
 // retrySubmissions repairs lost batches and evictions, and renews the lifetime of the recipients' copies.
 func (m *Machine) retrySubmissions(now time.Time, minAge time.Duration) {
 	m.forwarder.retriedAt = now
+	if !m.isValidator(m.config.Self) {
+		m.retryAtUpstreams(m.listUnordered(now, minAge))
+		return
+	}
 	for _, e := range m.listUnordered(now, minAge) {
 		if !e.submission.isHeldBack {
 			m.forwarder.queueEntry(e)
@@ -165,7 +171,7 @@ func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
 			if e.account == nil || m.isOrdered(e) {
 				continue
 			}
-			if e.submission.isHeldBack {
+			if e.submission.isHeldBack || !m.isValidator(m.config.Self) && !r.reserveUpstreamBytes(now, len(e.Raw)) {
 				held, r.sentAt = append(held, e), now
 				continue
 			}

@@ -178,7 +178,6 @@ func TestFollowerForwardsNoFasterThanItsUpstreamReads(t *testing.T) {
 	follower := n.nodes[3]
 	follower.EnterEpoch(n.network, 4) // This index is outside the validator set.
 	intervals := n.recordForwarded(follower, 1)
-	knownbug.ExpectFailure(t, "forwarded bytes", func(t testing.TB) {
-		require.LessOrEqual(t, len(slices.Concat(slices.Concat(intervals[:]...)...)), len(intervals)*upstreamBytesPerSecond, "forwarded bytes")
-	})
+	require.LessOrEqual(t, len(slices.Concat(slices.Concat(intervals[:]...)...)), len(intervals)*upstreamBytesPerSecond, "forwarded bytes")
+	require.GreaterOrEqual(t, len(slices.Concat(intervals[:]...)), 300, "forwarded transactions")
 }

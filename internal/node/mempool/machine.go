@@ -119,6 +119,7 @@ type Machine struct {
 	lastRefusal                  refusal
 	congestedAt, catchingUpUntil time.Time
 	forwarder                    forwarder
+	upstreams                    upstreamRotation
 	late                         lateSender
 	witness                      witness
 	// reports is indexed by validator.
@@ -180,13 +181,15 @@ func (m *Machine) Tick() (deadline time.Time, err error) {
 		return deadline, err
 	}
 	m.hasLeaderChanged.Store(false)
-	leaders := m.config.NextLeaders(followerFanout)
+	leaders := m.config.NextLeaders(m.upstreams.offset + followerFanout)
 
 	var staleSenders []common.Address
 	m.mutex.Lock()
 	now := m.config.Now()
 	if m.isValidator(m.config.Self) {
 		leaders = leaders[:min(len(leaders), 1)]
+	} else {
+		leaders = m.selectUpstreams(now, leaders)
 	}
 	m.updateLeaders(now, leaders)
 	if m.hasLeaderConnected.Swap(false) {

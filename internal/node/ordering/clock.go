@@ -15,6 +15,9 @@ const (
 	// maxTimestampAge is how far the timestamp of a payload with transactions may be behind the voter's clock.
 	// It bounds the error of a contract's check that a price or a pin is recent.
 	maxTimestampAge protocol.Timestamp = 10_000
+	// maxEmptyTimestampAge is that bound for any other payload. A follower takes a block that is twice as old
+	// for one that its upstream validator has delayed.
+	maxEmptyTimestampAge protocol.Timestamp = 30_000
 	// maxVoteDelay outlasts every view, and keeps deadlines from overflowing.
 	maxVoteDelay protocol.Timestamp = 3_600_000
 )
@@ -26,7 +29,8 @@ func GetVoteDelay(parentTimestamp protocol.Timestamp, payload *protocol.Payload,
 		return 0, true
 	}
 	if payload.Timestamp <= now {
-		return 0, now-payload.Timestamp > maxTimestampAge && len(payload.Transactions) > 0
+		age := now - payload.Timestamp
+		return 0, age > maxEmptyTimestampAge || age > maxTimestampAge && len(payload.Transactions) > 0
 	}
 	// The minimum step is never delayed, so a parent from the future cannot stop the chain.
 	lead := payload.Timestamp - now

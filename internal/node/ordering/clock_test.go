@@ -20,15 +20,16 @@ func TestGetVoteDelayAppliesBothBounds(t *testing.T) {
 		expectedDelay              time.Duration
 		expectedStale              bool
 	}{
-		"500 ms ahead":                      {timestamp: now + 500, transactionCount: 1},
-		"501 ms ahead":                      {timestamp: now + 501, expectedDelay: time.Millisecond},
-		"maximum timestamp":                 {timestamp: math.MaxUint64, expectedDelay: time.Hour},
-		"minimum step from a future parent": {parentTimestamp: 2 * now, timestamp: 2*now + 1, transactionCount: 1},
-		"longer step from a future parent":  {parentTimestamp: now + 998, timestamp: now + 1000, expectedDelay: 500 * time.Millisecond},
-		"10 s old":                          {timestamp: now - 10_000, transactionCount: 1},
-		"over 10 s old":                     {timestamp: now - 10_001, transactionCount: 1, expectedStale: true},
-		"minimum step from an old parent":   {timestamp: 1, transactionCount: 1, expectedStale: true},
-		"old without transactions":          {timestamp: 2},
+		"500 ms ahead":                       {timestamp: now + 500, transactionCount: 1},
+		"501 ms ahead":                       {timestamp: now + 501, expectedDelay: time.Millisecond},
+		"maximum timestamp":                  {timestamp: math.MaxUint64, expectedDelay: time.Hour},
+		"minimum step from a future parent":  {parentTimestamp: 2 * now, timestamp: 2*now + 1, transactionCount: 1},
+		"longer step from a future parent":   {parentTimestamp: now + 998, timestamp: now + 1000, expectedDelay: 500 * time.Millisecond},
+		"10 s old":                           {timestamp: now - 10_000, transactionCount: 1},
+		"over 10 s old":                      {timestamp: now - 10_001, transactionCount: 1, expectedStale: true},
+		"minimum step from an old parent":    {timestamp: 1, transactionCount: 1, expectedStale: true},
+		"30 s old without transactions":      {timestamp: now - 30_000},
+		"over 30 s old without transactions": {timestamp: now - 30_001, expectedStale: true},
 	} {
 		payload := &protocol.Payload{PayloadHeader: protocol.PayloadHeader{RulesVersion: protocol.RulesVersion, Timestamp: test.timestamp}, Transactions: make([][]byte, test.transactionCount)}
 		delay, isStale := GetVoteDelay(test.parentTimestamp, payload, now)

@@ -120,7 +120,7 @@ func (c *Channel) queueMessage(to quorum.ValidatorIndex, message []byte) bool {
 	if link == nil {
 		return false
 	}
-	isQueued := link.sendQueue.pushDelayed(newFrame(frameMessage, c.config.ID, 0, message), c.config.MaxDelay)
+	isQueued := link.getMessageQueue().pushDelayed(newFrame(frameMessage, c.config.ID, 0, message), c.config.MaxDelay)
 	if !isQueued && c.lane == lanePriority {
 		link.close(errSendQueueFull) // The reconnect makes senders repair the loss.
 	}

@@ -40,6 +40,7 @@ type link struct {
 	detached chan struct{}
 
 	sendQueue frameQueue
+	window    followerWindow
 	requests  requestTable
 }
 
@@ -47,6 +48,7 @@ func (m *Mesh) newLink(ctx context.Context, peer *peer, lane lane, stream io.Rea
 	l := &link{mesh: m, peer: peer, lane: lane, stream: stream, detached: make(chan struct{}), handover: handover{written: make(chan struct{})}}
 	l.ctx, l.close = context.WithCancelCause(ctx)
 	l.sendQueue = frameQueue{maxBytes: maxSendQueueBytes, consume: l.writeFrames}
+	l.window.queue = frameQueue{maxBytes: maxSendQueueBytes, consume: l.releaseMessages}
 	return l
 }
 
@@ -77,6 +79,7 @@ func (m *Mesh) runLink(ctx context.Context, peer *peer, lane lane, connection *t
 	}
 	peer.detachLink(l)
 	l.sendQueue.close()
+	l.window.queue.close()
 
 	level, cause := slog.LevelDebug, context.Cause(l.ctx)
 	if errors.Is(cause, errkind.ErrInvalid) {

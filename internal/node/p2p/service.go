@@ -90,18 +90,22 @@ func (s *Service) exchangeFrames(ctx context.Context, link *link, request []byte
 		return frame{}, err
 	}
 	defer link.peer.requestSlots.Release(1)
-	open := &openRequest{maxReplyBytes: s.config.MaxReplyBytes, response: make(chan frame, 1)}
-	requestID := link.requests.addRequest(open)
-	defer link.requests.removeRequest(requestID)
-	if !link.sendQueue.push(newFrame(frameRequest, s.config.ID, requestID, request)) && link.ctx.Err() == nil {
+	return link.exchangeFrames(ctx, s.config.ID, request, s.config.MaxReplyBytes)
+}
+
+func (l *link) exchangeFrames(ctx context.Context, id ChannelID, request []byte, maxReplyBytes int) (frame, error) {
+	open := &openRequest{maxReplyBytes: maxReplyBytes, response: make(chan frame, 1)}
+	requestID := l.requests.addRequest(open)
+	defer l.requests.removeRequest(requestID)
+	if !l.sendQueue.push(newFrame(frameRequest, id, requestID, request)) && l.ctx.Err() == nil {
 		return frame{}, errSendQueueFull
 	}
 	select {
 	case response := <-open.response:
 		return response, nil
-	case <-link.ctx.Done():
+	case <-l.ctx.Done():
 		// The cause is quoted, not wrapped: its kind describes the link and not this request.
-		return frame{}, fmt.Errorf("link closed: %s", context.Cause(link.ctx).Error())
+		return frame{}, fmt.Errorf("link closed: %s", context.Cause(l.ctx).Error())
 	case <-ctx.Done():
 		return frame{}, ctx.Err()
 	}

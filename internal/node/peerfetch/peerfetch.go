@@ -48,8 +48,10 @@ type Fetcher struct {
 	service Service
 	// fallback may be nil.
 	fallback *Fetcher
+	isPoller bool
 
-	mutex sync.Mutex
+	mutex      sync.Mutex
+	retestedAt time.Time
 	// unansweredCounts holds, for each validator, its open requests and those that failed since its
 	// last valid reply. So a slow validator delays only its share of concurrent fetches.
 	unansweredCounts, openCounts map[quorum.ValidatorIndex]int
@@ -86,6 +88,9 @@ func NewWithFallback(mesh, fallback Mesh, service Service) *Fetcher {
 // FetchReply returns the first reply that verify accepts. The calling goroutine runs verify.
 // Every error wraps only errkind.ErrUnavailable.
 func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(reply []byte) error) ([]byte, error) {
+	if f.isPoller {
+		f.retestPeer(ctx, request)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	peers, responses, lastFailure := f.rankPeers(), make(chan response, maxAttempts), "none is connected"

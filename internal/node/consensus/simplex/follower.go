@@ -57,7 +57,7 @@ type Follower struct {
 
 // NewFollower registers with config.Mesh, which must not run yet. It needs no Signer and no Directory.
 func NewFollower(config Config) *Follower {
-	return &Follower{config, NewDecoder(config.Network), peerfetch.New(config.Mesh, openFollowerService(config, nil))}
+	return &Follower{config, NewDecoder(config.Network), peerfetch.NewPoller(config.Mesh, openFollowerService(config, nil))}
 }
 
 // Run implements consensus.Engine.
