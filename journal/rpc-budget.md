@@ -40,6 +40,6 @@ The budget counts live memory. The garbage collector can add as much again.
 
 ## Left open
 
-- Behind one address, nothing distinguishes the first request of an honest connection from a flood of new connections. One that arrives within a burst can time out.
+- Behind one address, nothing distinguishes the first request of an honest connection from a flood of new connections with the same method. One that arrives within a burst can time out.
   With 1,500 unread replies and 10 heavy callers on each of 4 validators, all from the users' address, the 5 s of the burst had a p99 of 1.7 s for receipts and 5.2 s for reads,
   against a target of 1.5 s. Validators and generator shared 6 cores at a load average of 103, and the generator itself lagged by 1 s. Between bursts the figures were at most 561 and 163 ms.

@@ -86,6 +86,28 @@ func TestNewConnectionDoesNotWaitForAnEarlierBurstOfConnections(t *testing.T) {
 	})
 }
 
+func TestFirstTaskDoesNotWaitForNewConnectionsOfAnotherClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, clients := NewPool(2), NewRegistry()
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() {
+			for range 3000 {
+				group.Go(func() {
+					_ = pool.RunTask(t.Context(), clients.connectFrom("127.0.0.1"), newSleepingTask(10*time.Millisecond))
+				})
+				time.Sleep(time.Millisecond)
+			}
+		})
+		for range 20 {
+			time.Sleep(100 * time.Millisecond)
+			startTime := time.Now()
+			require.NoError(t, pool.RunTask(WithClass(t.Context(), "light"), clients.connectFrom("127.0.0.1"), newSleepingTask(time.Millisecond)))
+			require.LessOrEqual(t, time.Since(startTime), TimeSlice)
+		}
+	})
+}
+
 func TestLongTaskContinuesWithAFreePermitAndOtherwiseRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, client := NewPool(2), NewRegistry().connectFrom("127.0.0.1")

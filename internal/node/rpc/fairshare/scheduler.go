@@ -12,7 +12,7 @@ import (
 // client that will have used the least time after its next request. It is safe for concurrent use.
 //
 // A connection has no history at its first request, and costs a client nothing. So the first requests from an
-// address share one queue, which counts as another address. It serves the newest first: a burst then delays
+// address count as another address, with one queue for each class. Each serves the newest first: a burst then delays
 // no later request.
 type scheduler struct {
 	mutex     sync.Mutex
@@ -63,12 +63,34 @@ func (f *flow) settleRequest(member *flow, charge, duration time.Duration) {
 	f.virtualTime += duration / time.Duration(2*len(f.members)+2)
 }
 
-// addressFlows is the state of one address. firstRequests is the only member of newConnections.
-type addressFlows struct{ knownConnections, newConnections, firstRequests flow }
+// addressFlows is the state of one address.
+type addressFlows struct {
+	knownConnections, newConnections flow
+	// firstRequestsByClass has the members of newConnections. It is cleared when none of them waits.
+	firstRequestsByClass map[string]*flow
+}
+
+type classKey struct{}
+
+// WithClass returns a context for tasks whose cost resembles that of others of class. There must be few classes.
+func WithClass(ctx context.Context, class string) context.Context {
+	return context.WithValue(ctx, classKey{}, class)
+}
+
+func (a *addressFlows) getFirstRequests(class string) *flow {
+	if a.firstRequestsByClass == nil {
+		a.firstRequestsByClass = make(map[string]*flow)
+	}
+	if a.firstRequestsByClass[class] == nil {
+		a.firstRequestsByClass[class] = new(flow)
+	}
+	return a.firstRequestsByClass[class]
+}
 
 // worker is the right to run one request.
 type worker struct {
 	scheduler           *scheduler
+	flows               *addressFlows
 	address, connection *flow
 	isFirst             bool
 	granted             chan struct{}
@@ -84,15 +106,16 @@ func (s *scheduler) tryAcquireWorker(client *Client) *worker {
 	if s.freeCount == 0 {
 		return nil
 	}
-	return s.newWorker(client, 0).startRequest()
+	return s.newWorker(client, "", 0).startRequest()
 }
 
 // acquireWorker is tryAcquireWorker, except that it waits until QueueTimeout or the end of ctx.
 // knownCost is zero unless the cost of the request is known, which then needs no history.
 func (s *scheduler) acquireWorker(ctx context.Context, client *Client, knownCost time.Duration) *worker {
+	class, _ := ctx.Value(classKey{}).(string)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	requested := s.newWorker(client, knownCost)
+	requested := s.newWorker(client, class, knownCost)
 	if s.freeCount > 0 {
 		return requested.startRequest()
 	}
@@ -123,22 +146,25 @@ func (s *scheduler) hasFreeWorker() bool {
 	return s.freeCount > 0
 }
 
-func (s *scheduler) newWorker(client *Client, knownCost time.Duration) *worker {
+func (s *scheduler) newWorker(client *Client, class string, knownCost time.Duration) *worker {
 	flows := getAccount[addressFlows](client.address, s)
 	address, connection := &flows.knownConnections, getAccount[flow](client.connection, s)
 	if knownCost > 0 {
 		address.estimate, connection.estimate = knownCost, knownCost
 	} else if !client.hasRunTask.Load() {
-		address, connection = &flows.newConnections, &flows.firstRequests
+		address, connection = &flows.newConnections, flows.getFirstRequests(class)
 	}
 	address.admitMember(connection)
 	s.total.admitMember(address)
-	return &worker{scheduler: s, address: address, connection: connection, isFirst: connection == &flows.firstRequests}
+	return &worker{scheduler: s, flows: flows, address: address, connection: connection, isFirst: address == &flows.newConnections}
 }
 
 func (w *worker) chargeTime(duration time.Duration) {
 	w.address.chargeMember(w.connection, duration)
 	w.scheduler.total.chargeMember(w.address, duration)
+	if len(w.flows.newConnections.members) == 0 {
+		w.flows.firstRequestsByClass = nil
+	}
 }
 
 func (w *worker) startRequest() *worker {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 )
 
 type method struct {
@@ -72,6 +73,7 @@ func decodeValidJSON(encoding []byte, target any) error {
 func (s *Server) invokeMethod(ctx context.Context, m *method, arguments []reflect.Value) (_ json.RawMessage, err error) {
 	defer s.recoverPanic(m, &err)
 	if m.hasContext {
+		ctx = fairshare.WithClass(ctx, m.name)
 		arguments[0] = reflect.ValueOf(&ctx).Elem()
 	}
 	results := m.function.Call(arguments)
