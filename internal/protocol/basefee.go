@@ -11,13 +11,35 @@ const (
 	maxBaseFeeBits = 192
 )
 
-// ComputeNextBaseFee returns the base fee that follows a block with baseFee and report. The fee is constant while
-// transactions use two thirds of the budget. It depends on work and chain time, not on their division into blocks:
+// BlockUsage is what a block's header records about the use of its capacity.
+type BlockUsage struct {
+	WorkReport
+	GasUsed, GasLimit uint64
+}
+
+// ComputeUsedMicroseconds returns the part of the elapsed time for which a block has used its scarcest resource.
+// After an overdraft it may exceed the elapsed time.
+func (r *Rules) ComputeUsedMicroseconds(usage BlockUsage) int64 {
+	used := r.ComputeAccrualMicroseconds(usage.Paid)
+	if r.MaxFeeRiseMilliseconds == 0 {
+		return used
+	}
+	const one = 1_000_000 // The product of one and the highest gas limit fits in 63 bits.
+	paid, limit := usage.Paid.Scale(one), r.MaxBudget
+	share := max(paid.Total/limit.Total, paid.Serial/limit.Serial, paid.Bytes/limit.Bytes, int64(one*usage.GasUsed/max(usage.GasLimit, 1)))
+	return max(used, min(share, one)*usage.ElapsedMilliseconds/(one/1000))
+}
+
+// ComputeNextBaseFee returns the base fee that follows a block with baseFee and usage. The fee is constant while
+// transactions use two thirds of the capacity:
 //
-//	next = baseFee * 2^((3 * accrual time of the paid work - 2 * elapsed time) / doubling time)
-func (r *Rules) ComputeNextBaseFee(baseFee *big.Int, report WorkReport) *big.Int {
+//	next = baseFee * 2^((3 * used time - 2 * elapsed time) / doubling time)
+func (r *Rules) ComputeNextBaseFee(baseFee *big.Int, usage BlockUsage) *big.Int {
 	period := 1000 * r.FeeDoublingMilliseconds
-	excess := max(3*r.ComputeAccrualMicroseconds(report.Paid)-2*1000*report.ElapsedMilliseconds, -maxBaseFeeBits*period)
+	excess := max(3*r.ComputeUsedMicroseconds(usage)-2*1000*usage.ElapsedMilliseconds, -maxBaseFeeBits*period)
+	if r.MaxFeeRiseMilliseconds > 0 {
+		excess = min(excess, 1000*r.MaxFeeRiseMilliseconds)
+	}
 	// The offset makes the exponent non-negative.
 	exponent := excess + maxBaseFeeBits*period
 	next := new(big.Int).Mul(baseFee, big.NewInt(computePowerOfTwo(exponent%period<<fractionBits/period)))

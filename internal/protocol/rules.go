@@ -40,6 +40,8 @@ type Rules struct {
 	WorkPerMillisecond, MaxBudget Work
 	// ParallelWorkerCount is the number of workers in the schedule that defines Work.Serial.
 	ParallelWorkerCount int
+	// BoundsDiscardedRuns ends a discarded run in that schedule at its entry's turn, or after its own work if it executes no code.
+	BoundsDiscardedRuns bool
 	// Shorter transactions run ahead by call class: if, in the last block with that class, the work that they could have
 	// done ahead exceeded MinParallelGain for each, plus ConflictPenalty times the work of those that had to run again.
 	MinParallelGain, ConflictPenalty int64
@@ -48,6 +50,9 @@ type Rules struct {
 	// FeeDoublingMilliseconds is the chain time in which the base fee doubles while transactions use the
 	// whole budget.
 	FeeDoublingMilliseconds int64
+	// MaxFeeRiseMilliseconds, unless zero, makes the base fee also follow a block's share of MaxBudget and of its gas limit.
+	// It is the most time of full use for which one block counts, as after an outage.
+	MaxFeeRiseMilliseconds int64
 }
 
 var rulesByVersion = map[uint32]*Rules{
@@ -74,6 +79,10 @@ var version2Rules = Rules{
 func newVersion3Rules() *Rules {
 	rules := version2Rules
 	rules.Version = 3
+	rules.Rates = new(version2Rates)
+	rules.Rates.ChecksSurchargeAtEnd = true
+	rules.BoundsDiscardedRuns = true
+	rules.MaxFeeRiseMilliseconds = 2000
 	rules.RejectsPrecompileValue = true
 	rules.ArchivesBlockHashes = true
 	return &rules

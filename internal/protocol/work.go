@@ -60,7 +60,8 @@ type TransactionWork struct {
 	// Work.Serial excludes Parallel.
 	Work
 	// Parallel is the part of Total that a worker does ahead of the transaction's turn. It is zero if the
-	// schedule does not run the transaction ahead, or if it depends on an earlier one of its block.
+	// schedule does not run the transaction ahead, or if it depends on an earlier one of its block. A dependent
+	// transaction that runs no code has that part in both fields, because its discarded run takes as long.
 	Parallel int64
 }
 
@@ -68,20 +69,20 @@ type TransactionWork struct {
 // the first free worker runs a transaction ahead, on the state before the block.
 type WorkTally struct {
 	// Sum is the work so far.
-	Sum            Work
-	minParallelGas uint64
+	Sum   Work
+	rules *Rules
 	// busyUntil has the value of Sum.Serial at which each worker is free.
 	busyUntil []int64
 }
 
 // NewWorkTally returns the tally of an empty block.
 func (r *Rules) NewWorkTally() *WorkTally {
-	return &WorkTally{minParallelGas: r.MinParallelGas, busyUntil: make([]int64, r.ParallelWorkerCount)}
+	return &WorkTally{rules: r, busyUntil: make([]int64, r.ParallelWorkerCount)}
 }
 
 // AddEntry adds the next entry of the payload, which declares gasLimit.
 func (t *WorkTally) AddEntry(gasLimit uint64, work TransactionWork) {
-	if gasLimit >= t.minParallelGas || work.Parallel > 0 {
+	if gasLimit >= t.rules.MinParallelGas || work.Parallel > 0 {
 		t.AddParallelEntry(gasLimit, work)
 	} else {
 		t.Sum = t.Sum.Add(work.Work)
@@ -94,8 +95,10 @@ func (t *WorkTally) AddParallelEntry(gasLimit uint64, work TransactionWork) {
 	switch {
 	case *worker > t.Sum.Serial: // No worker is free before the entry's turn.
 		t.Sum.Serial += work.Parallel
-	case work.Parallel == 0: // The worker's run is discarded, and only the gas limit bounds its duration.
-		*worker += int64(min(gasLimit, params.MaxTxGas))
+	case work.Parallel == 0: // The worker's run is discarded. On stale state, it may use its whole gas limit.
+		if *worker += int64(min(gasLimit, params.MaxTxGas)); t.rules.BoundsDiscardedRuns {
+			*worker = min(*worker, t.Sum.Serial) // It is canceled at the entry's turn.
+		}
 	default:
 		*worker += work.Parallel
 		t.Sum.Serial = max(t.Sum.Serial, *worker)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func getMeteredRules(t *testing.T) *protocol.Rules {
@@ -42,7 +41,7 @@ func TestBaseFeeFollowsWorkAndTimeAtAnyBlockInterval(t *testing.T) {
 			for _, paid := range []protocol.Work{{Total: accrued.Total}, {Serial: accrued.Serial}, {Bytes: accrued.Bytes}} {
 				fee := big.NewInt(initialFee)
 				for range 3 * rules.FeeDoublingMilliseconds / interval {
-					fee = rules.ComputeNextBaseFee(fee, protocol.WorkReport{Paid: paid, ElapsedMilliseconds: interval})
+					fee = rules.ComputeNextBaseFee(fee, protocol.BlockUsage{WorkReport: protocol.WorkReport{Paid: paid, ElapsedMilliseconds: interval}})
 				}
 				require.InEpsilon(t, expectedFee, fee.Int64(), 1e-4, "interval %d ms, paid %+v", interval, paid)
 			}
@@ -53,9 +52,9 @@ func TestBaseFeeFollowsWorkAndTimeAtAnyBlockInterval(t *testing.T) {
 func TestBaseFeeStaysWithinItsBounds(t *testing.T) {
 	rules := getMeteredRules(t)
 	highest := new(big.Int).Lsh(big.NewInt(1), 192)
-	require.Equal(t, highest, rules.ComputeNextBaseFee(highest, protocol.WorkReport{Paid: rules.MaxBudget}))
-	require.Equal(t, rules.MinBaseFee, rules.ComputeNextBaseFee(highest, protocol.WorkReport{ElapsedMilliseconds: 1<<31 - 1}).Uint64())
-	require.Equal(t, rules.MinBaseFee, rules.ComputeNextBaseFee(big.NewInt(7), protocol.WorkReport{}).Uint64())
+	require.Equal(t, highest, rules.ComputeNextBaseFee(highest, protocol.BlockUsage{WorkReport: protocol.WorkReport{Paid: rules.MaxBudget}}))
+	require.Equal(t, rules.MinBaseFee, rules.ComputeNextBaseFee(highest, protocol.BlockUsage{WorkReport: protocol.WorkReport{ElapsedMilliseconds: 1<<31 - 1}}).Uint64())
+	require.Equal(t, rules.MinBaseFee, rules.ComputeNextBaseFee(big.NewInt(7), protocol.BlockUsage{WorkReport: protocol.WorkReport{}}).Uint64())
 }
 
 func TestSerialWorkIsTheDurationOfTheSchedule(t *testing.T) {
@@ -100,17 +99,34 @@ func TestUnusedGasOfTransfersAddsNoSerialWork(t *testing.T) {
 		}
 		return tally.Sum.Serial
 	}
-	knownbug.ExpectFailure(t, "serial work", func(t testing.TB) {
-		require.InEpsilon(t, sumSerialWork(params.TxGas), sumSerialWork(params.MaxTxGas), 0.1, "serial work")
-	})
+	require.InEpsilon(t, sumSerialWork(params.TxGas), sumSerialWork(params.MaxTxGas), 0.1, "serial work")
 }
 
-func TestFullBlocksRaiseTheBaseFeeAtALongBlockInterval(t *testing.T) {
-	checkBaseFee := func(t testing.TB, intervalMilliseconds int64) {
-		rules, baseFee := protocol.GetCurrentRules(), big.NewInt(100*params.GWei)
-		report := protocol.WorkReport{Paid: rules.AccrueBudget(protocol.Work{}, intervalMilliseconds), ElapsedMilliseconds: intervalMilliseconds}
-		require.Greater(t, rules.ComputeNextBaseFee(baseFee, report).Int64(), baseFee.Int64(), "base fee after a full block")
+func TestBaseFeeFollowsTheShareOfABlockAtAnyIntervalAndGasLimit(t *testing.T) {
+	const initialFee, gasLimit = 100 * params.GWei, 30_000_000
+	rules := protocol.GetCurrentRules()
+	for _, interval := range []int64{100, 500, 2000} {
+		budget := rules.AccrueBudget(protocol.Work{}, interval)
+		for usedThirds, expectedFee := range map[int64]int64{3: 2 * initialFee, 2: initialFee, 0: initialFee / 4} {
+			for _, usage := range []protocol.BlockUsage{
+				{WorkReport: protocol.WorkReport{Paid: protocol.Work{Total: budget.Total * usedThirds / 3}}},
+				{WorkReport: protocol.WorkReport{Paid: protocol.Work{Serial: budget.Serial * usedThirds / 3}}},
+				{WorkReport: protocol.WorkReport{Paid: protocol.Work{Bytes: budget.Bytes * usedThirds / 3}}},
+				{GasUsed: uint64(gasLimit * usedThirds / 3)},
+			} {
+				usage.ElapsedMilliseconds, usage.GasLimit = interval, gasLimit
+				fee := big.NewInt(initialFee)
+				for range rules.FeeDoublingMilliseconds / interval {
+					fee = rules.ComputeNextBaseFee(fee, usage)
+				}
+				require.InEpsilon(t, expectedFee, fee.Int64(), 1e-4, "%+v", usage)
+			}
+		}
 	}
-	checkBaseFee(t, 100)
-	knownbug.ExpectFailure(t, "base fee after a full block", func(t testing.TB) { checkBaseFee(t, 500) })
+}
+
+func TestFullBlockAfterAnOutageRaisesTheBaseFeeByAtMostFifteenPercent(t *testing.T) {
+	rules := protocol.GetCurrentRules()
+	usage := protocol.BlockUsage{WorkReport: protocol.WorkReport{Paid: rules.MaxBudget.Scale(2), ElapsedMilliseconds: 1<<31 - 1}, GasUsed: 1 << 40, GasLimit: 1 << 40}
+	require.InEpsilon(t, 1.1487*params.GWei, rules.ComputeNextBaseFee(big.NewInt(params.GWei), usage).Int64(), 1e-4)
 }

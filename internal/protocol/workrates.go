@@ -35,6 +35,8 @@ type WorkRates struct {
 	// MaxSurcharge is the most by which a transaction's work may exceed its gas at any time. Plain gas is known only
 	// afterwards, so a transaction could otherwise use its gas limit twice: once as plain gas, and once as other work.
 	MaxSurcharge int64
+	// ChecksSurchargeAtEnd applies MaxSurcharge to the totals instead, so that the order of operations does not matter.
+	ChecksSurchargeAtEnd bool
 	// RepricingThreshold is the work of standard precompiles in one transaction beyond which their gas equals
 	// their work, so that they stay within MaxSurcharge.
 	RepricingThreshold int64

@@ -25,7 +25,7 @@ func ComputeNextBaseFee(rules *protocol.Rules, parent *Header) *big.Int {
 	if !rules.IsMetered {
 		return eip1559.CalcBaseFee(&params.ChainConfig{LondonBlock: new(big.Int)}, parent.Header)
 	}
-	return rules.ComputeNextBaseFee(parent.BaseFee, parent.GetWorkReport())
+	return rules.ComputeNextBaseFee(parent.BaseFee, parent.GetUsage())
 }
 
 // blockBudget tracks the work of one block. Under rules that are not metered it counts nothing.
@@ -48,7 +48,8 @@ func newBlockBudget(rules *protocol.Rules, parent *Block, timestamp protocol.Tim
 }
 
 // addTransaction returns work after moving to Serial what the schedule does not do in parallel.
-func (b *blockBudget) addTransaction(included *task, work protocol.TransactionWork, isIndependent bool) protocol.TransactionWork {
+// isCodeless means that the transaction runs no code, in its turn or ahead of it.
+func (b *blockBudget) addTransaction(included *task, work protocol.TransactionWork, isIndependent, isCodeless bool) protocol.TransactionWork {
 	if !b.rules.IsMetered {
 		return work
 	}
@@ -56,7 +57,9 @@ func (b *blockBudget) addTransaction(included *task, work protocol.TransactionWo
 		b.gains.addTransaction(b.rules, included.callClass, work.Parallel, isIndependent)
 	}
 	if included.optimistic == nil || !isIndependent {
-		work.Serial, work.Parallel = work.Serial+work.Parallel, 0
+		if work.Serial += work.Parallel; !isCodeless {
+			work.Parallel = 0
+		}
 	}
 	addToTally(b.all, included, work)
 	addToTally(b.paid, included, work)

@@ -92,12 +92,25 @@ func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte
 			b.skipTransaction(raw, result.rejection)
 			continue
 		}
-		result.work = b.budget.addTransaction(next, result.work, isIndependent)
+		isCodeless, err := b.isDiscardedRunCodeless(next, isIndependent)
+		if err != nil {
+			return err
+		}
+		result.work = b.budget.addTransaction(next, result.work, isIndependent, isCodeless)
 		b.transition.ApplyEffects(&result.effects)
 		b.includeTransaction(next.transaction, result)
 		b.block.EntryIndexes = append(b.block.EntryIndexes, index)
 	}
 	return nil
+}
+
+// isDiscardedRunCodeless reports whether next has a discarded optimistic run that executes no code, so that its gas limit
+// does not affect the duration. It must precede the application of the transaction's effects.
+func (b *blockBuilder) isDiscardedRunCodeless(next *task, isIndependent bool) (bool, error) {
+	if !b.rules.BoundsDiscardedRuns || next.optimistic == nil || isIndependent || next.message.To == nil || len(next.message.SetCodeAuthorizations) > 0 {
+		return false, nil
+	}
+	return b.transition.IsCodelessSinceFork(*next.message.To)
 }
 
 // checkCapacity returns the reason to skip all further entries without examining them, or nil.

@@ -29,10 +29,12 @@ const (
 type load struct {
 	tally                 *protocol.WorkTally
 	entryCount, byteCount int
+	gasUsed               int64
 }
 
-func (l *load) addEntry(o *offer, work protocol.TransactionWork) {
-	l.tally.AddEntry(o.gasLimit, work)
+func (l *load) addEntry(o *offer, work resourceUse) {
+	l.tally.AddEntry(o.gasLimit, work.TransactionWork)
+	l.gasUsed += work.gasUsed
 	l.entryCount++
 	l.byteCount += o.byteCount
 }
@@ -41,13 +43,14 @@ func (l *load) addEntry(o *offer, work protocol.TransactionWork) {
 type paidWork struct {
 	offer offer
 	tip   int64
-	work  protocol.TransactionWork
+	work  resourceUse
 }
 
-// tipLevel has the duration of a block's transactions that paid at least tip.
+// tipLevel sums a block's transactions that paid at least tip.
 type tipLevel struct {
-	tip      int64
-	duration time.Duration
+	tip, gasUsed int64
+	byteCount    int
+	duration     time.Duration
 }
 
 // blockUsage describes a block that has transactions.
@@ -62,13 +65,15 @@ type blockUsage struct {
 	levels []tipLevel
 }
 
-// getDuration returns the duration of the transactions that paid at least tip.
-func (u *blockUsage) getDuration(tip int64) time.Duration {
+// getLevel returns the sums of the transactions that paid at least tip.
+func (u *blockUsage) getLevel(tip int64) tipLevel {
 	if count := sort.Search(len(u.levels), func(index int) bool { return u.levels[index].tip < tip }); count > 0 {
-		return u.levels[count-1].duration
+		return u.levels[count-1]
 	}
-	return 0
+	return tipLevel{}
 }
+
+func (u *blockUsage) getDuration(tip int64) time.Duration { return u.getLevel(tip).duration }
 
 // capacityModel expresses load as the time for which it occupies the network, whichever resource is the scarcest.
 type capacityModel struct {
@@ -98,10 +103,11 @@ func (c *capacityModel) computeExecutionTime(work protocol.Work) time.Duration {
 }
 
 // computeDuration returns the larger of the execution time and the share of a block's limits times the block interval.
-func (c *capacityModel) computeDuration(work protocol.Work, entryCount, byteCount int) time.Duration {
+func (c *capacityModel) computeDuration(work protocol.Work, entryCount, byteCount int, gasUsed int64) time.Duration {
 	interval, budget := c.blockInterval.Microseconds(), c.rules.MaxBudget
 	microseconds := max(interval*work.Total/budget.Total, interval*work.Serial/budget.Serial, interval*work.Bytes/budget.Bytes,
-		interval*int64(entryCount)/int64(c.limits.TransactionCount), interval*int64(byteCount)/int64(c.limits.TransactionBytes))
+		interval*int64(entryCount)/int64(c.limits.TransactionCount), interval*int64(byteCount)/int64(c.limits.TransactionBytes),
+		interval*gasUsed/int64(c.limits.Gas))
 	return max(c.computeExecutionTime(work), time.Duration(microseconds)*time.Microsecond)
 }
 
@@ -115,7 +121,7 @@ func (c *capacityModel) addBlock(usage blockUsage, paid []*paidWork) {
 	for index, next := range paid {
 		sum.addEntry(&next.offer, next.work)
 		if index+1 == len(paid) || paid[index+1].tip != next.tip {
-			*levels = append(*levels, tipLevel{next.tip, c.computeDuration(sum.tally.Sum, sum.entryCount, sum.byteCount)})
+			*levels = append(*levels, tipLevel{next.tip, sum.gasUsed, sum.byteCount, c.computeDuration(sum.tally.Sum, sum.entryCount, sum.byteCount, sum.gasUsed)})
 		}
 	}
 }
@@ -136,19 +142,37 @@ func (c *capacityModel) updateSlowdown() {
 
 // computeUsedPercent returns the share of the window that executed, paid work with at least tip has used.
 func (c *capacityModel) computeUsedPercent(tip int64) int64 {
+	return c.computeUnavailablePercent(tip, &offer{})
+}
+
+// computeUnavailablePercent is computeUsedPercent for a transaction that waits with tip.
+func (c *capacityModel) computeUnavailablePercent(tip int64, waiting *offer) int64 {
 	var used time.Duration
 	for index := range c.blocks {
-		used += c.blocks[index].getDuration(tip)
+		used += c.computeUnavailableTime(c.blocks[index].getLevel(tip), waiting)
 	}
 	return int64(100 * used / c.window)
 }
 
+// computeUnavailableTime counts a block as full if level has left no room for waiting.
+func (c *capacityModel) computeUnavailableTime(level tipLevel, waiting *offer) time.Duration {
+	if c.hasRoom(level.gasUsed, level.byteCount, waiting) {
+		return level.duration
+	}
+	return max(level.duration, c.blockInterval)
+}
+
+// hasRoom reports whether the limits of a block that has gasUsed and byteCount admit o.
+func (c *capacityModel) hasRoom(gasUsed int64, byteCount int, o *offer) bool {
+	return uint64(gasUsed)+o.gasLimit <= c.limits.Gas && byteCount+o.byteCount <= int(c.limits.TransactionBytes)
+}
+
 // isOccupied reports whether now is within the duration of a block that paid work with at least tip has filled.
 // It covers the start of a burst, which the window shows only later.
-func (c *capacityModel) isOccupied(tip int64, now time.Time) bool {
+func (c *capacityModel) isOccupied(tip int64, waiting *offer, now time.Time) bool {
 	for index := range c.blocks {
 		usage := &c.blocks[index]
-		if duration := usage.getDuration(tip); duration >= c.blockInterval*fullBlockPercent/100 && now.Sub(usage.executedAt) < duration {
+		if duration := c.computeUnavailableTime(usage.getLevel(tip), waiting); duration >= c.blockInterval*fullBlockPercent/100 && now.Sub(usage.executedAt) < duration {
 			return true
 		}
 	}

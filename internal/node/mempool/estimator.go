@@ -38,22 +38,28 @@ func classifyCall(transaction *types.Transaction) callClass {
 	return class
 }
 
+// resourceUse is what a transaction takes from a block, apart from its size.
+type resourceUse struct {
+	protocol.TransactionWork
+	gasUsed int64
+}
+
 // estimator predicts the work of a transaction from that of executed ones.
 type estimator struct {
-	byClass lru.BasicLRU[callClass, *protocol.TransactionWork]
+	byClass lru.BasicLRU[callClass, *resourceUse]
 	// byMagnitude covers the first transaction of each class, and is the estimate for unknown classes.
-	byMagnitude [65]protocol.TransactionWork
+	byMagnitude [65]resourceUse
 }
 
 func newEstimator() *estimator {
-	e := &estimator{byClass: lru.NewBasicLRU[callClass, *protocol.TransactionWork](maxCallClasses)}
+	e := &estimator{byClass: lru.NewBasicLRU[callClass, *resourceUse](maxCallClasses)}
 	for index := range e.byMagnitude {
 		e.byMagnitude[index].Work = defaultWork
 	}
 	return e
 }
 
-func (e *estimator) estimateWork(o *offer) protocol.TransactionWork {
+func (e *estimator) estimateWork(o *offer) resourceUse {
 	work := e.byMagnitude[o.class.gasMagnitude]
 	if average, isKnown := e.byClass.Peek(o.class); isKnown {
 		work = *average
@@ -63,7 +69,7 @@ func (e *estimator) estimateWork(o *offer) protocol.TransactionWork {
 }
 
 // addSample averages the stored bytes without those of the transaction, which are known in advance.
-func (e *estimator) addSample(o *offer, work protocol.TransactionWork) {
+func (e *estimator) addSample(o *offer, work resourceUse) {
 	work.Bytes = max(work.Bytes-int64(o.byteCount), 0)
 	average, isKnown := e.byClass.Get(o.class)
 	if !isKnown {
@@ -73,5 +79,6 @@ func (e *estimator) addSample(o *offer, work protocol.TransactionWork) {
 	average.Total += (work.Total - average.Total) / averageSampleCount
 	average.Serial += (work.Serial - average.Serial) / averageSampleCount
 	average.Bytes += (work.Bytes - average.Bytes) / averageSampleCount
+	average.gasUsed += (work.gasUsed - average.gasUsed) / averageSampleCount
 	average.Parallel += (work.Parallel - average.Parallel) / averageSampleCount
 }

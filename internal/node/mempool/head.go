@@ -108,11 +108,11 @@ func (m *Machine) recordUsage(parent, block *execution.Block) {
 			continue
 		}
 		transaction := block.Transactions()[index]
-		executed := &paidWork{offer: newOffer(transaction), work: work}
+		executed := &paidWork{offer: newOffer(transaction), work: resourceUse{work, int64(block.Receipts[index].GasUsed)}}
 		executed.tip, paid = executed.offer.getTip(baseFee), append(paid, executed)
-		m.estimator.addSample(&executed.offer, work)
+		m.estimator.addSample(&executed.offer, executed.work)
 		if e := m.table.entryByHash[transaction.Hash()]; e != nil && e.submission != nil {
-			usage.localDuration += m.capacity.computeDuration(work.Work, 1, e.byteCount) * 100 / time.Duration(m.capacity.slowdownPercent)
+			usage.localDuration += m.capacity.computeDuration(work.Work, 1, e.byteCount, executed.work.gasUsed) * 100 / time.Duration(m.capacity.slowdownPercent)
 		}
 	}
 	if len(paid) > 0 {

@@ -85,8 +85,28 @@ func TestBlocksAtALowGasLimitCountAsFull(t *testing.T) {
 		baseFees = append(baseFees, block.BaseFee().Uint64())
 		node.advanceTime(0)
 	}
-	knownbug.ExpectFailure(t, "used capacity", func(t testing.TB) {
-		require.GreaterOrEqual(t, node.pool.capacity.computeUsedPercent(0), int64(busyPercent), "used capacity in percent")
-	})
-	knownbug.ExpectFailure(t, "last base fee", func(t testing.TB) { require.Greater(t, baseFees[len(baseFees)-1], baseFees[0], "last base fee") })
+	require.GreaterOrEqual(t, node.pool.capacity.computeUsedPercent(0), int64(busyPercent), "used capacity in percent")
+	require.Greater(t, baseFees[len(baseFees)-1], baseFees[0], "last base fee")
+}
+
+func TestBlocksWithoutRoomForAnotherTransactionCauseNoComplaint(t *testing.T) {
+	t.Parallel()
+	for name, spec := range map[string]mempooltest.Transaction{
+		"declared gas": {GasLimit: params.MaxTxGas, Work: computeWork(time.Millisecond)},
+		"bytes":        {GasLimit: 2_000_000, DataBytes: 65 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, 4)
+			n.network.Limits.Gas, n.network.Limits.TransactionBytes = params.MaxTxGas, maxTransactionBytes
+			for _, node := range n.nodes {
+				node.EnterEpoch(n.network, node.config.Self)
+			}
+			n.submitTransaction(1, spec) // Its execution sets the estimate.
+			n.runFor(2 * usageWindow)
+			transactions := n.declareLate(listValidators(0, 3), n.repeatWithNewSenders(spec, 30)...)
+			n.runFor(2 * time.Second)
+			require.False(t, n.isExecuted(transactions[len(transactions)-1]))
+			require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+		})
+	}
 }

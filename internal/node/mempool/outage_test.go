@@ -11,7 +11,7 @@ func TestOutageAfterAShortCongestionCausesNoRefusal(t *testing.T) {
 	node.pool.congestedAt = node.now
 	queued := rankedEntry{entry: new(entry), duration: maxQueueDelay / 2}
 	node.pool.backlog = newBacklog([]rankedEntry{queued})
-	node.pool.capacity.blocks = []blockUsage{{executedAt: node.now, levels: []tipLevel{{0, 1}}}}
+	node.pool.capacity.blocks = []blockUsage{{executedAt: node.now, levels: []tipLevel{{tip: 0, duration: 1}}}}
 	node.pool.payloads.lastFinalizedAt = node.now
 	require.ErrorIs(t, node.pool.checkBacklog(rank{sequence: 1}), ErrOverloaded)
 	node.now = node.now.Add(outageTime)

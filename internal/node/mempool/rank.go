@@ -176,5 +176,6 @@ func (m *Machine) rankCandidate(candidate *entry, sender senderState) rank {
 
 // estimateDuration returns the positive time for which a transaction occupies the network.
 func (m *Machine) estimateDuration(o *offer) time.Duration {
-	return max(m.capacity.computeDuration(m.estimator.estimateWork(o).Work, 1, o.byteCount), 1)
+	work := m.estimator.estimateWork(o)
+	return max(m.capacity.computeDuration(work.Work, 1, o.byteCount, work.gasUsed), 1)
 }

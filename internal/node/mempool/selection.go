@@ -123,7 +123,7 @@ func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) 
 	return sum.tally.Sum
 }
 
-// fillPayload takes a prefix of ranked, which may repeat entries. It then adds the overdue entries whatever the estimates: if those
+// fillPayload takes a prefix of ranked, which may repeat entries, without those that exceed the remaining gas or bytes. It then adds the overdue entries whatever the estimates: if those
 // are too high, the voters see no paid work that excuses an omission.
 func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime time.Duration) (selected [][]byte) {
 	sum, limits := m.capacity.newLoad(), m.config.Network.Limits
@@ -140,8 +140,11 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 		if e.nonce != expected.getNonce(e.account) || (isFull && !e.isOverdue()) {
 			continue
 		}
-		if len(selected) == int(limits.TransactionCount) || e.byteCount > remainingBytes {
+		if len(selected) == int(limits.TransactionCount) {
 			break
+		}
+		if e.byteCount > remainingBytes || (!e.isOverdue() && !m.capacity.hasRoom(sum.gasUsed, sum.byteCount, &e.offer)) {
+			continue
 		}
 		if !isFull {
 			hasTime := m.capacity.computeAccrualTime(sum.tally.Sum) < maxTime

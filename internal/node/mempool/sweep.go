@@ -143,7 +143,7 @@ func (s *sweep) detectCongestion(e *entry) {
 	case age >= maxQueueDelay && !s.isCongested(s.now) && !s.capacity.hasExecutedSince(tip, s.now.Add(-outageTime)):
 		s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(min(age, slowLeaderWait)))
 	case s.now.After(s.catchingUpUntil):
-		isFull := s.capacity.computeUsedPercent(tip) >= s.busyPercent || s.capacity.isOccupied(tip, s.end)
+		isFull := s.capacity.computeUnavailablePercent(tip, &e.offer) >= s.busyPercent || s.capacity.isOccupied(tip, &e.offer, s.end)
 		if isFull {
 			s.highestWaitingTip = max(s.highestWaitingTip, tip)
 		}

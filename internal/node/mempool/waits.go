@@ -54,12 +54,13 @@ func (m *Machine) recordTermEnd(now time.Time) {
 }
 
 // computeWaitStep returns what this sweep adds to a wait that started at since. Only paid work with at least tip excuses the leader.
-func (s *sweep) computeWaitStep(since time.Time, tip int64) time.Duration {
+func (s *sweep) computeWaitStep(e *entry, since time.Time, tip int64) time.Duration {
 	elapsed := max(s.end.Sub(selectLater(s.start, since)), 0)
-	if s.now.Before(s.relievedUntil) && s.capacity.computeUsedPercent(0) >= s.busyPercent && s.capacity.computeUsedPercent(tip) < s.busyPercent {
+	usedPercent := s.capacity.computeUnavailablePercent(tip, &e.offer)
+	if s.now.Before(s.relievedUntil) && s.capacity.computeUsedPercent(0) >= s.busyPercent && usedPercent < s.busyPercent {
 		elapsed /= busySlowdown
 	}
-	sparePercent := min(max(100-100*s.capacity.computeUsedPercent(tip)/s.busyPercent, -rampPercent), rampPercent)
+	sparePercent := min(max(100-100*usedPercent/s.busyPercent, -rampPercent), rampPercent)
 	return elapsed * time.Duration(sparePercent) / rampPercent
 }
 
@@ -77,7 +78,7 @@ func (s *sweep) advanceSubmissionWaits(a *account) {
 			break
 		}
 		since := selectLater(submission.admittedAt, s.forwarder.leaderChangedAt.Add(handoverTime))
-		if submission.wait = max(submission.wait+s.computeWaitStep(since, tip), 0); previous != nil {
+		if submission.wait = max(submission.wait+s.computeWaitStep(e, since, tip), 0); previous != nil {
 			submission.wait = min(submission.wait, previous.wait)
 		}
 		if s.needsProposal(e) {
@@ -102,8 +103,8 @@ func (s *sweep) advanceLateWaits(a *account) {
 		if e.needsRelay(s.now) {
 			s.dueForRelay = append(s.dueForRelay, e)
 		}
-		step := s.computeWaitStep(cmp.Or(state.waitingSince, s.end), tip)
-		if step > 0 && state.burstTime < maxBurstTime && s.capacity.isOccupied(tip, s.end) {
+		step := s.computeWaitStep(e, cmp.Or(state.waitingSince, s.end), tip)
+		if step > 0 && state.burstTime < maxBurstTime && s.capacity.isOccupied(tip, &e.offer, s.end) {
 			state.burstTime, step = state.burstTime+step, 0
 		}
 		if state.wait = max(state.wait+step, 0); previous != nil {

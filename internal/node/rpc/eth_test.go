@@ -159,7 +159,8 @@ func TestFeeMethods(t *testing.T) {
 	require.EqualValues(t, 1, history.OldestBlock.Int64())
 	requireEqualJSON(t, [][]int{{0, 0, 0, 0}, {10, 20, 30, 40}}, history.Reward)
 	require.Equal(t, []*big.Int{block.BaseFee(), next.BaseFee()}, history.BaseFee[1:])
-	require.Equal(t, []float64{0, float64(protocol.GetCurrentRules().ComputeAccrualMicroseconds(block.GetWorkReport().Paid)) / 1000 / executiontest.BlockInterval}, history.GasUsedRatio)
+	// After executiontest.BlockInterval, the budget is at its cap.
+	require.InDeltaSlice(t, []float64{0, float64(block.GetWorkReport().Paid.Total) / float64(protocol.GetCurrentRules().MaxBudget.Total)}, history.GasUsedRatio, 1e-6)
 	require.Len(t, mustSucceed(node.client.FeeHistory(ctx, 1<<40, nil, nil))(t).GasUsedRatio, 3)
 	require.Equal(t, 2*block.BaseFee().Int64()+idleTip, mustSucceed(node.client.SuggestGasPrice(ctx))(t).Int64())
 }

@@ -115,8 +115,8 @@ func (h *feeHistoryJSON) appendBlock(chain snapshot, id pinapi.BlockID, percenti
 	}
 	h.BaseFees = append(h.BaseFees, (*hexutil.Big)(header.BaseFee))
 	usedRatio := float64(header.GasUsed) / float64(header.GasLimit)
-	if report := header.GetWorkReport(); report.ElapsedMilliseconds > 0 {
-		usedRatio = computeBudgetShare(header.Payload.GetActiveRules(), report.Paid, report.ElapsedMilliseconds)
+	if usage := header.GetUsage(); usage.ElapsedMilliseconds > 0 {
+		usedRatio = computeBudgetShare(header.Payload.GetActiveRules().ComputeUsedMicroseconds(usage), usage.ElapsedMilliseconds)
 	}
 	h.GasUsedRatios = append(h.GasUsedRatios, usedRatio)
 	if len(percentiles) == 0 {

@@ -67,7 +67,7 @@ func (o *tipOracle) getCompetingTip(chain snapshot, hasWaitingTransactions bool)
 // It ends at a block that is no longer in memory, because only there it has the work of each transaction.
 func listTipWindow(chain snapshot) (blocks []*execution.Block, areFull bool) {
 	var (
-		paid                protocol.Work
+		usedMicroseconds    int64
 		executionTime       time.Duration
 		elapsedMilliseconds int64
 	)
@@ -77,11 +77,12 @@ func listTipWindow(chain snapshot) (blocks []*execution.Block, areFull bool) {
 			break
 		}
 		blocks = append(blocks, block)
-		report := block.GetWorkReport()
-		paid, executionTime, elapsedMilliseconds = paid.Add(report.Paid), executionTime+block.ExecutionTime, elapsedMilliseconds+report.ElapsedMilliseconds
+		usage := block.ExtractHeader().GetUsage()
+		usedMicroseconds += block.Payload.GetActiveRules().ComputeUsedMicroseconds(usage)
+		executionTime, elapsedMilliseconds = executionTime+block.ExecutionTime, elapsedMilliseconds+usage.ElapsedMilliseconds
 		// A machine counts as at most maxSlowdown times slower than the budget, so that a pause is no congestion.
 		const maxSlowdown = 4
-		budgetShare := computeBudgetShare(block.Payload.GetActiveRules(), paid, elapsedMilliseconds)
+		budgetShare := computeBudgetShare(usedMicroseconds, elapsedMilliseconds)
 		timeShare := min(float64(executionTime.Milliseconds())/float64(max(1, elapsedMilliseconds)), maxSlowdown*budgetShare)
 		areFull = areFull || elapsedMilliseconds >= minTipWindowMilliseconds && 100*max(budgetShare, timeShare) >= congestedPercent
 	}
@@ -115,7 +116,7 @@ func computeMedianTip(blocks []*execution.Block) *big.Int {
 	return nil
 }
 
-// computeBudgetShare returns the share of the budget of elapsedMilliseconds that work uses, at most 1.
-func computeBudgetShare(rules *protocol.Rules, work protocol.Work, elapsedMilliseconds int64) float64 {
-	return min(1, float64(rules.ComputeAccrualMicroseconds(work))/float64(1000*max(1, elapsedMilliseconds)))
+// computeBudgetShare returns the share of the budget of elapsedMilliseconds that usedMicroseconds is, at most 1.
+func computeBudgetShare(usedMicroseconds, elapsedMilliseconds int64) float64 {
+	return min(1, float64(usedMicroseconds)/float64(1000*max(1, elapsedMilliseconds)))
 }

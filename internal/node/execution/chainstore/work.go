@@ -16,6 +16,11 @@ func (h *Header) GetWorkReport() protocol.WorkReport {
 	return decodeWorkReport(&h.Payload, h.RequestsHash)
 }
 
+// GetUsage returns what determines the base fee of the next block.
+func (h *Header) GetUsage() protocol.BlockUsage {
+	return protocol.BlockUsage{WorkReport: h.GetWorkReport(), GasUsed: h.GasUsed, GasLimit: h.GasLimit}
+}
+
 func decodeWorkReport(payload *protocol.PayloadHeader, requestsHash *common.Hash) protocol.WorkReport {
 	if payload.Height == 0 || payload.RulesVersion <= protocol.GenesisRulesVersion || requestsHash == nil {
 		return protocol.WorkReport{}

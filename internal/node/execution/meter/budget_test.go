@@ -2,6 +2,7 @@ package meter_test
 
 import (
 	"context"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/params"
@@ -85,6 +87,27 @@ func TestUnusedDeclaredGasKeepsNobodyOut(t *testing.T) {
 	block := h.ExecutePayload(newPayload(h, 100, signCalls(h, count, common.Address{0xee}, 15_000_000, nil)...))
 	require.Equal(t, count*params.TxGas, block.GasUsed())
 	require.True(t, block.GetWorkReport().Remaining.IsPositive())
+}
+
+func TestUnusedGasOfTransfersBetweenParallelCallsAddsNoSerialWork(t *testing.T) {
+	t.Parallel()
+	measureSerialWork := func(transferGasLimit uint64) int64 {
+		h := newHarness(t, newCounter(), 4)
+		var transactions [][]byte
+		for slot := range byte(9) {
+			transactions = append(transactions, signCall(h, 0, target, 1_000_000, []byte{4: slot}))
+			for range 3 { // Each reads the balance that the previous one has written.
+				transactions = append(transactions, h.SignTransaction(h.Accounts[1], &types.DynamicFeeTx{
+					Nonce: h.Accounts[1].Nonce, Gas: transferGasLimit, GasFeeCap: big.NewInt(executiontest.GasFeeCap), To: &common.Address{0xee}, Value: common.Big1,
+				}))
+				h.Accounts[1].Nonce++
+			}
+		}
+		block := h.ExecuteBlock(nil, transactions...)
+		require.Empty(t, block.Skipped)
+		return block.GetWorkReport().Paid.Serial
+	}
+	require.InEpsilon(t, measureSerialWork(params.TxGas), measureSerialWork(params.MaxTxGas), 0.01)
 }
 
 func TestBudgetBoundsLogBytes(t *testing.T) {

@@ -48,7 +48,9 @@ type counts struct {
 	// replacedGas is the gas of the operations in work. It never exceeds what the EVM charged for them.
 	replacedGas int64
 	// confirmedGas is the value of replacedGas after the last failed frame.
-	confirmedGas     int64
+	confirmedGas int64
+	// keccakGas is that of KECCAK256, the only plain gas that is known during the transaction.
+	keccakGas        int64
 	codeBytes        int64
 	coldAccountCount int64
 	// precompileWork is the part of work in standard precompiles.
@@ -99,7 +101,8 @@ func (m *Meter) ApplyMessage(message *core.Message, gasPool *core.GasPool) (*cor
 	m.addIntrinsicWork(message)
 	plainGas := max(0, int64(result.MaxUsedGas-intrinsicGas)-m.replacedGas)
 	m.addComputation(plainGas - min(plainGas, m.rates.DiscountedGas)/2)
-	m.chargeWork(message, result, isAborted || m.work.Total > m.gasLimit)
+	exceedsSurcharge := m.rates.ChecksSurchargeAtEnd && m.work.Total-int64(result.MaxUsedGas) > m.maxSurcharge
+	m.chargeWork(message, result, isAborted || m.work.Total > m.gasLimit || exceedsSurcharge)
 	if m.hasLongCall {
 		m.inOrderWork = m.work.Serial
 	}
@@ -138,7 +141,10 @@ func (m *Meter) addIntrinsicWork(message *core.Message) {
 
 // chargeWork makes the sender pay for the work beyond the gas of result. If isOutOfWork, it also fails the message.
 func (m *Meter) chargeWork(message *core.Message, result *core.ExecutionResult, isOutOfWork bool) {
-	chargedGas := max(result.UsedGas, uint64(min(m.work.Total, m.gasLimit)))
+	chargedGas := max(result.UsedGas, uint64(m.work.Total))
+	if isOutOfWork {
+		chargedGas = max(result.UsedGas, uint64(m.gasLimit))
+	}
 	unpaidGas, untippedGas := chargedGas-result.UsedGas, chargedGas-result.UsedGas
 	if isOutOfWork {
 		if !result.Failed() { // This also undoes the refund of unused gas, and the tip.
@@ -160,9 +166,14 @@ func (m *Meter) chargeWork(message *core.Message, result *core.ExecutionResult, 
 // addWork does not return to a running frame if a limit is exceeded, or if the EVM is canceled.
 func (m *Meter) addWork(work protocol.Work) {
 	m.work = m.work.Add(work)
-	if (m.work.Total > m.gasLimit || m.work.Total-m.replacedGas > m.maxSurcharge || m.evm.Cancelled()) && m.isRunning && m.hasTopSnapshot {
+	if (m.work.Total > m.gasLimit || m.work.Total-m.replacedGas > m.maxSurcharge && !m.mayRecoverSurcharge() || m.evm.Cancelled()) && m.isRunning && m.hasTopSnapshot {
 		panic(abortSignal{})
 	}
+}
+
+// mayRecoverSurcharge reports whether the transaction can still succeed, through later operations with more gas than work.
+func (m *Meter) mayRecoverSurcharge() bool {
+	return m.rates.ChecksSurchargeAtEnd && m.work.Total+m.keccakGas <= m.gasLimit
 }
 
 // addComputation adds time that the transaction's own goroutine spends.

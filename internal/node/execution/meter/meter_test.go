@@ -21,7 +21,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/meter"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func getBalance(t *testing.T, h *executiontest.Harness, address common.Address) *big.Int {
@@ -100,10 +99,28 @@ func TestTransactionAfterOneThatTheMeterStoppedRunsToItsEnd(t *testing.T) {
 
 func TestCodeWithoutJumpsStopsAtTheMaximumSurcharge(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t, workload{code: bytes.Repeat(program.New().Push(32768).Op(vm.PUSH0, vm.KECCAK256, vm.POP).Bytes(), 2700)}, 1)
+	h := executiontest.NewHarness(t, func(genesis *protocol.Genesis) {
+		genesis.InitialRulesVersion, genesis.Accounts = 2, append(genesis.Accounts, protocol.Account{Address: target, Code: newHashSequence()})
+	})
 	block := h.ExecuteBlock(nil, signCall(h, 0, target, params.MaxTxGas, nil))
 	require.Equal(t, types.ReceiptStatusFailed, block.Receipts[0].Status)
 	require.InEpsilon(t, int64(params.MaxTxGas)+protocol.GetCurrentRules().Rates.MaxSurcharge, block.Works[0].Total, 0.001)
+}
+
+const hashedBytes = 32768
+
+func newHashSequence() []byte {
+	return bytes.Repeat(program.New().Push(hashedBytes).Op(vm.PUSH0, vm.KECCAK256, vm.POP).Bytes(), 2700)
+}
+
+func TestCodeWithoutJumpsStopsOnceItsHashesReachTheGasLimit(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, workload{code: newHashSequence()}, 1)
+	block := h.ExecuteBlock(nil, signCall(h, 0, target, params.MaxTxGas, nil))
+	require.Equal(t, types.ReceiptStatusFailed, block.Receipts[0].Status)
+	gas, surcharge := int64(params.Keccak256Gas+params.Keccak256WordGas*hashedBytes/32), protocol.GetCurrentRules().Rates.KeccakBlock*(1+hashedBytes/136)
+	hashCount := int64(params.MaxTxGas) / (gas + surcharge)
+	require.InEpsilon(t, int64(params.MaxTxGas)+hashCount*surcharge, block.Works[0].Total, 0.001)
 }
 
 func TestFrameThatCannotPayForAColdReadDoesNotLowerTheWork(t *testing.T) {
@@ -209,8 +226,6 @@ func TestTransactionWithLessWorkThanGasSucceedsInAnyOrderOfOperations(t *testing
 	hashes := loop{51_000, bytes.Repeat(program.New().Op(vm.PUSH0, vm.PUSH0, vm.KECCAK256, vm.POP).Bytes(), 4)}
 	stores := loop{300, program.New().Op(vm.DUP1, vm.DUP1, vm.SSTORE).Bytes()}
 	require.Equal(t, types.ReceiptStatusSuccessful, executeLoops(stores, hashes))
-	status := executeLoops(hashes, stores)
-	knownbug.ExpectFailure(t, "status with the hashes first", func(t testing.TB) {
-		require.Equal(t, types.ReceiptStatusSuccessful, status, "status with the hashes first")
-	})
+	require.Equal(t, types.ReceiptStatusSuccessful, executeLoops(hashes, stores), "status with the hashes first")
+	require.Equal(t, types.ReceiptStatusFailed, executeLoops(hashes), "status with a final surcharge above the maximum")
 }

@@ -123,5 +123,6 @@ func (m *Meter) AddLog(log *types.Log) {
 
 // AddPreimage implements vm.StateDB. The EVM calls it after each KECCAK256.
 func (m *Meter) AddPreimage(_ common.Hash, preimage []byte) {
+	m.keccakGas += int64(params.Keccak256Gas) + int64(params.Keccak256WordGas)*int64((len(preimage)+common.HashLength-1)/common.HashLength)
 	m.addComputation(m.rates.KeccakBlock * int64(1+len(preimage)/keccakRateBytes))
 }

@@ -35,6 +35,14 @@ func (t *Transition) ValidateSender(sender common.Address, nonce uint64, cost *b
 	return isValid, overlay.CheckReads()
 }
 
+// IsCodelessSinceFork reports whether address has had no code at any time since Fork.
+func (t *Transition) IsCodelessSinceFork(address common.Address) (bool, error) {
+	overlay := t.senderOverlay
+	defer overlay.Reset()
+	hasCode := overlay.loadField(kindCode, &address).current != (common.Hash{})
+	return !hasCode && !t.isWrittenSinceFork(&overlay.words.entries[overlay.lastIndex].key), overlay.CheckReads()
+}
+
 // IsIndependent reports whether no word on which a transaction of sender depends has been written since Fork.
 // If so, and it passes ValidateSender, it has the same effects now as in an overlay of Fork after AssumeSender.
 // The result is the same for the effects of either run, and does not depend on key hashes.

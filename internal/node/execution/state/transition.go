@@ -57,7 +57,7 @@ type Transition struct {
 	parent *Snapshot
 	layer  *layer
 	reader *reader
-	// senderOverlay is that of ValidateSender.
+	// senderOverlay is that of ValidateSender and IsCodelessSinceFork.
 	senderOverlay *Overlay
 }
 

@@ -45,8 +45,9 @@ type nonceUpdate struct {
 
 type derivedBlock struct {
 	*execution.Block
-	parent *derivedBlock
-	nonces map[common.Address]uint64
+	parent  *derivedBlock
+	nonces  map[common.Address]uint64
+	gasUsed uint64
 }
 
 // Ledger derives each block once for all nodes.
@@ -152,6 +153,8 @@ func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayl
 		report.Paid, report.Remaining = report.Paid.Add(work), report.Remaining.Subtract(work)
 		included, block.nonces[transaction.Sender] = append(included, transaction.Transaction), transaction.Nonce()+1
 		block.Senders, block.Works = append(block.Senders, transaction.Sender), append(block.Works, protocol.TransactionWork{Work: work})
+		block.Receipts = append(block.Receipts, &types.Receipt{GasUsed: min(uint64(work.Total), transaction.Gas())})
+		block.gasUsed += block.Receipts[len(block.Receipts)-1].GasUsed
 	}
 	block.Block.Block = l.sealBlock(payload, report, included)
 	return block
@@ -170,6 +173,8 @@ func (l *Ledger) checkTransaction(block *derivedBlock, transaction *execution.Tr
 		return true, core.ErrFeeCapTooLow
 	case l.IsUnfunded[transaction.Sender]:
 		return false, core.ErrInsufficientFunds
+	case block.gasUsed+transaction.Gas() > l.network.Limits.Gas:
+		return true, core.ErrGasLimitReached
 	}
 	return false, nil
 }

@@ -1,0 +1,14 @@
+# The unused gas of a few transfers halved the capacity
+
+Found by an independent model tester (execution). Sixty transfers a second with a gas limit of 16.7 million doubled the serial work of all other senders, and raised the base fee.
+
+**Cause.** The schedule that defines serial work kept a worker busy for the whole gas limit of a discarded run. Three such entries occupied all workers for the rest of the block.
+
+**Fix.** Under rules version 3 the model follows the real scheduler, which cancels such a run at its entry's turn. A run that executes no code, in its turn and on the state before the block, takes only its own work.
+
+**Open.** Dependent contract calls with a high gas limit, placed between all the costly calls of a block, still occupy the workers. They can really loop on the stale state, and their result in turn does not show whether they did.
+Charging only their work in turn would let a leader build blocks that take three times their budget.
+
+**Cost.** One more read of a cached account for each discarded run.
+
+**Test.** `TestUnusedGasOfTransfersAddsNoSerialWork` and `TestUnusedGasOfTransfersBetweenParallelCallsAddsNoSerialWork`.
