@@ -98,7 +98,7 @@ func (m *Machine) insertLocal(candidate *entry, sender senderState, now time.Tim
 	candidate.wasAdmittedInCongestion = m.isCongested(now)
 	m.table.addEntry(candidate, sender, &m.quotas.local, now)
 	if candidate.rank.tip != blockedTip {
-		m.backlog.addEntry(rankedEntry{candidate, candidate.rank, m.estimateDuration(&candidate.offer)})
+		m.backlog.addEntry(rankedEntry{entry: candidate, rank: candidate.rank, duration: m.estimateDuration(&candidate.offer)})
 	}
 	return nil
 }

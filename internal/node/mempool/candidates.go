@@ -43,7 +43,7 @@ func (m *Machine) rankCandidates(expected *forecast, maxTime time.Duration) (ran
 		return remainingShare >= 0
 	})
 	for _, a := range m.table.timed {
-		if slices.ContainsFunc(a.entries, (*entry).isOverdue) {
+		if slices.ContainsFunc(a.entries, (*entry).isRelayed) {
 			addAccount(a)
 		}
 	}

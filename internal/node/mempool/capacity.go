@@ -6,6 +6,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -23,6 +25,8 @@ const (
 	blockOverhead = 5 * time.Millisecond
 	// slowdownPrior is added to both terms of the slowdown, so that small blocks hardly change it.
 	slowdownPrior = 10 * time.Millisecond
+	// maxSlowdownStep bounds the slowdown of a block relative to that before it, because one pause says nothing about the machine's speed.
+	maxSlowdownStep = 4
 )
 
 // load sums the entries of a payload.
@@ -41,6 +45,9 @@ func (l *load) addEntry(o *offer, work resourceUse) {
 
 // paidWork is an executed transaction.
 type paidWork struct {
+	sender common.Address
+	// entry is nil unless the transaction is pooled.
+	entry *entry
 	offer offer
 	tip   int64
 	work  resourceUse
@@ -51,6 +58,8 @@ type tipLevel struct {
 	tip, gasUsed int64
 	byteCount    int
 	duration     time.Duration
+	// lastForwardedAt is the latest time at which this node first forwarded one of the block's transactions with at most tip.
+	lastForwardedAt time.Time
 }
 
 // blockUsage describes a block that has transactions.
@@ -63,11 +72,19 @@ type blockUsage struct {
 	paidCount     int
 	// levels is in descending order of tip.
 	levels []tipLevel
+	// lowestTips is keyed by sender.
+	lowestTips map[common.Address]int64
+	// oldestSequence is the lowest of the block's pooled entries, or 0.
+	oldestSequence uint64
+}
+
+func (u *blockUsage) countLevelsAbove(tip int64) int {
+	return sort.Search(len(u.levels), func(index int) bool { return u.levels[index].tip <= tip })
 }
 
 // getLevel returns the sums of the transactions that paid at least tip.
 func (u *blockUsage) getLevel(tip int64) tipLevel {
-	if count := sort.Search(len(u.levels), func(index int) bool { return u.levels[index].tip < tip }); count > 0 {
+	if count := u.countLevelsAbove(tip - 1); count > 0 {
 		return u.levels[count-1]
 	}
 	return tipLevel{}
@@ -82,7 +99,11 @@ type capacityModel struct {
 	blockInterval, window time.Duration
 	// slowdownPercent exceeds 100 if this machine is slower than the work budget assumes.
 	slowdownPercent int64
-	blocks          []blockUsage
+	// lastSlowdownPercent is that of the last block alone.
+	lastSlowdownPercent int64
+	blocks              []blockUsage
+	// shareDebt is that of the arrival share after the head.
+	shareDebt time.Duration
 }
 
 func newCapacityModel(config Config) *capacityModel {
@@ -113,17 +134,22 @@ func (c *capacityModel) computeDuration(work protocol.Work, entryCount, byteCoun
 
 // addBlock completes usage with the levels of paid, which it reorders.
 func (c *capacityModel) addBlock(usage blockUsage, paid []*paidWork) {
-	usage.paidCount = len(paid)
+	usage.paidCount, usage.lowestTips = len(paid), make(map[common.Address]int64)
+	maxTime := blockOverhead + (usage.accrualTime+slowdownPrior)*time.Duration(maxSlowdownStep*max(c.slowdownPercent, c.lastSlowdownPercent))/100
+	c.lastSlowdownPercent = int64(100 * usage.measuredTime / (usage.accrualTime + slowdownPrior))
+	usage.measuredTime = min(usage.measuredTime, maxTime)
 	c.blocks = append(c.blocks, usage)
 	c.updateSlowdown()
 	slices.SortStableFunc(paid, func(a, b *paidWork) int { return cmp.Compare(b.tip, a.tip) })
 	sum, levels := c.newLoad(), &c.blocks[len(c.blocks)-1].levels
 	for index, next := range paid {
 		sum.addEntry(&next.offer, next.work)
+		usage.lowestTips[next.sender] = next.tip
 		if index+1 == len(paid) || paid[index+1].tip != next.tip {
-			*levels = append(*levels, tipLevel{next.tip, sum.gasUsed, sum.byteCount, c.computeDuration(sum.tally.Sum, sum.entryCount, sum.byteCount, sum.gasUsed)})
+			*levels = append(*levels, tipLevel{next.tip, sum.gasUsed, sum.byteCount, c.computeDuration(sum.tally.Sum, sum.entryCount, sum.byteCount, sum.gasUsed), time.Time{}})
 		}
 	}
+	c.blocks[len(c.blocks)-1].recordAges(paid)
 }
 
 // moveWindow forgets the blocks that were executed over usageWindow before end.
@@ -160,6 +186,17 @@ func (c *capacityModel) computeUnavailableTime(level tipLevel, waiting *offer) t
 		return level.duration
 	}
 	return max(level.duration, c.blockInterval)
+}
+
+// limitTip returns the lowest of tip and those that sender paid in the window. A transaction has waited for its
+// predecessors, and so for all that outranked them.
+func (c *capacityModel) limitTip(sender common.Address, tip int64) int64 {
+	for index := range c.blocks {
+		if paidTip, hasPaid := c.blocks[index].lowestTips[sender]; hasPaid {
+			tip = min(tip, paidTip)
+		}
+	}
+	return tip
 }
 
 // hasRoom reports whether the limits of a block that has gasUsed and byteCount admit o.

@@ -102,16 +102,20 @@ func (m *Machine) recordUsage(parent, block *execution.Block) {
 	report, baseFee := block.GetWorkReport(), clampFee(block.BaseFee())
 	budget := m.capacity.rules.AccrueBudget(parent.GetWorkReport().Remaining, report.ElapsedMilliseconds)
 	usage := blockUsage{executedAt: m.config.Now(), measuredTime: block.ExecutionTime, accrualTime: m.capacity.computeAccrualTime(budget.Subtract(report.Remaining))}
+	m.capacity.shareDebt = m.computeShareDebt(m.capacity.shareDebt, m.sumPromotedWork(block), report.ElapsedMilliseconds)
 	var paid []*paidWork
 	for index, work := range block.Works {
 		if block.Senders[index] == system.Sender {
 			continue
 		}
 		transaction := block.Transactions()[index]
-		executed := &paidWork{offer: newOffer(transaction), work: resourceUse{work, int64(block.Receipts[index].GasUsed)}}
+		executed := &paidWork{
+			sender: block.Senders[index], entry: m.table.entryByHash[transaction.Hash()],
+			offer: newOffer(transaction), work: resourceUse{work, int64(block.Receipts[index].GasUsed)},
+		}
 		executed.tip, paid = executed.offer.getTip(baseFee), append(paid, executed)
 		m.estimator.addSample(&executed.offer, executed.work)
-		if e := m.table.entryByHash[transaction.Hash()]; e != nil && e.submission != nil {
+		if e := executed.entry; e != nil && e.submission != nil {
 			usage.localDuration += m.capacity.computeDuration(work.Work, 1, e.byteCount, executed.work.gasUsed) * 100 / time.Duration(m.capacity.slowdownPercent)
 		}
 	}
@@ -136,7 +140,7 @@ func (m *Machine) applyBlock(block *execution.Block) {
 			t.removeEntry(executed, nil)
 		}
 		t.advanceNonce(a, transaction.Nonce()+1, now)
-		if a.advancedAt = now; len(a.entries) > 0 {
+		if a.advancedAt, a.turnSequence = now, t.lastSequence; len(a.entries) > 0 {
 			deductCost(&a.balance, uint256.MustFromBig(transaction.Cost()))
 		}
 	}
@@ -144,6 +148,11 @@ func (m *Machine) applyBlock(block *execution.Block) {
 		if e := t.entryByHash[skipped.Hash]; e != nil && skipped.IsDeferred {
 			e.wasDeferred = true
 		} else if e != nil {
+			for _, variant := range t.listVariants(e.Sender, e.nonce) {
+				if variant.origin != e.origin {
+					variant.skippedVariantCount++
+				}
+			}
 			e.account.isStale = true
 			t.markTimed(e.account)
 			t.removeEntry(e, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))

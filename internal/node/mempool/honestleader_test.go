@@ -15,7 +15,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestBacklogOfOneSenderWithRisingTipsCausesNoComplaint(t *testing.T) {
@@ -29,7 +28,7 @@ func TestBacklogOfOneSenderWithRisingTipsCausesNoComplaint(t *testing.T) {
 		require.Less(t, slices.Max(n.maxWaits), inclusionDeadline, "inclusion waits %v", n.maxWaits)
 	}
 	checkWaits(t, 0)
-	knownbug.ExpectFailure(t, "inclusion waits", func(t testing.TB) { checkWaits(t, 1) })
+	checkWaits(t, 1)
 }
 
 func TestRepeatedlySkippedVariantDoesNotExcludeARelayedOne(t *testing.T) {
@@ -57,10 +56,7 @@ func TestRepeatedlySkippedVariantDoesNotExcludeARelayedOne(t *testing.T) {
 		return isExecuted
 	}
 	require.True(t, isRelayedExecuted(false))
-	isExecuted := isRelayedExecuted(true)
-	knownbug.ExpectFailure(t, "the relayed transaction is pending", func(t testing.TB) {
-		require.True(t, isExecuted, "the relayed transaction is pending after %d blocks", blockCount)
-	})
+	require.True(t, isRelayedExecuted(true), "the relayed transaction is pending after %d blocks", blockCount)
 }
 
 func TestBlocksAtALowGasLimitCountAsFull(t *testing.T) {

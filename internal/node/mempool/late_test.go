@@ -11,7 +11,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // censorTransaction makes the leader replace censored by the results of buildFiller.
@@ -103,6 +102,16 @@ func TestExecutionLagOfAVoterIsNoWait(t *testing.T) {
 	n.declareLate(listValidators(0, 3), mempooltest.Transaction{})
 	n.runFor(3 * time.Second)
 	require.LessOrEqual(t, n.maxWaits[2], n.maxWaits[1]+sweepInterval)
+}
+
+func TestLeaderFarBehindAMajorityMissesTheDeadline(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 4)
+	n.nodes[0].busyUntil, n.nodes[0].config.GetNetworkHeight = n.now.Add(time.Minute), n.nodes[1].config.GetNetworkHeight
+	n.runFor(2 * maxTrackedPayloads * blockInterval)
+	n.submitTransaction(1, mempooltest.Transaction{})
+	n.runFor(1400 * time.Millisecond)
+	require.Greater(t, slices.Min(n.maxWaits[1:]), inclusionDeadline)
 }
 
 func listValidators(first, end quorum.ValidatorIndex) (validators []quorum.ValidatorIndex) {
@@ -297,7 +306,5 @@ func TestExhaustedRelayQuotaHidesNoCensorship(t *testing.T) {
 	n.sendLateBatch(3, listValidators(1, 3), [][]byte{n.ledger.NewTransaction(mempooltest.Transaction{Tip: 2})})
 	n.runFor(1400 * time.Millisecond)
 	require.Greater(t, n.nodes[2].GetInclusionWait(), inclusionDeadline, "wait at a witness with an unused quota")
-	knownbug.ExpectFailure(t, "exhausted quota", func(t testing.TB) {
-		require.Greater(t, witness.GetInclusionWait(), inclusionDeadline, "wait at the witness with an exhausted quota")
-	})
+	require.Greater(t, witness.GetInclusionWait(), inclusionDeadline, "wait at the witness with an exhausted quota")
 }

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -341,5 +342,53 @@ func TestCensoringLeadersGainTheirSuccessorsNoExcuse(t *testing.T) {
 
 func TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "censoring leader 4 ", func(t testing.TB) { checkCensoringLeaders(t, 50, 6) })
+	checkCensoringLeaders(t, 50, 6)
+}
+
+// setRelief gives every node the state after maxReliefCount terms that ended with late transactions.
+func (n *testNetwork) setRelief() {
+	for _, node := range n.nodes {
+		node.relievedUntil = n.now.Add(maxReliefCount * reliefTime)
+	}
+}
+
+func TestOlderEntriesOfAColludingEntryNodeDoNotExcuseCensorship(t *testing.T) {
+	t.Parallel()
+	n, client := newTestNetwork(t, 7), newClient(50, 1, time.Millisecond)
+	n.setRelief()
+	n.runClients(time.Second, client)
+	withheld := n.declareLate(listValidators(0, 6), n.repeatWithNewSenders(mempooltest.Transaction{}, 100)...)
+	n.editProposal = func(selected [][]byte) [][]byte {
+		selected = slices.DeleteFunc(selected, func(raw []byte) bool {
+			return slices.ContainsFunc(withheld, func(other []byte) bool { return bytes.Equal(raw, other) })
+		})
+		withheld = withheld[1:]
+		return selected
+	}
+	n.runClients(2*blockInterval, client)
+	withheld = append(withheld, n.submitTransaction(5, mempooltest.Transaction{Tip: 1}))
+	n.runClients(2*time.Second, client)
+	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline)
+}
+
+// Only nodes 1 and 2 have other clients, so no other validator knows an entry that is older than a rare one.
+func TestSlowLeaderServesTheRareTransactionsOfIdleEntryNodesInTime(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 7)
+	for _, node := range n.nodes {
+		node.slowdown, node.config.GetNetworkHeight = 4, n.nodes[6].config.GetNetworkHeight
+	}
+	n.nodes[0].slowdown = 10
+	n.setRelief()
+	spec := mempooltest.Transaction{Tip: 1, Work: computeWork(time.Millisecond / 10)}
+	for step := range 800 {
+		for index, next := range n.repeatWithNewSenders(spec, 20) {
+			_, _ = n.nodes[1+index%2].Submit(n.ledger.NewTransaction(next)) // The overload causes refusals.
+		}
+		if step%300 == 0 {
+			n.submitTransaction(6, n.repeatWithNewSenders(spec, 1)[0])
+		}
+		n.runFor(stepDuration)
+		require.Zero(t, n.nodes[6].computeAdoptedWait(n.now), "step %d", step)
+	}
 }

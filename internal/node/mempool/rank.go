@@ -80,20 +80,42 @@ func rankBlocked(e *entry, senderNonce uint64) rank {
 	return rank{tip: blockedTip, senderDuration: time.Duration(min(e.nonce-senderNonce, math.MaxInt32)) * turnDuration, sequence: e.sequence}
 }
 
+// ineligiblePriority excludes an entry from iterateExecutable.
+const ineligiblePriority = -1
+
+// filterVariants returns a priority function for iterateExecutable that has no preference among the eligible entries.
+func filterVariants(isEligible func(*entry) bool) func(*entry) int {
+	return func(e *entry) int {
+		if isEligible(e) {
+			return 0
+		}
+		return ineligiblePriority
+	}
+}
+
+// getSelectionPriority keeps variants that execution rejects from excluding the one that the voters hold, whatever their tips.
+func (e *entry) getSelectionPriority() int {
+	if e.isOverdue() {
+		return math.MaxInt
+	}
+	return e.skippedVariantCount
+}
+
 // iterateExecutable yields the entries of a that can execute in turn from nonce on, each with the lowest
-// effective tip so far. Of several eligible and affordable variants it takes the one with the highest tip.
-func (a *account) iterateExecutable(nonce uint64, head *chainHead, isEligible func(*entry) bool) iter.Seq2[*entry, int64] {
+// effective tip so far. Of several affordable variants it takes the one with the highest priority, and then the highest tip.
+func (a *account) iterateExecutable(nonce uint64, head *chainHead, getPriority func(*entry) int) iter.Seq2[*entry, int64] {
 	return func(yield func(*entry, int64) bool) {
 		balance, byteCount := a.forecastSpending(nonce)
 		baseFee, tip := head.nextBaseFee, int64(math.MaxInt64)
 		for entries := a.entries[a.findNonce(nonce):]; ; nonce++ {
 			var best *entry
 			for ; len(entries) > 0 && entries[0].nonce == nonce; entries = entries[1:] {
-				if e := entries[0]; isEligible(e) && !e.cost.Gt(&balance) && (best == nil || e.getTip(baseFee) > best.getTip(baseFee)) {
+				if e := entries[0]; getPriority(e) != ineligiblePriority && !e.cost.Gt(&balance) && e.getTip(baseFee) >= 0 &&
+					(best == nil || cmp.Or(cmp.Compare(getPriority(e), getPriority(best)), cmp.Compare(e.getTip(baseFee), best.getTip(baseFee))) > 0) {
 					best = e
 				}
 			}
-			if best == nil || best.getTip(baseFee) < 0 {
+			if best == nil {
 				return
 			}
 			if byteCount += best.byteCount; byteCount > restrictedSenderBytes && a.isDelegated && head.restrictsDelegated {
@@ -135,15 +157,17 @@ type rankedEntry struct {
 	entry    *entry
 	rank     rank
 	duration time.Duration
+	// isPromoted marks an entry of the arrival share.
+	isPromoted bool
 }
 
 // appendRanked appends the executable entries of a from nonce on.
 func (m *Machine) appendRanked(ranked []rankedEntry, a *account, nonce uint64) []rankedEntry {
 	var previous rank
-	for e, tip := range a.iterateExecutable(nonce, m.head.Load(), func(*entry) bool { return true }) {
+	for e, tip := range a.iterateExecutable(nonce, m.head.Load(), (*entry).getSelectionPriority) {
 		duration := m.estimateDuration(&e.offer)
 		previous = rank{tip, previous.senderDuration + duration, max(previous.sequence, e.sequence)}
-		ranked = append(ranked, rankedEntry{e, previous, duration})
+		ranked = append(ranked, rankedEntry{entry: e, rank: previous, duration: duration})
 	}
 	return ranked
 }

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -28,6 +27,9 @@ type forecast struct {
 	budget protocol.Work
 	// queued is the work of the ancestors that this node has not executed even speculatively.
 	queued protocol.Work
+	// height is that of the proposal, and shareDebt the debt of the arrival share before it.
+	height    protocol.Height
+	shareDebt time.Duration
 }
 
 func (f *forecast) getNonce(a *account) uint64 { return max(f.nonces[a], a.nonce) }
@@ -48,7 +50,7 @@ func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp p
 	expected := m.forecastAncestors(parent, timestamp)
 	maxTime := m.computeAccrualLimit(expected, networkHeight, timestamp.CountMillisecondsSince(parent.Timestamp))
 	ranked := m.rankCandidates(expected, maxTime)
-	return m.fillPayload(append(listOldest(ranked, m.config.BlockInterval), ranked...), expected, maxTime)
+	return m.fillPayload(m.prependArrivalShare(ranked, expected.shareDebt), expected, maxTime)
 }
 
 // computeAccrualLimit returns the most work, as accrual time, that a proposal may add to what validators execute.
@@ -70,30 +72,14 @@ func countBlocksAbove(height, base protocol.Height) protocol.Height {
 	return height - min(base, height)
 }
 
-// listOldest returns the arrival share of capacity, from those of ranked that do not fit in it.
-func listOldest(ranked []rankedEntry, capacity time.Duration) (oldest []rankedEntry) {
-	var totalDuration time.Duration
-	for _, next := range ranked {
-		if totalDuration += next.duration; next.rank.isInFirstRound() && totalDuration > capacity {
-			oldest = append(oldest, rankedEntry{next.entry, rank{0, next.rank.senderDuration, next.rank.sequence}, next.duration})
-		}
-	}
-	sortRanked(oldest)
-	remaining := capacity / arrivalShareDivisor
-	for index, next := range oldest {
-		if remaining -= next.duration; remaining < 0 {
-			return oldest[:index]
-		}
-	}
-	return oldest
-}
-
 // forecastAncestors takes the results of speculative execution where they exist, so that a wrong estimate is
 // corrected, and a cut tail proposed again, before its block is finalized.
 func (m *Machine) forecastAncestors(parent *protocol.SealedPayload, timestamp protocol.Timestamp) *forecast {
 	head, rules := m.head.Load(), m.capacity.rules
-	f, previous := &forecast{nonces: make(map[*account]uint64), budget: head.GetWorkReport().Remaining}, head.Payload.Timestamp
+	f := &forecast{nonces: make(map[*account]uint64), budget: head.GetWorkReport().Remaining, height: parent.Height + 1, shareDebt: m.capacity.shareDebt}
+	previous := head.Payload.Timestamp
 	for _, ancestor := range m.payloads.listUnexecuted(parent) {
+		elapsed := ancestor.Timestamp.CountMillisecondsSince(previous)
 		if block := m.environment.Chain.FindSpeculatedBlock(ancestor.Hash); block != nil {
 			for index, transaction := range block.Transactions() {
 				if a := m.table.accountByAddress[block.Senders[index]]; a != nil {
@@ -101,9 +87,11 @@ func (m *Machine) forecastAncestors(parent *protocol.SealedPayload, timestamp pr
 				}
 			}
 			f.budget, f.queued = block.GetWorkReport().Remaining, protocol.Work{}
+			f.shareDebt = m.computeShareDebt(f.shareDebt, m.sumPromotedWork(block), elapsed)
 		} else {
-			work := m.forecastPayload(f, ancestor)
-			f.budget, f.queued = rules.AccrueBudget(f.budget, ancestor.Timestamp.CountMillisecondsSince(previous)).Subtract(work), f.queued.Add(work)
+			work, promoted := m.forecastPayload(f, ancestor)
+			f.budget, f.queued = rules.AccrueBudget(f.budget, elapsed).Subtract(work), f.queued.Add(work)
+			f.shareDebt = m.computeShareDebt(f.shareDebt, promoted, elapsed)
 		}
 		previous = ancestor.Timestamp
 	}
@@ -111,16 +99,19 @@ func (m *Machine) forecastAncestors(parent *protocol.SealedPayload, timestamp pr
 	return f
 }
 
-// forecastPayload advances f.nonces by the pooled transactions of payload, and returns their estimated work.
-func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) protocol.Work {
-	sum := m.capacity.newLoad()
+// forecastPayload advances f.nonces by the pooled transactions of payload, and returns their estimated work, and that of its arrival share.
+func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) (protocol.Work, *load) {
+	sum, promoted := m.capacity.newLoad(), m.capacity.newLoad()
 	for _, raw := range payload.Transactions {
 		if e := m.table.findEncoding(raw); e != nil && e.nonce == f.getNonce(e.account) {
 			f.nonces[e.account] = e.nonce + 1
-			sum.addEntry(&e.offer, m.estimator.estimateWork(&e.offer))
+			work := m.estimator.estimateWork(&e.offer)
+			if sum.addEntry(&e.offer, work); e.promotedHeight == payload.Height {
+				promoted.addEntry(&e.offer, work)
+			}
 		}
 	}
-	return sum.tally.Sum
+	return sum.tally.Sum, promoted
 }
 
 // fillPayload takes a prefix of ranked, which may repeat entries, without those that exceed the remaining gas or bytes. It then adds the overdue entries whatever the estimates: if those
@@ -129,7 +120,7 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 	sum, limits := m.capacity.newLoad(), m.config.Network.Limits
 	// Overdue entries would use up a reserve in each block, and so take that share from higher tips.
 	allowance := expected.budget
-	if !slices.ContainsFunc(ranked, func(next rankedEntry) bool { return next.entry.isOverdue() }) {
+	if !hasOverdueEntry(ranked) {
 		allowance = allowance.Subtract(m.computeReserve())
 	}
 	// A budget at its cap accrues no further, so an entry that does not fit gains nothing by waiting.
@@ -153,9 +144,14 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 			}
 			sum.addEntry(&e.offer, m.estimator.estimateWork(&e.offer))
 			isFull = !hasTime || !allowance.Subtract(sum.tally.Sum).IsPositive()
-			if isFull && (!hasTime || !mayOverdraw) && !e.isOverdue() {
+			// A long entry of the arrival share would keep all higher tips waiting while the budget accrues.
+			isLongPromoted := next.isPromoted && next.duration >= turnDuration && expected.budget.IsPositive()
+			if isFull && (!hasTime || !(mayOverdraw || isLongPromoted)) && !e.isOverdue() {
 				continue
 			}
+		}
+		if next.isPromoted {
+			e.promotedHeight = expected.height
 		}
 		selected, remainingBytes, expected.nonces[e.account] = append(selected, e.Raw), remainingBytes-e.byteCount, e.nonce+1
 	}

@@ -33,9 +33,16 @@ func TestUnderestimatedCallsWithoutATipDoNotStarveAHighTip(t *testing.T) {
 		urgent := n.submitTransaction(1, mempooltest.Transaction{Tip: 10_000 * params.GWei})
 		n.runFor(3 * time.Second)
 		require.True(t, n.isExecuted(urgent), "the highest tip is pending after 3 s")
+
+		n.lastSender = senderCount
+		users := newClient(30, 1, time.Millisecond)
+		n.runClients(10*time.Second, users)
+		require.Less(t, users.maxLatency, 800*time.Millisecond)
+		require.Zero(t, users.refusedCount)
+		require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
 	}
 	checkInclusion(t, senderCount)
-	knownbug.ExpectFailure(t, "the highest tip is pending", func(t testing.TB) { checkInclusion(t, 0) })
+	checkInclusion(t, 0)
 }
 
 func TestLaterTransactionsWithAnEqualTipDoNotStarveALargeOne(t *testing.T) {
@@ -59,7 +66,8 @@ func TestLaterTransactionsWithAnEqualTipDoNotStarveALargeOne(t *testing.T) {
 		require.True(t, n.isExecuted(raw), "the oldest transaction is pending after 5 s")
 	}
 	checkInclusion(t, smallDuration)
-	knownbug.ExpectFailure(t, "the oldest transaction is pending", func(t testing.TB) { checkInclusion(t, 2*smallDuration) })
+	checkInclusion(t, 2*smallDuration)
+	checkInclusion(t, 25*smallDuration)
 }
 
 func TestUnfundedTransactionsWithAHighTipCauseNoRefusalOfFundedOnes(t *testing.T) {

@@ -28,15 +28,20 @@ type entry struct {
 	sequence uint64
 
 	// account is nil unless the entry is in the table.
-	account   *account
-	quota     *quota
-	expiresAt time.Time
+	account *account
+	// quota is charged for the entry, and origin was at its arrival.
+	quota, origin *quota
+	expiresAt     time.Time
 	// rank dates from the last sweep, or from admission.
 	rank rank
 	// orderedHeight is that of the last payload that holds the entry. Once the head reaches it, the entry is queued again.
 	orderedHeight protocol.Height
 	// wasDeferred means that a block has held the entry without executing it.
 	wasDeferred bool
+	// promotedHeight is that of the last proposal of this validator that holds the entry in its arrival share.
+	promotedHeight protocol.Height
+	// skippedVariantCount counts the variants from other origins that execution has rejected while the entry waited.
+	skippedVariantCount int
 
 	// submission is nil unless this node is the entry node.
 	submission              *Submission
@@ -59,6 +64,8 @@ type account struct {
 	entries []*entry
 	// advancedAt is the time of the first entry, or of the last executed transaction.
 	advancedAt time.Time
+	// turnSequence is table.lastSequence at the last executed transaction. The age of a long entry counts from it.
+	turnSequence uint64
 	// index is the account's index in table.accounts.
 	index int
 	// isTimed means that table.timed has the account.
@@ -135,7 +142,7 @@ func (t *table) addEntry(e *entry, sender senderState, charged *quota, now time.
 		t.accountByAddress[e.Sender], t.accounts = a, append(t.accounts, a)
 	}
 	t.lastSequence++
-	e.account, e.sequence = a, t.lastSequence
+	e.account, e.sequence, e.origin = a, t.lastSequence, charged
 	e.rank.sequence = e.sequence
 	e.setQuota(charged)
 	t.byTipCap.ReplaceOrInsert(e)

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -17,6 +18,7 @@ const (
 	lightLoadPercent    = 42
 	// Meanwhile the waits of outbidding transactions grow busySlowdown times more slowly in a busy network, whose blocks take longer.
 	busySlowdown = 3
+	maxWaitRate  = rampPercent * busySlowdown
 	// usualLoadTime is the time constant of Machine.usualPercent.
 	usualLoadTime = 5 * time.Second
 	// maxBurstTime is how long single full blocks excuse a leader, until the usage window shows them.
@@ -53,15 +55,21 @@ func (m *Machine) recordTermEnd(now time.Time) {
 	}
 }
 
-// computeWaitStep returns what this sweep adds to a wait that started at since. Only paid work with at least tip excuses the leader.
-func (s *sweep) computeWaitStep(e *entry, since time.Time, tip int64) time.Duration {
-	elapsed := max(s.end.Sub(selectLater(s.start, since)), 0)
-	usedPercent := s.capacity.computeUnavailablePercent(tip, &e.offer)
-	if s.now.Before(s.relievedUntil) && s.capacity.computeUsedPercent(0) >= s.busyPercent && usedPercent < s.busyPercent {
-		elapsed /= busySlowdown
+// computeWaitRate returns how fast the wait of e grows, from -1 to 1 in units of 1/maxWaitRate. Only paid work with at least tip
+// excuses the leader. A lowered getBusyPercent excuses a slow leader, and so applies only while it follows the order for e.
+func (s *sweep) computeWaitRate(e *entry, sentAt time.Time, tip int64) time.Duration {
+	excusingPercent, usedPercent, slowdown := int64(busyPercent), s.capacity.computeUnavailablePercent(tip, &e.offer), int64(1)
+	if s.now.Before(s.relievedUntil) && s.capacity.followsOrder(e, cmp.Or(sentAt, s.now), tip) {
+		if excusingPercent = s.busyPercent; usedPercent < excusingPercent && s.capacity.computeUsedPercent(0) >= excusingPercent {
+			slowdown = busySlowdown
+		}
 	}
-	sparePercent := min(max(100-100*usedPercent/s.busyPercent, -rampPercent), rampPercent)
-	return elapsed * time.Duration(sparePercent) / rampPercent
+	return time.Duration(min(max(100-100*usedPercent/excusingPercent, -rampPercent), rampPercent) * busySlowdown / slowdown)
+}
+
+// computeWaitStep returns what this sweep adds at rate to a wait that started at since.
+func (s *sweep) computeWaitStep(since time.Time, rate time.Duration) time.Duration {
+	return max(s.end.Sub(selectLater(s.start, since)), 0) * rate / maxWaitRate
 }
 
 // advanceSubmissionWaits counts a submission only if its predecessors are submissions too, and no longer than those.
@@ -71,14 +79,15 @@ func (s *sweep) advanceSubmissionWaits(a *account) {
 		return
 	}
 	var previous *Submission
-	nonce := a.nonce
-	for e, tip := range a.iterateExecutable(nonce, s.head.Load(), func(e *entry) bool { return e.submission != nil }) {
+	nonce, maxTip := a.nonce, s.capacity.limitTip(a.address, math.MaxInt64)
+	for e, tip := range a.iterateExecutable(nonce, s.head.Load(), filterVariants(func(e *entry) bool { return e.submission != nil })) {
 		submission := e.submission
 		if !s.isOrdered(e) && submission.isHeldBack {
 			break
 		}
+		rate := s.computeWaitRate(e, submission.forwardedAt, min(tip, maxTip))
 		since := selectLater(submission.admittedAt, s.forwarder.leaderChangedAt.Add(handoverTime))
-		if submission.wait = max(submission.wait+s.computeWaitStep(e, since, tip), 0); previous != nil {
+		if submission.wait = max(submission.wait+s.computeWaitStep(since, rate), 0); previous != nil {
 			submission.wait = min(submission.wait, previous.wait)
 		}
 		if s.needsProposal(e) {
@@ -95,15 +104,18 @@ func (s *sweep) advanceSubmissionWaits(a *account) {
 
 // advanceLateWaits applies the same rules to the relayed entries.
 func (s *sweep) advanceLateWaits(a *account) {
-	isTimed := func(e *entry) bool { return e.isWitnessed() || (e.late != nil && !e.late.waitingSince.IsZero()) }
+	isTimed := func(e *entry) bool { return e.isWitnessed() || e.isRelayed() }
 	var previous *lateState
 	nonce := a.nonce
-	for e, tip := range a.iterateExecutable(nonce, s.head.Load(), isTimed) {
+	for e, tip := range a.iterateExecutable(nonce, s.head.Load(), filterVariants(isTimed)) {
 		state := e.late
-		if e.needsRelay(s.now) {
+		tip = s.capacity.limitTip(a.address, tip)
+		rate := s.computeWaitRate(e, cmp.Or(state.waitingSince, state.declaredAt), tip)
+		// An excused entry needs no relay yet, and must not take the room of one whose wait would grow.
+		if e.needsRelay(s.now) && (!state.waitingSince.IsZero() || rate > 0) {
 			s.dueForRelay = append(s.dueForRelay, e)
 		}
-		step := s.computeWaitStep(e, cmp.Or(state.waitingSince, s.end), tip)
+		step := s.computeWaitStep(cmp.Or(state.waitingSince, s.end), rate)
 		if step > 0 && state.burstTime < maxBurstTime && s.capacity.isOccupied(tip, &e.offer, s.end) {
 			state.burstTime, step = state.burstTime+step, 0
 		}

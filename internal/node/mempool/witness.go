@@ -42,6 +42,8 @@ type lateState struct {
 
 func (e *entry) isWitnessed() bool { return e.late != nil && e.late.budget != nil }
 
+func (e *entry) isRelayed() bool { return e.late != nil && !e.late.waitingSince.IsZero() }
+
 func (e *entry) isOverdue() bool { return e.late != nil && e.late.wait >= overdueWait }
 
 func (e *entry) resetWaits() {

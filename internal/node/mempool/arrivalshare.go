@@ -1,0 +1,81 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+)
+
+// The arrival share starts a payload, where its entries can exhaust the budget before the highest tips. Their senders control
+// the estimates, so the leader counts the executed work: what exceeds the share is a debt, which later shares repay.
+
+// prependArrivalShare returns the order in which a proposal takes ranked. The share yields to an overdue entry, for whose
+// wait lower tips are no excuse.
+func (m *Machine) prependArrivalShare(ranked []rankedEntry, debt time.Duration) []rankedEntry {
+	if hasOverdueEntry(ranked) {
+		return ranked
+	}
+	interval := m.config.BlockInterval
+	return append(takeDuration(listOldest(ranked, interval), interval/arrivalShareDivisor-debt), ranked...)
+}
+
+func hasOverdueEntry(ranked []rankedEntry) bool {
+	return slices.ContainsFunc(ranked, func(next rankedEntry) bool { return next.entry.isOverdue() })
+}
+
+// listOldest returns the arrival share of capacity, from those of ranked that do not fit in capacity.
+func listOldest(ranked []rankedEntry, capacity time.Duration) (oldest []rankedEntry) {
+	var totalDuration time.Duration
+	// A sender's first entry that is longer than a turn ranks after every new sender. The oldest such entry competes too.
+	var long rankedEntry
+	for _, next := range ranked {
+		e, arrival := next.entry, rank{0, next.rank.senderDuration, next.rank.sequence}
+		if e.isRelayed() && next.rank.senderDuration == next.duration {
+			arrival.tip = 1 // Its witnesses may know no older entry, and then see no progress.
+		}
+		if totalDuration += next.duration; next.rank.isInFirstRound() && totalDuration > capacity {
+			oldest = append(oldest, rankedEntry{e, arrival, next.duration, true})
+		} else if !next.rank.isInFirstRound() && e.nonce == e.account.nonce {
+			if arrival = (rank{arrival.tip, 0, max(e.sequence, e.account.turnSequence)}); long.entry == nil || compareRanks(arrival, long.rank) < 0 {
+				long = rankedEntry{e, arrival, next.duration, totalDuration-next.duration >= capacity}
+			}
+		}
+	}
+	if long.isPromoted {
+		oldest = append(oldest, long)
+	}
+	sortRanked(oldest)
+	return takeDuration(oldest, capacity/arrivalShareDivisor)
+}
+
+// takeDuration returns the entries of ranked that start within remaining.
+func takeDuration(ranked []rankedEntry, remaining time.Duration) []rankedEntry {
+	for index, next := range ranked {
+		if remaining <= 0 {
+			return ranked[:index]
+		}
+		remaining -= next.duration
+	}
+	return ranked
+}
+
+// sumPromotedWork returns the executed work of the entries that this validator selected for the arrival share of block.
+func (m *Machine) sumPromotedWork(block *execution.Block) *load {
+	sum := m.capacity.newLoad()
+	for index, work := range block.Works {
+		if e := m.table.entryByHash[block.Transactions()[index].Hash()]; e != nil && e.promotedHeight == block.Height() {
+			sum.addEntry(&e.offer, resourceUse{work, int64(block.Receipts[index].GasUsed)})
+		} else if block.Senders[index] != system.Sender {
+			break
+		}
+	}
+	return sum
+}
+
+// computeShareDebt returns the debt after a block with the promoted work, which follows its parent by elapsedMilliseconds.
+func (m *Machine) computeShareDebt(debt time.Duration, promoted *load, elapsedMilliseconds int64) time.Duration {
+	debt += m.capacity.computeDuration(promoted.tally.Sum, promoted.entryCount, promoted.byteCount, promoted.gasUsed)
+	return max(debt-time.Duration(elapsedMilliseconds)*time.Millisecond/arrivalShareDivisor, 0)
+}
