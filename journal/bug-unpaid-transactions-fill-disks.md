@@ -12,11 +12,12 @@ Rejected on paper:
 - A penalty for the sender. A new account has none.
 - Counting skipped bytes toward the base fee. A wallet could then raise everybody's fee almost for free.
 
-Two things stay open:
+An authorization invalidates the entries of a sender that is not yet delegated, so the pool recovers its signer. It selects none of that signer's entries behind a valid authorization, unless they are overdue.
+Once the authorization is executed, the signer's nonce advances and it counts as delegated.
 
-- An authorization in the same or an unexecuted block invalidates the entries of a sender that is not yet delegated. That costs one upload and 12,500 gas or more for each 128 KiB. `TestEntryThatAnAuthorizationInvalidatesIsNotOrderedRepeatedly` shows it. The forecast needs each authorization's signer, and recovering those before they are paid for needs its own bound.
-- A leader or a wallet can cause restrictions on purpose, and so delay the large transactions of delegated senders.
+It stays open that a leader or a wallet can cause restrictions on purpose, and so delay the large transactions of delegated senders. `TestSkippedEntriesOfOneSenderDoNotRestrictAnother` shows it.
+A restriction of only the skipped sender would bound nothing, because accounts are free.
 
-**Cost.** One more read of a cached account for each admission. During a restriction, a delegated sender waits for up to 30 s with whatever exceeds 4 KiB.
+**Cost.** One more read of a cached account for each admission, and one recovery for each authorization. During a restriction, a delegated sender waits for up to 30 s with whatever exceeds 4 KiB.
 
-**Test.** Each of `TestDrainedSendersStoreFewUnpaidBytes` and `TestEntriesThatEarlierNoncesMakeUnaffordableAreNotOrdered` failed without the fix. The tester's script passed once on the fixed programs, on 4 cores.
+**Test.** Each of `TestDrainedSendersStoreFewUnpaidBytes`, `TestEntryThatAnAuthorizationInvalidatesIsNotOrdered` and `TestEntriesThatEarlierNoncesMakeUnaffordableAreNotOrdered` failed without the fix. The tester's script passed once on the fixed programs, on 4 cores.

@@ -115,7 +115,7 @@ func (d *entryDecoder) verifyHints(batch []*payloadEntry) {
 	for index, entry := range batch {
 		if parsed[index] != nil {
 			// decodeEntry repeats a failure.
-			entry.transaction, _ = d.cache.addTransaction(keys[index], &Transaction{parsed[index], entry.raw, senders[0], new(*entry.hint)})
+			entry.transaction, _ = d.cache.addTransaction(keys[index], &Transaction{Transaction: parsed[index], Raw: entry.raw, Sender: senders[0], hint: new(*entry.hint)})
 			senders = senders[1:]
 		}
 	}

@@ -3,6 +3,7 @@ package execution
 import (
 	"bytes"
 	"crypto/sha256"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/txpool"
@@ -30,6 +31,27 @@ type Transaction struct {
 	Sender common.Address
 	// hint is nil or verified.
 	hint *senderhint.Hint
+
+	authorities     []Authority
+	authoritiesOnce sync.Once
+}
+
+// Authority is the signer of an EIP-7702 authorization, with the nonce at which that is valid.
+type Authority struct {
+	Address common.Address
+	Nonce   uint64
+}
+
+// ListAuthorities returns those with a valid signature and chain id. Its first call recovers them.
+func (t *Transaction) ListAuthorities() []Authority {
+	t.authoritiesOnce.Do(func() {
+		for _, authorization := range t.SetCodeAuthorizations() {
+			if address, err := authorization.Authority(); err == nil && (authorization.ChainID.IsZero() || authorization.ChainID.CmpBig(t.ChainId()) == 0) {
+				t.authorities = append(t.authorities, Authority{address, authorization.Nonce})
+			}
+		}
+	})
+	return t.authorities
 }
 
 // TransactionCache decodes transactions and keeps the recent results, so that the mempool and

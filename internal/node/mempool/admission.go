@@ -93,7 +93,9 @@ func (m *Machine) insertLocal(candidate *entry, sender senderState, now time.Tim
 		return err
 	}
 	for _, replaced := range slices.Clone(m.table.listVariants(candidate.Sender, candidate.nonce)) {
-		m.table.removeEntry(replaced, fmt.Errorf("%w by %s", ErrReplaced, candidate.Hash()))
+		if replaced.submission != nil { // Other validators still time a peer's variant, and candidate may be skipped.
+			m.table.removeEntry(replaced, fmt.Errorf("%w by %s", ErrReplaced, candidate.Hash()))
+		}
 	}
 	candidate.wasAdmittedInCongestion = m.isCongested(now)
 	m.table.addEntry(candidate, sender, &m.quotas.local, now)
@@ -123,7 +125,7 @@ func (m *Machine) checkClientRules(candidate *entry, sender senderState) error {
 			if err := m.checkReplacement(pooled, candidate); err != nil {
 				return err
 			}
-		} else if pooled.submission != nil {
+		} else if pooled.nonce < candidate.nonce && pooled.submission != nil {
 			totalCost.Add(&totalCost, &pooled.cost)
 		}
 	}

@@ -223,3 +223,11 @@ func TestSlowRecoveryRefusesAllButHigherTips(t *testing.T) {
 		require.InEpsilon(t, maxRecoveryDelay, time.Since(startTime), 0.1)
 	})
 }
+
+func TestCostOfAHigherNonceDoesNotExcludeALowerOne(t *testing.T) {
+	node := newTestNode(t)
+	node.submitTransaction(node.signTransfer(0, 1000, spendMostFunds))
+	next := node.submitTransaction(node.signTransfer(0, 0, spendMostFunds))
+	node.commitProposal()
+	requireOutcome(t, next, nil)
+}

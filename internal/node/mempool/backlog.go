@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 )
@@ -111,6 +112,18 @@ func (m *Machine) getExtraInterval() time.Duration {
 // computeQueueTime returns the age of a submission, without getExtraInterval.
 func (m *Machine) computeQueueTime(now time.Time, e *entry) time.Duration {
 	return now.Sub(e.submission.admittedAt) - m.getExtraInterval()
+}
+
+// GetWaitingTip returns the highest effective tip of a submission that has waited for congestionWait, whatever the cause, or nil.
+func (m *Machine) GetWaitingTip() *big.Int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, queued := range m.backlog.swept {
+		if m.computeQueueTime(m.sweptAt, queued.entry) >= congestionWait {
+			return big.NewInt(queued.rank.tip)
+		}
+	}
+	return nil
 }
 
 func (m *Machine) isCongested(now time.Time) bool { return now.Sub(m.congestedAt) < congestionHoldTime }

@@ -132,7 +132,8 @@ func (m *Machine) applyBlock(block *execution.Block) {
 		if a == nil {
 			continue
 		}
-		if executed := t.entryByHash[transaction.Hash()]; executed != nil {
+		executed := t.entryByHash[transaction.Hash()]
+		if executed != nil {
 			if executed.submission != nil {
 				executed.submission.location = &execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
 			}
@@ -142,6 +143,9 @@ func (m *Machine) applyBlock(block *execution.Block) {
 		t.advanceNonce(a, transaction.Nonce()+1, now)
 		if a.advancedAt, a.turnSequence = now, t.lastSequence; len(a.entries) > 0 {
 			deductCost(&a.balance, uint256.MustFromBig(transaction.Cost()))
+		}
+		if executed != nil {
+			t.applyAuthorizations(executed, now)
 		}
 	}
 	for _, skipped := range block.Skipped {

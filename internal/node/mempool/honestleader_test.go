@@ -34,7 +34,7 @@ func TestBacklogOfOneSenderWithRisingTipsCausesNoComplaint(t *testing.T) {
 func TestRepeatedlySkippedVariantDoesNotExcludeARelayedOne(t *testing.T) {
 	t.Parallel()
 	const blockCount = 10
-	isRelayedExecuted := func(hasVariant bool) bool {
+	isRelayedExecuted := func(sendVariant func(node *testNode, raw []byte)) bool {
 		node := newTestNode(t, addDrainContract)
 		node.pool.config.NextLeaders = func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{0} }
 		node.DelegateAccount(node.Accounts[1], drainAddress)
@@ -45,9 +45,7 @@ func TestRepeatedlySkippedVariantDoesNotExcludeARelayedOne(t *testing.T) {
 			node.forwardTransactions(2, node.signAccountCall(1, 0), node.signTransfer(2, nonce, raiseFees(20), func(data *types.DynamicFeeTx) {
 				data.To, data.Value, data.Gas = &node.Accounts[1].Address, big.NewInt(params.Ether), 100_000
 			}))
-			if hasVariant {
-				node.forwardTransactions(2, node.signTransfer(1, 2, raiseFees(50)))
-			}
+			sendVariant(node, node.signTransfer(1, 2, raiseFees(50)))
 			node.commitProposal()
 			node.advanceTime(blockInterval)
 		}
@@ -55,8 +53,10 @@ func TestRepeatedlySkippedVariantDoesNotExcludeARelayedOne(t *testing.T) {
 		require.NoError(t, err)
 		return isExecuted
 	}
-	require.True(t, isRelayedExecuted(false))
-	require.True(t, isRelayedExecuted(true), "the relayed transaction is pending after %d blocks", blockCount)
+	require.True(t, isRelayedExecuted(func(*testNode, []byte) {}))
+	require.True(t, isRelayedExecuted(func(node *testNode, raw []byte) { node.forwardTransactions(2, raw) }), "beside a forwarded variant")
+	// The variant is refused once the relayed transaction is executed.
+	require.True(t, isRelayedExecuted(func(node *testNode, raw []byte) { _, _ = node.pool.Submit(raw) }), "beside a submitted variant")
 }
 
 func TestBlocksAtALowGasLimitCountAsFull(t *testing.T) {

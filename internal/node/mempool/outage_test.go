@@ -38,3 +38,13 @@ func TestLargeBacklogIsRefusedWithoutAnyBlock(t *testing.T) {
 	n.runClients(maxQueueDelay/2, client)
 	require.Positive(t, client.refusedCount)
 }
+
+func TestWaitingTipCoversSubmissionsBehindEmptyBlocks(t *testing.T) {
+	node := newTestNode(t)
+	node.submitTransaction(node.signTransfer(0, 0))
+	node.submitTransaction(node.signTransfer(1, 1, raiseFees(50))) // It follows a nonce gap.
+	node.advanceTime(sweepInterval)
+	require.Nil(t, node.pool.GetWaitingTip())
+	node.advanceTime(congestionWait)
+	require.EqualValues(t, 100, node.pool.GetWaitingTip().Int64())
+}

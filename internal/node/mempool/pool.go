@@ -29,11 +29,17 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 	pool := &Pool{tickRequests: make(chan struct{}, 1)}
 	clientCores, peerCores := newCoreLimit(), newCoreLimit()
 	submitted := &recoveryQueue{getTime: config.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (decoded *execution.Transaction, err error) {
-		clientCores.runCall(func() { decoded, err = transactions.Decode(raw) })
+		clientCores.runCall(func() {
+			decoded, err = transactions.Decode(raw)
+			recoverAuthorities(decoded)
+		})
 		return decoded, err
 	}}
 	received := &hintBatcher{decode: func(encodings [][]byte, hints []byte) (decoded []*execution.Transaction) {
-		peerCores.runCall(func() { decoded = transactions.DecodeBatch(encodings, hints) })
+		peerCores.runCall(func() {
+			decoded = transactions.DecodeBatch(encodings, hints)
+			recoverAuthorities(decoded...)
+		})
 		return decoded
 	}}
 	pool.Machine = NewMachine(config, Environment{
@@ -49,6 +55,15 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 	})
 	pool.EnterEpoch(config.Network, config.Self, mesh)
 	return pool
+}
+
+// recoverAuthorities keeps that work from happening under the mutex. It ignores nil.
+func recoverAuthorities(transactions ...*execution.Transaction) {
+	for _, transaction := range transactions {
+		if transaction != nil {
+			transaction.ListAuthorities()
+		}
+	}
 }
 
 // EnterEpoch is Machine.EnterEpoch for a running pool, which then ignores its previous mesh. It must precede mesh.Run.

@@ -24,7 +24,9 @@ const (
 type forecast struct {
 	// nonces has the next nonce of the accounts that the ancestors advance.
 	nonces map[*account]uint64
-	budget protocol.Work
+	// isAuthorized has the accounts whose next nonce an authorization uses.
+	isAuthorized map[*account]bool
+	budget       protocol.Work
 	// queued is the work of the ancestors that this node has not executed even speculatively.
 	queued protocol.Work
 	// height is that of the proposal, and shareDebt the debt of the arrival share before it.
@@ -76,7 +78,10 @@ func countBlocksAbove(height, base protocol.Height) protocol.Height {
 // corrected, and a cut tail proposed again, before its block is finalized.
 func (m *Machine) forecastAncestors(parent *protocol.SealedPayload, timestamp protocol.Timestamp) *forecast {
 	head, rules := m.head.Load(), m.capacity.rules
-	f := &forecast{nonces: make(map[*account]uint64), budget: head.GetWorkReport().Remaining, height: parent.Height + 1, shareDebt: m.capacity.shareDebt}
+	f := &forecast{
+		nonces: make(map[*account]uint64), isAuthorized: make(map[*account]bool),
+		budget: head.GetWorkReport().Remaining, height: parent.Height + 1, shareDebt: m.capacity.shareDebt,
+	}
 	previous := head.Payload.Timestamp
 	for _, ancestor := range m.payloads.listUnexecuted(parent) {
 		elapsed := ancestor.Timestamp.CountMillisecondsSince(previous)
@@ -84,6 +89,9 @@ func (m *Machine) forecastAncestors(parent *protocol.SealedPayload, timestamp pr
 			for index, transaction := range block.Transactions() {
 				if a := m.table.accountByAddress[block.Senders[index]]; a != nil {
 					f.nonces[a] = transaction.Nonce() + 1
+				}
+				if len(transaction.SetCodeAuthorizations()) > 0 && m.table.entryByHash[transaction.Hash()] != nil {
+					m.forecastAuthorizations(f, m.table.entryByHash[transaction.Hash()])
 				}
 			}
 			f.budget, f.queued = block.GetWorkReport().Remaining, protocol.Work{}
@@ -105,6 +113,7 @@ func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) 
 	for _, raw := range payload.Transactions {
 		if e := m.table.findEncoding(raw); e != nil && e.nonce == f.getNonce(e.account) {
 			f.nonces[e.account] = e.nonce + 1
+			m.forecastAuthorizations(f, e)
 			work := m.estimator.estimateWork(&e.offer)
 			if sum.addEntry(&e.offer, work); e.promotedHeight == payload.Height {
 				promoted.addEntry(&e.offer, work)
@@ -128,7 +137,7 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 	remainingBytes := int(limits.TransactionBytes)
 	for _, next := range ranked {
 		e := next.entry
-		if e.nonce != expected.getNonce(e.account) || (isFull && !e.isOverdue()) {
+		if e.nonce != expected.getNonce(e.account) || ((isFull || expected.isAuthorized[e.account]) && !e.isOverdue()) {
 			continue
 		}
 		if len(selected) == int(limits.TransactionCount) {
@@ -154,6 +163,7 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 			e.promotedHeight = expected.height
 		}
 		selected, remainingBytes, expected.nonces[e.account] = append(selected, e.Raw), remainingBytes-e.byteCount, e.nonce+1
+		m.forecastAuthorizations(expected, e)
 	}
 	return selected
 }

@@ -2,9 +2,11 @@ package mempool
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
@@ -101,20 +103,48 @@ func TestEntriesThatEarlierNoncesMakeUnaffordableAreNotOrdered(t *testing.T) {
 	require.Empty(t, node.selectTransactions(first), "executed parent")
 }
 
-func TestEntryThatAnAuthorizationInvalidatesIsNotOrderedRepeatedly(t *testing.T) {
-	const roundCount = 20
-	node, unpaidBytes := newTestNode(t), 0
-	for nonce := range uint64(roundCount) {
-		authorization, err := types.SignSetCode(node.Accounts[1].Key, types.SetCodeAuthorization{Nonce: nonce})
-		require.NoError(t, err)
-		node.submitTransaction(node.signTransfer(1, nonce, setDataBytes(largeDataBytes)))
-		node.submitTransaction(node.SignTransaction(node.Accounts[0], &types.SetCodeTx{
-			ChainID: uint256.NewInt(node.Network.ChainID), Nonce: nonce, Gas: 100_000, AuthList: []types.SetCodeAuthorization{authorization},
-			GasFeeCap: uint256.NewInt(executiontest.GasFeeCap), GasTipCap: uint256.NewInt(1000),
-		}))
-		unpaidBytes += node.commitProposal()
-	}
-	knownbug.ExpectFailure(t, "unpaid bytes", func(t testing.TB) {
-		require.Less(t, unpaidBytes, roundCount*largeDataBytes/2, "unpaid bytes")
+// signAuthorization returns a transaction of sender that outbids signTransfer, and delegates authority to drainAddress.
+func (n *testNode) signAuthorization(sender int, nonce uint64, authority int, authorityNonce uint64) []byte {
+	authorization, err := types.SignSetCode(n.Accounts[authority].Key, types.SetCodeAuthorization{Address: drainAddress, Nonce: authorityNonce})
+	require.NoError(n.t, err)
+	return n.SignTransaction(n.Accounts[sender], &types.SetCodeTx{
+		ChainID: uint256.NewInt(n.Network.ChainID), Nonce: nonce, Gas: 100_000, AuthList: []types.SetCodeAuthorization{authorization},
+		GasFeeCap: uint256.NewInt(executiontest.GasFeeCap), GasTipCap: uint256.NewInt(1000),
 	})
+}
+
+func TestEntryThatAnAuthorizationInvalidatesIsNotOrdered(t *testing.T) {
+	for name, sender := range map[string]int{"by another sender": 0, "by its own sender": 1} {
+		t.Run(name, func(t *testing.T) {
+			node, nonce := newTestNode(t, addDrainContract), uint64(sender)
+			authorization := node.signAuthorization(sender, 0, 1, nonce)
+			node.submitTransaction(authorization)
+			invalidated, next := node.submitTransaction(node.signTransfer(1, nonce, setDataBytes(largeDataBytes))), node.signTransfer(1, nonce+1)
+			node.submitTransaction(next)
+			first := node.proposePayload(node.GetHeadPayload())
+			require.Equal(t, [][]byte{authorization}, first.Transactions)
+			require.Empty(t, node.selectTransactions(first), "unexecuted parent")
+			node.commitPayload(first)
+			requireOutcome(t, invalidated, core.ErrNonceTooLow)
+			require.Equal(t, [][]byte{next}, node.selectTransactions(first), "executed parent")
+		})
+	}
+}
+
+func TestReplayedAuthorizationDoesNotDelayItsSigner(t *testing.T) {
+	node := newTestNode(t)
+	node.ExecuteBlock(nil, node.signTransfer(1, 0))
+	node.forwardTransactions(1, node.signAuthorization(0, 0, 1, 0), node.signTransfer(1, 1))
+	require.Len(t, node.selectTransactions(node.GetHeadPayload()), 2)
+}
+
+func TestSkippedEntriesOfOneSenderDoNotRestrictAnother(t *testing.T) {
+	node := newTestNode(t, addDrainContract)
+	node.DelegateAccount(node.Accounts[1], drainAddress)
+	node.ExecuteBlock(nil, slices.Repeat([][]byte{node.signTransfer(2, 5, setDataBytes(largeDataBytes))}, 10)...)
+	node.advanceTime(0)
+	node.ExecuteBlock(nil, slices.Repeat([][]byte{node.signTransfer(2, 5, setDataBytes(largeDataBytes))}, 10)...)
+	node.submitTransaction(node.signTransfer(1, 2, setDataBytes(largeDataBytes)))
+	selected := node.selectTransactions(node.GetHeadPayload())
+	knownbug.ExpectFailure(t, "selected transactions", func(t testing.TB) { require.Equal(t, 1, len(selected), "selected transactions") })
 }

@@ -47,7 +47,7 @@ func TestSuggestedFeesOutbidTheLoadThatFillsTheBudget(t *testing.T) {
 	require.EqualValues(t, params.GWei, node.Chain.Head().Load().BaseFee().Int64())
 	// A leader whose execution lags leaves transactions waiting although the budget has room.
 	chain := snapshot{executed: node.Chain, latest: node.Chain.Head().Load().Height()}
-	require.EqualValues(t, hostileTip, new(tipOracle).getCompetingTip(chain, true).Int64())
+	require.EqualValues(t, hostileTip, new(tipOracle).getCompetingTip(chain, true, nil).Int64())
 
 	executeBlocks(3, fullBlockWork)
 	requireSuggestion(hostileTip+idleTip, hostileTip+idleTip)
@@ -61,4 +61,15 @@ func TestSuggestedFeesOutbidTheLoadThatFillsTheBudget(t *testing.T) {
 	requireSuggestion(hostileTip+idleTip, hostileTip+idleTip)
 	executeBlocks(20, fullBlockWork/8)
 	requireSuggestion(idleTip, hostileTip)
+
+	executeBlocks(3, fullBlockWork)
+	requireSuggestion(hostileTip+idleTip, hostileTip+idleTip)
+	getCompetingTip := func(waitingTip *big.Int) *big.Int {
+		chain.latest = node.executeBlock().Height()
+		return node.server.tips.getCompetingTip(chain, false, func() *big.Int { return waitingTip })
+	}
+	for range 2 * tipHoldMilliseconds / executiontest.BlockInterval {
+		require.Equal(t, big.NewInt(hostileTip), getCompetingTip(big.NewInt(hostileTip+idleTip)), "tip while blocks are empty and transactions wait")
+	}
+	require.Nil(t, getCompetingTip(nil))
 }

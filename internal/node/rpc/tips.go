@@ -36,7 +36,7 @@ type tipOracle struct {
 
 // suggestTip returns a tip with which a transaction precedes the load that does not fit, if there is any.
 func (s *Server) suggestTip(chain snapshot) (tip *big.Int, isCongested bool) {
-	competing := s.tips.getCompetingTip(chain, s.config.Pool.GetCompetingTip() != nil)
+	competing := s.tips.getCompetingTip(chain, s.config.Pool.GetCompetingTip() != nil, s.config.Pool.GetWaitingTip)
 	if competing == nil {
 		return big.NewInt(idleTip), false
 	}
@@ -44,7 +44,7 @@ func (s *Server) suggestTip(chain snapshot) (tip *big.Int, isCongested bool) {
 }
 
 // getCompetingTip examines each height once.
-func (o *tipOracle) getCompetingTip(chain snapshot, hasWaitingTransactions bool) *big.Int {
+func (o *tipOracle) getCompetingTip(chain snapshot, hasWaitingTransactions bool, getWaitingTip func() *big.Int) *big.Int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if chain.latest <= o.height {
@@ -52,8 +52,11 @@ func (o *tipOracle) getCompetingTip(chain snapshot, hasWaitingTransactions bool)
 	}
 	o.height = chain.latest
 	blocks, areFull := listTipWindow(chain)
-	if len(blocks) == 0 || blocks[0].Payload.Timestamp > o.heldUntil {
-		o.tip = nil
+	if o.tip != nil && (len(blocks) == 0 || blocks[0].Payload.Timestamp > o.heldUntil) {
+		// Empty blocks, as of a lagging or lying leader, do not show that the load has ended.
+		if waitingTip := getWaitingTip(); waitingTip == nil || waitingTip.Cmp(o.tip) < 0 {
+			o.tip = waitingTip
+		}
 	}
 	if areFull || hasWaitingTransactions {
 		if tip := computeMedianTip(blocks); tip != nil && (o.tip == nil || tip.Cmp(o.tip) >= 0) {
