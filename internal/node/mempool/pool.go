@@ -19,6 +19,7 @@ import (
 type Pool struct {
 	*Machine
 	tickRequests chan struct{}
+	recoveries   *recoveryQueue
 	// epochMutex keeps a change of channels from overlapping with their handlers.
 	epochMutex sync.RWMutex
 	channels   atomic.Pointer[map[p2p.ChannelID]*p2p.Channel]
@@ -28,7 +29,7 @@ type Pool struct {
 func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache) *Pool {
 	pool := &Pool{tickRequests: make(chan struct{}, 1)}
 	clientCores, peerCores := newCoreLimit(), newCoreLimit()
-	submitted := &recoveryQueue{getTime: config.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (decoded *execution.Transaction, err error) {
+	pool.recoveries = &recoveryQueue{getTime: config.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (decoded *execution.Transaction, err error) {
 		clientCores.runCall(func() {
 			decoded, err = transactions.Decode(raw)
 			recoverAuthorities(decoded)
@@ -45,7 +46,7 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 	pool.Machine = NewMachine(config, Environment{
 		Chain:           chain,
 		GetState:        func(height protocol.Height) (State, error) { return chain.GetState(height) },
-		DecodeSubmitted: submitted.decodeSubmission,
+		DecodeSubmitted: pool.recoveries.decodeSubmission,
 		DecodeReceived:  received.decodeChunk,
 		Send: func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
 			(*pool.channels.Load())[id].Send(to, message)
@@ -55,6 +56,11 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 	})
 	pool.EnterEpoch(config.Network, config.Self, mesh)
 	return pool
+}
+
+// SubmitForClient is SubmitTracked within the share that client has of sender recovery.
+func (p *Pool) SubmitForClient(client Client, raw []byte) (*Submission, error) {
+	return p.submitWithDecoder(raw, p.recoveries.bindClient(client))
 }
 
 // recoverAuthorities keeps that work from happening under the mutex. It ignores nil.

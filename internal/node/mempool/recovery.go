@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
@@ -18,7 +20,10 @@ const (
 
 var errRecoveryQueueFull = fmt.Errorf("%w: the transactions that go first need over %s for validation; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxRecoveryDelay)
 
-type decodeFunc = func(raw []byte) (*execution.Transaction, error)
+type (
+	decodeFunc        = func(raw []byte) (*execution.Transaction, error)
+	submissionDecoder = func(raw []byte, tip int64) (*execution.Transaction, error)
+)
 
 // coreLimit runs calls on at most half of the cores. Callers are served in order of arrival, so peers take turns.
 type coreLimit chan struct{}
@@ -31,42 +36,76 @@ func (l coreLimit) runCall(call func()) {
 	call()
 }
 
-// recoveryQueue applies the admission rule to the submissions that wait for sender recovery. It is safe for concurrent use.
+// recoveryQueue applies the admission rule to the submissions that wait for sender recovery. Their tips are not yet known to be
+// funded, so it refuses no client within its equal share. It counts signatures, and is safe for concurrent use.
 type recoveryQueue struct {
 	decode  decodeFunc
 	getTime func() time.Time
 
-	mutex      sync.Mutex
-	count      int
-	countByTip map[int64]int
-	// serviceTime is the mean time between two results, and progressAt the time of the last one.
+	mutex         sync.Mutex
+	count         int
+	countByTip    map[int64]int
+	countByClient clientTally
+	// serviceTime is the mean time for each signature of a result, and progressAt the time of the last one.
 	serviceTime time.Duration
 	// busySince is the last time that the queue was empty.
 	progressAt, busySince time.Time
 }
 
+// recovery is a submission in a recoveryQueue.
+type recovery struct {
+	client         Client
+	tip            int64
+	signatureCount int
+}
+
 func (q *recoveryQueue) decodeSubmission(raw []byte, tip int64) (*execution.Transaction, error) {
-	if !q.enterQueue(tip) {
-		return nil, errRecoveryQueueFull
+	return q.bindClient(Client{})(raw, tip)
+}
+
+// bindClient returns decodeSubmission for the submissions of client.
+func (q *recoveryQueue) bindClient(client Client) submissionDecoder {
+	return func(raw []byte, tip int64) (*execution.Transaction, error) {
+		queued := recovery{client, tip, countSignatures(raw)}
+		if !q.enterQueue(queued) {
+			return nil, errRecoveryQueueFull
+		}
+		defer q.leaveQueue(queued)
+		return q.decode(raw)
 	}
-	defer q.leaveQueue(tip)
-	return q.decode(raw)
+}
+
+func countSignatures(raw []byte) int {
+	var unsigned types.Transaction
+	if len(raw) == 0 || raw[0] != types.SetCodeTxType || unsigned.UnmarshalBinary(raw) != nil {
+		return 1
+	}
+	return 1 + len(unsigned.SetCodeAuthorizations())
 }
 
 // enterQueue admits a burst that finds the queue empty, whatever its delay.
-func (q *recoveryQueue) enterQueue(tip int64) (isAdmitted bool) {
+func (q *recoveryQueue) enterQueue(queued recovery) (isAdmitted bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.getTime()
 	if q.count == 0 {
 		q.progressAt, q.busySince = now, now
 	}
-	if q.count >= maxQueuedRecoveries || (now.Sub(q.busySince) > maxRecoveryDelay && q.exceedsDelay(tip)) {
+	isFull := q.count >= maxQueuedRecoveries || (now.Sub(q.busySince) > maxRecoveryDelay && q.exceedsDelay(queued.tip))
+	q.addCount(queued, queued.signatureCount)
+	if isFull && !q.countByClient.isWithinShare(queued.client, min(int(maxRecoveryDelay/max(q.serviceTime, 1)), maxQueuedRecoveries)) {
+		q.addCount(queued, -queued.signatureCount)
 		return false
 	}
-	q.count++
-	q.countByTip[tip]++
 	return true
+}
+
+func (q *recoveryQueue) addCount(queued recovery, count int) {
+	q.count += count
+	q.countByClient.addAmount(queued.client, count)
+	if q.countByTip[queued.tip] += count; q.countByTip[queued.tip] == 0 {
+		delete(q.countByTip, queued.tip)
+	}
 }
 
 func (q *recoveryQueue) exceedsDelay(tip int64) bool {
@@ -79,14 +118,11 @@ func (q *recoveryQueue) exceedsDelay(tip int64) bool {
 	return time.Duration(aheadCount)*q.serviceTime > maxRecoveryDelay
 }
 
-func (q *recoveryQueue) leaveQueue(tip int64) {
+func (q *recoveryQueue) leaveQueue(queued recovery) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.getTime()
-	q.serviceTime += (now.Sub(q.progressAt) - q.serviceTime) / serviceSampleCount
+	q.serviceTime += (now.Sub(q.progressAt) - q.serviceTime*time.Duration(queued.signatureCount)) / time.Duration(max(serviceSampleCount, queued.signatureCount))
 	q.progressAt = now
-	q.count--
-	if q.countByTip[tip]--; q.countByTip[tip] == 0 {
-		delete(q.countByTip, tip)
-	}
+	q.addCount(queued, -queued.signatureCount)
 }

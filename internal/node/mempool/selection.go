@@ -155,7 +155,7 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 			isFull = !hasTime || !allowance.Subtract(sum.tally.Sum).IsPositive()
 			// A long entry of the arrival share would keep all higher tips waiting while the budget accrues.
 			isLongPromoted := next.isPromoted && next.duration >= turnDuration && expected.budget.IsPositive()
-			if isFull && (!hasTime || !(mayOverdraw || isLongPromoted)) && !e.isOverdue() {
+			if isFull && (!hasTime || (!mayOverdraw && !isLongPromoted)) && !e.isOverdue() {
 				continue
 			}
 		}

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestUnderestimatedCallsWithoutATipDoNotStarveAHighTip(t *testing.T) {
@@ -73,34 +73,46 @@ func TestLaterTransactionsWithAnEqualTipDoNotStarveALargeOne(t *testing.T) {
 func TestUnfundedTransactionsWithAHighTipCauseNoRefusalOfFundedOnes(t *testing.T) {
 	t.Parallel()
 	const fundedCount, unfundedPerFunded = 50, 40
-	n := newTestNetwork(t, 4)
-	n.ledger.IsUnfunded[mempooltest.GetAddress(0)] = true
-	unfunded := slices.Repeat([][]byte{n.ledger.NewTransaction(mempooltest.Transaction{Tip: params.Ether})}, unfundedPerFunded)
-	var transactions [][]byte
-	for _, spec := range n.repeatWithNewSenders(mempooltest.Transaction{Tip: 1000 * params.GWei}, fundedCount) {
-		transactions = append(append(transactions, unfunded...), n.ledger.NewTransaction(spec))
-	}
-	var acceptedCount atomic.Int64
-	synctest.Test(t, func(*testing.T) {
-		results := time.Tick(time.Millisecond)
-		queue := &recoveryQueue{getTime: time.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (*execution.Transaction, error) {
-			<-results
-			return n.ledger.DecodeSubmitted(raw, 0)
-		}}
-		n.nodes[1].environment.DecodeSubmitted = queue.decodeSubmission
-		var clients sync.WaitGroup
-		for _, raw := range transactions {
-			clients.Go(func() {
-				if _, err := n.nodes[1].Submit(raw); err == nil {
-					acceptedCount.Add(1)
+	for name, flood := range map[string]struct {
+		address         string
+		connectionCount int
+	}{"many connections of another address": {"127.0.0.2", 1000}, "one connection of the same address": {"127.0.0.1", 1}} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, 4)
+			n.ledger.IsUnfunded[mempooltest.GetAddress(0)] = true
+			unfunded := n.ledger.NewTransaction(mempooltest.Transaction{Tip: params.Ether})
+			var funded [][]byte
+			for _, spec := range n.repeatWithNewSenders(mempooltest.Transaction{Tip: 1000 * params.GWei}, fundedCount) {
+				funded = append(funded, n.ledger.NewTransaction(spec))
+			}
+			var acceptedCount, refusedCount atomic.Int64
+			synctest.Test(t, func(*testing.T) {
+				results := time.Tick(time.Millisecond)
+				pool := &Pool{Machine: n.nodes[1].Machine, recoveries: &recoveryQueue{getTime: time.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (*execution.Transaction, error) {
+					<-results
+					return n.ledger.DecodeSubmitted(raw, 0)
+				}}}
+				var clients sync.WaitGroup
+				submitTransaction := func(client Client, raw []byte) {
+					clients.Go(func() {
+						if _, err := pool.SubmitForClient(client, raw); err == nil {
+							acceptedCount.Add(1)
+						} else if errors.Is(err, errRecoveryQueueFull) {
+							refusedCount.Add(1)
+						}
+					})
+					time.Sleep(370 * time.Microsecond) // Arrivals seldom coincide with results.
 				}
+				wallet := Client{"127.0.0.1", "wallet"}
+				for index := range fundedCount * unfundedPerFunded {
+					if submitTransaction(Client{flood.address, index % flood.connectionCount}, unfunded); (index+1)%unfundedPerFunded == 0 {
+						submitTransaction(wallet, funded[index/unfundedPerFunded])
+					}
+				}
+				clients.Wait()
 			})
-			time.Sleep(370 * time.Microsecond) // Arrivals seldom coincide with results.
-		}
-		clients.Wait()
-	})
-	require.Positive(t, acceptedCount.Load())
-	knownbug.ExpectFailure(t, "accepted funded transactions", func(t testing.TB) {
-		require.EqualValues(t, fundedCount, acceptedCount.Load(), "accepted funded transactions")
-	})
+			require.Positive(t, refusedCount.Load())
+			require.EqualValues(t, fundedCount, acceptedCount.Load(), "accepted funded transactions")
+		})
+	}
 }

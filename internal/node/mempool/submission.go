@@ -79,10 +79,14 @@ func (m *Machine) Submit(raw []byte) (common.Hash, error) {
 // the pool. It also succeeds for a transaction that is already pooled or executed. A refusal wraps
 // ErrOverloaded, errkind.ErrUnavailable or one of go-ethereum's error values.
 func (m *Machine) SubmitTracked(raw []byte) (*Submission, error) {
+	return m.submitWithDecoder(raw, m.environment.DecodeSubmitted)
+}
+
+func (m *Machine) submitWithDecoder(raw []byte, decode submissionDecoder) (*Submission, error) {
 	if len(raw) > maxTransactionBytes {
 		return nil, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
 	}
-	submission, err := m.admitSubmission(raw)
+	submission, err := m.admitSubmission(raw, decode)
 	if err == nil {
 		submission.admissionCount.Add(1)
 	}
@@ -103,7 +107,7 @@ func (m *Machine) SubmitTracked(raw []byte) (*Submission, error) {
 	return submission, nil
 }
 
-func (m *Machine) admitSubmission(raw []byte) (submission *Submission, err error) {
+func (m *Machine) admitSubmission(raw []byte, decode submissionDecoder) (submission *Submission, err error) {
 	if _, err := m.syncHead(); err != nil {
 		return nil, err
 	}
@@ -111,7 +115,7 @@ func (m *Machine) admitSubmission(raw []byte) (submission *Submission, err error
 	if err != nil {
 		return nil, err
 	}
-	transaction, err := m.environment.DecodeSubmitted(raw, tip)
+	transaction, err := decode(raw, tip)
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,8 @@ func (s *Server) submitTransaction(ctx context.Context, raw []byte, timeout time
 // submitOnce charges the client for the validation of a refused or repeated transaction, for which no fee pays.
 func (s *Server) submitOnce(ctx context.Context, raw []byte) (*acceptedSend, error) {
 	priorHeight := s.config.Chain.Head().Load().Height()
-	submission, err := s.config.Pool.SubmitTracked(raw)
+	address, connection := jsonrpc.GetClient(ctx).GetKeys()
+	submission, err := s.config.Pool.SubmitForClient(mempool.Client{Address: address, Connection: connection}, raw)
 	if err == nil && submission.IsRepeated() || err != nil && !errors.Is(err, mempool.ErrOverloaded) {
 		_ = jsonrpc.ChargeTime(ctx, unpaidSendCost) // A failure cancels ctx, and the reply must still report an acceptance.
 	}

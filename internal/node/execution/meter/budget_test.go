@@ -26,6 +26,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func newPayload(h *executiontest.Harness, elapsedMilliseconds protocol.Timestamp, transactions ...[]byte) *protocol.SealedPayload {
@@ -91,14 +92,16 @@ func TestUnusedDeclaredGasKeepsNobodyOut(t *testing.T) {
 
 func TestUnusedGasOfTransfersBetweenParallelCallsAddsNoSerialWork(t *testing.T) {
 	t.Parallel()
-	measureSerialWork := func(transferGasLimit uint64) int64 {
+	const shortGasLimit = 30_000
+	measureSerialWork := func(recipient common.Address, transferGasLimit uint64) int64 {
 		h := newHarness(t, newCounter(), 4)
+		h.DelegateAccount(h.Accounts[2], common.Address{0xef}) // It then has code, which does nothing.
 		var transactions [][]byte
 		for slot := range byte(9) {
 			transactions = append(transactions, signCall(h, 0, target, 1_000_000, []byte{4: slot}))
 			for range 3 { // Each reads the balance that the previous one has written.
 				transactions = append(transactions, h.SignTransaction(h.Accounts[1], &types.DynamicFeeTx{
-					Nonce: h.Accounts[1].Nonce, Gas: transferGasLimit, GasFeeCap: big.NewInt(executiontest.GasFeeCap), To: &common.Address{0xee}, Value: common.Big1,
+					Nonce: h.Accounts[1].Nonce, Gas: transferGasLimit, GasFeeCap: big.NewInt(executiontest.GasFeeCap), To: &recipient, Value: common.Big1,
 				}))
 				h.Accounts[1].Nonce++
 			}
@@ -107,7 +110,12 @@ func TestUnusedGasOfTransfersBetweenParallelCallsAddsNoSerialWork(t *testing.T) 
 		require.Empty(t, block.Skipped)
 		return block.GetWorkReport().Paid.Serial
 	}
-	require.InEpsilon(t, measureSerialWork(params.TxGas), measureSerialWork(params.MaxTxGas), 0.01)
+	plain, delegated := common.Address{0xee}, newHarness(t, workload{}, 1).Accounts[2].Address
+	expected := measureSerialWork(plain, shortGasLimit)
+	require.InEpsilon(t, expected, measureSerialWork(plain, params.MaxTxGas), 0.01)
+	require.InEpsilon(t, expected, measureSerialWork(delegated, shortGasLimit), 0.01)
+	actual := measureSerialWork(delegated, params.MaxTxGas)
+	knownbug.ExpectFailure(t, "serial work", func(t testing.TB) { require.InEpsilon(t, expected, actual, 0.01, "serial work beside calls of code") })
 }
 
 func TestBudgetBoundsLogBytes(t *testing.T) {

@@ -28,6 +28,9 @@ type Client struct {
 	hasRunTask atomic.Bool
 }
 
+// GetKeys returns comparable values that identify the address and the connection of c.
+func (c *Client) GetKeys() (address, connection any) { return c.address, c.connection }
+
 // accounts maps each Quota and scheduler to its state for one address or connection.
 type accounts struct{ byResource sync.Map }
 
