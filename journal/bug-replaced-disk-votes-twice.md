@@ -10,7 +10,7 @@
 
 **What cannot be fixed.** Let A be restored from a backup, B be cut off since that backup, C be faulty and D unreachable. A and B receive the same messages as if A had only restarted and D had crashed at the time of the backup. That run has one fault, so they must continue. The same holds for an empty disk if B has seen no block of the epoch, because 3 of 4 must be able to start a network. A lost vote that is in no certificate of an honest peer still counts against f while the network is stalled.
 
-**Cost.** With f validators down or silent, a further one with a lost disk does not vote, so blocks stop until one returns. A genesis validator's first start after the first block looks the same. The store has one more key, which the previous release ignores. Messages are unchanged.
+**Cost.** With f validators down or silent, a further one with a lost disk does not vote, so blocks stop until one returns. A [first start](bug-late-first-start-halts.md) is exempt. The store has one more key, which the previous release ignores. Messages are unchanged.
 
 **Changed test.** `TestEngineSurvivesDiskLossAndFullRestart` stopped a second validator of 4 before the empty one had polled it, and expected blocks, which is the bug. It now stops that validator as soon as the recovery ends.
 

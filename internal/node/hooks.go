@@ -74,6 +74,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	}
 	config.HasCompleteLog = parts.Changes.HasCompleteLog()
 	config.Recovery, config.HasEarlierEpoch = parts.Readiness, parts.Readiness.HasDataOnlyBelow(parts.Network.GetFirstHeight())
+	config.IsKeyUnused = IsKeyUnused(parts.Config.DataDirectory, parts.Keys)
 	return simplex.Open(config)
 }
 

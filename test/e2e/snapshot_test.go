@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -182,9 +183,14 @@ func TestEmptyValidatorResumesASnapshotAndReplaysFromGenesis(t *testing.T) {
 	chunkPaths, err := filepath.Glob(n.getPath(joiner, "derived", "snapshot", "*", "*"))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(chunkPaths[0], 1))
+	logOffset := len(n.readLog(joiner))
 	n.startValidator(joiner)
 	require.True(t, n.waitUntil(joiner, isDownloading).Syncing)
 
+	// A validator with an empty disk needs the replies of all three others before it can vote.
+	n.waitUntil(joiner, func(pinapi.NodeStatus) bool {
+		return strings.Contains(n.readLog(joiner)[logOffset:], "consensus recovery finished")
+	})
 	n.killValidator(1) // now the quorum needs the joiner
 	n.sendTransfer(0)
 	status := n.waitUntil(joiner, func(status pinapi.NodeStatus) bool {

@@ -81,7 +81,9 @@ func InitializeNode(options NodeOptions) (*ValidatorFile, error) {
 	keyPath := filepath.Join(options.Directory, config.KeyFile)
 	keys, err := node.LoadProductionKeyFile(keyPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		keys, err = node.GenerateProductionKeyFile(keyPath)
+		if keys, err = node.GenerateProductionKeyFile(keyPath); err == nil {
+			err = node.MarkKeyUnused(filepath.Join(options.Directory, config.DataDirectory), keys)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -186,3 +186,17 @@ func TestGenesisRefusesAMainnetPeerThatIsStillSyncing(t *testing.T) {
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
 	require.ErrorContains(t, err, "still syncing")
 }
+
+func TestInitializeNodeMarksOnlyANewKeyAsUnused(t *testing.T) {
+	options := newNodeOptions(t, 0)
+	dataDirectory := filepath.Join(options.Directory, node.DefaultConfig().DataDirectory)
+	for _, isKeyNew := range []bool{true, false} {
+		_, err := InitializeNode(options)
+		require.NoError(t, err)
+		keys, err := node.LoadKeyFile(filepath.Join(options.Directory, node.DefaultConfig().KeyFile))
+		require.NoError(t, err)
+		require.Equal(t, isKeyNew, node.IsKeyUnused(dataDirectory, keys))
+		require.NoError(t, os.RemoveAll(dataDirectory))
+		require.NoError(t, os.Remove(filepath.Join(options.Directory, ConfigFileName)))
+	}
+}

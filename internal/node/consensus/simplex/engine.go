@@ -29,6 +29,8 @@ type Config struct {
 	HasCompleteLog bool
 	// HasEarlierEpoch states that the disk ends in an earlier epoch, which explains an empty Directory.
 	HasEarlierEpoch bool
+	// IsKeyUnused states that Signer has never voted, which explains it too.
+	IsKeyUnused bool
 	Recovery        RecoveryObserver
 	leadership.Settings
 	GetTopology func() collectors.Topology
@@ -60,8 +62,8 @@ type Engine struct {
 	transport *transport
 	leaders   watch.Value[ReportLeaders]
 	activity  watch.Value[[]consensus.Activity]
-	// hasLostVotes is MachineConfig.HasLostVotes.
-	hasLostVotes bool
+	// hasLostVotes and hasLostData are those of MachineConfig.
+	hasLostVotes, hasLostData bool
 	// deliveredHeight is 0 until the first delivery.
 	deliveredHeight watch.Value[protocol.Height]
 }
@@ -77,11 +79,14 @@ func Open(config Config) (*Engine, error) {
 	store.archiveRetention.HeightCount = config.RetainedBlocks
 	e := &Engine{config: config, store: store, transport: newTransport(config)}
 	if !config.HasCompleteLog {
-		if e.hasLostVotes, err = store.loadLostVotes(!config.HasEarlierEpoch); err != nil {
+		if e.hasLostVotes, err = store.loadLostVotes(!config.HasEarlierEpoch && !config.IsKeyUnused); err == nil {
+			e.hasLostData, err = store.loadLostData()
+		}
+		if err != nil {
 			return nil, errors.Join(err, e.Close())
 		}
 	}
-	if e.hasLostVotes {
+	if e.hasLostVotes || e.hasLostData {
 		config.Recovery.RecordDataLoss()
 	}
 	e.activity.Store(make([]consensus.Activity, config.Network.ValidatorSet.Size()))

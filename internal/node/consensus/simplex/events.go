@@ -90,8 +90,8 @@ type Broadcast struct{ Message Message }
 type WriteLog struct {
 	Records    []Record
 	PruneBelow View
-	// HasLostVotes is stored with the records, for MachineConfig.HasLostVotes.
-	HasLostVotes bool
+	// HasLostVotes and HasLostData are stored with the records, for MachineConfig.
+	HasLostVotes, HasLostData bool
 }
 
 // BuildPayload asks the application for the payload to propose in View.

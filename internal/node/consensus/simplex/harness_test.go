@@ -40,8 +40,8 @@ type harness struct {
 	topology collectors.Topology
 	now      time.Duration
 	log      []Record
-	// hasLostVotes is stored with log.
-	hasLostVotes bool
+	// hasLostVotes and hasLostData are stored with log.
+	hasLostVotes, hasLostData bool
 	// effects holds all effects since the last restart.
 	effects []Effect
 	// isDiskStalled leaves every WriteLog incomplete.
@@ -71,7 +71,7 @@ func (h *harness) restartMachine() {
 	h.effects = nil
 	h.machine = NewMachine(MachineConfig{
 		Network: h.network, Signer: h.signers[h.self], Codec: h.decoder.codec, MaxDirectBytes: 1 << 20, Seed: uint64(h.now), Records: h.log, HasLostVotes: h.hasLostVotes,
-		Settings: leadership.DefaultSettings(), GetTopology: func() collectors.Topology { return h.topology },
+		HasLostData: h.hasLostData, Settings: leadership.DefaultSettings(), GetTopology: func() collectors.Topology { return h.topology },
 	}, h.now)
 	h.stepMachine(Tick{})
 }
@@ -98,7 +98,7 @@ func (h *harness) stepMachine(event Event) {
 		case WriteLog:
 			if !h.isDiskStalled {
 				h.log = slices.DeleteFunc(append(h.log, effect.Records...), func(r Record) bool { return r.View() < effect.PruneBelow })
-				h.hasLostVotes = effect.HasLostVotes
+				h.hasLostVotes, h.hasLostData = effect.HasLostVotes, effect.HasLostData
 				h.stepMachine(LogSynced{})
 			}
 		case BuildPayload:

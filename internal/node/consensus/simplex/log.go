@@ -60,7 +60,7 @@ func (m *Machine) flushLog() {
 			l.prunedBelow = l.obsoleteBelow
 		}
 		l.writing, l.next, l.hasLostVotes = new(l.next), logBatch{}, hasLostVotes
-		m.emit(WriteLog{Records: l.writing.records, PruneBelow: l.prunedBelow, HasLostVotes: hasLostVotes})
+		m.emit(WriteLog{Records: l.writing.records, PruneBelow: l.prunedBelow, HasLostVotes: hasLostVotes, HasLostData: m.hasLostData()})
 	}
 	isVoteWaiting := l.writing != nil && len(l.writing.votes)+len(l.next.votes) > 0
 	if l.isAnnouncementDue && !isVoteWaiting {

@@ -72,12 +72,13 @@ func TestLogThatLacksACertifiedVoteDoesNotCountInItsOwnPoll(t *testing.T) {
 
 func TestLossOfVotesOutlastsARestart(t *testing.T) {
 	fixture, filesystem := protocoltest.NewFixture(t, 1), vfs.NewMem()
+	isKeyUnused := false
 	// openEngine reports whether Open found a loss.
 	openEngine := func(directory string, hasEarlierEpoch bool, writes ...WriteLog) bool {
 		var recorder recoveryRecorder
 		engine, err := Open(Config{
 			Network: fixture.Network, Signer: fixture.Signers[0], Mesh: p2ptest.NewCluster(t, fixture).Meshes[0], FS: filesystem, Directory: directory,
-			HasEarlierEpoch: hasEarlierEpoch, Recovery: &recorder, Logger: slog.New(slog.DiscardHandler),
+			HasEarlierEpoch: hasEarlierEpoch, IsKeyUnused: isKeyUnused, Recovery: &recorder, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
 		for _, write := range writes {
@@ -88,11 +89,16 @@ func TestLossOfVotesOutlastsARestart(t *testing.T) {
 	}
 	require.True(t, openEngine("lost", false))
 	require.True(t, openEngine("lost", true, WriteLog{Records: []Record{{Vote: &Vote{Ballot: NewComplainBallot(2)}}}, HasLostVotes: true}))
+	require.True(t, openEngine("lost", true, WriteLog{HasLostData: true}))
 	require.True(t, openEngine("lost", true, WriteLog{}))
 	require.False(t, openEngine("lost", false))
 
 	require.False(t, openEngine("next epoch", true))
 	require.False(t, openEngine("next epoch", false))
+
+	for _, isKeyUnused = range []bool{true, false} {
+		require.False(t, openEngine("first start", false))
+	}
 }
 
 func TestFinalizeVoteThatARecoveryExplainsIsNoEvidence(t *testing.T) {
@@ -119,4 +125,24 @@ func TestCompletedPollOutlastsARestartBeforeTheFirstVote(t *testing.T) {
 	h.restartMachine()
 	require.Equal(t, ref.View, h.machine.getBaseView())
 	require.Equal(t, 2, h.countRepliesUntilRecovery())
+}
+
+func TestDataLossIsStoredUntilTheRecoveredHeightIsDelivered(t *testing.T) {
+	h := newHarness(t, 4)
+	_, ref := h.newBlock(firstView, genesisRef, "a")
+	h.log, h.hasLostVotes = nil, true
+	h.restartMachine()
+	h.receiveCertificate(Ballot{Finalize, ref})
+	h.answerPoll(RecoveryReply{})
+	require.False(t, h.hasLostVotes)
+	require.True(t, h.hasLostData, "the poll has ended")
+
+	h.restartAndRecover()
+	h.receiveCertificate(NewComplainBallot(2))
+	require.False(t, h.machine.recovery.isActive)
+	require.True(t, h.hasLostData, "the recovery has ended")
+
+	h.stepMachine(Skipped{ref.Height})
+	h.receiveCertificate(NewComplainBallot(3))
+	require.False(t, h.hasLostData)
 }

@@ -31,8 +31,10 @@ type MachineConfig struct {
 	Records []Record
 	// HasCompleteLog states that Records has every vote that the key has cast in this epoch. The validator then votes at once.
 	HasCompleteLog bool
-	// HasLostVotes is that of the last WriteLog. For a new log, it is set unless the disk holds an earlier epoch.
+	// HasLostVotes is that of the last WriteLog. For a new log, it is set unless the disk holds an earlier epoch or the key is unused.
 	HasLostVotes bool
+	// HasLostData is that of the last WriteLog. It is set from a loss of votes until DeliveredHeight covers every lost block.
+	HasLostData bool
 	// DeliveredHeight is the height of the application's last durable payload.
 	DeliveredHeight protocol.Height
 }
@@ -96,7 +98,7 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 		leaders:    leaderState{monitor: leadership.NewMonitor(config.Settings, set.MaxFaulty(), now)},
 		succession: newSuccessionState(config.Network),
 		pace:       pace{voteAt: -noDeadline},
-		recovery:   recovery{isActive: true, hasCompleteLog: config.HasCompleteLog, hasLostVotes: config.HasLostVotes},
+		recovery:   recovery{isActive: true, hasCompleteLog: config.HasCompleteLog, hasLostVotes: config.HasLostVotes, hasLostData: config.HasLostVotes || config.HasLostData},
 		log:        logBuffer{hasLostVotes: config.HasLostVotes},
 		delivery:   deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
 		syncer:     NewSyncer(set, set.Size(), random),

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -14,6 +15,9 @@ type recovery struct {
 	isActive, hasCompleteLog bool
 	// hasLostVotes is set until the recovery ends if the log was empty, or if a certificate has a vote that it lacks.
 	hasLostVotes bool
+	// hasLostData is set if the node may have shown blocks that it lacks. None is above recoveredHeight, once the recovery has ended.
+	hasLostData     bool
+	recoveredHeight protocol.Height
 	// loggedView is the highest view of a block's vote or certificate in the log at the start.
 	loggedView View
 	// barrierView is the view from which a finalization makes every lost vote harmless. It is 0 until the first poll ends.
@@ -71,7 +75,7 @@ func (m *Machine) getPollThreshold() int {
 func (m *Machine) detectLostVote(certificate *Certificate) {
 	r := &m.recovery
 	if r.isActive && !r.hasLostVotes && certificate.Kind.isForBlock() && certificate.View > r.loggedView && slices.Contains(certificate.Votes.ListSigners(), m.self) {
-		r.hasLostVotes = true
+		r.hasLostVotes, r.hasLostData = true, true
 		m.emit(ReportLostVotes{})
 		if r.barrierView > 0 {
 			r.barrierView, r.poll, r.pollAt = 0, nil, m.now
@@ -136,7 +140,14 @@ func (m *Machine) postponeStallPoll() {
 
 func (m *Machine) finishRecovery(isStalled bool) {
 	m.recovery.isActive, m.recovery.hasLostVotes, m.recovery.poll = false, false, nil
+	m.recovery.recoveredHeight = m.finalized.Height
 	m.emit(ReportRecovery{View: m.getBaseView() + 1, FinalizedHeight: m.finalized.Height, IsStalled: isStalled})
+}
+
+// hasLostData reports whether a restart would leave the node with a payload log below a block that it has shown.
+func (m *Machine) hasLostData() bool {
+	r := &m.recovery
+	return r.hasLostData && (r.isActive || m.delivery.deliveredHeight < r.recoveredHeight)
 }
 
 func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {

@@ -61,7 +61,8 @@ func (r *runtime) run(ctx context.Context) error {
 	machine := NewMachine(MachineConfig{
 		Network: r.config.Network, Signer: r.config.Signer, Codec: r.transport.decoder.codec,
 		Settings: r.config.Settings, GetTopology: r.config.GetTopology, MaxDirectBytes: maxDirectBytes,
-		Seed: rand.Uint64(), Records: records, HasCompleteLog: r.config.HasCompleteLog, HasLostVotes: r.hasLostVotes, DeliveredHeight: deliveredHeight,
+		Seed: rand.Uint64(), Records: records, HasCompleteLog: r.config.HasCompleteLog, DeliveredHeight: deliveredHeight,
+		HasLostVotes: r.hasLostVotes, HasLostData: r.hasLostData,
 	}, 0)
 	r.transport.isStarted.Store(true)
 

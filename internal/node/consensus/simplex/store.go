@@ -19,6 +19,7 @@ import (
 // The key schema. Numbers are 8 bytes big-endian, and values are RLP.
 //
 //	| 'a' | height |                   ArchiveEntry
+//	| 'd' |                            WriteLog.HasLostData of the last write
 //	| 'e' | validator index |          Evidence
 //	| 'l' | view | 'b' | digest, 32 |  Record with a block
 //	| 'l' | view | 'c' | vote kind |   Record with a certificate
@@ -28,6 +29,7 @@ import (
 // The key of a nullification or nullify vote ends with its first nullified view.
 const (
 	archivePrefix  = 'a'
+	dataLossPrefix = 'd'
 	evidencePrefix = 'e'
 	logPrefix      = 'l'
 	recoveryPrefix = 'r'
@@ -92,6 +94,9 @@ func (s *store) writeLog(write WriteLog) error {
 	if err := batch.Set([]byte{recoveryPrefix}, protocol.MustEncodeRLP(write.HasLostVotes), nil); err != nil {
 		return err
 	}
+	if err := batch.Set([]byte{dataLossPrefix}, protocol.MustEncodeRLP(write.HasLostData), nil); err != nil {
+		return err
+	}
 	if write.PruneBelow > s.prunedBelow {
 		if err := batch.DeleteRange(encodeKey(logPrefix, s.prunedBelow), encodeKey(logPrefix, write.PruneBelow), nil); err != nil {
 			return err
@@ -112,6 +117,12 @@ func (s *store) loadLostVotes(initialValue bool) (bool, error) {
 		return false, err
 	}
 	return initialValue, s.writeLog(WriteLog{HasLostVotes: initialValue})
+}
+
+// loadLostData returns HasLostData of the last write.
+func (s *store) loadLostData() (bool, error) {
+	stored, err := readValues[bool](s, dataLossPrefix)
+	return slices.Contains(stored, true), err
 }
 
 func (s *store) writeArchive(segments ...*Segment) error {
