@@ -13,30 +13,40 @@ import (
 )
 
 // A validator with an old disk may know no address of the current validators, and may be a quorum of its old epoch.
-// So the current validators offer their ends to each absent member, and a started validator waits for an offer before it votes.
+// So the current validators offer their ends to each absent member and to the addresses of former ones, and a started
+// validator waits for an offer before it votes.
 const (
 	// All connected validators together contact an absent one offersPerInterval times in each offerInterval, on average.
 	offerInterval     = 200 * time.Millisecond
 	offersPerInterval = 2
-	// offerTimeout is the wait for the first request of an offer. endTransferTimeout is added for the second, which has the ends.
+	// offerOverlapDelay is how long an open exchange prevents the next one. One that began before the node started may never get a reply.
+	offerOverlapDelay = 500 * time.Millisecond
+	// offerTimeout is the wait for the start of an offer. endTransferTimeout is added for its two requests, of which the second has the ends.
 	offerTimeout       = 1500 * time.Millisecond
-	endTransferTimeout = 4 * time.Second
+	endTransferTimeout = 8 * time.Second
 )
 
-// offerEnds has at most one open exchange with each validator, so that connections do not accumulate at a paused one.
+// offerEnds contacts the validators that are not connected, and Config.FormerAddresses.
 func (s *Service) offerEnds(ctx context.Context) {
 	if s.config.Network.Epoch() == 0 || !s.config.isValidator() {
 		return
 	}
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
-	hasOpenExchange := make([]atomic.Bool, len(s.config.Addresses))
+	addresses := slices.Concat(s.config.Addresses, s.config.FormerAddresses)
+	// openSince has the start of the latest exchange with each address, or nil once that has ended.
+	openSince := make([]atomic.Pointer[time.Time], len(addresses))
 	for concurrency.Sleep(ctx, offerInterval) {
 		connected := append(s.config.Mesh.ListConnectedPeers(), s.config.Self)
-		for index, address := range s.config.Addresses {
-			if !slices.Contains(connected, quorum.ValidatorIndex(index)) && rand.IntN(len(connected)) < offersPerInterval && !hasOpenExchange[index].Swap(true) {
+		for index, address := range addresses {
+			if slices.Contains(connected, quorum.ValidatorIndex(index)) || rand.IntN(len(connected)) >= offersPerInterval {
+				continue
+			}
+			if since := openSince[index].Load(); since == nil || time.Since(*since) >= offerOverlapDelay {
+				startTime := new(time.Now())
+				openSince[index].Store(startTime)
 				exchanges.Go(func() {
-					defer hasOpenExchange[index].Store(false)
+					defer openSince[index].CompareAndSwap(startTime, nil)
 					s.runExchange(ctx, address)
 				})
 			}
@@ -67,11 +77,16 @@ func (s *Service) WaitForDiscovery(ctx context.Context) error {
 
 // waitForOffer counts polls instead of reading a clock, because a paused process receives no offer.
 func (s *Service) waitForOffer(ctx context.Context) {
-	for elapsed := time.Duration(0); elapsed < offerTimeout || (s.isLaterEpochClaimed.Load() && elapsed < offerTimeout+endTransferTimeout); elapsed += endPollInterval {
+	for elapsed := time.Duration(0); elapsed < offerTimeout || (s.mayReceiveOffer() && elapsed < offerTimeout+endTransferTimeout); elapsed += endPollInterval {
 		if s.isEpochRunning() || !concurrency.Sleep(ctx, endPollInterval) {
 			return
 		}
 	}
+}
+
+// mayReceiveOffer reads the open requests first, because a request that claims a later epoch ends after that claim is stored.
+func (s *Service) mayReceiveOffer() bool {
+	return s.config.Mesh.HasOpenPublicRequest() || s.isLaterEpochClaimed.Load()
 }
 
 // isEpochRunning reports whether this node's votes cannot be those that resume an ended epoch.

@@ -2,7 +2,14 @@ package epochs
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -59,4 +66,90 @@ func TestValidatorThatCatchesUpDoesNotClaimAnOpenEpoch(t *testing.T) {
 	for _, isCurrent := range []bool{false, true} {
 		require.Equal(t, isCurrent, newRestoredValidator(t, isCurrent).isOpenAt(t.Context(), 0))
 	}
+}
+
+// startSuccessor runs the only validator of epoch 1, whose predecessor had formerAddress.
+func startSuccessor(t *testing.T, first *protocoltest.Fixture, formerAddress string) {
+	second := first.EndEpoch(t, 5, protocoltest.DeriveKeys(1, 2)[:1])
+	locator := Locator{Genesis: Roster{Names: []string{"former"}, Addresses: []string{formerAddress}}}
+	startService(t, newService(t, first.Network, []*protocol.EpochEnd{second.Network.PreviousEnd}, second.Keys[0], 0, reserveAddresses(t, 1),
+		func(config *Config) { config.FormerAddresses = locator.ListFormerAddresses(config.Network) }))
+}
+
+func TestRemovedQuorumIsOfferedTheEnd(t *testing.T) {
+	t.Parallel()
+	first, addresses := protocoltest.NewFixture(t, 1), reserveAddresses(t, 1)
+	startSuccessor(t, first, addresses[0])
+	restored := newService(t, first.Network, nil, first.Keys[0], 0, addresses)
+	startService(t, restored)
+	waitUntil(t, func() bool { return getLatestEpoch(restored) == 1 })
+}
+
+func TestUnansweredOfferDoesNotDelayTheNextOne(t *testing.T) {
+	t.Parallel()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	startSuccessor(t, protocoltest.NewFixture(t, 1), listener.Addr().String())
+	require.NoError(t, listener.SetDeadline(time.Now().Add(time.Minute)))
+	var connections [2]net.Conn
+	for index := range connections {
+		connections[index], err = listener.Accept()
+		require.NoError(t, err)
+		defer connections[index].Close()
+	}
+	require.NoError(t, connections[0].SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	_, err = io.ReadAll(connections[0])
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "the first exchange is still open")
+}
+
+func TestFormerAddressesAreThoseOfAPossibleQuorum(t *testing.T) {
+	locator := Locator{Genesis: Roster{Addresses: []string{"a:1", "b:1", "c:1", "d:1"}}}
+	for keptCount, expected := range map[int][]string{1: {"b:1", "c:1", "d:1"}, 2: {"c:1", "d:1"}, 3: nil} {
+		first := protocoltest.NewFixture(t, 4)
+		second := first.EndEpoch(t, 5, first.Keys, func(change *protocol.NetworkChange) {
+			for index := range keptCount {
+				change.Validators[index].Address = locator.Genesis.Addresses[index]
+			}
+		})
+		require.NoError(t, first.Network.Epochs.Append(second.Network.PreviousEnd, nil))
+		require.Equal(t, expected, locator.ListFormerAddresses(first.Network.Epochs.Latest().Load()))
+	}
+}
+
+func TestOfferOnASlowLinkProlongsTheWait(t *testing.T) {
+	t.Parallel()
+	fixture, addresses := protocoltest.NewFixture(t, 1), reserveAddresses(t, 1)
+	s := newService(t, fixture.Network, nil, fixture.Keys[0], 0, addresses)
+	startService(t, s)
+	require.False(t, s.mayReceiveOffer())
+	var socket net.Conn
+	waitUntil(t, func() bool {
+		socket, _ = net.Dial("tcp", addresses[0])
+		return socket != nil
+	})
+	protocolName := fmt.Sprintf("pinchain/2/%x", fixture.Network.GenesisHash)
+	errServerHello := errors.New("the server has answered")
+	// The client stops before its second flight, and keeps the socket open without an alert.
+	require.ErrorIs(t, tls.Client(&firstWriteConn{Conn: socket}, &tls.Config{
+		NextProtos: []string{protocolName}, InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519},
+		VerifyConnection: func(tls.ConnectionState) error { return errServerHello },
+	}).Handshake(), errServerHello)
+	require.True(t, s.mayReceiveOffer())
+	require.NoError(t, socket.Close())
+	waitUntil(t, func() bool { return !s.mayReceiveOffer() })
+}
+
+// firstWriteConn discards all writes after the first.
+type firstWriteConn struct {
+	net.Conn
+	hasWritten bool
+}
+
+func (c *firstWriteConn) Write(data []byte) (int, error) {
+	if c.hasWritten {
+		return len(data), nil
+	}
+	c.hasWritten = true
+	return c.Conn.Write(data)
 }

@@ -41,6 +41,24 @@ func (l Locator) GetRoster(network *protocol.Network) (roster Roster) {
 	return roster
 }
 
+// ListFormerAddresses returns the addresses at which restored validators could resume an earlier epoch, the latest first.
+// It omits the addresses of network, and each epoch whose quorum needs an honest validator at one of those.
+func (l Locator) ListFormerAddresses(network *protocol.Network) (addresses []string) {
+	current := l.GetRoster(network).Addresses
+	for _, epoch := range slices.Backward(network.Epochs.List()[:network.Epoch()]) {
+		former := slices.DeleteFunc(slices.Clone(l.GetRoster(epoch).Addresses), func(address string) bool { return slices.Contains(current, address) })
+		if len(former)+epoch.ValidatorSet.MaxFaulty() < epoch.ValidatorSet.Quorum() {
+			continue
+		}
+		for _, address := range former {
+			if address != "" && !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
+		}
+	}
+	return addresses
+}
+
 // ListRetiredKeys returns the last identity key of each validator that was removed before the epoch of network, the
 // latest first. It omits a key that another one replaced under the same name, which may have leaked.
 func (l Locator) ListRetiredKeys(network *protocol.Network) []hexutil.Bytes {

@@ -33,6 +33,8 @@ type Config struct {
 	Store   Store
 	// Addresses has the host:port of each validator. SeedAddresses are those of further nodes.
 	Addresses, SeedAddresses []string
+	// FormerAddresses is the result of Locator.ListFormerAddresses.
+	FormerAddresses []string
 	// RetiredKeys are identity keys that may follow this validator.
 	RetiredKeys []hexutil.Bytes
 

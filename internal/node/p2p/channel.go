@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -76,7 +77,9 @@ type Channel struct {
 	send   SendFunc
 	// receiveQueues is indexed by validator. Only a bulk channel has them.
 	receiveQueues []*frameQueue
-	oversizeLog   rate.Sometimes
+	// mutedUntil is indexed by peer. An entry is nil until that peer exceeds invalidMessagesPerSecond.
+	mutedUntil  []atomic.Pointer[time.Time]
+	oversizeLog rate.Sometimes
 }
 
 // OpenChannel registers a channel. It panics if config.ID is already a channel.
@@ -85,7 +88,7 @@ func (m *Mesh) OpenChannel(config ChannelConfig) *Channel {
 		panic(fmt.Sprintf("channel %d is already open", config.ID))
 	}
 	channel := &Channel{mesh: m, config: config, lane: lanePriority, oversizeLog: rate.Sometimes{Interval: time.Minute}}
-	channel.send = channel.queueMessage
+	channel.send, channel.mutedUntil = channel.queueMessage, make([]atomic.Pointer[time.Time], len(m.peers))
 	if wrap := m.config.Hooks.WrapChannel; wrap != nil {
 		channel.send = wrap(&channel.config, channel.send)
 	}
@@ -95,9 +98,11 @@ func (m *Mesh) OpenChannel(config ChannelConfig) *Channel {
 	}
 	channel.lane = laneBulk
 	for index := range m.peers {
-		channel.receiveQueues = append(channel.receiveQueues, &frameQueue{maxBytes: maxReceiveQueueBytes, consume: func(frames []frame) {
+		channel.receiveQueues = append(channel.receiveQueues, &frameQueue{maxBytes: maxReceiveQueueBytes, hasSpareSlot: true, consume: func(frames []frame) {
 			for _, f := range frames {
-				channel.config.Handle(quorum.ValidatorIndex(index), f.body)
+				if from := quorum.ValidatorIndex(index); !channel.isMuted(from) {
+					channel.config.Handle(from, f.body)
+				}
 			}
 		}})
 	}
@@ -152,7 +157,7 @@ func (l *link) receiveMessage(header frameHeader) error {
 	if channel.lane != l.lane {
 		return errkind.Invalidf("message of channel %d in the %s lane", header.channel, l.lane)
 	}
-	if channel.config.Bulk && channel.receiveQueues[l.peer.index].isFull() {
+	if channel.isMuted(l.peer.index) || (channel.config.Bulk && channel.receiveQueues[l.peer.index].isFull()) {
 		return header.skipBody(l.stream)
 	}
 	message, err := header.readBody(l.stream, channel.config.MaxMessageBytes)

@@ -33,7 +33,7 @@ var errHandshake = errors.New("handshake failed")
 // oldest handshake instead of waiting for it, so idle connections cannot lock validators out.
 func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 	tlsConfig := m.authenticator.newTLSConfig(append(m.authenticator.protocolNames[:], m.authenticator.publicProtocolName),
-		func(index quorum.ValidatorIndex) bool { return m.config.isDialer(index, m.config.Self) })
+		func(index quorum.ValidatorIndex) bool { return index != m.config.Self })
 	recentHandshakes := make(chan context.CancelFunc, maxInboundHandshakes)
 	limiter := newHandshakeLimiter(m.config)
 	for {
@@ -60,7 +60,7 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 		m.goroutines.Go(func() {
 			keepSocket := context.AfterFunc(handshakeCtx, func() { _ = socket.Close() })
 			inbound := newInboundConn(socket)
-			connection := tls.Server(timeoutConn{inbound, m.linkTimeout}, tlsConfig)
+			connection := tls.Server(timeoutConn{inbound, m.linkTimeout}, m.trackPublicRequest(handshakeCtx, tlsConfig))
 			defer cancel()
 			if connection.HandshakeContext(handshakeCtx) == nil && connection.ConnectionState().NegotiatedProtocol == m.authenticator.publicProtocolName {
 				inbound.reader = socket

@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -63,17 +62,25 @@ func (l *link) waitForTokens(limiter *rate.Limiter, tokenCount, partSize int) {
 }
 
 // ReportInvalid is called by ChannelConfig.Handle, with no lock held, for a message that no honest node sends.
-// It logs cause at a bounded rate and length, and blocks while from exceeds invalidMessagesPerSecond. So a peer
-// cannot keep a costly check busy, and delays only its own messages.
+// It logs cause at a bounded rate and length. While from exceeds invalidMessagesPerSecond, the channel drops its
+// messages unhandled. So a peer cannot keep a costly check busy, and has no backlog once it is repaired.
 func (c *Channel) ReportInvalid(from quorum.ValidatorIndex, cause error) {
-	peer, ctx := c.mesh.getPeer(from), c.mesh.runContext.Load()
-	if peer == nil || ctx == nil {
+	peer := c.mesh.getPeer(from)
+	if peer == nil {
 		return
 	}
 	peer.limits.warnings.Do(func() {
 		c.mesh.config.Logger.Warn("dropped an invalid message", "peer", from, "channel", c.config.ID, "error", truncateError(cause))
 	})
-	concurrency.Sleep(*ctx, peer.limits.invalidMessages.Reserve().Delay())
+	if delay := peer.limits.invalidMessages.Reserve().Delay(); delay > 0 {
+		c.mutedUntil[from].Store(new(time.Now().Add(delay)))
+	}
+}
+
+// isMuted reports whether ReportInvalid makes the channel drop the messages of from.
+func (c *Channel) isMuted(from quorum.ValidatorIndex) bool {
+	deadline := c.mutedUntil[from].Load()
+	return deadline != nil && time.Now().Before(*deadline)
 }
 
 // truncateError bounds the text of an error that may quote a peer's input.

@@ -18,7 +18,6 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // measureReadTime returns the fake time in which validator 1 gets count copies of f through a new priority link.
@@ -38,22 +37,23 @@ func TestFrameAndByteRatesAreLimitedAcrossLinks(t *testing.T) {
 	})
 }
 
-// measureInvalidReadTime is measureReadTime for count messages that their handler reports as invalid with cause.
-func measureInvalidReadTime(t *testing.T, mesh *Mesh, cause error, count int) time.Duration {
-	var channel *Channel
-	mesh.runContext.Store(new(t.Context()))
-	channel = mesh.OpenChannel(ChannelConfig{ID: ChannelClock, Handle: func(from quorum.ValidatorIndex, _ []byte) { channel.ReportInvalid(from, cause) }})
-	return measureReadTime(t, mesh, newFrame(frameMessage, ChannelClock, 0, nil), count)
-}
-
 func TestInvalidMessagesHaveABoundedRateAndLogText(t *testing.T) {
 	fixture := protocoltest.NewFixture(t, 2)
 	synctest.Test(t, func(t *testing.T) {
-		var log bytes.Buffer
+		var (
+			log          bytes.Buffer
+			channel      *Channel
+			handledCount int
+		)
 		mesh, cause := newTestMesh(t, fixture), errors.New(strings.Repeat("x", 1<<20))
 		mesh.config.Logger = slog.New(slog.NewTextHandler(&log, nil))
-		elapsed := measureInvalidReadTime(t, mesh, cause, invalidMessageBurst+30*invalidMessagesPerSecond)
+		channel = mesh.OpenChannel(ChannelConfig{ID: ChannelClock, Handle: func(from quorum.ValidatorIndex, _ []byte) {
+			handledCount++
+			channel.ReportInvalid(from, cause)
+		}})
+		elapsed := measureReadTime(t, mesh, newFrame(frameMessage, ChannelClock, 0, nil), 31*4096)
 		require.InDelta(t, 30, elapsed.Seconds(), 0.01)
+		require.InDelta(t, invalidMessageBurst+30*invalidMessagesPerSecond, handledCount, 1)
 		require.Equal(t, 1, strings.Count(log.String(), "\n"))
 		require.Less(t, log.Len(), costtest.MaxErrorBytes)
 	})
@@ -126,12 +126,52 @@ func TestOccasionalRequestPrecedesThoseOfBusyPeers(t *testing.T) {
 	})
 }
 
-func TestQueuedInvalidMessagesDelayARepairedPeerForUnderTwoMinutes(t *testing.T) {
+func TestQueuedInvalidMessagesDelayARepairedPeerForUnderASecond(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 2)
+	for lane := range laneCount {
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				channel    *Channel
+				validCount int
+			)
+			mesh, startTime := newTestMesh(t, fixture), time.Now()
+			channel = mesh.OpenChannel(ChannelConfig{ID: ChannelClock, MaxMessageBytes: 1, Bulk: lane == laneBulk, Handle: func(from quorum.ValidatorIndex, message []byte) {
+				if len(message) == 0 {
+					channel.ReportInvalid(from, errors.New("invalid message"))
+				} else {
+					validCount++
+				}
+			}})
+			defer channel.closeQueues()
+			receiveMessages := func(body []byte, count int) {
+				stream := bytes.Repeat(encodeFrames(t, newFrame(frameMessage, ChannelClock, 0, body)), count)
+				require.ErrorIs(t, newTestLink(t, mesh, lane, bytes.NewReader(stream), io.Discard).readFrames(), io.EOF)
+				synctest.Wait()
+			}
+			receiveMessages(nil, 1000)
+			time.Sleep(time.Second / invalidMessagesPerSecond)
+			receiveMessages([]byte{1}, 1)
+			require.Equal(t, 1, validCount, "%s lane", lane)
+			require.Less(t, time.Since(startTime), time.Second, "%s lane", lane)
+		})
+	}
+}
+
+func TestLargeMessageMayFollowOneThatIsBeingHandled(t *testing.T) {
 	fixture := protocoltest.NewFixture(t, 2)
 	synctest.Test(t, func(t *testing.T) {
-		elapsed := measureInvalidReadTime(t, newTestMesh(t, fixture), errors.New("invalid message"), 1000)
-		knownbug.ExpectFailure(t, "delay of the next message", func(t testing.TB) {
-			require.Less(t, elapsed, 2*time.Minute, "delay of the next message")
-		})
+		mesh, handledCount := newTestMesh(t, fixture), 0
+		channel := mesh.OpenChannel(ChannelConfig{ID: ChannelConsensusSync, MaxMessageBytes: maxReceiveQueueBytes, Bulk: true, Handle: func(quorum.ValidatorIndex, []byte) {
+			time.Sleep(time.Second)
+			handledCount++
+		}})
+		stream := encodeFrames(t, newFrame(frameMessage, ChannelConsensusSync, 0, make([]byte, maxReceiveQueueBytes)))
+		for range 3 {
+			require.ErrorIs(t, newTestLink(t, mesh, laneBulk, bytes.NewReader(stream), io.Discard).readFrames(), io.EOF)
+			synctest.Wait()
+		}
+		time.Sleep(time.Minute)
+		channel.closeQueues()
+		require.Equal(t, 2, handledCount)
 	})
 }

@@ -1,7 +1,7 @@
 // Package p2p connects every pair of validators with mutually authenticated TLS 1.3 links.
 //
 // A pair has one link, a TCP connection, in each of two lanes, so bulk data never delays a vote,
-// not even in a socket buffer. The validator with the lower index dials.
+// not even in a socket buffer. The validator with the lower index dials, and the other one only if it has moved.
 //
 // Invariants:
 //   - The sender that a handler sees holds that validator's identity key and has the same
@@ -9,7 +9,7 @@
 //   - Sending never blocks, and no queue or goroutine is shared between peers.
 //   - The messages of one channel and sender arrive in order and at most once. A message in the
 //     priority lane is lost only with its link, so resending from OnConnect repairs every loss.
-//     A bulk message is also dropped when a queue is full.
+//     A bulk message is also dropped when a queue is full, and any message while its sender exceeds the limit on invalid ones.
 //   - Each peer has its own limits on frames, bytes, invalid messages, new links and warnings.
 package p2p
 
@@ -40,7 +40,7 @@ type Config struct {
 	Identity ed25519.PrivateKey
 	// ListenAddress may be empty on a follower, which then has no public service.
 	ListenAddress string
-	// PeerAddresses holds a host:port for each validator index. The entry of Self is ignored.
+	// PeerAddresses holds a host:port for each validator index. The entry of Self may be empty.
 	// A follower leaves the entries of the validators that it does not dial empty.
 	PeerAddresses []string
 	// FollowerKeys holds the identity keys of the followers that may connect.
@@ -95,13 +95,13 @@ type Mesh struct {
 	// writeBuffers holds *bufio.Writer values, so that an idle link owns none.
 	writeBuffers sync.Pool
 	goroutines   sync.WaitGroup
-	// runContext is nil before Run.
-	runContext atomic.Pointer[context.Context]
 	// listenerMutex guards listener, and the changes of isRetired.
 	listenerMutex sync.Mutex
 	listener      net.Listener
 	isRetired     atomic.Bool
 	publicService *PublicService
+	// openPublicCount is the number of connections for HasOpenPublicRequest.
+	openPublicCount atomic.Int64
 
 	channels                            map[ChannelID]*Channel
 	services                            map[ChannelID]*Service
@@ -164,7 +164,6 @@ func listConnected(peers []*peer) (connected []quorum.ValidatorIndex) {
 
 // Run listens and dials until ctx ends. It returns after the last handler has returned.
 func (m *Mesh) Run(ctx context.Context) error {
-	m.runContext.Store(&ctx)
 	if err := m.startListening(ctx); err != nil {
 		return err
 	}
@@ -179,6 +178,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 			}
 		}
 	}
+	m.goroutines.Go(func() { m.dialWhileMoved(ctx) })
 	<-ctx.Done()
 	err := m.Retire()
 	m.goroutines.Wait()

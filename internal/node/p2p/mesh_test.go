@@ -144,8 +144,8 @@ func TestHandshakeRefusesWrongIdentities(t *testing.T) {
 			config.PeerAddresses = slices.Repeat(cluster.Addresses[1:2], 3)
 			return 2
 		},
-		"client has the higher index": func(config *p2p.Config) quorum.ValidatorIndex {
-			*config = cluster.GetConfig(2)
+		"client has the server's key": func(config *p2p.Config) quorum.ValidatorIndex {
+			*config = cluster.GetConfig(1)
 			return 1
 		},
 	} {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,6 +18,8 @@ const (
 	// publicUploadBytesPerSecond bounds all replies above maxUnmeteredReplyBytes, which anyone can request.
 	publicUploadBytesPerSecond = 2 << 20
 	maxUnmeteredReplyBytes     = 8 << 10
+	// publicRequestTimeout covers the three round trips of a request, each of up to 2 s.
+	publicRequestTimeout = 6 * time.Second
 )
 
 // PublicService answers one request on each connection of any node with the same genesis, whatever its key and
@@ -57,14 +60,12 @@ func (m *Mesh) servePublicRequest(ctx context.Context, connection *tls.Conn) err
 // RequestPublic returns the reply of the PublicService at address, whose identity it does not check. Every error
 // wraps errkind.ErrUnavailable.
 func (m *Mesh) RequestPublic(ctx context.Context, address string, request []byte, maxReplyBytes int) (reply []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, publicRequestTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := m.dialPublic(ctx, address)
 	if err != nil {
 		return nil, errkind.Unavailablef("%s", err.Error())
 	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	connection := tls.Client(socket, m.authenticator.newTLSConfig([]string{m.authenticator.publicProtocolName}, nil))
 	if err = writePublicFrame(connection, request); err == nil {
 		reply, err = readPublicFrame(connection, maxReplyBytes)
 	}
@@ -72,6 +73,32 @@ func (m *Mesh) RequestPublic(ctx context.Context, address string, request []byte
 		return nil, errkind.Unavailablef("no node of this network answers at %s: %s", address, truncateError(err))
 	}
 	return reply, nil
+}
+
+// dialPublic returns a connection that closes when ctx ends.
+func (m *Mesh) dialPublic(ctx context.Context, address string) (*tls.Conn, error) {
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	return tls.Client(socket, m.authenticator.newTLSConfig([]string{m.authenticator.publicProtocolName}, nil)), nil
+}
+
+// HasOpenPublicRequest reports whether a client of the PublicService has started its handshake, and has no reply yet.
+func (m *Mesh) HasOpenPublicRequest() bool { return m.openPublicCount.Load() > 0 }
+
+// trackPublicRequest returns a copy of config for one connection, which counts for HasOpenPublicRequest until ctx ends.
+func (m *Mesh) trackPublicRequest(ctx context.Context, config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, m.authenticator.publicProtocolName) {
+			m.openPublicCount.Add(1)
+			context.AfterFunc(ctx, func() { m.openPublicCount.Add(-1) })
+		}
+		return nil, nil
+	}
+	return config
 }
 
 func readPublicFrame(reader io.Reader, maxBytes int) ([]byte, error) {

@@ -14,6 +14,8 @@ type frameQueue struct {
 	// maxBytes is the size at which the queue refuses frames with a body. The last accepted frame
 	// may exceed it, so a frame of any size fits an empty queue.
 	maxBytes int
+	// hasSpareSlot lets one frame wait beyond maxBytes, so that a large frame may follow one that is being consumed.
+	hasSpareSlot bool
 	// consume receives all waiting frames in order, one call at a time.
 	consume func([]frame)
 
@@ -34,7 +36,7 @@ func (q *frameQueue) push(f frame) bool { return q.pushDelayed(f, 0) }
 func (q *frameQueue) pushDelayed(f frame, maxDelay time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isClosed || q.frameCount >= maxQueuedFrames || (len(f.body) > 0 && q.byteCount >= q.maxBytes) {
+	if q.isClosed || q.frameCount >= maxQueuedFrames || (len(f.body) > 0 && q.isAtByteLimit()) {
 		return false
 	}
 	q.waiting = append(q.waiting, f)
@@ -67,7 +69,12 @@ func (q *frameQueue) startDraining() {
 func (q *frameQueue) isFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.frameCount >= maxQueuedFrames || q.byteCount >= q.maxBytes
+	return q.frameCount >= maxQueuedFrames || q.isAtByteLimit()
+}
+
+// isAtByteLimit requires the mutex.
+func (q *frameQueue) isAtByteLimit() bool {
+	return q.byteCount >= q.maxBytes && (!q.hasSpareSlot || len(q.waiting) > 0)
 }
 
 func (q *frameQueue) drain() {

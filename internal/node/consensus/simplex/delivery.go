@@ -16,6 +16,8 @@ const (
 	retainedBlocks = 16
 	// maxUndeliveredBlocks bounds the finalized blocks that must be retained. Above it, voting pauses.
 	maxUndeliveredBlocks = 64
+	// maxBufferedBlocks bounds those that are retained although peers serve them.
+	maxBufferedBlocks = 256
 	// syncDelay gives shards and the fetch by digest time to fill a gap before the Syncer does.
 	syncDelay = 200 * time.Millisecond
 )
@@ -118,13 +120,30 @@ func (m *Machine) isDeliveryBehind() bool {
 		m.finalized.Height > m.getArchivedHeight()+maxUndeliveredBlocks
 }
 
+// findLowestBufferedHeight returns the height from which undelivered blocks wait for the segment below them. If they were
+// dropped instead, a validator whose segments take longer than retainedBlocks block intervals would never close its gap.
+func (m *Machine) findLowestBufferedHeight() protocol.Height {
+	lowestHeight := max(m.delivery.queuedHeight+1, subtractOrZero(m.finalized.Height, maxBufferedBlocks))
+	byteCount := 0
+	for ref, block := range m.blocks {
+		if ref.Height >= lowestHeight {
+			byteCount += len(block.Payload)
+		}
+	}
+	if byteCount > maxUndeliveredBlocks*m.maxContentBytes {
+		return m.finalized.Height
+	}
+	return lowestHeight
+}
+
 // pruneState drops old rounds and blocks. The log keeps the highest finalization, which forbids
 // votes in the views whose records are deleted.
 func (m *Machine) pruneState() {
 	d := &m.delivery
 	d.prunedView, d.lowestRetainedHeight = m.finalized.View, subtractOrZero(m.getArchivedHeight(), retainedBlocks)
 	maps.DeleteFunc(m.rounds, func(view View, _ *round) bool { return view < m.getLowestView() })
-	maps.DeleteFunc(m.blocks, func(ref BlockRef, _ *Block) bool { return ref.Height < d.lowestRetainedHeight })
+	lowestHeight := min(d.lowestRetainedHeight, m.findLowestBufferedHeight())
+	maps.DeleteFunc(m.blocks, func(ref BlockRef, _ *Block) bool { return ref.Height < lowestHeight })
 	m.log.obsoleteBelow = m.finalized.View
 	for ref := range m.blocks {
 		m.log.obsoleteBelow = min(m.log.obsoleteBelow, ref.View)

@@ -26,17 +26,18 @@ const (
 // syncRange is a run of heights that one request covers.
 type syncRange struct {
 	first, last protocol.Height
-	// peer was asked last, if attemptCount is positive.
-	peer, attemptCount int
-	retryAt            time.Duration
-	segment            *Segment
+	// askedPeers has each peer that was asked, in the order of their last requests. A reply may take longer than the timeout.
+	askedPeers   []int
+	attemptCount int
+	retryAt      time.Duration
+	segment      *Segment
 }
 
 type syncPeer struct {
 	// height is the delivered height that the peer claims.
 	height protocol.Height
 	// unansweredCount includes the open requests, so choosing the lowest both spreads the load
-	// and avoids peers that fail.
+	// and avoids peers that fail. A late or needlessly short reply is no answer.
 	unansweredCount int
 }
 
@@ -89,7 +90,8 @@ func (s *Syncer) RequestSegments(now time.Duration, next, last protocol.Height, 
 			s.splitRange(index, s.rangeBlocks)
 			r.retryAt = now + peerPollInterval
 			if peer, found := s.selectPeer(r.first); found {
-				r.peer, r.retryAt = peer, now+segmentTimeout<<min(r.attemptCount, maxSegmentDoublings)
+				r.askedPeers = append(slices.DeleteFunc(r.askedPeers, func(asked int) bool { return asked == peer }), peer)
+				r.retryAt = now + segmentTimeout<<min(r.attemptCount, maxSegmentDoublings)
 				r.attemptCount++
 				s.peers[peer].unansweredCount++
 				send(peer, &SegmentRequest{FirstHeight: r.first, BlockCount: uint64(r.last - r.first + 1)})
@@ -122,7 +124,7 @@ func (s *Syncer) selectPeer(height protocol.Height) (selected int, found bool) {
 // The error wraps errkind.ErrInvalid if its finalization is forged.
 func (s *Syncer) AddSegment(peer int, segment *Segment) error {
 	index := slices.IndexFunc(s.ranges, func(r *syncRange) bool {
-		return r.first == segment.FirstHeight() && r.last >= segment.LastHeight() && r.segment == nil && r.attemptCount > 0 && r.peer == peer
+		return r.first == segment.FirstHeight() && r.last >= segment.LastHeight() && r.segment == nil && slices.Contains(r.askedPeers, peer)
 	})
 	if index < 0 {
 		return nil
@@ -132,14 +134,17 @@ func (s *Syncer) AddSegment(peer int, segment *Segment) error {
 		r.retryAt, s.peers[peer].height = 0, 0
 		return err
 	}
-	s.splitRange(index, len(segment.Payloads))
-	r.segment = segment
-	s.peers[peer].unansweredCount--
 	byteCount := 1
 	for _, payload := range segment.Payloads {
 		byteCount += len(payload)
 	}
-	s.rangeBlocks = min(max(len(segment.Payloads)*targetSegmentBytes/byteCount, 1), 2*len(segment.Payloads), maxSegmentBlocks)
+	isComplete := segment.LastHeight() == r.last || byteCount > targetSegmentBytes
+	if isComplete && peer == r.askedPeers[len(r.askedPeers)-1] {
+		s.peers[peer].unansweredCount--
+	}
+	s.splitRange(index, len(segment.Payloads))
+	r.segment = segment
+	s.rangeBlocks = min(max(len(segment.Payloads)*targetSegmentBytes/byteCount, 1), max(s.rangeBlocks, 2*len(segment.Payloads)), maxSegmentBlocks)
 	return nil
 }
 

@@ -11,9 +11,9 @@ import (
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 	"github.com/pinchain/pinchain/internal/testtools/costtest/extremerlp"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
@@ -113,5 +113,41 @@ func TestShortSegmentOfOnePeerDoesNotShortenTheRequestsToOthers(t *testing.T) {
 		require.GreaterOrEqual(t, maxBlockCount, uint64(initialRangeBlocks), "largest request to another peer")
 	}
 	checkRequests(t, initialRangeBlocks)
-	knownbug.ExpectFailure(t, "largest request", func(t testing.TB) { checkRequests(t, 1) })
+	checkRequests(t, 1)
+}
+
+func TestSyncerAcceptsALateReplyAndAvoidsItsSenderLikeThatOfAShortOne(t *testing.T) {
+	h := newHarness(t, 4)
+	for _, reply := range []struct {
+		delay                       time.Duration
+		blockCount, unansweredCount int
+	}{{0, initialRangeBlocks, 0}, {0, 1, 1}, {segmentTimeout, initialRangeBlocks, 1}} {
+		syncer := NewSyncer(h.network.ValidatorSet, 2, rand.New(rand.NewPCG(1, 0)))
+		syncer.SetPeerHeight(0, initialRangeBlocks)
+		syncer.RequestSegments(0, 1, initialRangeBlocks, func(int, *SegmentRequest) {})
+		syncer.SetPeerHeight(1, initialRangeBlocks)
+		syncer.RequestSegments(reply.delay, 1, initialRangeBlocks, func(peer int, _ *SegmentRequest) { require.Equal(t, 1, peer) })
+		require.NoError(t, syncer.AddSegment(0, h.buildSegment(reply.blockCount)))
+		require.NotNil(t, syncer.TakeSegment(1), "%+v", reply)
+		require.Equal(t, reply.unansweredCount, syncer.peers[0].unansweredCount, "%+v", reply)
+	}
+}
+
+func TestBlocksThatArriveDuringASegmentRequestAreDeliveredAfterIt(t *testing.T) {
+	const gapBlocks = 4
+	h := newHarness(t, 4)
+	gap := h.buildSegment(gapBlocks)
+	ref := gap.Finalization.BlockRef
+	for range 3 * retainedBlocks {
+		var block *Block
+		block, ref = h.newBlock(ref.View+1, ref, "a")
+		h.receiveCertificate(Ballot{Finalize, ref})
+		h.receiveMessage(h.peers[0], block)
+		for _, peer := range h.peers {
+			h.receiveMessage(peer, &Update{DeliveredHeight: ref.Height})
+		}
+	}
+	h.advanceClock(syncDelay)
+	h.receiveMessage(quorum.ValidatorIndex(h.machine.syncer.ranges[0].askedPeers[0]), gap)
+	require.Equal(t, ref.Height, h.machine.delivery.deliveredHeight)
 }

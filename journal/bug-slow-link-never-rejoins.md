@@ -1,0 +1,15 @@
+# A validator behind a link of 600 ms never closed its gap
+
+**Found by** an independent model tester (catch-up).
+
+**Symptom.** With a delay of 600 ms in each direction, a restarted validator stayed 50 blocks behind and `syncing`. It is now ready after 8 s.
+
+**Cause.** A segment took longer than the first timeout of 1 s, and the retry made the first reply invalid. Meanwhile the validator dropped each new block that was 16 below its peers' height, because they could serve it. So each segment ended at a new gap. The three round trips of a request for an epoch's end also exceeded its timeout of 3 s.
+
+**Fix.** A reply counts from every peer that was asked for the range. Up to 256 undelivered blocks wait for the segment below them, within the bytes of 64 full ones. A public request has 6 s.
+
+**Elsewhere.** A full segment filled the receive queue while it was being verified, so the next one from that peer was dropped. One message may now always wait.
+
+**Cost.** A validator that catches up holds those blocks in memory and in its log. A peer can queue one more message on each bulk channel.
+
+**Tests.** `TestBlocksThatArriveDuringASegmentRequestAreDeliveredAfterIt`, `TestSyncerAcceptsALateReplyAndAvoidsItsSenderLikeThatOfAShortOne`, `TestLargeMessageMayFollowOneThatIsBeingHandled`.
