@@ -4,8 +4,10 @@
 
 **Symptom.** A validator answered each request for a segment with one block, after 800 ms. A returning validator gained only about 20 blocks a second.
 
-**Cause.** Every later request, to any peer, was at most twice as long as the last reply. The short reply counted as an answer, so its sender kept its share of the requests.
+**Cause.** Every later request, to any peer, was at most twice as long as the last reply.
 
-**Fix.** Only the size of the payloads shortens the requests. A reply that has neither the requested blocks nor the target size leaves its request unanswered, so other peers are preferred. There is no cost.
+**Fix.** A short reply shortens only the requests to its sender. Those to others follow the size of the payloads. There is no cost.
 
-**Tests.** `TestShortSegmentOfOnePeerDoesNotShortenTheRequestsToOthers`, `TestSyncerAcceptsALateReplyAndAvoidsItsSenderLikeThatOfAShortOne`.
+**Failed attempt.** Counting a short reply as no answer needs a size that is long enough. Honest replies missed it in the simulation, and then ranked with a crashed peer.
+
+**Test.** `TestShortSegmentOfOnePeerDoesNotShortenTheRequestsToOthers`.

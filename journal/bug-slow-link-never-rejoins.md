@@ -12,4 +12,4 @@
 
 **Cost.** A validator that catches up holds those blocks in memory and in its log. A peer can queue one more message on each bulk channel.
 
-**Tests.** `TestBlocksThatArriveDuringASegmentRequestAreDeliveredAfterIt`, `TestSyncerAcceptsALateReplyAndAvoidsItsSenderLikeThatOfAShortOne`, `TestLargeMessageMayFollowOneThatIsBeingHandled`.
+**Tests.** `TestBlocksThatArriveDuringASegmentRequestAreDeliveredAfterIt`, `TestSyncerAcceptsALateReplyAndAvoidsItsSender`, `TestLargeMessageMayFollowOneThatIsBeingHandled`.

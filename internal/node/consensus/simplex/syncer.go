@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -37,8 +38,10 @@ type syncPeer struct {
 	// height is the delivered height that the peer claims.
 	height protocol.Height
 	// unansweredCount includes the open requests, so choosing the lowest both spreads the load
-	// and avoids peers that fail. A late or needlessly short reply is no answer.
+	// and avoids peers that fail. A late reply is no answer.
 	unansweredCount int
+	// maxRangeBlocks bounds the requests to this peer alone. It is 0 until a reply is shorter than its request.
+	maxRangeBlocks int
 }
 
 // Syncer is the deterministic state machine that downloads finalized blocks by height, from many
@@ -87,9 +90,10 @@ func (s *Syncer) RequestSegments(now time.Duration, next, last protocol.Height, 
 			continue
 		}
 		if r.retryAt <= now {
-			s.splitRange(index, s.rangeBlocks)
+			peer, found := s.selectPeer(r.first)
+			s.splitRange(index, min(s.rangeBlocks, cmp.Or(s.peers[peer].maxRangeBlocks, maxSegmentBlocks)))
 			r.retryAt = now + peerPollInterval
-			if peer, found := s.selectPeer(r.first); found {
+			if found {
 				r.askedPeers = append(slices.DeleteFunc(r.askedPeers, func(asked int) bool { return asked == peer }), peer)
 				r.retryAt = now + segmentTimeout<<min(r.attemptCount, maxSegmentDoublings)
 				r.attemptCount++
@@ -138,8 +142,12 @@ func (s *Syncer) AddSegment(peer int, segment *Segment) error {
 	for _, payload := range segment.Payloads {
 		byteCount += len(payload)
 	}
-	isComplete := segment.LastHeight() == r.last || byteCount > targetSegmentBytes
-	if isComplete && peer == r.askedPeers[len(r.askedPeers)-1] {
+	if sender := &s.peers[peer]; segment.LastHeight() < r.last {
+		sender.maxRangeBlocks = 2 * len(segment.Payloads)
+	} else if sender.maxRangeBlocks > 0 {
+		sender.maxRangeBlocks = max(sender.maxRangeBlocks, 2*len(segment.Payloads))
+	}
+	if peer == r.askedPeers[len(r.askedPeers)-1] {
 		s.peers[peer].unansweredCount--
 	}
 	s.splitRange(index, len(segment.Payloads))

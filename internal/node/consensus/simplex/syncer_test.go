@@ -116,12 +116,12 @@ func TestShortSegmentOfOnePeerDoesNotShortenTheRequestsToOthers(t *testing.T) {
 	checkRequests(t, 1)
 }
 
-func TestSyncerAcceptsALateReplyAndAvoidsItsSenderLikeThatOfAShortOne(t *testing.T) {
+func TestSyncerAcceptsALateReplyAndAvoidsItsSender(t *testing.T) {
 	h := newHarness(t, 4)
 	for _, reply := range []struct {
 		delay                       time.Duration
 		blockCount, unansweredCount int
-	}{{0, initialRangeBlocks, 0}, {0, 1, 1}, {segmentTimeout, initialRangeBlocks, 1}} {
+	}{{0, initialRangeBlocks, 0}, {segmentTimeout, initialRangeBlocks, 1}} {
 		syncer := NewSyncer(h.network.ValidatorSet, 2, rand.New(rand.NewPCG(1, 0)))
 		syncer.SetPeerHeight(0, initialRangeBlocks)
 		syncer.RequestSegments(0, 1, initialRangeBlocks, func(int, *SegmentRequest) {})
