@@ -8,8 +8,10 @@
 
 **Fix.** A reply counts from every peer that was asked for the range. Up to 256 undelivered blocks wait for the segment below them, within the bytes of 64 full ones. A public request has 6 s.
 
+**The only slow disk.** Another tester (core) found the same constant lag with syncs of 150 ms. At 500 ms a second cause remained: a node got a lease only within 1 s of its peers, although it keeps one up to 3.5 s behind. It now also gets one after it has been that near for 5 s.
+
 **Elsewhere.** A full segment filled the receive queue while it was being verified, so the next one from that peer was dropped. One message may now always wait.
 
 **Cost.** A validator that catches up holds those blocks in memory and in its log. A peer can queue one more message on each bulk channel.
 
-**Tests.** `TestBlocksThatArriveDuringASegmentRequestAreDeliveredAfterIt`, `TestSyncerAcceptsALateReplyAndAvoidsItsSender`, `TestLargeMessageMayFollowOneThatIsBeingHandled`.
+**Tests.** `TestBlocksThatArriveDuringASegmentRequestAreDeliveredAfterIt`, `TestSyncerAcceptsALateReplyAndAvoidsItsSender`, `TestNodeWithASteadyLagGetsALeaseIfItWouldKeepOne`, `TestLargeMessageMayFollowOneThatIsBeingHandled`.

@@ -73,7 +73,8 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		return simplex.NewFollower(config), nil
 	}
 	config.HasCompleteLog = parts.Changes.HasCompleteLog()
-	config.Recovery, config.HasEarlierEpoch = parts.Readiness, parts.Readiness.HasDataOnlyBelow(parts.Network.GetFirstHeight())
+	config.Recovery = parts.Readiness
+	config.HasEarlierEpoch = parts.Readiness.HasDataOnlyBelow(parts.Network.GetFirstHeight()) && parts.Config.hasConsensusStoreBelow(parts.Network.Epoch())
 	config.IsKeyUnused = IsKeyUnused(parts.Config.DataDirectory, parts.Keys)
 	return simplex.Open(config)
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -28,6 +29,16 @@ func (c Config) getConsensusDirectory(epoch quorum.Epoch) string {
 		return c.JoinDataDirectory("consensus")
 	}
 	return c.JoinDataDirectory(fmt.Sprintf("consensus-%d", epoch))
+}
+
+// hasConsensusStoreBelow reports whether an earlier epoch has a consensus store. A backup that omits those has none.
+func (c Config) hasConsensusStoreBelow(epoch quorum.Epoch) bool {
+	for earlier := range epoch {
+		if _, err := os.Stat(c.getConsensusDirectory(earlier)); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // GetExternalDirectory returns the directory of the external headers and bodies.

@@ -23,7 +23,7 @@ const (
 	MinLeaseDuration    = 5 * time.Second
 	leaseBlockIntervals = 8
 	// maxRejoinLag is the time in which a node without a lease must reach a reported height to get
-	// one. So clients do not return to a node that is still catching up.
+	// one. So clients do not return to a node that is still catching up. A steady lag above it costs one lease duration.
 	maxRejoinLag = time.Second
 	// minBacklog is the chain time of finalized, unexecuted blocks above which they are a backlog.
 	minBacklog = 2 * time.Second
@@ -70,6 +70,9 @@ type Monitor struct {
 	mutex                          sync.Mutex
 	certifiedHeight, networkHeight protocol.Height
 	certifiedAt, leaseStart        time.Time
+	// reachedRequestTime is the latest Report.RequestedAt whose height the node has reached. Since steadySince, that
+	// time has never expired, so the node would have kept a lease.
+	reachedRequestTime, steadySince time.Time
 	// unreached holds the unexpired reports above certifiedHeight.
 	unreached []Report
 	// lag compares this node with certificates of q votes. While f validators are down, those wait
@@ -198,7 +201,14 @@ func (m *Monitor) renewLease(now time.Time) {
 		if pending.Height > m.certifiedHeight {
 			return m.isExpired(pending.RequestedAt, now)
 		}
-		if pending.RequestedAt.After(m.leaseStart) && (!m.isExpired(m.leaseStart, now) || now.Sub(pending.ReceivedAt) <= maxRejoinLag) {
+		if m.isExpired(m.reachedRequestTime, now) {
+			m.steadySince = now
+		}
+		if pending.RequestedAt.After(m.reachedRequestTime) {
+			m.reachedRequestTime = pending.RequestedAt
+		}
+		isSteady := m.isExpired(m.steadySince, now)
+		if pending.RequestedAt.After(m.leaseStart) && (!m.isExpired(m.leaseStart, now) || now.Sub(pending.ReceivedAt) <= maxRejoinLag || isSteady) {
 			m.leaseStart = pending.RequestedAt
 			m.renewals.Store(m.leaseStart)
 		}

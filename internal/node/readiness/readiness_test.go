@@ -129,3 +129,15 @@ func TestLaggingNodeAnswersAndCatchUpIsNoLag(t *testing.T) {
 		require.Equal(t, hasLease, n.IsLagging())
 	}
 }
+
+func TestNodeWithASteadyLagGetsALeaseIfItWouldKeepOne(t *testing.T) {
+	for lagSeconds, isAnswering := range map[protocol.Height]bool{2: true, 3: true, 5: false} {
+		n := newTestNode(t, time.Second/2, 0)
+		for second := protocol.Height(1); second < 20; second++ {
+			n.reportHeight(second + lagSeconds)
+			n.certifyBlock(second)
+			require.Equal(t, isAnswering && second > lagSeconds+5, n.GetState().IsAnswering(), "lag %d, second %d", lagSeconds, second)
+			n.advanceClock(time.Second)
+		}
+	}
+}

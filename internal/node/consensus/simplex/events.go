@@ -130,24 +130,31 @@ type ReportLeaders struct {
 // ReportRecovery announces that this validator votes from View on.
 type ReportRecovery struct {
 	View View
-	// FinalizedHeight is that of the highest known finalization.
-	FinalizedHeight protocol.Height
 	// IsStalled is set if the network could not advance without this validator, which therefore
 	// relies on its log and the adopted votes.
 	IsStalled bool
 }
 
+// ReportRecoveredBlock follows ReportRecovery once. No block that was final at the start is above its block.
+type ReportRecoveredBlock struct {
+	// Height counts the repetitions of the last payload of an epoch, so only Payload tells the height in the chain.
+	Height protocol.Height
+	// Payload is nil if the block has been delivered.
+	Payload []byte
+}
+
 // ReportLostVotes announces that the log lacks a vote of this validator.
 type ReportLostVotes struct{}
 
-func (Send) isEffect()            {}
-func (Broadcast) isEffect()       {}
-func (WriteLog) isEffect()        {}
-func (BuildPayload) isEffect()    {}
-func (VerifyPayload) isEffect()   {}
-func (Deliver) isEffect()         {}
-func (ReportEvidence) isEffect()  {}
-func (ReportLeaders) isEffect()   {}
-func (Multicast) isEffect()       {}
-func (ReportRecovery) isEffect()  {}
-func (ReportLostVotes) isEffect() {}
+func (Send) isEffect()                 {}
+func (Broadcast) isEffect()            {}
+func (WriteLog) isEffect()             {}
+func (BuildPayload) isEffect()         {}
+func (VerifyPayload) isEffect()        {}
+func (Deliver) isEffect()              {}
+func (ReportEvidence) isEffect()       {}
+func (ReportLeaders) isEffect()        {}
+func (Multicast) isEffect()            {}
+func (ReportRecovery) isEffect()       {}
+func (ReportLostVotes) isEffect()      {}
+func (ReportRecoveredBlock) isEffect() {}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
@@ -145,4 +146,33 @@ func TestDataLossIsStoredUntilTheRecoveredHeightIsDelivered(t *testing.T) {
 	h.stepMachine(Skipped{ref.Height})
 	h.receiveCertificate(NewComplainBallot(3))
 	require.False(t, h.hasLostData)
+}
+
+// deliveredApplication has the payloads up to height.
+type deliveredApplication struct {
+	consensus.Application
+	height protocol.Height
+}
+
+func (a deliveredApplication) LastDelivered() (protocol.Height, []byte) { return a.height, nil }
+
+func TestRecoveredHeightOmitsTheRepetitionsOfTheLastPayload(t *testing.T) {
+	const repetitionCount = 9
+	h := newHarness(t, 4)
+	last := h.network.GenesisPayload().NewChild(1).Seal()
+	segment := h.buildSegment(repetitionCount)
+	block, ref := h.newBlock(repetitionCount+1, segment.Finalization.BlockRef, string(last.Encoding))
+	h.receiveCertificate(Ballot{Finalize, ref})
+	h.restartMachine()
+	h.answerPoll(RecoveryReply{IsRecovering: true, Certificates: []*Certificate{h.signCertificate(Ballot{Finalize, ref})}})
+	require.Len(t, listEffects[ReportRecovery](h), 1)
+	require.Empty(t, listEffects[ReportRecoveredBlock](h))
+	h.receiveMessage(h.peers[0], block)
+	reports := listEffects[ReportRecoveredBlock](h)
+	require.Len(t, reports, 1)
+
+	r := &runtime{Engine: &Engine{config: Config{Network: h.network, Application: deliveredApplication{}}}}
+	require.Equal(t, last.Height, r.getChainHeight(reports[0]))
+	r.config.Application = deliveredApplication{height: last.Height}
+	require.Equal(t, last.Height, r.getChainHeight(ReportRecoveredBlock{Height: ref.Height}))
 }

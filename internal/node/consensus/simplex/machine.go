@@ -158,6 +158,7 @@ func (m *Machine) applyRules() {
 	m.resendIfWaiting()
 	m.clearBansIfStalled()
 	m.deliverBlocks()
+	m.reportRecoveredBlock()
 	m.fetchMissing()
 	m.flushLog()
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -15,9 +14,10 @@ type recovery struct {
 	isActive, hasCompleteLog bool
 	// hasLostVotes is set until the recovery ends if the log was empty, or if a certificate has a vote that it lacks.
 	hasLostVotes bool
-	// hasLostData is set if the node may have shown blocks that it lacks. None is above recoveredHeight, once the recovery has ended.
+	// hasLostData is set if the node may have shown blocks that it lacks. None is above recoveredRef, once the recovery has ended.
 	hasLostData     bool
-	recoveredHeight protocol.Height
+	recoveredRef    BlockRef
+	isBlockReported bool
 	// loggedView is the highest view of a block's vote or certificate in the log at the start.
 	loggedView View
 	// barrierView is the view from which a finalization makes every lost vote harmless. It is 0 until the first poll ends.
@@ -140,14 +140,37 @@ func (m *Machine) postponeStallPoll() {
 
 func (m *Machine) finishRecovery(isStalled bool) {
 	m.recovery.isActive, m.recovery.hasLostVotes, m.recovery.poll = false, false, nil
-	m.recovery.recoveredHeight = m.finalized.Height
-	m.emit(ReportRecovery{View: m.getBaseView() + 1, FinalizedHeight: m.finalized.Height, IsStalled: isStalled})
+	m.recovery.recoveredRef = m.finalized.BlockRef
+	m.emit(ReportRecovery{View: m.getBaseView() + 1, IsStalled: isStalled})
+}
+
+// reportRecoveredBlock waits for the end of the recovery, and for the payload of the highest finalization.
+func (m *Machine) reportRecoveredBlock() {
+	r := &m.recovery
+	if r.isActive || r.isBlockReported {
+		return
+	}
+	if m.delivery.deliveredHeight >= r.recoveredRef.Height {
+		r.isBlockReported = true
+		m.emit(ReportRecoveredBlock{Height: r.recoveredRef.Height})
+	} else if block := m.findRecoveredBlock(); block != nil {
+		r.isBlockReported = true
+		m.emit(ReportRecoveredBlock{Height: r.recoveredRef.Height, Payload: block.Payload})
+	}
+}
+
+// findRecoveredBlock returns a finalized block at or above recoveredRef, or nil.
+func (m *Machine) findRecoveredBlock() *Block {
+	if block := m.blocks[m.recovery.recoveredRef]; block != nil {
+		return block
+	}
+	return m.blocks[m.finalized.BlockRef]
 }
 
 // hasLostData reports whether a restart would leave the node with a payload log below a block that it has shown.
 func (m *Machine) hasLostData() bool {
 	r := &m.recovery
-	return r.hasLostData && (r.isActive || m.delivery.deliveredHeight < r.recoveredHeight)
+	return r.hasLostData && (r.isActive || m.delivery.deliveredHeight < r.recoveredRef.Height)
 }
 
 func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {

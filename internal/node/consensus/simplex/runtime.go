@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -154,10 +155,21 @@ func (r *runtime) performEffect(effect Effect) {
 	case ReportLostVotes:
 		r.config.Logger.Warn("the consensus store is old, because a certificate has a vote that it lacks: this validator votes once enough of the others have replied")
 		r.config.Recovery.RecordDataLoss()
+	case ReportRecoveredBlock:
+		r.config.Recovery.RecordRecovery(r.getChainHeight(effect))
 	case ReportRecovery:
-		r.config.Recovery.RecordRecovery(r.config.Network.GetFirstHeight() - 1 + effect.FinalizedHeight)
 		r.config.Logger.Info("consensus recovery finished", "view", effect.View, "network_stalled", effect.IsStalled)
 	}
+}
+
+// getChainHeight returns the height of the payload of block, counted from the genesis.
+func (r *runtime) getChainHeight(block ReportRecoveredBlock) protocol.Height {
+	parentHeight := r.config.Network.GetFirstHeight() - 1
+	if payload, err := protocol.DecodePayload(block.Payload); err == nil {
+		return min(parentHeight+block.Height, payload.Height)
+	}
+	deliveredHeight, _ := r.config.Application.LastDelivered()
+	return parentHeight + min(block.Height, deliveredHeight)
 }
 
 func (r *runtime) writeLog(_ context.Context, write WriteLog) error {
