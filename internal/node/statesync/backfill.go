@@ -145,6 +145,7 @@ func (s *Syncer) backfillGaps(ctx context.Context) error {
 			return err
 		}
 		s.peerPruneLimit.Store(0)
+		s.confirmedPruneLimit.Store(0)
 	}
 }
 

@@ -81,7 +81,7 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 			hasChunks, s.hasInstalledChunks = false, false
 		}
 		s.selector.observeReplay(time.Now(), s.measureReplay(!isPreloaded.Load()))
-		if !s.selector.prefersSnapshot(manifestDuration) {
+		if !s.selector.prefersSnapshot(manifestDuration) || !s.maySkipBlocks(ctx) {
 			s.reporter.reportStatus(s.selector.status, s.selector.replayDuration, s.selector.isBehind())
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -104,35 +105,47 @@ func (s *Syncer) needsSkippedPayload() bool {
 // isNextPayloadPruned reports whether replay, as the only route, needs a payload that no peer holds.
 func (s *Syncer) isNextPayloadPruned() bool {
 	next := s.getExecutedHeight() + 1
-	isStored := next <= s.config.Payloads.Last().Load().Height && s.config.Payloads.ListGaps().CheckStored(next, next) == nil
-	return s.config.Route == RouteReplay && !isStored && next <= protocol.Height(s.peerPruneLimit.Load())
+	return s.config.Route == RouteReplay && !s.isPayloadStored(next) && next <= protocol.Height(s.peerPruneLimit.Load())
 }
 
 // pollPeerPruneLimit updates and returns the height up to which every connected validator claims to
 // have pruned. One that does not reply counts as keeping all.
 func (s *Syncer) pollPeerPruneLimit(ctx context.Context) (lowest protocol.Height) {
-	isFirst, highest := true, protocol.Height(0)
-	for _, limit := range pollPeers[protocol.Height](ctx, s, s.pruneLimitService, func(quorum.ValidatorIndex) any { return struct{}{} }) {
-		if isFirst || limit < lowest {
-			lowest, isFirst = limit, false
-		}
-		highest = max(highest, limit)
+	var limits []protocol.Height
+	for _, limit := range pollPeers[protocol.Height](ctx, s, s.pruneLimitService, func(quorum.ValidatorIndex) any { return pruneLimitRequest{} }) {
+		limits = append(limits, limit)
 	}
-	s.highestPeerPruneLimit.Store(uint64(highest))
+	slices.Sort(limits)
+	var confirmed protocol.Height
+	if index := len(limits) - s.config.Network.ValidatorSet.WeakQuorum(); index >= 0 {
+		confirmed = limits[index]
+	}
+	s.confirmedPruneLimit.Store(uint64(confirmed))
+	if len(limits) > 0 {
+		lowest = limits[0]
+	}
 	lowest = min(lowest, s.config.Readiness.GetHeights().Network)
 	s.peerPruneLimit.Store(uint64(lowest))
 	return lowest
 }
 
 // servePruneLimit replies with the RLP of the highest height that this node does not retain, or that it
-// lacks and some validator has pruned. Waiting for all peers to report that would let two such nodes wait for each other.
-func (s *Syncer) servePruneLimit(quorum.ValidatorIndex, []byte) ([]byte, error) {
+// lacks and it or f+1 validators have pruned. Waiting for all peers to report that would let two such nodes wait for each other.
+func (s *Syncer) servePruneLimit(_ quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
+	request, err := decodeMessage[pruneLimitRequest](encoding)
+	if err != nil {
+		return nil, err
+	}
 	formerLimit, err := s.config.Payloads.ReadPruneLimit()
 	if err != nil {
 		return nil, err
 	}
-	missingHeight := s.findMissingHeight(max(formerLimit, protocol.Height(s.highestPeerPruneLimit.Load())))
-	return protocol.MustEncodeRLP(max(s.getUnretainedHeight(), missingHeight)), nil
+	missingHeight := s.findMissingHeight(max(formerLimit, protocol.Height(s.confirmedPruneLimit.Load())))
+	limit := max(s.getUnretainedHeight(), missingHeight)
+	if request.IsForSkip {
+		limit = s.getSkipLimit(request, limit)
+	}
+	return protocol.MustEncodeRLP(limit), nil
 }
 
 // findMissingHeight returns the highest height up to limit whose block this node lacks, or 0.

@@ -12,6 +12,7 @@
 //   - Consensus never waits for this package.
 //   - The payload log, the index and the chain each commit atomically, in that order. After a crash
 //     between them, either route continues.
+//   - A snapshot skips a retained block that no peer retains only if replay cannot derive it.
 //   - No snapshot is built unless a validator asks for one.
 package statesync
 
@@ -88,8 +89,8 @@ type Syncer struct {
 	installedHeight atomic.Uint64
 	// peerPruneLimit is the last result of pollPeerPruneLimit.
 	peerPruneLimit atomic.Uint64
-	// highestPeerPruneLimit is the highest reply in that poll.
-	highestPeerPruneLimit atomic.Uint64
+	// confirmedPruneLimit is the highest height that f+1 replies in that poll reach.
+	confirmedPruneLimit atomic.Uint64
 	// hasSnapshotFailed is set once the validators have refused a snapshot, or have not delivered it in time.
 	hasSnapshotFailed atomic.Bool
 	// needsAllBuilders is set from a failure of the validators of selectBuilders until the next installation.
@@ -101,12 +102,14 @@ type Syncer struct {
 	historyFetcher                                *peerfetch.Fetcher
 	selector                                      routeSelector
 	orphans                                       orphanBackfill
+	guard                                         skipGuard
 }
 
 // New registers with config.Mesh, which must not run yet.
 func New(config Config) *Syncer {
 	s := &Syncer{config: config, server: newServer(config), selector: routeSelector{route: config.Route}}
 	s.reporter.logger, s.orphans.config = config.Logger, config
+	s.guard.startHeight = config.Payloads.Last().Load().Height
 	s.orphans.orphanedHeights = make(map[external.Height]bool)
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{

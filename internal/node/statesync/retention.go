@@ -1,0 +1,94 @@
+package statesync
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// maxReplayStall is the time without an executed or indexed block after which replay cannot save the history either.
+const maxReplayStall = 2 * time.Minute
+
+// pruneLimitRequest is a request on p2p.ChannelPruneLimit, in RLP. Earlier releases send an empty one, and ignore its content.
+type pruneLimitRequest struct {
+	// IsForSkip asks for the highest height that the receiver may fail to serve while a node with RetainedBlocks needs it.
+	IsForSkip      bool   `rlp:"optional"`
+	RetainedBlocks uint64 `rlp:"optional"`
+}
+
+// getSkipLimit answers a request with IsForSkip. pruneLimit is the reply without it.
+func (s *Syncer) getSkipLimit(request pruneLimitRequest, pruneLimit protocol.Height) protocol.Height {
+	switch own := s.config.RetainedBlocks; {
+	case own > 0 && (request.RetainedBlocks == 0 || own < request.RetainedBlocks):
+		return math.MaxUint64
+	case pruneLimit <= s.getPruneLimit():
+		return 0
+	default:
+		return pruneLimit
+	}
+}
+
+// skipGuard is the state of maySkipBlocks.
+type skipGuard struct {
+	// startHeight is the last payload that the log held when the Syncer was created.
+	startHeight protocol.Height
+	// position is the executed height, plus the indexed one while the index is behind. It last changed at advancedAt.
+	position   uint64
+	advancedAt time.Time
+	// refusedSince is the time of the first refusal since a skip was last allowed, or zero.
+	refusedSince time.Time
+}
+
+// maySkipBlocks reports whether a snapshot would abandon no retained block that replay can still derive.
+// A skipped block comes back only from a peer, so without such a peer a snapshot is the last resort.
+func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
+	guard, observed := &s.guard, s.selector.observed
+	position := observed.executed.done
+	if observed.indexed.countRemaining() > maxSteadyIndexLag {
+		position += observed.indexed.done
+	}
+	if position != guard.position || guard.refusedSince.IsZero() {
+		guard.position, guard.advancedAt = position, time.Now()
+	}
+	executedHeight := s.getExecutedHeight()
+	if s.arePeersRetaining(ctx, executedHeight) || (!s.isPayloadStored(executedHeight+1) && s.pollPeerPruneLimit(ctx) > executedHeight) {
+		guard.refusedSince = time.Time{}
+		return true
+	}
+	if guard.refusedSince.IsZero() {
+		guard.refusedSince = time.Now()
+		s.config.Logger.Info("replaying instead of taking a snapshot, because too few validators retain the blocks that it would skip", "executed_height", executedHeight)
+	}
+	if time.Since(guard.refusedSince) > builderTimeout {
+		s.hasSnapshotFailed.Store(true)
+	}
+	return time.Since(guard.advancedAt) > maxReplayStall
+}
+
+// arePeersRetaining reports whether peers claim to keep every block above executedHeight that this node retains.
+// While this node may hold the only copy of their payloads, one of those peers must be honest.
+func (s *Syncer) arePeersRetaining(ctx context.Context, executedHeight protocol.Height) bool {
+	missingCount, unneededHeight := 1, executedHeight
+	if executedHeight < s.guard.startHeight && s.isPayloadStored(executedHeight+1) {
+		missingCount = s.config.Network.ValidatorSet.WeakQuorum()
+	}
+	if networkHeight, retainedCount := s.config.Readiness.GetHeights().Network, protocol.Height(s.config.RetainedBlocks); retainedCount > 0 {
+		unneededHeight = max(executedHeight, networkHeight-min(networkHeight, retainedCount))
+	}
+	getRequest := func(quorum.ValidatorIndex) any { return pruneLimitRequest{true, s.config.RetainedBlocks} }
+	for _, limit := range pollPeers[*protocol.Height](ctx, s, s.pruneLimitService, getRequest) {
+		if limit != nil && *limit <= unneededHeight {
+			if missingCount--; missingCount == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *Syncer) isPayloadStored(height protocol.Height) bool {
+	return height <= s.config.Payloads.Last().Load().Height && s.config.Payloads.ListGaps().CheckStored(height, height) == nil
+}

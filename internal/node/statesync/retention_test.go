@@ -1,0 +1,73 @@
+package statesync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// copyPayloads gives the joiner the first payloadCount payloads, as if it had lost only its derived data.
+func (h *harness) copyPayloads(payloadCount protocol.Height) {
+	for height := range payloadCount {
+		payload, err := h.servers[0].config.Payloads.GetPayload(height + 1)
+		require.NoError(h.t, err)
+		require.NoError(h.t, h.joiner.config.Payloads.Append(payload))
+	}
+	h.joiner.guard.startHeight = payloadCount
+}
+
+func TestUnprunedNodeReplaysThePayloadsThatItsPeersHavePruned(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(snapshotInterval)
+	h.copyPayloads(snapshotInterval)
+	h.pruneSource(10)
+	h.joiner.config.Route, h.joiner.selector.route = RouteSnapshot, RouteSnapshot
+	h.startSyncers(append(h.servers, h.joiner)...)
+	require.Eventually(t, func() bool { return h.joiner.config.Readiness.CheckCurrent() == nil }, waitTimeout, 20*time.Millisecond)
+	require.Empty(t, h.joiner.config.Chain.ListGaps())
+}
+
+func TestSkipNeedsPeersThatRetainAsMuchAsThisNode(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(20)
+	h.cluster.Start()
+	maySkip := func(own uint64, peers ...uint64) bool {
+		h.joiner.config.RetainedBlocks = own
+		for index, server := range h.servers {
+			server.config.RetainedBlocks = peers[index]
+		}
+		h.joiner.guard.refusedSince = time.Time{}
+		return h.joiner.maySkipBlocks(t.Context())
+	}
+	require.False(t, maySkip(0, 512, 512, 512), "the peers will prune the blocks, and still serve them")
+	require.True(t, maySkip(0, 10, 10, 10), "no node has the next payload")
+
+	h.copyPayloads(5)
+	require.False(t, maySkip(0, 10, 10, 10))
+	require.False(t, maySkip(11, 10, 10, 10))
+	h.joiner.guard.advancedAt = time.Now().Add(-maxReplayStall - time.Second)
+	require.True(t, h.joiner.maySkipBlocks(t.Context()), "replay has stalled")
+	require.False(t, maySkip(0, 0, 10, 10), "the only claim may be false")
+	require.True(t, maySkip(0, 0, 0, 10))
+	require.True(t, maySkip(10, 10, 10, 10))
+}
+
+func TestOneClaimOfPruningMakesNoMissingBlockPruned(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(20)
+	require.NoError(t, h.source.Chain.PruneBlocks(10))
+	h.cluster.Start()
+	for index, expected := range []protocol.Height{0, 10} {
+		h.servers[index+1].config.RetainedBlocks = 10
+		h.servers[0].pollPeerPruneLimit(t.Context())
+		reply, err := h.servers[0].servePruneLimit(1, protocol.MustEncodeRLP(pruneLimitRequest{}))
+		require.NoError(t, err)
+		require.Equal(t, protocol.MustEncodeRLP(expected), reply)
+	}
+}
