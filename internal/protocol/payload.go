@@ -19,7 +19,7 @@ const (
 	// payloadFormatVersion is the first byte of an encoded payload.
 	payloadFormatVersion = 1
 
-	// MaxProofHeaders bounds PinProof.Headers, and so the depth of one reorg.
+	// MaxProofHeaders bounds PinProof.Headers.
 	MaxProofHeaders = 32768
 	// MaxAnchorScriptBytes bounds AnchorClaim.Script. It fits an end anchor of quorum.MaxValidators.
 	MaxAnchorScriptBytes = 261
@@ -87,6 +87,16 @@ type PinProof struct {
 	Certificate quorum.Certificate
 	// Headers runs from the child of the fork point through the new pin to its pin_lag-th descendant.
 	Headers []RawHeader
+	// OmittedCount is nil unless that chain exceeds MaxProofHeaders. It is then the number of its lowest headers that Headers lacks.
+	OmittedCount *uint32 `rlp:"optional"`
+}
+
+// CountHeaders returns the length of the chain from the fork point, including the omitted headers.
+func (p *PinProof) CountHeaders() uint64 {
+	if p.OmittedCount == nil {
+		return uint64(len(p.Headers))
+	}
+	return uint64(len(p.Headers)) + uint64(*p.OmittedCount)
 }
 
 // AppendHeader adds header to the end of p.Headers.
@@ -121,7 +131,7 @@ func (p *Payload) ForkHeight(pinLag uint32) external.Height {
 	if p.PinProof == nil {
 		return p.Pin.Height
 	}
-	return p.Pin.Height + external.Height(pinLag) - external.Height(len(p.PinProof.Headers))
+	return p.Pin.Height + external.Height(pinLag) - external.Height(p.PinProof.CountHeaders())
 }
 
 // SealedPayload is a payload with its canonical encoding and hash.

@@ -31,6 +31,8 @@ type Rules struct {
 	RejectsPrecompileValue bool
 	// ArchivesBlockHashes keeps the hashes that leave the EIP-2935 contract in the system account, for the anchor rule.
 	ArchivesBlockHashes bool
+	// AllowsOmittedPinHeaders makes PinProof.OmittedCount valid, so that the pin follows a reorg of any depth.
+	AllowsOmittedPinHeaders bool
 
 	// IsMetered reports whether the fields below apply. Without them, the sum of gas limits caps a
 	// payload, and the base fee follows EIP-1559.
@@ -85,6 +87,7 @@ func newVersion3Rules() *Rules {
 	rules.MaxFeeRiseMilliseconds = 2000
 	rules.RejectsPrecompileValue = true
 	rules.ArchivesBlockHashes = true
+	rules.AllowsOmittedPinHeaders = true
 	return &rules
 }
 

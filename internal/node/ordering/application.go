@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -17,9 +18,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
+
+// omittedHeaderPollInterval is the period at which a delivery checks for the headers that a pin proof omits.
+const omittedHeaderPollInterval = 250 * time.Millisecond
 
 // Log stores the finalized payloads.
 type Log interface {
@@ -168,7 +174,7 @@ func (a *Application) decodeFinalized(ctx context.Context, encodings [][]byte) (
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		if err := a.verifyFinalizedPin(last, sealed); err != nil {
+		if err := a.verifyFinalizedPin(ctx, last, sealed); err != nil {
 			return nil, fmt.Errorf("verify the pin of payload %d: %w", sealed.Height, err)
 		}
 		if err := a.Pins.AddPinHeaders(&sealed.Payload); err != nil {
@@ -182,12 +188,19 @@ func (a *Application) decodeFinalized(ctx context.Context, encodings [][]byte) (
 }
 
 // verifyFinalizedPin covers a payload on which this node did not vote, so that it executes no unverified pin.
-func (a *Application) verifyFinalizedPin(parent, payload *protocol.SealedPayload) error {
+func (a *Application) verifyFinalizedPin(ctx context.Context, parent, payload *protocol.SealedPayload) error {
 	verifiedHash := a.getVerifiedHash(payload.Height).Load()
 	if parent.Hash != payload.ParentHash || (verifiedHash != nil && *verifiedHash == payload.Hash) {
 		return nil // The log appends only a child of its last payload.
 	}
-	return a.Pins.VerifyPin(parent.PayloadHeader, &payload.Payload)
+	for {
+		if err := a.Pins.VerifyPin(parent.PayloadHeader, &payload.Payload); !errors.Is(err, pin.ErrOmittedHeaders) {
+			return err
+		}
+		if !concurrency.Sleep(ctx, omittedHeaderPollInterval) {
+			return ctx.Err()
+		}
+	}
 }
 
 func (a *Application) getVerifiedHash(height protocol.Height) *atomic.Pointer[common.Hash] {

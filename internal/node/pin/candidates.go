@@ -34,7 +34,20 @@ func (a *Attester) SelectPin(parent protocol.PayloadHeader, tip *headertree.Node
 	if best == nil {
 		return parent.Pin, nil
 	}
-	return MovePin(parent.Pin, fork, best.pinned), &protocol.PinProof{Slot: best.attestation.Slot, Certificate: *best.certificate, Headers: encodePath(fork, best.last)}
+	base := findProofBase(fork, best.last)
+	proof := &protocol.PinProof{Slot: best.attestation.Slot, Certificate: *best.certificate, Headers: encodePath(base, best.last)}
+	if base != fork {
+		proof.OmittedCount = new(uint32(base.Height() - fork.Height()))
+	}
+	return MovePin(parent.Pin, fork, best.pinned), proof
+}
+
+// findProofBase returns the parent of the first header of a proof that ends at last: fork, unless too many headers follow it.
+func findProofBase(fork, last *headertree.Node) *headertree.Node {
+	if last.Height()-fork.Height() <= protocol.MaxProofHeaders {
+		return fork
+	}
+	return last.Ancestor(last.Height() - protocol.MaxProofHeaders)
 }
 
 func encodePath(fork, last *headertree.Node) (headers []protocol.RawHeader) {
@@ -64,7 +77,7 @@ func (a *Attester) findBestCandidate(parent protocol.PayloadHeader, tip *headert
 	slices.SortStableFunc(onChain, compareWork)
 	slices.SortStableFunc(offChain, compareWork)
 	for _, c := range slices.Backward(append(offChain, onChain...)) {
-		if fork := headertree.FindFork(parentPin, c.pinned); c.last.Height()-fork.Height() <= protocol.MaxProofHeaders && a.certifyCandidate(c) {
+		if fork := headertree.FindFork(parentPin, c.pinned); (findProofBase(fork, c.last) == fork || allowsOmission(a.network.GetRulesVersion())) && a.certifyCandidate(c) {
 			return c, fork
 		}
 	}

@@ -41,14 +41,14 @@ func (a *Attester) GetBacklog(finalized protocol.PayloadHeader, tip *headertree.
 	if candidate == nil {
 		return duty.Backlog{}
 	}
-	best := *candidate
+	best, base := *candidate, findProofBase(fork, candidate.last)
 	return duty.Backlog{
 		SettledHeight: finalized.Height, ReorgCount: finalized.Pin.ReorgCount,
 		IncludedHeight: uint64(finalized.Pin.Height), AvailableHeight: uint64(best.pinned.Height()),
-		TransferTime: time.Duration(best.last.Height()-fork.Height()) * headerTransferTime,
+		TransferTime: time.Duration(best.last.Height()-base.Height()) * headerTransferTime,
 		IsIncludedIn: func(proposal *protocol.Payload) bool { return !best.pinned.Ref().IsSuccessorOf(proposal.Pin.BlockRef) },
 		EncodeReport: func() []byte {
-			return protocol.MustEncodeRLP(Report{best.attestation, *best.certificate, encodePath(fork, best.last)})
+			return protocol.MustEncodeRLP(Report{best.attestation, *best.certificate, encodePath(base, best.last)})
 		},
 	}
 }

@@ -40,6 +40,8 @@ func (o *fakeObserver) Prefetch(chainhash.Hash, ...wire.BlockHeader) {
 	_ = o.AddCertifiedHeaders(o.peerHeaders)
 }
 
+func (o *fakeObserver) FetchAncestors(hash chainhash.Hash) { o.Prefetch(hash) }
+
 func TestRestoreHeadersNeedsPeersOnlyForPrunedPayloads(t *testing.T) {
 	c, oldTip := newPinnedCluster(t, 4)
 	payloads := []*protocol.SealedPayload{c.finalized}

@@ -2,6 +2,7 @@ package pin
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -36,6 +37,7 @@ type Observer interface {
 	Headers() *headertree.Tree
 	Tip() *watch.Value[*headertree.Node]
 	Prefetch(hash chainhash.Hash, headers ...wire.BlockHeader)
+	FetchAncestors(hash chainhash.Hash)
 	AddUnsyncedHeaders(headers []wire.BlockHeader) error
 	AddCertifiedHeaders(headers []wire.BlockHeader) error
 }
@@ -122,9 +124,13 @@ func (s *Service) SendReport(leader quorum.ValidatorIndex, report []byte) {
 	s.reportChannel.Send(leader, report)
 }
 
-// VerifyPin applies Verify to a proposal.
+// VerifyPin applies Verify to a proposal. After ErrOmittedHeaders, the observer fetches those in the background.
 func (s *Service) VerifyPin(parent protocol.PayloadHeader, payload *protocol.Payload) error {
-	return Verify(s.config.Network, s.config.Observer.Headers(), parent, payload)
+	err := Verify(s.config.Network, s.config.Observer.Headers(), parent, payload)
+	if errors.Is(err, ErrOmittedHeaders) {
+		s.config.Observer.FetchAncestors(getBaseHash(payload.PinProof))
+	}
+	return err
 }
 
 // StorePin makes the headers of a finalized pin durable, so that its children can be verified

@@ -15,8 +15,11 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// Verify checks the pin of payload against that of its parent. Of tree it uses only the parent's
-// pin and its ancestors, so every validator reaches the same verdict.
+// ErrOmittedHeaders means that a certified proof omits headers that the tree lacks. It wraps errkind.ErrUnavailable.
+var ErrOmittedHeaders = errkind.Unavailablef("the pin proof omits headers that this node lacks")
+
+// Verify checks the pin of payload against that of its parent. Of tree it uses only the parent's pin, the
+// headers that the proof omits, and their ancestors, so every validator reaches the same verdict.
 func Verify(network *protocol.Network, tree *headertree.Tree, parent protocol.PayloadHeader, payload *protocol.Payload) error {
 	proof := payload.PinProof
 	if proof == nil {
@@ -59,19 +62,42 @@ func verifyHeaders(tree *headertree.Tree, parentPin *headertree.Node, payload *p
 	if headerCount <= int(pinLag) || headerCount > protocol.MaxProofHeaders {
 		return nil, nil, errkind.Invalidf("pin proof has %d headers, expected %d..%d", headerCount, pinLag+1, protocol.MaxProofHeaders)
 	}
+	omittedCount := payload.PinProof.OmittedCount
+	if omittedCount != nil && (*omittedCount == 0 || headerCount < protocol.MaxProofHeaders || !allowsOmission(payload.RulesVersion)) {
+		return nil, nil, errkind.Invalidf("pin proof with %d headers omits %d, which rules version %d does not allow", headerCount, *omittedCount, payload.RulesVersion)
+	}
 	forkHeight := payload.ForkHeight(pinLag)
-	if forkHeight > parentPin.Height() {
+	if forkHeight > parentPin.Height() || payload.PinProof.CountHeaders() > uint64(payload.Pin.Height)+uint64(pinLag) {
 		return nil, nil, errkind.Invalidf("the %d headers of the pin proof do not start on the chain of the parent's pin", headerCount)
 	}
 	if err := checkAncestry(tree, parentPin, payload.Pin.Hash, payload.PinProof.Headers[:headerCount-int(pinLag)]); err != nil {
 		return nil, nil, err
 	}
 	fork = parentPin.Ancestor(forkHeight)
-	nodes, err := tree.VerifyHeaders(fork, payload.PinProof.DecodeHeaders())
+	base := fork
+	if omittedCount != nil {
+		if base = tree.Get(getBaseHash(payload.PinProof)); base == nil {
+			return nil, nil, ErrOmittedHeaders
+		}
+		if actual := headertree.FindFork(parentPin, base); actual != fork {
+			return nil, nil, errkind.Invalidf("pin proof has fork height %d, expected %d", forkHeight, actual.Height())
+		}
+	}
+	nodes, err := tree.VerifyHeaders(base, payload.PinProof.DecodeHeaders())
 	if err != nil {
 		return nil, nil, err
 	}
 	return fork, nodes[headerCount-1-int(pinLag)], nil
+}
+
+func allowsOmission(rulesVersion uint32) bool {
+	rules, err := protocol.GetRules(rulesVersion)
+	return err == nil && rules.AllowsOmittedPinHeaders
+}
+
+// getBaseHash returns the hash of the parent of the first header of proof.
+func getBaseHash(proof *protocol.PinProof) chainhash.Hash {
+	return protocol.DecodeHeaders(proof.Headers[:1])[0].PrevBlock
 }
 
 // checkAncestry checks that headers are a chain that ends at the certified pinHash, and shares no header with that of

@@ -34,6 +34,11 @@ func (o *Observer) Prefetch(hash chainhash.Hash, headers ...wire.BlockHeader) {
 	})
 }
 
+// FetchAncestors is Prefetch for a block of a certified chain, any number of whose headers may be unknown.
+func (o *Observer) FetchAncestors(hash chainhash.Hash) {
+	o.updateScheduler(func(s *scheduler) { s.addExpiringBranch(attested, hash, time.Now()).ignoresDetachedLimit = true })
+}
+
 // WaitView returns the view at a certified pin, after fetching and indexing its chain if needed.
 // It returns errkind.ErrUnavailable only for a pin below the executed pin.
 func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {

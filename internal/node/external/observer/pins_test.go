@@ -117,3 +117,15 @@ func TestHeadersAreFollowedWhileIndexingIsSuspended(t *testing.T) {
 	header := h.Headers().Get(tip.Ref.Hash)
 	require.Equal(t, tip.Ref.Height, header.Height())
 }
+
+func TestAncestorsOfACertifiedBlockAreFetchedFromAnyDepth(t *testing.T) {
+	h := newHarness(t, 1)
+	h.enableValidatorSource()
+	last := h.chain.MineEmptyBlocks(h.base, maxDetachedHeaders+2)
+	h.startObserver()
+	h.waitForTip(h.base)
+	h.waitUntil("the header is known", func() bool {
+		h.FetchAncestors(last.Ref.Hash)
+		return h.Headers().Get(last.Ref.Hash) != nil
+	})
+}

@@ -57,7 +57,7 @@ func (s *scheduler) planStep(now time.Time) effects {
 		headers, parentHash := s.walkDetachedHeaders(b.tipHash)
 		if s.headers.Get(parentHash) != nil {
 			result.headerChains = append(result.headerChains, headers)
-		} else if len(s.detachedHeaders) < maxDetachedHeaders {
+		} else if b.ignoresDetachedLimit || len(s.detachedHeaders) < maxDetachedHeaders {
 			round.assignBodies(b, []chainhash.Hash{parentHash})
 		}
 	}

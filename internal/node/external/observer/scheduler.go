@@ -48,6 +48,8 @@ type branch struct {
 	tipHash chainhash.Hash
 	// expiry is zero if kind is certified or announced.
 	expiry time.Time
+	// ignoresDetachedLimit exempts the branch from maxDetachedHeaders.
+	ignoresDetachedLimit bool
 	// missing is nil unless kind is backfilled.
 	missing *bodyQueue
 	// pipelines has the announcing peer alone, or else every peer and then validatorSource.
