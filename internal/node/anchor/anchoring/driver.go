@@ -200,12 +200,21 @@ func (d *driver) scanLiveChain() (hasMoreBlocks bool, err error) {
 	for _, outpoint := range d.config.ImportedCoins.takeOutpoints(tip.Height()) {
 		d.publisher.AddCoin(outpoint, tip.Height())
 	}
-	if d.scanned == tip && d.unsearchedRangeCount > 0 {
+	isSearching := d.scanned == tip && d.unsearchedRangeCount > 0
+	if isSearching {
 		if err := d.searchCoins(); err != nil {
 			return false, err
 		}
 	}
-	return d.scanned != tip, d.publisher.ObserveTip(view, d.executedPin)
+	if err := d.publisher.ObserveTip(view, d.executedPin); err != nil {
+		return false, err
+	}
+	if d.unsearchedRangeCount == 0 && isSearching {
+		d.publisher.FinishCoinSearch()
+	} else if d.unsearchedRangeCount == 0 && d.publisher.NeedsCoinSearch() {
+		d.startCoinSearch()
+	}
+	return d.scanned != tip, nil
 }
 
 // findScanStart returns the highest ancestor of tip that neither the wallet nor the tracker needs.

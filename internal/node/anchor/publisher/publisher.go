@@ -130,6 +130,7 @@ func New(config Config, saved Snapshot) (*Publisher, error) {
 			codec:            codec,
 			coinbaseMaturity: uint32(config.Network.ExternalParams.CoinbaseMaturity),
 			coins:            slices.Clone(saved.coins),
+			hasUnlistedCoins: saved.hasUnlistedCoins,
 		},
 		duty:        newDuty(config.Network, config.Self, config.Settings),
 		scannedHash: saved.ScannedHash,
@@ -163,7 +164,7 @@ func (p *Publisher) AddCoin(outpoint wire.OutPoint, height external.Height) {
 // ObserveTip updates the coins and the followed anchors from view, which answers at the live tip.
 // The caller calls it before the first Step, and between every ScanBlock and the next Step.
 func (p *Publisher) ObserveTip(view external.View, executedPin external.BlockRef) error {
-	if err := cmp.Or(p.wallet.refreshCoins(view), p.market.readFees(view)); err != nil {
+	if err := cmp.Or(p.wallet.refreshCoins(view, p.isFollowedInput), p.market.readFees(view)); err != nil {
 		return err
 	}
 	p.tip = view.Pin()
@@ -197,6 +198,10 @@ func (p *Publisher) classifyAnchors() {
 			p.pending.descendantFees += followed.fee
 		}
 	}
+}
+
+func (p *Publisher) isFollowedInput(outpoint wire.OutPoint) bool {
+	return slices.ContainsFunc(p.listFollowedAnchors(), func(followed *followedAnchor) bool { return followed.getInput() == outpoint })
 }
 
 // listFollowedAnchors returns the followed anchors, oldest first.
@@ -291,7 +296,7 @@ func (p *Publisher) signAnchor(input Input) bool {
 }
 
 func (p *Publisher) takeSnapshot() *Snapshot {
-	snapshot := &Snapshot{ScannedHash: p.scannedHash, coins: slices.Clone(p.wallet.coins)}
+	snapshot := &Snapshot{ScannedHash: p.scannedHash, coins: slices.Clone(p.wallet.coins), hasUnlistedCoins: p.wallet.hasUnlistedCoins}
 	for _, followed := range p.listFollowedAnchors() {
 		snapshot.anchors = append(snapshot.anchors, *followed)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/btcsuite/btcd/mempool"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
@@ -102,6 +103,32 @@ func TestSmallOutputsNeitherGrowWalletNorDisplaceFunds(t *testing.T) {
 
 	h.mineAndStep(h.newFunding(append(slices.Repeat([]int64{minCoinValue}, 1000), coinValue)...))
 	require.Equal(t, int64(coinValue+1000*minCoinValue), h.GetStatus().Balance)
+}
+
+func TestWalletListsOnlyItsLargestCoinsUntilTheyAreSpent(t *testing.T) {
+	h := newHarness(t)
+	small := h.newFunding(minCoinValue, minCoinValue, minCoinValue, minCoinValue)
+	pending := h.mineAndStep(small).Send.Transaction
+	large := h.newFunding(slices.Repeat([]int64{coinValue}, maxUnspentCoins)...)
+	h.mineAndStep(large)
+	require.Equal(t, int64(maxUnspentCoins*coinValue+minCoinValue), h.GetStatus().Balance, "the largest coins and the pending input")
+	require.Equal(t, pending.TxIn[0].PreviousOutPoint, h.pending.getInput())
+	require.False(t, h.NeedsCoinSearch())
+
+	store, err := OpenStore(vfs.NewMem(), "wallet", h.config)
+	require.NoError(t, err)
+	saved, err := store.decodeSnapshot(store.encodeSnapshot(*h.takeSnapshot()))
+	require.NoError(t, err)
+	h.Publisher, err = New(h.config, saved)
+	require.NoError(t, err)
+	var outpoints []wire.OutPoint
+	for vout, txid := uint32(0), large.TxHash(); vout < maxUnspentCoins; vout++ {
+		outpoints = append(outpoints, wire.OutPoint{Hash: txid, Index: vout})
+	}
+	h.mineAndStep(externaltest.NewTransaction(outpoints, externaltest.NewOutput(1)))
+	require.True(t, h.NeedsCoinSearch())
+	h.FinishCoinSearch()
+	require.False(t, h.NeedsCoinSearch())
 }
 
 func TestCoinbaseIsSpentOnlyWhenMature(t *testing.T) {

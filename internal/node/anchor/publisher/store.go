@@ -31,6 +31,8 @@ type Snapshot struct {
 	ScannedHash chainhash.Hash
 	coins       []coin
 	anchors     []followedAnchor
+
+	hasUnlistedCoins bool
 }
 
 // Store keeps a Snapshot in one file, which it replaces atomically:
@@ -50,6 +52,8 @@ type walletRecord struct {
 	ScannedHash  chainhash.Hash
 	Coins        []coinRecord
 	Anchors      []anchorRecord
+
+	HasUnlistedCoins bool `rlp:"optional"`
 }
 
 type coinRecord struct {
@@ -116,7 +120,7 @@ func (s *Store) replaceFile(content []byte) error {
 }
 
 func (s *Store) encodeSnapshot(snapshot Snapshot) []byte {
-	record := walletRecord{GenesisHash: s.genesisHash, WalletScript: s.walletScript, ScannedHash: snapshot.ScannedHash}
+	record := walletRecord{GenesisHash: s.genesisHash, WalletScript: s.walletScript, ScannedHash: snapshot.ScannedHash, HasUnlistedCoins: snapshot.hasUnlistedCoins}
 	for _, c := range snapshot.coins {
 		record.Coins = append(record.Coins, coinRecord{Outpoint: c.outpoint, SeenHeight: c.seenHeight})
 	}
@@ -148,7 +152,7 @@ func (s *Store) decodeSnapshot(content []byte) (Snapshot, error) {
 	if !bytes.Equal(record.WalletScript, s.walletScript) {
 		return Snapshot{}, errkind.Corruptf("belongs to the key with script %x, expected %x", record.WalletScript, s.walletScript)
 	}
-	snapshot := Snapshot{ScannedHash: record.ScannedHash}
+	snapshot := Snapshot{ScannedHash: record.ScannedHash, hasUnlistedCoins: record.HasUnlistedCoins}
 	for _, saved := range record.Coins {
 		snapshot.coins = append(snapshot.coins, coin{outpoint: saved.Outpoint, seenHeight: saved.SeenHeight})
 	}

@@ -18,6 +18,8 @@ const (
 	// maxInactiveCoins bounds the spent and orphaned coins, which a reorg can make unspent again;
 	// the latest are kept. See MayHaveForgottenCoins.
 	maxInactiveCoins = 256
+	// maxUnspentCoins bounds the other coins, which anyone can add; the largest are kept. See NeedsCoinSearch.
+	maxUnspentCoins = 16384
 )
 
 // coin is an output that pays the wallet. It need not be on the live chain.
@@ -39,6 +41,8 @@ type wallet struct {
 	// anchorBytes is the length of the script that the next anchor has.
 	anchorBytes int
 	coins       []coin
+	// hasUnlistedCoins is set while maxUnspentCoins may have excluded a coin.
+	hasUnlistedCoins bool
 }
 
 // scanBlock adds the outputs of block that pay the wallet. For an anchor it also adds the inputs,
@@ -60,8 +64,9 @@ func (w *wallet) scanBlock(height external.Height, block *wire.MsgBlock) {
 	}
 }
 
-// refreshCoins reads every coin's status from view, removes duplicates and applies maxInactiveCoins.
-func (w *wallet) refreshCoins(view external.View) error {
+// refreshCoins reads every coin's status from view, removes duplicates and applies
+// maxInactiveCoins and maxUnspentCoins. The latter excludes no coin for which isInput holds.
+func (w *wallet) refreshCoins(view external.View, isInput func(wire.OutPoint) bool) error {
 	scriptHash := sha256.Sum256(w.script)
 	isListed := make(map[wire.OutPoint]bool, len(w.coins))
 	var unspent, inactive []coin
@@ -82,6 +87,10 @@ func (w *wallet) refreshCoins(view external.View) error {
 	}
 	slices.SortStableFunc(unspent, func(a, b coin) int { return cmp.Compare(b.atTip.Value, a.atTip.Value) })
 	slices.SortStableFunc(inactive, func(a, b coin) int { return cmp.Compare(b.getLastActiveHeight(), a.getLastActiveHeight()) })
+	if len(unspent) > maxUnspentCoins {
+		inputs := slices.DeleteFunc(unspent[maxUnspentCoins:], func(c coin) bool { return !isInput(c.outpoint) })
+		unspent, w.hasUnlistedCoins = unspent[:maxUnspentCoins+len(inputs)], true
+	}
 	w.coins = slices.Concat(unspent, inactive[:min(len(inactive), maxInactiveCoins)])
 	return nil
 }
@@ -99,6 +108,18 @@ func (p *Publisher) MayHaveForgottenCoins(forkHeight, tipHeight external.Height)
 	}
 	// The wallet file has no spend heights, so after a start only the depth shows how many coins were spent.
 	return forkHeight < tipHeight && max(laterCount, int(tipHeight-forkHeight)*maxInputs) >= maxInactiveCoins
+}
+
+// NeedsCoinSearch reports whether the wallet has room for unspent coins that it no longer lists.
+func (p *Publisher) NeedsCoinSearch() bool {
+	return p.wallet.hasUnlistedCoins && len(p.wallet.coins) < maxUnspentCoins/2
+}
+
+// FinishCoinSearch follows the ObserveTip after every coin has been passed to AddCoin. A wallet that still has room lists them all.
+func (p *Publisher) FinishCoinSearch() {
+	if p.NeedsCoinSearch() {
+		p.wallet.hasUnlistedCoins = false
+	}
 }
 
 // getCoin returns the coin at outpoint; an unknown one is absent.
