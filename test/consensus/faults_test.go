@@ -18,7 +18,8 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("seed", 1, "first seed of TestRandomFaults and TestRandomEpochs")
-	seedCount   = flag.Uint64("seeds", 200, "number of seeds of TestRandomFaults and TestRandomEpochs")
+	seedCount   = flag.Uint64("seeds", 999, "number of seeds of TestRandomFaults and TestRandomEpochs")
+	maxSlowSeed = flag.Uint64("max-slow-seed", 200, "highest seed with 150 validators that runs, unless it is the first")
 	isTracing   = flag.Bool("effects", false, "print every effect and fault of TestRandomFaults and TestRandomEpochs")
 	stopPattern = flag.String("stop-at", "^$", "skip the remaining seeds after a failure that matches this pattern")
 )
@@ -43,6 +44,9 @@ func runSeeds(t *testing.T, runSeed func(seed uint64, trace io.Writer) error) {
 	}
 	var isStopped atomic.Bool
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		if isSlow := seed%50 == 0; isSlow && seed > max(*maxSlowSeed, *firstSeed) {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if isStopped.Load() {

@@ -103,11 +103,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// requireViolation runs more than the default seeds, because any change of the message flow redraws the faults. Only
-// one of the slow runs of 150 validators is included.
+// requireViolation runs a subset of the seeds that the unchanged code must pass. Only one of the slow runs of 150 validators is included.
 func requireViolation(t *testing.T, m mutation, testName, expectedViolation string) {
 	t.Helper()
-	output, err := runMutated(t, m, "-run", testName, "-stop-at", expectedViolation, "-seeds", "999", "-skip", testName+"/^[1-9][05]0$")
+	output, err := runMutated(t, m, "-run", testName, "-stop-at", expectedViolation, "-max-slow-seed", "50")
 	require.Error(t, err, output)
 	require.Regexp(t, "safety violation .*"+expectedViolation, output)
 }
