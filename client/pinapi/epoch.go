@@ -49,4 +49,6 @@ type ValidatorReadiness struct {
 	// MissingBlockCount counts the retained blocks, and MissingBranchCount the external branches, that it has yet to fetch.
 	MissingBlockCount  uint64 `json:"missingBlockCount"`
 	MissingBranchCount uint64 `json:"missingBranchCount"`
+	// RetainedBlocks is its sync.retained_blocks; 0 keeps all.
+	RetainedBlocks uint64 `json:"retainedBlocks"`
 }

@@ -140,6 +140,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 			heights := v.readiness.GetHeights()
 			return heights.Quorum > max(heights.Finalized, heights.Executed)
 		},
+		RetainedBlocks:      v.config.Sync.RetainedBlocks,
 		CountMissingHistory: func() (uint64, uint64) { return e.syncer.CountMissingHistory() },
 	}, previousChanges)
 	return nil

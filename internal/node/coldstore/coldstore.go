@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,8 @@ type Config struct {
 	GenesisHash common.Hash
 	Name        string
 	Logger      *slog.Logger
+	// HasUnmovableRecord, unless nil, reports whether the database has the record at a height under another key.
+	HasUnmovableRecord func(protocol.Height) (bool, error)
 }
 
 // Store is safe for concurrent use, with one call of MoveRecords at a time.
@@ -73,10 +76,17 @@ type Store struct {
 	unmovable gaps.Set
 	// hasNewRecords is set from RecordBackfill until MoveRecords has cleared unmovable.
 	hasNewRecords atomic.Bool
+
+	lossMutex sync.Mutex
+	loss      Loss
+	isChecked bool
 }
 
-// RecordBackfill follows the insertion of old records, which may have completed a file.
-func (s *Store) RecordBackfill() { s.hasNewRecords.Store(true) }
+// RecordBackfill follows the insertion of the old records at heights, which may have completed a file.
+func (s *Store) RecordBackfill(heights gaps.Range) {
+	s.updateLoss(func(loss *Loss) { loss.Heights = loss.Heights.RemoveRange(heights) })
+	s.hasNewRecords.Store(true)
+}
 
 // Open reads no file.
 func Open(config Config) (*Store, error) {
@@ -110,6 +120,9 @@ func (s *Store) ReadMovedRecord(height protocol.Height) (record []byte, found bo
 			s.config.Logger.Error("cannot read old history: check sync.cold_directory, or copy the file from a backup or another node",
 				"path", s.getPath(heights), "error", err)
 		})
+		if err := s.recordLoss(heights); err != nil {
+			return nil, false, err
+		}
 		// The text goes to clients and peers, so it names no path.
 		return nil, false, errkind.Unavailablef("%w", &UnreadableError{Name: s.config.Name, Heights: heights})
 	}

@@ -94,6 +94,7 @@ func (s *Service) servePublic(encoding []byte) ([]byte, error) {
 	}
 	if request.Challenge != nil {
 		reply.Status.MissingBlockCount, reply.Status.MissingBranchCount = s.config.CountMissingHistory()
+		reply.Status.RetainedBlocks = s.config.RetainedBlocks
 		reply.Signature = s.signStatus(*request.Challenge, reply.Status)
 	}
 	return protocol.MustEncodeRLP(&reply), nil

@@ -31,6 +31,8 @@ type NodeStatus struct {
 	// MissingBlockCount and MissingBranchCount are the result of Config.CountMissingHistory. Earlier releases
 	// cannot decode a value above 0, so only the reply to a challenge has them.
 	MissingBlockCount, MissingBranchCount uint64 `rlp:"optional"`
+	// RetainedBlocks is Config.RetainedBlocks. Only that reply has it too.
+	RetainedBlocks uint64 `rlp:"optional"`
 }
 
 // ValidatorStatus is the status of the node at a proposed validator's address.

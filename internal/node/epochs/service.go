@@ -46,6 +46,8 @@ type Config struct {
 	GetProgress func() (height protocol.Height, isCurrent bool)
 	// IsQuorumAhead reports whether q other validators have executed a block that this node lacks.
 	IsQuorumAhead func() bool
+	// RetainedBlocks is the number of recent blocks that the node keeps, or 0 for all.
+	RetainedBlocks uint64
 	// CountMissingHistory returns the retained blocks and the external branches that the node has yet to fetch.
 	CountMissingHistory func() (blockCount, branchCount uint64)
 	// FindIdentity returns the private half of identityKey, or nil if the node's key files lack it.

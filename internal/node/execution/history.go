@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
 
+	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -137,3 +138,9 @@ func (c *Chain) PruneBlocks(limit protocol.Height) error {
 func (c *Chain) MoveReceipts(ctx context.Context, limit protocol.Height) error {
 	return c.stores.blocks.MoveReceipts(ctx, limit)
 }
+
+// CheckColdFiles is coldstore.Store.CheckFiles for the receipts.
+func (c *Chain) CheckColdFiles() error { return c.stores.blocks.CheckColdFiles() }
+
+// GetColdLoss returns the blocks whose receipts are in missing or damaged cold files.
+func (c *Chain) GetColdLoss() coldstore.Loss { return c.stores.blocks.GetColdLoss() }

@@ -116,16 +116,31 @@ func (r Readiness) CountReady() (count int) {
 }
 
 // CheckQuorum returns an error that wraps ErrNoQuorum unless a quorum of the new validators is ready, and a quorum
-// of the current ones can end their epoch.
+// of the current ones can end their epoch. Some validator must also hold the blocks that any other one is fetching.
 func (r Readiness) CheckQuorum() error {
 	validatorCount := len(r.change.Validators)
 	if count, expected := r.CountReady(), quorum.ComputeQuorum(validatorCount); count < expected {
 		return fmt.Errorf("%w: %d of %d are ready, expected at least %d", ErrNoQuorum, count, validatorCount, expected)
 	}
+	for index, state := range r.validators {
+		if state.MissingBlockCount > 0 && !r.hasHistoryHolder(state.RetainedBlocks) {
+			return fmt.Errorf("%w: %s lacks %d blocks, and every ready validator retains fewer than it does", ErrNoQuorum, r.change.Validators[index].Name, state.MissingBlockCount)
+		}
+	}
 	if r.endVoterCount < r.endQuorum {
 		return fmt.Errorf("%w: %d validators of epoch %d are reachable and current, but its end needs %d", ErrNoQuorum, r.endVoterCount, r.change.Epoch-1, r.endQuorum)
 	}
 	return nil
+}
+
+// hasHistoryHolder reports whether a ready validator keeps at least retainedBlocks, where 0 stands for all.
+func (r Readiness) hasHistoryHolder(retainedBlocks uint64) bool {
+	for index, state := range r.validators {
+		if r.describeProblem(index) == "" && (state.RetainedBlocks == 0 || retainedBlocks > 0 && state.RetainedBlocks >= retainedBlocks) {
+			return true
+		}
+	}
+	return false
 }
 
 func lacksHistory(state pinapi.ValidatorReadiness) bool {

@@ -43,7 +43,6 @@ func (l *Log) SkipTo(payload *protocol.SealedPayload) error {
 // BackfillPayloads stores the nearest ancestors of a stored payload, in descending order. The
 // caller has verified them.
 func (l *Log) BackfillPayloads(payloads []*protocol.SealedPayload) error {
-	defer l.cold.RecordBackfill()
 	batch := l.db.NewBatch()
 	defer batch.Close()
 	for _, payload := range payloads {
@@ -51,7 +50,12 @@ func (l *Log) BackfillPayloads(payloads []*protocol.SealedPayload) error {
 			return err
 		}
 	}
-	return l.gapTracker.CommitBackfill(batch, gaps.Range{First: payloads[len(payloads)-1].Height, Last: payloads[0].Height})
+	heights := gaps.Range{First: payloads[len(payloads)-1].Height, Last: payloads[0].Height}
+	if err := l.gapTracker.CommitBackfill(batch, heights); err != nil {
+		return err
+	}
+	l.cold.RecordBackfill(heights)
+	return nil
 }
 
 // PrunePayloads deletes the lowest consecutive payloads up to limit, which is below the last one.

@@ -205,3 +205,9 @@ func (l *Log) MovePayloads(ctx context.Context, limit protocol.Height) error {
 
 // Close closes the log.
 func (l *Log) Close() error { return l.db.Close() }
+
+// CheckColdFiles is coldstore.Store.CheckFiles.
+func (l *Log) CheckColdFiles() error { return classifyLogError(l.cold.CheckFiles()) }
+
+// GetColdLoss returns the payloads whose cold files are missing or damaged.
+func (l *Log) GetColdLoss() coldstore.Loss { return l.cold.GetLoss() }

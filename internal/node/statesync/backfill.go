@@ -55,11 +55,13 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 		if peerCount == 0 || (!retry.isDue() && !s.needsSkippedPayload()) {
 			continue
 		}
-		switch err := s.backfillGaps(ctx); {
+		switch hasFetched, err := s.backfillGaps(ctx); {
 		case err == nil || ctx.Err() != nil:
 			retry = backoff{}
 		case !errors.Is(err, errkind.ErrUnavailable):
 			return err
+		case hasFetched:
+			retry = backoff{} // A peer has the history, and limits its rate.
 		case retry.isDue():
 			retry.recordFailure()
 			s.config.Logger.Warn("no validator served the missing history", "pruned_by_all_up_to", s.pollPeerPruneLimit(ctx), "retry_in", retry.interval, "error", err)
@@ -76,7 +78,7 @@ func (s *Syncer) backfillPreviousEpoch(ctx context.Context) error {
 		if !s.needsSkippedPayload() || s.getExecutedHeight()+1 >= s.config.Network.GetFirstHeight() || !concurrency.Sleep(ctx, pollInterval/attemptCount) {
 			break
 		}
-		if err := s.backfillGaps(ctx); !errors.Is(err, errkind.ErrUnavailable) {
+		if _, err := s.backfillGaps(ctx); !errors.Is(err, errkind.ErrUnavailable) {
 			return err
 		}
 	}
@@ -107,17 +109,29 @@ func (s *Syncer) getUnretainedHeight() protocol.Height {
 	return max(s.getPruneLimit(), s.findMissingHeight(protocol.Height(s.peerPruneLimit.Load())))
 }
 
+// listUnfetchedBlocks returns the part of missing that this node retains and may yet obtain. A validator that is not
+// connected may hold the last copy of a block, so an incomplete poll proves no loss.
+func (s *Syncer) listUnfetchedBlocks(missing gaps.Set) gaps.Set {
+	abandonedHeight := s.getPruneLimit()
+	if s.isPrunePollComplete.Load() {
+		abandonedHeight = s.getUnretainedHeight()
+	}
+	return missing.RemoveRange(gaps.Range{First: 1, Last: abandonedHeight})
+}
+
 // listNeededGaps returns what to backfill. Until the node is current, that is only what execution needs.
 func (s *Syncer) listNeededGaps() (payloads, blocks gaps.Set) {
 	unneeded := gaps.Range{First: 1, Last: s.getPruneLimit()}
 	if s.config.Readiness.CheckCurrent() != nil {
 		unneeded.Last = s.getExecutedHeight()
 	}
-	return s.config.Payloads.ListGaps().RemoveRange(unneeded), s.config.Chain.ListGaps().RemoveRange(unneeded)
+	payloads = addRestorableLoss(s.config.Payloads.ListGaps(), s.config.Payloads.GetColdLoss())
+	blocks = addRestorableLoss(s.config.Chain.ListGaps(), s.config.Chain.GetColdLoss())
+	return payloads.RemoveRange(unneeded), blocks.RemoveRange(unneeded)
 }
 
 // backfillGaps fills the needed gaps from the highest height, each payload before its block.
-func (s *Syncer) backfillGaps(ctx context.Context) error {
+func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, _ error) {
 	var (
 		heights progress
 		meter   rateMeter
@@ -132,7 +146,7 @@ func (s *Syncer) backfillGaps(ctx context.Context) error {
 		var err error
 		switch payloadGap, blockGap := payloads.GetHighest(), blocks.GetHighest(); {
 		case remaining == 0:
-			return nil
+			return hasFetched, nil
 		case payloadGap.Last >= blockGap.Last:
 			err = s.backfillPayloads(ctx, payloadGap)
 		default:
@@ -142,8 +156,9 @@ func (s *Syncer) backfillGaps(ctx context.Context) error {
 			err = s.restorePayloads(ctx, unreadable.Heights)
 		}
 		if err != nil {
-			return err
+			return hasFetched, err
 		}
+		hasFetched = true
 		s.peerPruneLimit.Store(0)
 		s.confirmedPruneLimit.Store(0)
 	}

@@ -11,12 +11,22 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
-// coldRetryInterval is the pause after a failure of the cold directory.
+// coldRetryInterval is the pause after a failure of the cold directory, and the period of the search for missing files.
 const coldRetryInterval = time.Minute
 
 // moveOldHistory moves payloads and receipts to the cold directory. While that fails they stay where they are.
 func (s *Syncer) moveOldHistory(ctx context.Context) error {
+	if err := s.checkColdFiles(); err != nil {
+		return err
+	}
+	checkTime := time.Now()
 	for interval := pollInterval; s.config.ColdDirectory != "" && concurrency.Sleep(ctx, interval); {
+		if time.Since(checkTime) >= coldRetryInterval {
+			if err := s.checkColdFiles(); err != nil {
+				return err
+			}
+			checkTime = time.Now()
+		}
 		heights, hotCount := s.config.Readiness.GetHeights(), max(s.config.Readiness.CountBlocks(s.config.ColdAfter.Duration), minRetainedBlocks)
 		limit := max(min(heights.Executed, heights.Finalized), hotCount) - hotCount
 		switch err := errors.Join(s.config.Payloads.MovePayloads(ctx, limit), s.config.Chain.MoveReceipts(ctx, limit)); {
@@ -30,6 +40,20 @@ func (s *Syncer) moveOldHistory(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (s *Syncer) checkColdFiles() error {
+	return errors.Join(s.config.Payloads.CheckColdFiles(), s.config.Chain.CheckColdFiles())
+}
+
+// addRestorableLoss returns missing with the heights of loss that backfill may fetch.
+func addRestorableLoss(missing gaps.Set, loss coldstore.Loss) gaps.Set {
+	if loss.IsRestorable {
+		for _, heights := range loss.Heights {
+			missing = missing.AddRange(heights)
+		}
+	}
+	return missing
 }
 
 // restorePayloads fetches the payloads of an unreadable cold file into the log, from where

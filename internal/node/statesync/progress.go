@@ -85,7 +85,8 @@ func (r *reporter) reportStatus(status pinapi.SyncStatus, timeLeft time.Duration
 }
 
 func (s *Syncer) listIncompleteBlocks() (missing gaps.Set) {
-	for _, gap := range slices.Concat(s.config.Chain.ListGaps(), s.config.Payloads.ListGaps(), s.config.Checkpoints.ListUnprovableBlocks()) {
+	chain, payloads := s.config.Chain, s.config.Payloads
+	for _, gap := range slices.Concat(chain.ListGaps(), payloads.ListGaps(), chain.GetColdLoss().Heights, payloads.GetColdLoss().Heights, s.config.Checkpoints.ListUnprovableBlocks()) {
 		missing = missing.AddRange(gap)
 	}
 	return missing
@@ -93,14 +94,14 @@ func (s *Syncer) listIncompleteBlocks() (missing gaps.Set) {
 
 // CountMissingHistory returns the retained blocks and the external branches that this node has yet to fetch, in any stage.
 func (s *Syncer) CountMissingHistory() (blockCount, branchCount uint64) {
-	return s.listIncompleteBlocks().RemoveRange(gaps.Range{First: 1, Last: s.getUnretainedHeight()}).CountHeights(), s.orphans.countMissingBranches()
+	return s.listUnfetchedBlocks(s.listIncompleteBlocks()).CountHeights(), s.orphans.countMissingBranches()
 }
 
 // GetStatus returns the state and the stage that this node is in.
 func (s *Syncer) GetStatus() pinapi.SyncStatus {
 	missing := s.listIncompleteBlocks()
 	state, unretained := s.config.Readiness.GetState(), gaps.Range{First: 1, Last: s.getUnretainedHeight()}
-	status := s.getStage(state, missing.RemoveRange(unretained).CountHeights())
+	status := s.getStage(state, s.listUnfetchedBlocks(missing).CountHeights())
 	status.State, status.SnapshotHeight = state, s.installedHeight.Load()
 	status.MissingBlockCount, status.MissingBranchCount = missing.CountHeights(), s.orphans.countMissingBranches()
 	if !unretained.IsEmpty() {

@@ -125,6 +125,11 @@ func (s *Syncer) pollPeerPruneLimit(ctx context.Context) (lowest protocol.Height
 		lowest = limits[0]
 	}
 	lowest = min(lowest, s.config.Readiness.GetHeights().Network)
+	otherCount := s.config.Network.ValidatorSet.Size()
+	if s.config.Signer != nil {
+		otherCount--
+	}
+	s.isPrunePollComplete.Store(len(limits) == otherCount)
 	s.peerPruneLimit.Store(uint64(lowest))
 	return lowest
 }

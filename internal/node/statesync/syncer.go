@@ -89,6 +89,8 @@ type Syncer struct {
 	installedHeight atomic.Uint64
 	// peerPruneLimit is the last result of pollPeerPruneLimit.
 	peerPruneLimit atomic.Uint64
+	// isPrunePollComplete is set if every other validator was connected in that poll.
+	isPrunePollComplete atomic.Bool
 	// confirmedPruneLimit is the highest height that f+1 replies in that poll reach.
 	confirmedPruneLimit atomic.Uint64
 	// hasSnapshotFailed is set once the validators have refused a snapshot, or have not delivered it in time.

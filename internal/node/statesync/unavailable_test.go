@@ -16,10 +16,10 @@ func TestValidatorsThatStopPruningTogetherReportTheHistoryAsPruned(t *testing.T)
 	for _, server := range h.servers {
 		server.config.RetainedBlocks = 0
 	}
-	emptyIndex := len(h.servers)
-	h.joiner = h.servers[0]
-	h.startSyncers(h.servers...)
-	h.cluster.StopMesh(emptyIndex)
+	config := h.servers[0].config
+	config.Mesh, config.Signer = h.joiner.config.Mesh, h.joiner.config.Signer
+	h.joiner.config = config
+	h.startSyncers(append(h.servers, h.joiner)...)
 	h.waitForStatus(func(status pinapi.SyncStatus) bool { return status.Stage == pinapi.StageCurrent })
 	require.EqualValues(t, 11, h.joiner.GetStatus().FirstRetainedHeight)
 }

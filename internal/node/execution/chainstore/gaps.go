@@ -32,7 +32,12 @@ func (s *Store) AppendImportedBlock(lastHeight protocol.Height, block *Block) er
 // BackfillBlocks stores the nearest ancestors of a stored block, in descending order.
 func (s *Store) BackfillBlocks(blocks []*Block) error {
 	return s.writeBlocks(blocks, func(batch *pebble.Batch) error {
-		return s.gapTracker.CommitBackfill(batch, gaps.Range{First: blocks[len(blocks)-1].Height(), Last: blocks[0].Height()})
+		heights := gaps.Range{First: blocks[len(blocks)-1].Height(), Last: blocks[0].Height()}
+		if err := s.gapTracker.CommitBackfill(batch, heights); err != nil {
+			return err
+		}
+		s.cold.RecordBackfill(heights)
+		return nil
 	})
 }
 

@@ -85,6 +85,10 @@ func Open(config Config) (*Store, error) {
 	}
 	gapTracker, gapsErr := gaps.LoadTracker(database)
 	cold, coldErr := coldstore.Open(coldstore.Config{
+		HasUnmovableRecord: func(height protocol.Height) (bool, error) {
+			record, err := findVersion1Body(database, height)
+			return record != nil, err
+		},
 		Database: database, Prefix: prefixBody, FS: cmp.Or(config.FS, vfs.Default), Directory: config.ColdDirectory,
 		GenesisHash: config.GenesisHash, Name: "receipts", Logger: config.Logger,
 	})
@@ -213,6 +217,14 @@ func (s *Store) listBlockKeys(database *pebble.DB, height protocol.Height) ([][]
 func (s *Store) MoveReceipts(ctx context.Context, limit protocol.Height) error {
 	return s.useDatabase(func(*pebble.DB) error { return s.cold.MoveRecords(ctx, limit, s.ListGaps()) })
 }
+
+// CheckColdFiles is coldstore.Store.CheckFiles.
+func (s *Store) CheckColdFiles() error {
+	return s.useDatabase(func(*pebble.DB) error { return s.cold.CheckFiles() })
+}
+
+// GetColdLoss returns the blocks whose cold files are missing or damaged.
+func (s *Store) GetColdLoss() coldstore.Loss { return s.cold.GetLoss() }
 
 // Sync makes every completed write durable.
 func (s *Store) Sync() error {

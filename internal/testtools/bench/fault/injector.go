@@ -25,8 +25,8 @@ import (
 type Config struct {
 	// HostClockSkew is how far the clock of a generator may be behind that of this process. It is 0 on one machine.
 	HostClockSkew time.Duration
-	Schedule *Schedule
-	Dataset  *dataset.Dataset
+	Schedule      *Schedule
+	Dataset       *dataset.Dataset
 	// Validators lists the local validators. None may have started: NewInjector changes their peer addresses.
 	Validators []*supervisor.Validator
 	// Simulator is nil except on the coordinator.
