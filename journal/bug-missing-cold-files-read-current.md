@@ -11,4 +11,4 @@ It does not while the directory is absent, because an unmounted disk would then 
 
 **Cost.** One directory listing a minute for each million blocks. Damage inside a file is still found only by a read.
 
-**Test.** `TestMissingColdFilesAreReportedAndFetchedOnceTheirDirectoryExists`.
+**Test.** `TestMissingColdFilesAreReportedAndFetchedOnceTheirDirectoryExists`. The tester's script, which also covers receipts, now loses none.
