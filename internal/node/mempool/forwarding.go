@@ -19,6 +19,8 @@ const (
 	backlogWait = 1500 * time.Millisecond
 	// retryInterval separates the retries of a submission that no payload holds, and those of a relay.
 	retryInterval = time.Second
+	// maxRetryBytes bounds each periodic retry, because a leader that is behind already has those submissions.
+	maxRetryBytes = 2 << 20
 	// handoverTime is how long a new leader needs until its first full block is executed, which excuses its backlog.
 	handoverTime = 500 * time.Millisecond
 	// gapTimeout ends the retries of blocked entries after their sender's last progress. Until then, other
@@ -130,17 +132,25 @@ func (m *Machine) listUnordered(now time.Time, minAge time.Duration) (unordered 
 }
 
 // retrySubmissions repairs lost batches and evictions, and renews the lifetime of the recipients' copies.
-func (m *Machine) retrySubmissions(now time.Time, minAge time.Duration) {
+func (m *Machine) retrySubmissions(now time.Time, minAge time.Duration, maxBytes int) {
 	m.forwarder.retriedAt = now
 	if !m.isValidator(m.config.Self) {
-		m.retryAtUpstreams(m.listUnordered(now, minAge))
+		m.retryAtUpstreams(selectRetries(m.listUnordered(now, minAge), maxUpstreamRetryBytes))
 		return
 	}
-	for _, e := range m.listUnordered(now, minAge) {
-		if !e.submission.isHeldBack {
-			m.forwarder.queueEntry(e)
-		}
+	for _, e := range selectRetries(m.listUnordered(now, minAge), maxBytes) {
+		m.forwarder.queueEntry(e)
 	}
+}
+
+// selectRetries returns the first of unordered that are not held back, up to maxBytes.
+func selectRetries(unordered []*entry, maxBytes int) []*entry {
+	return slices.DeleteFunc(unordered, func(e *entry) bool {
+		if !e.submission.isHeldBack {
+			maxBytes -= len(e.Raw)
+		}
+		return e.submission.isHeldBack || maxBytes < 0
+	})
 }
 
 // estimateLoad returns the network's transactions a second, up to fullBatchingRate.

@@ -13,7 +13,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 const testTimeout = time.Minute
@@ -165,10 +164,14 @@ func TestEveryRetrySpendsItsBudgetOnTheLowestNonces(t *testing.T) {
 		for nonce, raw := range retried {
 			require.EqualValues(t, nonce, n.nodes[3].table.findEncoding(raw).nonce)
 		}
-		knownbug.ExpectFailure(t, "retried bytes", func(t testing.TB) {
-			require.LessOrEqual(t, len(slices.Concat(retried...)), 2<<20, "retried bytes")
-		})
+		require.LessOrEqual(t, len(slices.Concat(retried...)), 2<<20, "retried bytes")
 	}
+
+	n.isDropped = nil
+	clear(n.maxWaits)
+	n.runFor(4 * retryInterval)
+	require.Empty(t, n.nodes[3].table.accounts, "submissions beyond the first retry must execute too")
+	require.Less(t, slices.Max(n.maxWaits[:3]), inclusionDeadline)
 }
 
 func TestFollowerForwardsNoFasterThanItsUpstreamReads(t *testing.T) {

@@ -13,6 +13,7 @@ package mempool
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -193,7 +194,7 @@ func (m *Machine) Tick() (deadline time.Time, err error) {
 	}
 	m.updateLeaders(now, leaders)
 	if m.hasLeaderConnected.Swap(false) {
-		m.retrySubmissions(now, 0)
+		m.retrySubmissions(now, 0, math.MaxInt)
 	}
 	if !now.Before(m.getSweepTime()) {
 		staleSenders = m.sweepEntries(now)

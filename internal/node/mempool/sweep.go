@@ -80,7 +80,7 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address) {
 	m.relayEntries(now, s.dueForRelay, s.relayedWeight)
 	m.sendLateBatches(now, s.waiting)
 	if s.isRetryDue {
-		m.retrySubmissions(now, retryInterval/2)
+		m.retrySubmissions(now, retryInterval/2, maxRetryBytes)
 	}
 	return s.listStaleSenders()
 }

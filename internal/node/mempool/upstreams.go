@@ -39,15 +39,8 @@ func (m *Machine) selectUpstreams(now time.Time, validators []quorum.ValidatorIn
 	return validators[max(0, end-followerFanout):end]
 }
 
-// retryAtUpstreams queues the first of unordered for each recipient that has been sent all earlier submissions.
+// retryAtUpstreams queues unordered for each recipient that has been sent all earlier submissions.
 func (m *Machine) retryAtUpstreams(unordered []*entry) {
-	byteCount := 0
-	unordered = slices.DeleteFunc(unordered, func(e *entry) bool {
-		if !e.submission.isHeldBack {
-			byteCount += len(e.Raw)
-		}
-		return e.submission.isHeldBack || byteCount > maxUpstreamRetryBytes
-	})
 	for _, r := range m.forwarder.recipients {
 		if !slices.ContainsFunc(r.queue, func(e *entry) bool { return e.account != nil && !e.submission.isHeldBack }) {
 			r.queue = append(r.queue, unordered...)
