@@ -22,6 +22,9 @@ const (
 	minRefusalDelay = 3 * time.Second
 )
 
+// ErrUnconfirmedRefusal is part of the error of a send that was interrupted after only possibly faulty nodes had rejected it.
+var ErrUnconfirmedRefusal = errors.New("too few nodes confirm the error")
+
 // recordRejection notes an attempt that failed with an error that is not retryable, once for each node.
 func (s *send) recordRejection(failed *attempt) {
 	if !IsRetryable(failed.err) && !errors.Is(failed.err, context.Canceled) && !s.isRejectedBy(failed.node) {
@@ -130,7 +133,7 @@ func (s *send) checkInterruption(ctx context.Context) error {
 	}
 	if len(s.rejections) > 0 {
 		_, rejection := s.summarizeRejections()
-		err = fmt.Errorf("%w; too few nodes confirm the error %q", err, rejection.Error())
+		err = fmt.Errorf("%w; %w %q", err, ErrUnconfirmedRefusal, rejection.Error())
 	}
 	return err
 }

@@ -76,7 +76,7 @@ func markLongRunning(verb *cobra.Command) *cobra.Command {
 type lendAction func(ctx context.Context, args []string) error
 
 // verbsOfNewestKey need a deployment record with every custodian key.
-var verbsOfNewestKey = []string{"address", "find", "keys", "reconcile", "add-custodian-key", "retire-custodian-key", "migrate"}
+var verbsOfNewestKey = []string{"address", "find", "keys", "reconcile", "retire-custodian-key", "migrate"}
 
 // newVerb returns a subcommand that connects to the node and loads the deployment before action.
 func (s *lendSession) newVerb(usage, summary string, action lendAction) *cobra.Command {

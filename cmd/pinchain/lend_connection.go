@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"math/big"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -13,6 +14,9 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/lend"
 )
+
+// readTimeout bounds one request, so that a paused node fails also in a command without a timeout.
+const readTimeout = 30 * time.Second
 
 // lendConnection is a lendNode over all --rpc nodes.
 type lendConnection struct {
@@ -36,7 +40,7 @@ func dialLendNode(_ context.Context, urls []string, genesisPath string) (lendNod
 func newNodeGroup(nodes *client.MultiClient, nodeCount int, verifier *client.Verifier) *lend.NodeGroup {
 	members := make([]lend.Node, nodeCount)
 	for index := range members {
-		members[index] = memberNode{nodes, index, verifier}
+		members[index] = memberNode{nodes, index, verifier, readTimeout}
 	}
 	return lend.NewNodeGroup(members...)
 }
@@ -45,13 +49,17 @@ func (c *lendConnection) Close() { c.nodes.Close() }
 
 func (c *lendConnection) GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, error) {
 	return lend.QueryAnyNode(ctx, c, func(ctx context.Context, node lend.Node) (pinapi.Pin, error) {
-		return callMember(ctx, node.(memberNode), func(c *client.Client) (pinapi.Pin, error) { return c.GetPin(ctx, block) })
+		return callMember(ctx, node.(memberNode), func(ctx context.Context, c *client.Client) (pinapi.Pin, error) {
+			return c.GetPin(ctx, block)
+		})
 	})
 }
 
 func (c *lendConnection) GetEpochProofs(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error) {
 	return lend.QueryAnyNode(ctx, c, func(ctx context.Context, node lend.Node) ([]hexutil.Bytes, error) {
-		return callMember(ctx, node.(memberNode), func(c *client.Client) ([]hexutil.Bytes, error) { return c.GetEpochProofs(ctx, firstEpoch, count) })
+		return callMember(ctx, node.(memberNode), func(ctx context.Context, c *client.Client) ([]hexutil.Bytes, error) {
+			return c.GetEpochProofs(ctx, firstEpoch, count)
+		})
 	})
 }
 
@@ -60,11 +68,14 @@ type memberNode struct {
 	nodes    *client.MultiClient
 	index    int
 	verifier *client.Verifier
+	timeout  time.Duration
 }
 
-func callMember[Result any](ctx context.Context, m memberNode, call func(*client.Client) (Result, error)) (result Result, err error) {
+func callMember[Result any](ctx context.Context, m memberNode, call func(context.Context, *client.Client) (Result, error)) (result Result, err error) {
+	ctx, cancel := context.WithTimeout(ctx, m.timeout)
+	defer cancel()
 	err = m.nodes.CallNode(ctx, client.Route{NodeIndexes: []int{m.index}}, func(_ int, connection *client.Client) (err error) {
-		result, err = call(connection)
+		result, err = call(ctx, connection)
 		return err
 	})
 	return result, err
@@ -77,33 +88,49 @@ func (m memberNode) SendTransactionVerified(ctx context.Context, transaction *ty
 }
 
 func (m memberNode) CallContract(ctx context.Context, message ethereum.CallMsg, number *big.Int) ([]byte, error) {
-	return callMember(ctx, m, func(c *client.Client) ([]byte, error) { return c.CallContract(ctx, message, number) })
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]byte, error) {
+		return c.CallContract(ctx, message, number)
+	})
 }
 
 func (m memberNode) EstimateGas(ctx context.Context, message ethereum.CallMsg) (uint64, error) {
-	return callMember(ctx, m, func(c *client.Client) (uint64, error) { return c.EstimateGas(ctx, message) })
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) (uint64, error) {
+		return c.EstimateGas(ctx, message)
+	})
 }
 
 func (m memberNode) SuggestGasTipCap(ctx context.Context) (*big.Int, error) {
-	return callMember(ctx, m, func(c *client.Client) (*big.Int, error) { return c.SuggestGasTipCap(ctx) })
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) (*big.Int, error) {
+		return c.SuggestGasTipCap(ctx)
+	})
 }
 
 func (m memberNode) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	return callMember(ctx, m, func(c *client.Client) ([]types.Log, error) { return c.FilterLogs(ctx, query) })
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]types.Log, error) {
+		return c.FilterLogs(ctx, query)
+	})
 }
 
 func (m memberNode) GetVerifiedReceipt(ctx context.Context, hash common.Hash) (*types.Receipt, error) {
-	return callMember(ctx, m, func(c *client.Client) (*types.Receipt, error) { return c.GetVerifiedReceipt(ctx, hash) })
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) (*types.Receipt, error) {
+		return c.GetVerifiedReceipt(ctx, hash)
+	})
 }
 
 func (m memberNode) HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error) {
-	return callMember(ctx, m, func(c *client.Client) (*types.Header, error) { return c.HeaderByNumber(ctx, number) })
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) (*types.Header, error) {
+		return c.HeaderByNumber(ctx, number)
+	})
 }
 
 func (m memberNode) PendingNonceAt(ctx context.Context, account common.Address) (uint64, error) {
-	return callMember(ctx, m, func(c *client.Client) (uint64, error) { return c.PendingNonceAt(ctx, account) })
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) (uint64, error) {
+		return c.PendingNonceAt(ctx, account)
+	})
 }
 
 func (m memberNode) StorageAt(ctx context.Context, account common.Address, key common.Hash, number *big.Int) ([]byte, error) {
-	return callMember(ctx, m, func(c *client.Client) ([]byte, error) { return c.StorageAt(ctx, account, key, number) })
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]byte, error) {
+		return c.StorageAt(ctx, account, key, number)
+	})
 }

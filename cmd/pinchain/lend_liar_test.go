@@ -208,3 +208,19 @@ func TestRecordWithoutTheNewestKeyServesAllButNewAddresses(t *testing.T) {
 	_, err = f.runCommand("address")
 	require.ErrorContains(t, err, "custodian key that the deployment record lacks")
 }
+
+func TestRepeatedAddCustodianKeyCompletesTheRecord(t *testing.T) {
+	f := newLendFixture(t)
+	record, err := os.ReadFile(f.directory.LendPath())
+	require.NoError(t, err)
+	f.addKey()
+	address := f.requireOutput("address", "bcrt1q")
+	require.NoError(t, os.WriteFile(f.directory.LendPath(), record, 0o600))
+	formatCommand := func(accountIndex int) string {
+		return "add-custodian-key " + hex.EncodeToString(crypto.CompressPubkey(&f.Accounts[accountIndex].Key.PublicKey))
+	}
+	_, err = f.runCommand(formatCommand(2))
+	require.ErrorIs(t, err, lend.ErrRecordOutdated)
+	f.requireOutput(formatCommand(4), "already has the key as version 1")
+	f.requireOutput("address", address)
+}

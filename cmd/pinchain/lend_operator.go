@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"slices"
 
 	"github.com/btcsuite/btcd/btcec/v2"
@@ -187,6 +188,13 @@ func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*type
 	if err != nil {
 		return nil, err
 	}
+	if s.contract == "" {
+		if err := s.client.Deployment.CheckCurrent(ctx, s.node); errors.Is(err, lend.ErrRecordOutdated) {
+			return nil, s.completeRecord(ctx, key, err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	receipt, err := s.client.AddCustodianKey(ctx, key)
 	if err != nil || s.contract != "" {
 		return receipt, err
@@ -197,7 +205,24 @@ func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*type
 		err = deployment.Save(s.getDeploymentPath())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the contract has the new key, but custodian_keys in the deployment record does not: %w", err)
+		return nil, fmt.Errorf("the contract has the new key, but custodian_keys in the deployment record does not; repeat the command: %w", err)
 	}
 	return receipt, nil
+}
+
+// completeRecord finishes an interrupted add-custodian-key. It returns outdatedErr unless key is all that the record lacks.
+func (s *lendSession) completeRecord(ctx context.Context, key *btcec.PublicKey, outdatedErr error) error {
+	deployment, err := s.client.NewVerifiedReader().FetchDeployment(ctx)
+	if err != nil {
+		return err
+	}
+	expected := s.client.Deployment
+	if expected.CustodianKeys = append(slices.Clone(expected.CustodianKeys), key.SerializeCompressed()); !reflect.DeepEqual(expected, deployment) {
+		return outdatedErr
+	}
+	if err := deployment.Save(s.getDeploymentPath()); err != nil {
+		return err
+	}
+	s.printLine("The contract already has the key as version %d, and the deployment record now lists it.", len(deployment.CustodianKeys)-1)
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"math"
 	"math/big"
 	"slices"
@@ -152,6 +153,13 @@ func TestOneNodeCannotOmitAnAccountFromAnUpgrade(t *testing.T) {
 	f.creditDeposits(coin)
 	f.requireSuccess(lend.NewClient(f.newGroup(member{omitsLogs: true}), f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context()))
 	f.requireAccounts(f.borrower.Address())
+}
+
+func TestUpgradeOfAContractThatListsItsAccountsNeedsNoSecondNode(t *testing.T) {
+	f := newFixture(t)
+	mutex := new(sync.Mutex)
+	group := lend.NewNodeGroup(member{Node: f.Node, mutex: mutex}, member{Node: f.Node, mutex: mutex, refusal: io.EOF})
+	f.requireSuccess(lend.NewClient(group, f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context()))
 }
 
 func TestRepeatedUpgradeListsAnOmittedAccount(t *testing.T) {

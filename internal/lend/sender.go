@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math/big"
 	"sync"
@@ -27,6 +28,8 @@ const (
 	maxGasTip = 10 * params.GWei
 	// resendInterval separates two attempts to send the same signed transaction.
 	resendInterval = 250 * time.Millisecond
+	// refusalTimeout bounds the wait for further nodes to confirm or disprove a refusal.
+	refusalTimeout = time.Minute
 )
 
 // Node is the part of *client.Client that this package uses.
@@ -134,10 +137,16 @@ func (s *sender) signTransaction(message ethereum.CallMsg, q quote) (*types.Tran
 }
 
 // submitTransaction resends the same signed transaction, which executes at most once, until it has a
-// receipt or is refused, or until ctx ends.
+// receipt or is refused, until a refusal stays unconfirmed for refusalTimeout, or until ctx ends.
 func (s *sender) submitTransaction(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
 	for {
-		receipt, err := s.node.SendTransactionVerified(ctx, transaction)
+		attemptContext, cancel := context.WithTimeout(ctx, refusalTimeout)
+		receipt, err := s.node.SendTransactionVerified(attemptContext, transaction)
+		cancel()
+		if ctx.Err() == nil && errors.Is(err, client.ErrUnconfirmedRefusal) {
+			// The error is only quoted, because its timeout would make it retryable.
+			return nil, fmt.Errorf("transaction %s has no receipt, and may still execute: %s", transaction.Hash(), err.Error())
+		}
 		if err == nil || (ctx.Err() == nil && !client.IsRetryable(err)) {
 			return receipt, err
 		}

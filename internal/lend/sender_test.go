@@ -2,6 +2,7 @@ package lend_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -39,4 +40,23 @@ func TestCanceledSubmissionReportsAnUnknownOutcome(t *testing.T) {
 	node := &faultyNode{Node: f.Node, failSubmission: func() error { cancel(); return ctx.Err() }}
 	_, err := lend.NewClient(node, f.deployment, f.Accounts[0].Key).Pause(ctx)
 	require.ErrorContains(t, err, node.submittedHashes[0].Hex()+" has no receipt, and may still execute")
+}
+
+// unconfirmedRefusalNode answers as client.MultiClient does when a send ends beside one refusing and one dead node.
+type unconfirmedRefusalNode struct {
+	lend.Node
+	t *testing.T
+}
+
+func (n unconfirmedRefusalNode) SendTransactionVerified(ctx context.Context, _ *types.Transaction) (*types.Receipt, error) {
+	_, hasDeadline := ctx.Deadline()
+	require.True(n.t, hasDeadline, "the send would never end")
+	return nil, errors.Join(context.DeadlineExceeded, client.ErrUnconfirmedRefusal)
+}
+
+func TestUnconfirmedRefusalEndsAnOperationWithoutADeadline(t *testing.T) {
+	f := newFixture(t)
+	_, err := lend.NewClient(unconfirmedRefusalNode{f.Node, t}, f.deployment, f.Accounts[0].Key).Pause(t.Context())
+	require.ErrorContains(t, err, "may still execute")
+	require.False(t, client.IsRetryable(err))
 }

@@ -36,14 +36,15 @@ func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Ad
 	return receipt, nil
 }
 
-// completeUpgrade lists the union of the nodes' accounts, so that none can omit one.
+// completeUpgrade lists, after version 1, the union of the nodes' accounts, so that none can omit one.
 func (c *Client) completeUpgrade(ctx context.Context, knownAccounts []common.Address) error {
-	lists, err := CollectCurrentAnswers(ctx, c, func(ctx context.Context, r *Reader) ([]common.Address, error) {
-		if err := r.CheckCurrentVersion(ctx); !errors.Is(err, ErrUpgradeRequired) {
-			return nil, err
-		}
-		return r.listCreditedAccounts(ctx, len(knownAccounts) > 0)
-	})
+	var lists [][]common.Address
+	err := c.NewVerifiedReader().CheckCurrentVersion(ctx)
+	if errors.Is(err, ErrUpgradeRequired) {
+		lists, err = CollectCurrentAnswers(ctx, c, func(ctx context.Context, r *Reader) ([]common.Address, error) {
+			return r.listCreditedAccounts(ctx, len(knownAccounts) > 0)
+		})
+	}
 	if err != nil {
 		return err
 	}
