@@ -191,3 +191,14 @@ func TestMovedPayoutReadsPaidAfterTheSpentWindowWithoutAProof(t *testing.T) {
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "unpayable", func(t testing.TB) { require.Equal(t, "paid", lend.PayoutStatus(payout.Status).String()) })
 }
+
+func TestPinThatCatchesUpIsStale(t *testing.T) {
+	f := newFixture(t)
+	f.creditDeposits(coin)
+	minedBeforeTheOutage := f.External.MineBlock(f.Pin)
+	f.AdvanceTime(24 * time.Hour)
+	f.ExecuteBlock(minedBeforeTheOutage)
+	f.requireSuccess(f.operator.SetPrice(t.Context(), lend.NewAmount(50_000)))
+	_, err := f.borrower.Borrow(t.Context(), lend.NewAmount(1))
+	knownbug.ExpectFailure(t, "got nil", func(t testing.TB) { require.ErrorContains(t, err, "StalePin") })
+}
