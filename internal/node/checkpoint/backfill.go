@@ -19,6 +19,8 @@ const (
 	// at least one certificate for each span of its retained blocks.
 	SpanBlocks = 256
 
+	// syncInterval bounds how long a new certificate is not durable.
+	syncInterval     = 250 * time.Millisecond
 	backfillInterval = time.Second
 	// A pass ends after maxBackfillFailures, and the next one follows after backfillRetryInterval.
 	maxBackfillFailures   = 4
@@ -60,6 +62,19 @@ func (t *Tracker) backfillCertificates(ctx context.Context) error {
 			warning.Do(func() { t.config.Logger.Warn("cannot restore the certificates of some old blocks yet", "error", err) })
 		} else if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// syncCertificates makes new certificates durable. Peers that have pruned a block cannot replace its certificate.
+func (t *Tracker) syncCertificates(ctx context.Context) error {
+	for syncedHeight := protocol.Height(0); concurrency.Sleep(ctx, syncInterval); {
+		if height := t.certified.Load().Height; height > syncedHeight {
+			if err := t.store.Sync(); err != nil {
+				return err
+			}
+			syncedHeight = height
 		}
 	}
 	return nil

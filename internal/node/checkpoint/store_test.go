@@ -3,10 +3,13 @@ package checkpoint
 import (
 	"errors"
 	"log/slog"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -60,20 +63,37 @@ func TestDiskFaults(t *testing.T) {
 // Once an epoch has ended, no validator signs its blocks again.
 func TestProvableSpansSurviveACrash(t *testing.T) {
 	fixture, filesystem := protocoltest.NewFixture(t, 4), vfs.NewCrashableMem()
-	openStore := func(filesystem vfs.FS) Store {
-		store, err := OpenStore("/data/checkpoints", fixture.Network, &pebble.Options{FS: filesystem}, slog.New(slog.DiscardHandler))
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, store.Close()) })
-		return store
-	}
-	tracker := &Tracker{certifiedState: &certifiedState{store: openStore(filesystem)}}
+	tracker := &Tracker{certifiedState: &certifiedState{store: openTestStore(t, fixture, filesystem)}}
 	for height := protocol.Height(1); height < 3*SpanBlocks; height += SpanBlocks {
 		checkpoint := protocol.Checkpoint{Height: height}
 		expected := protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: fixture.SignCertificate(checkpoint.Statement(), 2)}
 		require.NoError(t, tracker.store.Put(expected))
 		require.NoError(t, tracker.scanSpans(t.Context(), height))
-		found, err := openStore(filesystem.CrashClone(vfs.CrashCloneCfg{})).FindAtOrAbove(height)
+		found, err := openTestStore(t, fixture, filesystem.CrashClone(vfs.CrashCloneCfg{})).FindAtOrAbove(height)
 		require.NoError(t, err)
 		require.Equal(t, expected, found)
 	}
+}
+
+func TestNewCertificateSurvivesACrashWithinItsSpan(t *testing.T) {
+	fixture, filesystem := protocoltest.NewFixture(t, 4), vfs.NewCrashableMem()
+	tracker := &Tracker{certifiedState: &certifiedState{store: openTestStore(t, fixture, filesystem)}}
+	checkpoint := protocol.Checkpoint{Height: 2}
+	certified := protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: fixture.SignCertificate(checkpoint.Statement(), 2)}
+	require.NoError(t, tracker.store.Put(certified))
+	tracker.certified.Store(certified)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { assert.NoError(t, tracker.syncCertificates(t.Context())) })
+	require.Eventually(t, func() bool {
+		_, err := openTestStore(t, fixture, filesystem.CrashClone(vfs.CrashCloneCfg{})).FindAtOrAbove(checkpoint.Height)
+		return err == nil
+	}, time.Minute, syncInterval)
+}
+
+func openTestStore(t *testing.T, fixture *protocoltest.Fixture, filesystem vfs.FS) Store {
+	store, err := OpenStore("/data/checkpoints", fixture.Network, &pebble.Options{FS: filesystem}, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store
 }

@@ -188,6 +188,7 @@ func (t *Tracker) GetSignedHeight(validator quorum.ValidatorIndex) protocol.Heig
 func (t *Tracker) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return t.backfillCertificates(ctx) })
+	group.Go(func() error { return t.syncCertificates(ctx) })
 	group.Go(func() (err error) {
 		defer func() {
 			// The lease outlasts an epoch, because the next tracker continues the comparisons.
