@@ -101,7 +101,7 @@ func newBuildLimiter() *rate.Limiter { return rate.NewLimiter(rate.Every(buildIn
 func (s *server) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, queue := range s.buildQueues {
-		group.Go(func() error { return concurrency.ConsumeQueue(ctx, queue, s.buildManifests) })
+		group.Go(func() error { return runBuilds(ctx, queue, s.buildManifests) })
 	}
 	group.Go(func() (err error) {
 		for err == nil && concurrency.Sleep(ctx, expiryInterval) {
@@ -113,6 +113,24 @@ func (s *server) run(ctx context.Context) error {
 		return cmp.Or(errors.Join(err, s.dropSnapshots(matchAnySnapshot)), ctx.Err())
 	})
 	return group.Wait()
+}
+
+// runBuilds calls build for the queued snapshots, the highest first. Faulty validators can request more than
+// one core builds, and in the order of arrival each snapshot would then be too old when it is built.
+func runBuilds(ctx context.Context, queue <-chan *heldSnapshot, build func(context.Context, *heldSnapshot) error) error {
+	var waiting []*heldSnapshot
+	return concurrency.ConsumeQueue(ctx, queue, func(ctx context.Context, first *heldSnapshot) error {
+		for waiting = append(waiting, first); len(waiting) > 0; waiting = slices.DeleteFunc(waiting[1:], (*heldSnapshot).hasExceededLifetime) {
+			for len(queue) > 0 {
+				waiting = append(waiting, <-queue)
+			}
+			slices.SortFunc(waiting, func(a, b *heldSnapshot) int { return cmp.Compare(b.first.Height, a.first.Height) })
+			if err := build(ctx, waiting[0]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func matchAnySnapshot(*heldSnapshot) bool { return true }
@@ -164,7 +182,11 @@ func (h *heldSnapshot) hasQuota(peer quorum.ValidatorIndex) bool {
 }
 
 func (h *heldSnapshot) isExpired() bool {
-	return h.isBuilt && (time.Since(h.lastUseTime) > snapshotIdleTimeout || time.Since(h.openTime) > maxSnapshotLifetime)
+	return h.hasExceededLifetime() || (h.isBuilt && time.Since(h.lastUseTime) > snapshotIdleTimeout)
+}
+
+func (h *heldSnapshot) hasExceededLifetime() bool {
+	return time.Since(h.openTime) > maxSnapshotLifetime
 }
 
 func (s *server) dropSnapshots(shouldDrop func(*heldSnapshot) bool) (err error) {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 func TestServerDropsAQueuedManifestWhoseStateWasReplaced(t *testing.T) {
@@ -37,4 +39,25 @@ func TestServerDropsAQueuedManifestWhoseStateWasReplaced(t *testing.T) {
 	}, waitTimeout, 10*time.Millisecond)
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
+}
+
+func TestHighestSnapshotIsBuiltFirstAndAnUnbuiltOneExpires(t *testing.T) {
+	queue := make(chan *heldSnapshot, maxHeldSnapshots)
+	expired := &heldSnapshot{openTime: time.Now().Add(-2 * maxSnapshotLifetime)}
+	require.True(t, expired.isExpired())
+	queue <- expired
+	for _, height := range []protocol.Height{1, 3, 2} {
+		queue <- &heldSnapshot{first: manifest{Height: height}, openTime: time.Now()}
+	}
+	var heights []protocol.Height
+	require.ErrorIs(t, runBuilds(t.Context(), queue, func(_ context.Context, held *heldSnapshot) error {
+		switch heights = append(heights, held.first.Height); len(heights) {
+		case 1:
+			queue <- &heldSnapshot{first: manifest{Height: 4}, openTime: time.Now()}
+		case 4:
+			return context.Canceled
+		}
+		return nil
+	}), context.Canceled)
+	require.Equal(t, []protocol.Height{3, 4, 2, 1}, heights)
 }
