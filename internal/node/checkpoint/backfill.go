@@ -19,8 +19,6 @@ const (
 	// at least one certificate for each span of its retained blocks.
 	SpanBlocks = 256
 
-	// syncInterval bounds how long a new certificate is not durable.
-	syncInterval     = 250 * time.Millisecond
 	backfillInterval = time.Second
 	// A pass ends after maxBackfillFailures, and the next one follows after backfillRetryInterval.
 	maxBackfillFailures   = 4
@@ -67,17 +65,18 @@ func (t *Tracker) backfillCertificates(ctx context.Context) error {
 	return nil
 }
 
-// syncCertificates makes new certificates durable. Peers that have pruned a block cannot replace its certificate.
+// syncCertificates makes new certificates durable, without delaying their use. Peers that have pruned a block cannot replace its certificate.
 func (t *Tracker) syncCertificates(ctx context.Context) error {
-	for syncedHeight := protocol.Height(0); concurrency.Sleep(ctx, syncInterval); {
-		if height := t.certified.Load().Height; height > syncedHeight {
-			if err := t.store.Sync(); err != nil {
-				return err
-			}
-			syncedHeight = height
+	for syncedHeight := protocol.Height(0); ; {
+		certified, err := t.certified.WaitUntil(ctx, func(certified protocol.CertifiedCheckpoint) bool { return certified.Height > syncedHeight })
+		if err != nil {
+			return nil
 		}
+		if err := t.store.Sync(); err != nil {
+			return err
+		}
+		syncedHeight = certified.Height
 	}
-	return nil
 }
 
 // scanSpans searches the retained spans up to that of the last stored certificate, each once in a run.

@@ -88,7 +88,7 @@ func TestNewCertificateSurvivesACrashWithinItsSpan(t *testing.T) {
 	require.Eventually(t, func() bool {
 		_, err := openTestStore(t, fixture, filesystem.CrashClone(vfs.CrashCloneCfg{})).FindAtOrAbove(checkpoint.Height)
 		return err == nil
-	}, time.Minute, syncInterval)
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func openTestStore(t *testing.T, fixture *protocoltest.Fixture, filesystem vfs.FS) Store {
