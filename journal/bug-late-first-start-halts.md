@@ -6,12 +6,14 @@
 
 **Cause.** Its empty store looked like a lost one, so it waited for the replies of all three others.
 
-**Fix.** `pinchain init` records in the data directory that the key which it has just generated is unused. The node deletes the record, durably, before consensus first runs. With the record, a new store has no lost votes.
-The record is not beside the key, which operators back up at that moment. It names the ctime of a second file, which no copy preserves, so a restored backup of the whole directory does not revive it.
+**Fix.** `pinchain init` records in the data directory, and beside the key, that the key which it has just generated is unused. The node deletes the record, durably, before consensus first runs. With the record, a new store has no lost votes.
+It names the ctime of a second file, which no copy preserves, so a restored backup of the whole directory does not revive it.
+
+**Failed attempt.** At first only the data directory had the record. An independent model tester (core) ran the node with another `data_directory`, lost that disk and returned to the default, which forked the chain. A record only beside the key would outlast a run with a read-only key directory. So both are required.
 
 **What cannot be fixed.** Without the record, the validator's inputs are the same whether it never voted, or voted on a lost disk with only a faulty validator and the unreachable one as witnesses. In the second run its vote forks the chain, so it must wait in both.
-That applies to keys of the previous release, and to a key that moves to another machine before its first start. A block-level snapshot from before the first start keeps the record valid. It is an old disk that no certificate exposes.
+That applies to keys of the previous release, and to a key that moves to another machine before its first start. A block-level snapshot from before the first start keeps the record valid, as does the original of a directory whose copy has run. Either is an old disk that no certificate exposes.
 
-**Cost.** Two small files until the first start.
+**Cost.** Four small files until the first start.
 
-**Tests.** `TestKeyIsUnusedOnlyInItsOriginalDirectoryUntilConsensusRuns`, `TestInitializeNodeMarksOnlyANewKeyAsUnused`, `TestLossOfVotesOutlastsARestart`.
+**Tests.** `TestKeyIsUnusedOnlyInItsOriginalDirectoryUntilConsensusRuns`, `TestKeyIsUsedAfterARunWithAnotherDataDirectoryOrKeyPath`, `TestInitializeNodeMarksOnlyANewKeyAsUnused`, `TestLossOfVotesOutlastsARestart`.

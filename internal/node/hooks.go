@@ -75,7 +75,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	config.HasCompleteLog = parts.Changes.HasCompleteLog()
 	config.Recovery = parts.Readiness
 	config.HasEarlierEpoch = parts.Readiness.HasDataOnlyBelow(parts.Network.GetFirstHeight()) && parts.Config.hasConsensusStoreBelow(parts.Network.Epoch())
-	config.IsKeyUnused = IsKeyUnused(parts.Config.DataDirectory, parts.Keys)
+	config.IsKeyUnused = parts.Config.IsKeyUnused(parts.Keys)
 	return simplex.Open(config)
 }
 

@@ -77,7 +77,7 @@ func (v *validator) runConsensus(ctx context.Context, e *epoch) error {
 		return err
 	}
 	if !e.isFollower() {
-		if err := markKeyUsed(v.config.DataDirectory); err != nil {
+		if err := v.config.markKeyUsed(); err != nil {
 			return fmt.Errorf("record the first use of the key: %w", err)
 		}
 	}

@@ -82,7 +82,7 @@ func InitializeNode(options NodeOptions) (*ValidatorFile, error) {
 	keys, err := node.LoadProductionKeyFile(keyPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		if keys, err = node.GenerateProductionKeyFile(keyPath); err == nil {
-			err = node.MarkKeyUnused(filepath.Join(options.Directory, config.DataDirectory), keys)
+			err = node.Config{KeyFile: keyPath, DataDirectory: filepath.Join(options.Directory, config.DataDirectory)}.MarkKeyUnused(keys)
 		}
 	}
 	if err != nil {

@@ -193,9 +193,11 @@ func TestInitializeNodeMarksOnlyANewKeyAsUnused(t *testing.T) {
 	for _, isKeyNew := range []bool{true, false} {
 		_, err := InitializeNode(options)
 		require.NoError(t, err)
-		keys, err := node.LoadKeyFile(filepath.Join(options.Directory, node.DefaultConfig().KeyFile))
+		config, err := node.LoadConfig(filepath.Join(options.Directory, ConfigFileName))
 		require.NoError(t, err)
-		require.Equal(t, isKeyNew, node.IsKeyUnused(dataDirectory, keys))
+		keys, err := node.LoadKeyFile(config.KeyFile)
+		require.NoError(t, err)
+		require.Equal(t, isKeyNew, config.IsKeyUnused(keys))
 		require.NoError(t, os.RemoveAll(dataDirectory))
 		require.NoError(t, os.Remove(filepath.Join(options.Directory, ConfigFileName)))
 	}
