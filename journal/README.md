@@ -23,73 +23,133 @@ An entry describes the code and the measurements of its time. [The manual](../RE
 
 Where unverified replies are used: [the lending commands](lend-rpc-values.md), [the clients](rpc-values-in-clients.md).
 
+- [Transactions without a tip kept every higher tip out, and a large one never got a turn](bug-arrival-share-starves-high-tips.md)
 - [A failed flush or compaction was retried without end](bug-background-database-errors.md)
 - [The programs needed a processor with ADX](bug-binary-needs-adx.md)
 - [An accepted change stopped blocks until a validator had caught up](bug-boundary-waits-for-catch-up.md)
 - [A conflicting anchor in a deep reorg was not recorded](bug-conflict-in-deep-reorg.md)
+- [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
+- [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
+- [One flipped bit in a log record's length lost up to 32 KiB of records](bug-damaged-chunk-length.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)
+- [The dashboard and `pinchain status` showed wrong heights, badges and texts](bug-dashboard-wrong-values.md)
 - [A reorg deeper than the spent window made replay impossible](bug-deep-reorg-breaks-replay.md)
+- [A deep reorg rebuilds the output index (open)](bug-deep-reorg-rebuilds-index.md)
 - [One flipped bit deleted all certificates](bug-discarded-certificates.md)
+- [The checker reported forged receipts shortly before their lie began](bug-early-agreement-violations.md)
 - [`eth_estimateGas` was too low for a delegated sender](bug-estimate-for-delegated-sender.md)
 - [An honest validator on a replaced disk was reported as an equivocator](bug-false-equivocation.md)
+- [A send got a final error although its transaction executed](bug-final-error-for-executed-send.md)
+- [A flood of calls starved the reads of new connections](bug-first-read-starves.md)
+- [Old timestamps or a fast clock stopped a follower](bug-follower-block-age.md)
 - [A follower's latest block fell at the start of an epoch](bug-follower-height-falls.md)
+- [A few megabytes of transactions made a follower refuse all requests](bug-follower-relay-burst.md)
+- [A follower ignored its healthy upstream validators](bug-follower-upstreams.md)
+- [The fourth Byzantine leader in a row could censor](bug-fourth-leader-censors.md)
 - [Open: a node serves old state after a pause in which both clocks stop](bug-frozen-clocks-keep-lease.md)
+- [Full blocks did not count as full with a low gas limit or a long interval](bug-full-blocks-not-recognized.md)
+- [A genesis time in the future throttled the chain](bug-future-genesis-time.md)
 - [A signature with a high S blocked a payout for good](bug-high-s-signature.md)
+- [A transaction behind a nonce gap locked its sender out](bug-higher-nonce-reserves-balance.md)
 - [After a partition at a boundary, blocks waited for a backoff of minutes](bug-history-backoff-delays-blocks.md)
 - [After a change of all validators by the runbook, none held the old blocks](bug-history-lost-after-turnover.md)
+- [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
+- [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
+- [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
 - [`lend configure` signed parameters from one node](bug-lend-configure-node-values.md)
 - [An eviction hid collateral from liquidators](bug-lend-eviction-hides-collateral.md)
+- [One false quote stopped the custodian, and one liar of two nodes stopped every command](bug-lend-false-quote.md)
+- [`lend find TXID` omitted an old output above index 255](bug-lend-find-high-index.md)
+- [One lying node defeated commands beside honest nodes](bug-lend-first-node-defeats-command.md)
+- [`lend` commands hung beside one dead node of two](bug-lend-hangs-beside-dead-node.md)
+- [No command repaired the record after an interrupted `add-custodian-key`](bug-lend-interrupted-add-key.md)
 - [A borrower was liquidated while claims were refused](bug-lend-liquidation-stale-pin.md)
 - [A second rotation made the loan book unreadable](bug-lend-loan-book-gas.md)
 - [`pinchain lend` failed with its first node](bug-lend-no-failover.md)
 - [A new custodian key stopped every holder of the old record](bug-lend-outdated-record.md)
-- [A paid payout reads UNPAYABLE (open)](bug-lend-paid-reads-unpayable.md)
+- [A paid payout reads UNPAYABLE](bug-lend-paid-reads-unpayable.md)
+- [A pin that catches up counts as fresh (open)](bug-lend-pin-age-during-catch-up.md)
 - [A command reported the receipt of an earlier one](bug-lend-previous-receipt.md)
 - [The price fell by a factor of 8 in a minute](bug-lend-price-bound.md)
 - [A node chose the deposit that a release paid out](bug-lend-release-wrong-deposit.md)
+- [Retiring a key stranded a surplus below the minimum deposit](bug-lend-retire-small-surplus.md)
 - [Retiring a key stranded a surplus](bug-lend-retire-strands-surplus.md)
 - [Small amounts that nothing returned](bug-lend-small-amounts.md)
 - [A node removed a borrower from the loan book during an upgrade](bug-lend-upgrade-omits-borrower.md)
 - [A witness version 1 address was paid as version 0](bug-lend-witness-version.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
+- [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)
 - [A database without its marker file opened as a new one](bug-missing-database-file.md)
+- [A validator that had moved to another address never became ready](bug-moved-validator-not-dialed.md)
 - [The custodian reported `no gas` only at a balance of 0](bug-no-gas-needs-zero.md)
 - [No superfinality proof was valid once the genesis pin was orphaned](bug-no-proof-after-genesis-pin-reorg.md)
 - [A node under nohup exited silently at SIGHUP](bug-nohup-hangup.md)
+- [`MultiClient` moved a sender with an old backlog to a second node](bug-old-backlog-moves.md)
+- [The runbook retired the only unpruned validator before its successor had the history](bug-only-unpruned-validator-retired.md)
 - [A validator waited for an orphaned genesis pin](bug-orphaned-genesis-pin-blocks-consensus.md)
 - [Calls at orphaned pins failed for good](bug-orphaned-views-lost.md)
 - [A node refused a light load as an overload during an outage](bug-outage-refusals-after-congestion.md)
+- [A custodian without its state missed old payments](bug-partial-payout-list.md)
+- [The pin stayed on the dead branch after a reorg of over 32,768 blocks](bug-pin-frozen-after-deep-reorg.md)
 - [The pin never moved with a pin_lag of 1024](bug-pin-lag-1024.md)
 - [Disk replacements lost the bodies that a later reorg orphaned](bug-pinned-bodies-not-backfilled.md)
+- [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
 - [A new account after a restart stopped all payouts on pruned nodes](bug-registration-stops-payouts.md)
 - [A validator that was removed while it lagged reported `lagging` for ever](bug-removed-validator-stays-lagging.md)
+- [A repaired validator stayed `syncing` for minutes](bug-repaired-validator-stays-syncing.md)
+- [Restarts during an epoch's end halted the network for good](bug-repetitions-inflate-height.md)
 - [One equivocator, one replaced disk and a partition forked the chain](bug-replaced-disk-votes-twice.md)
 - [Replacing every validator halted the network for good](bug-replaced-validators-halt.md)
+- [One reply of a lying node hung the custodian](bug-reply-exhausts-memory.md)
 - [A new validator that restarted before its first vote could halt the network](bug-restart-forgets-completed-poll.md)
+- [A restart made a validator forget that its disk had been empty](bug-restart-forgets-data-loss.md)
 - [A restart disconnected the admitted joiners](bug-restart-forgets-joiners.md)
 - [A node that restarted in a long split refused all requests](bug-restart-in-long-split.md)
 - [A restored genesis validator ran epoch 0 again](bug-restored-quorum-second-history.md)
+- [Resubmitting one executed transaction took all cores of a node](bug-resubmission-flood.md)
+- [A resumed devnet could not reach a validator whose key had been replaced](bug-resumed-devnet-loses-replaced-validator.md)
 - [Reverting calls took unbounded memory](bug-revert-reason-memory.md)
 - [A key rotation skipped deposits for good](bug-rotation-skips-deposits.md)
 - [Idle connections made a validator exit](bug-rpc-connections-exhaust-descriptors.md)
+- [The runbook destroyed a key that controlled coins](bug-runbook-destroys-wallet-key.md)
+- [One faulty validator slowed a catch-up from 9 s to over 2 minutes](bug-short-segments-slow-catch-up.md)
 - [Payouts that a signer had not approved blocked all later ones](bug-signer-blocks-payouts.md)
+- [A snapshot onto an epoch's last payload could stop the node](bug-skip-to-last-payload-exits.md)
+- [Slow clocks stopped the pin](bug-slow-clock-stalls-pin.md)
+- [A validator behind a link of 600 ms never closed its gap](bug-slow-link-never-rejoins.md)
+- [The pin needed minutes after a long split](bug-slow-pin-recovery.md)
 - [A slow disk sync made every block empty](bug-slow-sync-empties-blocks.md)
+- [A snapshot abandoned receipts that only this node could derive](bug-snapshot-abandons-last-copy.md)
+- [Faulty validators could keep every fresh snapshot from being built](bug-snapshot-queue-starves.md)
 - [The snapshot route waited for a snapshot that peers refused](bug-snapshot-route-waits-for-quota.md)
 - [Restarted peers granted a lease to a stale validator](bug-stale-lease-after-peer-restart.md)
+- [One stalled block made a node refuse transactions](bug-stalled-block-causes-refusals.md)
 - [A subscription on a pruning node stayed open and silent](bug-subscription-stops-on-pruned-block.md)
+- [Successive clock errors moved the chain's time ahead](bug-successive-clock-errors.md)
+- [A payment reached the maximum fee while its parent awaited a signer](bug-successor-fee-climbs.md)
+- [A transaction whose work was below its gas failed as out of gas](bug-surcharge-depends-on-order.md)
+- [A surplus was credited twice after a deep reorg](bug-surplus-credited-twice.md)
 - [One lying node sent a surplus to a retired key](bug-surplus-to-retired-key.md)
 - [A node that reported a timeout at once kept a sender for ever](bug-timeout-reply-captures-sender.md)
 - [A syncing node suggested a tip](bug-tip-while-syncing.md)
 - [A trace ran for minutes](bug-trace-ignores-timeout.md)
 - [`callTracer` counted reverted logs](bug-trace-log-index.md)
 - [A tracer panicked, and flooded the log](bug-tracer-panic-log-flood.md)
+- [A table that was truncated under a running node was never repaired](bug-truncated-open-table.md)
 - [A truncated or missing table made the node exit at every start](bug-truncated-table-exit-loop.md)
 - [Two lying nodes made `MultiClient` report a final refusal](bug-two-liars-refuse-a-send.md)
+- [Each second an entry node sent its whole backlog again](bug-unbounded-retries.md)
+- [Unfunded transactions with a high tip made a node refuse funded ones](bug-unfunded-sends-block-admission.md)
+- [Pinned bodies that no source has blocked every network change](bug-unobtainable-bodies-block-changes.md)
 - [Unpaid transactions were ordered in every block](bug-unpaid-transactions-fill-disks.md)
 - [Two validators that stopped pruning backfilled for ever](bug-unpruned-backfills-forever.md)
+- [The unused gas of a few transfers halved the capacity](bug-unused-gas-serializes-block.md)
 - [verify --header-rpc failed an honest pruned node](bug-verify-ignores-header-rpc.md)
 - [The anchor wallet lost coins of skipped blocks](bug-wallet-empty-after-snapshot.md)
+- [A backup from before a key replacement made the node exit](bug-wallet-file-of-replaced-key.md)
 - [The anchor wallet forgot coins beyond 256](bug-wallet-forgets-coins.md)
+- [Anyone could grow the anchor wallet without bound](bug-wallet-grows-without-bound.md)
+- [One wallet replaced honest leaders](bug-wallet-replaces-honest-leaders.md)
 - [HTTP 502 at a WebSocket handshake was final, and a handshake could not be canceled](bug-websocket-handshake.md)
