@@ -21,8 +21,7 @@ const (
 	// CodeHistoryPruned means that the answer could be in a block below SyncStatus.FirstRetainedHeight.
 	// Only another node can answer. The error's data is a PrunedHistory.
 	CodeHistoryPruned = 4444
-	// CodeSyncing means that the node is catching up, cut off or stopping, or refuses a new
-	// transaction because it is late (NodeStatus.Late).
+	// CodeSyncing means that the node is catching up, cut off or stopping, or cannot read old history yet.
 	CodeSyncing = -32002
 	// CodeOverloaded means that a queue of the node is full.
 	CodeOverloaded = -32005
