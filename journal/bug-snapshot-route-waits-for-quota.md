@@ -8,8 +8,11 @@
 
 **Fix.** Replay resumes once the validators still refuse after 10 s. The search continues.
 
+The first form also counted a refusal by the few selected builders. Two lying ones among them then made a node replay although enough honest ones had not been asked,
+which failed `TestValidatorsReturnAtOnceDespiteCorruptAndSlowPeers` once. Only a poll that asked every validator counts now.
+
 **Same mistake elsewhere.** A search that times out and a failed download now resume replay too.
 
 **Cost.** Such a node may catch up by replay.
 
-**Tests.** `TestSnapshotRouteReplaysIfTheValidatorsRefuse`.
+**Tests.** `TestSnapshotRouteReplaysIfTheValidatorsRefuse`, `TestSnapshotFailsOnlyAfterEveryValidatorWasAskedToBuildIt`.

@@ -129,16 +129,17 @@ func (s *Syncer) advanceSearch(ctx context.Context, current *search, reportSigna
 		return nil, err // Retired keys could sign a false snapshot.
 	}
 	networkHeight, threshold := s.config.Readiness.GetHeights().Network, s.config.Network.ValidatorSet.WeakQuorum()
+	asksAllBuilders := s.needsAllBuilders.Load()
 	result := s.pollOffers(ctx, *current)
 	reportSignatures(progress{uint64(min(result.signatureCount, threshold-1)), uint64(threshold)})
 	if result.certified != nil {
 		return s.fetchManifest(ctx, *result.certified)
 	}
 	isRefused := current.buildHeight > 0 && result.builderCount < threshold
-	if isRefused && s.needsAllBuilders.Load() {
+	if isRefused && asksAllBuilders {
 		current.freshHeight = 0 // This node may have used its quota.
 	}
-	if isRefused && time.Since(current.startTime) > builderTimeout {
+	if isRefused && asksAllBuilders && time.Since(current.startTime) > builderTimeout {
 		s.hasSnapshotFailed.Store(true)
 	}
 	if isRefused || time.Since(current.startTime) > builderTimeout {

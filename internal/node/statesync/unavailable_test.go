@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 func TestValidatorsThatStopPruningTogetherReportTheHistoryAsPruned(t *testing.T) {
@@ -35,4 +36,17 @@ func TestSnapshotRouteReplaysIfTheValidatorsRefuse(t *testing.T) {
 	}
 	h.waitForJoiner()
 	require.Zero(t, h.joiner.GetStatus().SnapshotHeight)
+}
+
+func TestSnapshotFailsOnlyAfterEveryValidatorWasAskedToBuildIt(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	current := h.joiner.newSearch(h.joiner.selector.selectFirstPart(), 0)
+	current.startTime, current.buildHeight = current.startTime.Add(-2*builderTimeout), snapshotInterval
+	for _, hasFailed := range []bool{false, true} {
+		_, err := h.joiner.advanceSearch(t.Context(), &current, func(progress) {})
+		require.ErrorIs(t, err, errkind.ErrUnavailable)
+		require.Equal(t, hasFailed, h.joiner.hasSnapshotFailed.Load())
+		current.buildHeight = snapshotInterval
+	}
 }
