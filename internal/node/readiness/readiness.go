@@ -177,7 +177,7 @@ func (m *Monitor) IsLagging() bool { return m.isLagging.Load() }
 
 // isExpired also checks the wall clock, because the monotonic one stops while a machine is suspended.
 func (m *Monitor) isExpired(start, now time.Time) bool {
-	return max(now.Sub(start), now.Round(0).Sub(start)) >= max(MinLeaseDuration, leaseBlockIntervals*m.config.BlockInterval)
+	return max(now.Sub(start), now.Round(0).Sub(start)) >= m.GetLeaseDuration()
 }
 
 // RecordReport renews the lease once the node has certified the height of report.

@@ -16,3 +16,8 @@ func (m *Monitor) WaitForLease(ctx context.Context, minStart time.Time) error {
 
 // IsLeaseAwaited reports whether a call of WaitForLease is in progress.
 func (m *Monitor) IsLeaseAwaited() bool { return m.leaseWaiterCount.Load() > 0 }
+
+// GetLeaseDuration returns the validity of a lease and of a certificate.
+func (m *Monitor) GetLeaseDuration() time.Duration {
+	return max(MinLeaseDuration, leaseBlockIntervals*m.config.BlockInterval)
+}

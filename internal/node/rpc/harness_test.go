@@ -62,12 +62,15 @@ type testNode struct {
 	// These errors, if set, are the results of CheckCurrent, FindCertificate and GetView.
 	currentError, certificateError, viewError watch.Value[error]
 	// waitForLease, if set, implements WaitForLease.
-	waitForLease watch.Value[func(context.Context) error]
+	waitForLease  watch.Value[func(context.Context, time.Time) error]
+	leaseDuration watch.Value[time.Duration]
 }
 
-func (n *testNode) WaitForLease(ctx context.Context, _ time.Time) error {
+func (n *testNode) GetLeaseDuration() time.Duration { return n.leaseDuration.Load() }
+
+func (n *testNode) WaitForLease(ctx context.Context, minStart time.Time) error {
 	if wait := n.waitForLease.Load(); wait != nil {
-		return wait(ctx)
+		return wait(ctx, minStart)
 	}
 	return nil
 }

@@ -16,11 +16,13 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/mempool"
-	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
+
+// A block that is over maxBlockTimeLead ahead of the local clock shows that the two clocks cannot be compared.
+const maxBlockTimeLead = time.Second
 
 // stateDependentRefusals lists the errors of the mempool that a later block can make false.
 var stateDependentRefusals = []error{
@@ -77,13 +79,17 @@ func (s *Server) waitForCurrentState(ctx context.Context, timeout time.Duration)
 		return err
 	}
 	// The peers that granted the lease may be behind too, by less than their own lease. A later timestamp excludes that.
-	// This wait compares the clocks of two machines, so its end is no error.
-	clockCtx, cancelClockWait := context.WithTimeout(ctx, readiness.MinLeaseDuration-elapsed)
+	leaseDuration := s.config.Checkpoints.GetLeaseDuration()
+	clockCtx, cancelClockWait := context.WithTimeout(ctx, leaseDuration-time.Since(jsonrpc.GetArrivalTime(ctx)))
 	defer cancelClockWait()
-	_, _ = s.config.Chain.Head().WaitUntil(clockCtx, func(head *execution.Block) bool {
-		return head.ExtractHeader().Payload.Timestamp >= protocol.Timestamp(arrivalTime.UnixMilli())
-	})
-	return ctx.Err()
+	if _, err := s.config.Chain.Head().WaitUntil(clockCtx, func(head *execution.Block) bool {
+		blockTime := time.UnixMilli(int64(head.ExtractHeader().Payload.Timestamp))
+		return blockTime.UnixMilli() >= arrivalTime.UnixMilli() && blockTime.Sub(s.config.Now()) <= maxBlockTimeLead
+	}); err == nil || ctx.Err() != nil {
+		return err
+	}
+	// The local clock is wrong, or no block arrives. A peer that answers from now on has got its own lease after arrivalTime.
+	return s.config.Checkpoints.WaitForLease(ctx, arrivalTime.Add(leaseDuration))
 }
 
 // resolveDrop returns the location of a transaction that the mempool dropped, which may have executed from another

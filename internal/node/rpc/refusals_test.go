@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // signPayment returns a transfer of value with nonce 0, whose fees are feeFactor times the usual ones.
@@ -34,12 +35,12 @@ func TestNodeThatIsBehindDoesNotRefuseAFinalTransaction(t *testing.T) {
 	funding := node.signPayment(node.Accounts[0], crypto.PubkeyToAddress(user.Key.PublicKey), params.Ether, 1)
 	payment := node.signPayment(user, common.Address{1}, 1, 1)
 
-	node.waitForLease.Store(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+	node.waitForLease.Store(func(ctx context.Context, _ time.Time) error { <-ctx.Done(); return ctx.Err() })
 	_, err := node.client.SendTransactionSync(ctx, payment, new(time.Millisecond))
 	require.True(t, client.IsSyncing(err), "%v", err)
 
 	steps := make(chan struct{})
-	node.waitForLease.Store(func(context.Context) error { <-steps; <-steps; return nil })
+	node.waitForLease.Store(func(context.Context, time.Time) error { <-steps; <-steps; return nil })
 	waitForReceipt := node.startSend(node.client, payment)
 	steps <- struct{}{}
 	node.commitBlock(funding)
@@ -85,16 +86,51 @@ func TestReplacedTransactionHasNoOutcomeUntilItsNonceIsUsed(t *testing.T) {
 	}
 }
 
-func TestRefusalWaitsForABlockWithALaterTimestamp(t *testing.T) {
+// startNodeWithClock returns a node whose clock stands at offset after the timestamp of its head.
+func startNodeWithClock(t *testing.T, offset time.Duration) (*testNode, time.Time) {
 	var clock watch.Value[time.Time]
 	node := startNode(t, func(config *Config) { config.Now = clock.Load })
-	user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
-	payment := node.signPayment(user, common.Address{1}, 1, 1)
-	clock.Store(time.UnixMilli(int64(node.GetHeadPayload().Timestamp)).Add(time.Hour))
+	clock.Store(time.UnixMilli(int64(node.GetHeadPayload().Timestamp)).Add(offset))
+	return node, clock.Load()
+}
+
+func TestRefusalWaitsForABlockWithALaterTimestamp(t *testing.T) {
+	node, now := startNodeWithClock(t, time.Hour)
+	node.leaseDuration.Store(time.Hour)
+	payment := node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1)
 	_, err := node.client.SendTransactionSync(t.Context(), payment, new(20*time.Millisecond))
 	require.True(t, client.IsSyncing(err), "%v", err)
-	clock.Store(time.UnixMilli(int64(node.GetHeadPayload().Timestamp)))
-	requireCode(t, codeRefused, "insufficient funds", getError(node.client.SendTransactionSync(t.Context(), payment, nil)))
+
+	leaseRequests := make(chan struct{})
+	node.waitForLease.Store(func(context.Context, time.Time) error { close(leaseRequests); return nil })
+	waitForReceipt := node.startSend(node.client, payment)
+	<-leaseRequests
+	payload := node.NewPayload(node.GetHeadPayload(), nil)
+	payload.Timestamp = protocol.Timestamp(now.UnixMilli())
+	node.executePayload(payload)
+	requireCode(t, codeRefused, "insufficient funds", getError(waitForReceipt()))
+}
+
+func TestRefusalWithoutAMatchingTimestampNeedsALeaseThatIsOneDurationLater(t *testing.T) {
+	for _, clockOffset := range []time.Duration{time.Hour, -time.Hour} {
+		node, _ := startNodeWithClock(t, clockOffset)
+		node.leaseDuration.Store(time.Millisecond)
+		payment := node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1)
+		var arrivalTime watch.Value[time.Time]
+		node.waitForLease.Store(func(_ context.Context, minStart time.Time) error {
+			if arrivalTime.Load().IsZero() {
+				arrivalTime.Store(minStart)
+			}
+			if minStart.Sub(arrivalTime.Load()) >= node.GetLeaseDuration() {
+				return context.DeadlineExceeded
+			}
+			return nil
+		})
+		err := node.client.SendTransaction(t.Context(), payment)
+		require.True(t, client.IsSyncing(err), "clock offset %v: %v", clockOffset, err)
+		node.waitForLease.Store(nil)
+		requireCode(t, codeRefused, "insufficient funds", node.client.SendTransaction(t.Context(), payment))
+	}
 }
 
 func TestSkippedTransactionGetsARetryableError(t *testing.T) {

@@ -50,6 +50,7 @@ type Checkpoints interface {
 	FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error)
 	CheckCurrent() error
 	WaitForLease(ctx context.Context, minStart time.Time) error
+	GetLeaseDuration() time.Duration
 	IsLagging() bool
 }
 
