@@ -17,6 +17,9 @@ func newRunCommand() *cobra.Command {
 	c.addRunFlags()
 	c.Flags().BoolVar(&c.options.KeepData, "keep-data", false, "keep the chain data and the record in --dir even if the run passes")
 	c.Flags().IntVar(&c.options.CoresPerValidator, "cores", 0, "cores reserved for each validator; the generator and the simulator get the rest")
+	c.Flags().Uint64Var(&c.options.MemoryMiB, "memory-mib", 0, "limit on the memory of each validator, including its page cache")
+	c.Flags().StringVar(&c.options.CgroupDirectory, "cgroup", "", "directory of a writable memory cgroup, in which each validator gets a child")
+	c.MarkFlagsRequiredTogether("memory-mib", "cgroup")
 	return c.Command
 }
 

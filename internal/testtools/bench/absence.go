@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/testtools/bench/fault"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
 	"github.com/pinchain/pinchain/internal/testtools/bench/template"
@@ -39,7 +40,7 @@ func (h *host) openTemplate(ctx context.Context) (err error) {
 
 // copyTemplates fills the directories of validator, and those to which it returns after the absence.
 func (h *host) copyTemplates(validator *supervisor.Validator) error {
-	if err := h.template.CopyTo(validator.Config); err != nil || !slices.Contains(h.schedule.ListAbsentValidators(), validator.Index) {
+	if err := h.copyTemplate(h.template, validator.Config); err != nil || !slices.Contains(h.schedule.ListAbsentValidators(), validator.Index) {
 		return err
 	}
 	earlier := validator.Config
@@ -48,7 +49,14 @@ func (h *host) copyTemplates(validator *supervisor.Validator) error {
 	if err := os.RemoveAll(earlier.DataDirectory); err != nil { // --durable-dir outlasts a run.
 		return err
 	}
-	return h.absenceTemplate.CopyTo(earlier)
+	return h.copyTemplate(h.absenceTemplate, earlier)
+}
+
+func (h *host) copyTemplate(source *template.Template, config node.Config) error {
+	if err := source.CopyTo(config); err != nil || h.MemoryMiB == 0 {
+		return err
+	}
+	return errors.Join(evictFiles(config.DataDirectory), evictFiles(config.DerivedDirectory))
 }
 
 func (h *host) removeTemplates() error {

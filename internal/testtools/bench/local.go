@@ -78,6 +78,10 @@ func (h *host) runLocalNetwork(ctx context.Context, cores corePartition) error {
 	if err := h.addLocalValidators(cores); err != nil {
 		return err
 	}
+	defer h.removeMemoryCgroups()
+	if err := h.createMemoryCgroups(); err != nil {
+		return err
+	}
 	if err := h.startInjector(); err != nil {
 		return err
 	}

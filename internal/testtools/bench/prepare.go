@@ -41,6 +41,9 @@ type Options struct {
 	HostedValidators []int
 	// CoresPerValidator, unless 0, gives each local validator its own cores.
 	CoresPerValidator int
+	// MemoryMiB, unless 0, limits the memory and page cache of each local validator, in a child of CgroupDirectory.
+	MemoryMiB       uint64
+	CgroupDirectory string
 	// KeepData keeps the chain data and the record of a local run that has passed.
 	KeepData bool
 	// Profile saves a CPU profile of validator 0 for each window.

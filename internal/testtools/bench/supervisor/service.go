@@ -13,6 +13,8 @@ type Service struct {
 	Spec process.Spec
 	// Cores, unless empty, confines the process.
 	Cores CoreSet
+	// Cgroup, unless empty, limits its memory.
+	Cgroup MemoryCgroup
 
 	child atomic.Pointer[process.Child]
 }
@@ -23,7 +25,7 @@ func (s *Service) Start() error {
 		return fmt.Errorf("%s is already running", s.Spec.Name)
 	}
 	spec := s.Spec
-	spec.Command = s.Cores.confineCommand(spec.Command)
+	spec.Command = s.Cgroup.confineCommand(s.Cores.confineCommand(spec.Command))
 	child, err := process.Start(spec)
 	if err == nil {
 		s.child.Store(child)
