@@ -39,6 +39,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		"rpc":       v.server.Run,
 		"progress":  v.logProgress,
 		"resources": v.monitorResources,
+		"collector": process.PaceCollector,
 		"lookahead": v.controlLookahead,
 		"views":     v.retainViews,
 		"stores":    v.storeMonitor.Run,

@@ -75,9 +75,9 @@ func (c *unspentCache) newProbe(id *external.OutputID) cacheProbe {
 }
 
 // moveTip makes pin the tip unless it is an ancestor of it, and removes the outputs of the blocks between the two.
-// It ignores a pin without a delta: during a replay each pin would empty the cache.
+// It empties the cache if one of those blocks has no delta.
 func (c *unspentCache) moveTip(current *state, pin *headertree.Node) {
-	if c.tip.Load().node.Contains(pin) || !current.hasDelta(pin) {
+	if c.tip.Load().node.Contains(pin) {
 		return
 	}
 	c.mutex.Lock()
@@ -95,6 +95,14 @@ func (c *unspentCache) moveTip(current *state, pin *headertree.Node) {
 		}
 	}
 	c.tip.Store(next)
+}
+
+// advanceTip moves the tip to flushed, if that is a descendant, while current still has the deltas between the two.
+// So the cache outlasts a replay, whose pins are all in the base.
+func (c *unspentCache) advanceTip(current *state, flushed *headertree.Node) {
+	if flushed.Contains(c.tip.Load().node) {
+		c.moveTip(current, flushed)
+	}
 }
 
 func (c *unspentCache) removeOutputs(records []recordstore.Record) {

@@ -63,6 +63,31 @@ func TestCacheKeepsOnlyUnchangedOutputs(t *testing.T) {
 	h.requireAnswers(tip)
 }
 
+// Without the cache a replay reads the tables for every query, and so is slower than the network once they exceed memory.
+func TestCacheServesAReplayWhosePinsAreInTheBase(t *testing.T) {
+	h, funded, outpoints := newFundedHarness(t, 3)
+	extendBase := func(tip *externaltest.Block) *externaltest.Block {
+		for range 2 * h.limits.maxUnflushedBlocks {
+			tip = h.chain.MineBlock(tip)
+		}
+		h.connectChain(tip, Certified)
+		h.index.WaitForFlush()
+		return tip
+	}
+	firstSpend := h.connectSpend(funded, outpoints[0])
+	tip := extendBase(firstSpend)
+	h.requireAnswers(funded)
+	require.Equal(t, 2, h.countCachedOutputs(funded, outpoints...))
+
+	secondSpend := h.connectSpend(tip, outpoints[1])
+	tip = extendBase(secondSpend)
+	for _, pin := range []*externaltest.Block{funded, firstSpend, secondSpend, tip} {
+		h.getView(pin)
+		require.Equal(t, 1, h.countCachedOutputs(pin, outpoints...))
+		h.requireAnswers(pin)
+	}
+}
+
 // TestCacheUnderConcurrentReorgs queries more outputs than the cache holds.
 func TestCacheUnderConcurrentReorgs(t *testing.T) {
 	h, fork, outpoints := newFundedHarness(t, 2*cacheChunkCount)

@@ -88,6 +88,7 @@ func (x *Index) flushDeltas(pacing context.Context, previous catalog, deltas []*
 	if err := x.store.Commit(previous.selectBranch(parent), mergeAllRecords(deltas), metadata); err != nil {
 		return err
 	}
+	x.cache.advanceTip(x.state.Load(), tip)
 	x.publishBase(next)
 
 	isObsolete := newRetentionRule(next).isObsolete

@@ -182,12 +182,22 @@ func (x *Index) GetView(pin *headertree.Node) (external.View, error) {
 	return x.newView(reader, pin), nil
 }
 
-// GetExecutionView is GetView for the pin of the block that is executed next. Only views at that pin fill the cache.
+// GetExecutionView is GetView for the pin of the block that is executed next. It fills the cache, however far that pin is behind.
 func (x *Index) GetExecutionView(pin *headertree.Node) (external.View, error) {
+	reader, err := x.openViewReader(pin)
+	if err != nil {
+		return nil, err
+	}
 	if current := x.state.Load(); current != nil {
 		x.cache.moveTip(current, pin)
 	}
-	return x.GetView(pin)
+	result := x.newView(reader, pin)
+	if tip := x.cache.tip.Load().node; tip.Height() > pin.Height() {
+		if tipReader, err := x.openReader(tip); err == nil { // The answers do not need it.
+			result.filler = &cacheFiller{reader: tipReader, tip: tip}
+		}
+	}
+	return result, nil
 }
 
 func (x *Index) newView(reader *reader, pin *headertree.Node) *view {

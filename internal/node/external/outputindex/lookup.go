@@ -70,8 +70,9 @@ func (l *lookup) readRecords(ids []external.OutputID) ([]recordstore.Record, err
 	return l.records, l.reader.base.ReadOutputs(l.baseIDs, l.visitOutput)
 }
 
-// readThroughCache returns a probe with the record of each of ids. pin is the block of l.reader.
-func (l *lookup) readThroughCache(cache *unspentCache, pin *headertree.Node, ids []external.OutputID) ([]cacheProbe, error) {
+// readThroughCache returns a probe with the record of each of ids. l.reader is that of source.
+func (l *lookup) readThroughCache(source *view, ids []external.OutputID) ([]cacheProbe, error) {
+	cache, pin := source.cache, source.pin
 	probes := slices.Grow(l.cacheProbes[:0], len(ids))[:len(ids)]
 	l.cacheProbes, l.uncachedIDs = probes, l.uncachedIDs[:0]
 	cache.findRecords(pin, ids, probes, &l.prefetches)
@@ -87,13 +88,40 @@ func (l *lookup) readThroughCache(cache *unspentCache, pin *headertree.Node, ids
 	if err != nil {
 		return nil, err
 	}
-	cache.addRecords(pin, records)
+	if source.filler == nil {
+		cache.addRecords(pin, records)
+	} else if err := source.filler.addOutputs(cache, records); err != nil {
+		return nil, err
+	}
 	for index := range probes {
 		if probes[index].record == nil {
 			probes[index].record, records = &records[0], records[1:]
 		}
 	}
 	return probes, nil
+}
+
+// cacheFiller reads at the tip of an unspentCache, which accepts only records from there.
+type cacheFiller struct {
+	reader *reader
+	tip    *headertree.Node
+}
+
+// addOutputs caches those of records, which were read at an earlier block, that are still unspent at the tip.
+func (f *cacheFiller) addOutputs(cache *unspentCache, records []recordstore.Record) error {
+	query := f.reader.acquireLookup()
+	defer query.release()
+	query.uncachedIDs = query.uncachedIDs[:0]
+	for index := range records {
+		if isSpendable(&records[index]) {
+			query.uncachedIDs = append(query.uncachedIDs, records[index].ID)
+		}
+	}
+	latest, err := query.readRecords(query.uncachedIDs)
+	if err == nil {
+		cache.addRecords(f.tip, latest)
+	}
+	return err
 }
 
 type filterProbe struct {

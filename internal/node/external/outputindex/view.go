@@ -19,6 +19,8 @@ type view struct {
 	pin     *headertree.Node
 	window  spentWindow
 	headers *headertree.Tree
+	// filler is nil, except in an execution view whose pin is below the tip of cache.
+	filler *cacheFiller
 }
 
 func (v *view) Pin() external.BlockRef { return v.window.pin }
@@ -38,7 +40,7 @@ func (v *view) GetOutputs(outpoints []wire.OutPoint, outputs []external.Output) 
 		for _, outpoint := range chunk {
 			query.outpointIDs = append(query.outpointIDs, external.NewOutputID(outpoint))
 		}
-		probes, err := query.readThroughCache(v.cache, v.pin, query.outpointIDs)
+		probes, err := query.readThroughCache(v, query.outpointIDs)
 		if err != nil {
 			return err
 		}
@@ -58,7 +60,7 @@ func (v *view) GetOutputsByID(ids []external.OutputID, outputs []external.Output
 	query := v.reader.acquireLookup()
 	defer query.release()
 	for start := 0; start < len(ids); start += maxIDsPerRead {
-		probes, err := query.readThroughCache(v.cache, v.pin, ids[start:min(start+maxIDsPerRead, len(ids))])
+		probes, err := query.readThroughCache(v, ids[start:min(start+maxIDsPerRead, len(ids))])
 		if err != nil {
 			return err
 		}
@@ -116,7 +118,12 @@ func (v *view) ContainsBlock(blockHash chainhash.Hash) bool {
 	return node != nil && v.pin.Contains(node)
 }
 
-func (v *view) Release() { v.reader.release() }
+func (v *view) Release() {
+	v.reader.release()
+	if v.filler != nil {
+		v.filler.reader.release()
+	}
+}
 
 // spentWindow is the blockCount blocks up to pin.
 type spentWindow struct {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 var (
@@ -151,7 +152,7 @@ func measureHalfCachedLookups(b *testing.B, store *Store, workerCount, batchSize
 
 // fillMemory leaves the page cache half of the size of store.
 func fillMemory(b *testing.B, store *Store) {
-	byteCount := int(readAvailableMemory())
+	byteCount := int(process.ReadAvailableMemory())
 	for _, member := range store.current.listTables() {
 		byteCount -= len(member.data) / 2
 	}
@@ -160,7 +161,7 @@ func fillMemory(b *testing.B, store *Store) {
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, unix.Munmap(allocated)) })
 	}
-	store.directory.adviseReadahead(store.current.listTables(), readAvailableMemory())
+	store.directory.adviseReadahead(store.current.listTables(), process.ReadAvailableMemory())
 	runColdLookups(b, store, *coldBaseRecords*recordBytes/os.Getpagesize(), 4, 100) // It fills the page cache.
 }
 

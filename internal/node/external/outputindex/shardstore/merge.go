@@ -26,7 +26,8 @@ func getMergePolicy(isCatchingUp bool) mergePolicy {
 
 // ScheduleCompactions implements recordstore.Store. A compaction is the merge of one shard.
 func (s *Store) ScheduleCompactions(isCatchingUp bool) int {
-	shards, policy := s.current.shards, getMergePolicy(isCatchingUp)
+	// Runs that exceed memory turn lookups into disk reads, also after the catch-up, until a rotation has merged them.
+	shards, policy := s.current.shards, getMergePolicy(isCatchingUp && !s.directory.exceedsMemory.Load())
 	minCount := (len(shards)-1)/s.directory.MaxRotationCommits + 1
 	for count := range shards {
 		cost := max(shards[(s.nextShard+count)%len(shards)].base.recordCount, policy.minBaseRecords) / policy.rewritesPerRecord

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 // hasReadahead reports the kernel's flags of the mapping of mapped.
@@ -36,7 +37,7 @@ func TestTablesThatExceedMemoryHaveReadaheadOnlyDuringAScan(t *testing.T) {
 	require.NoError(t, store.Compact(config.ShardCount, isNeverObsolete))
 	base := store.current.shards[0].base
 	require.True(t, hasReadahead(t, base))
-	require.Less(t, readAvailableMemory(), uint64(math.MaxUint64))
+	require.Less(t, process.ReadAvailableMemory(), uint64(math.MaxUint64))
 
 	store.directory.adviseReadahead(store.current.listTables(), uint64(len(base.data))-1)
 	require.False(t, hasReadahead(t, base))
@@ -92,4 +93,19 @@ func TestScanWithoutReadaheadDoesNotFaultForEachPageOfARun(t *testing.T) {
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &after))
 	require.Equal(t, recordCount, visitedCount)
 	require.Less(t, int(after.Majflt-before.Majflt), recordCount*recordBytes/os.Getpagesize()/2)
+}
+
+func TestCatchUpTradesSpaceForWritesOnlyWhileTheTablesFitInMemory(t *testing.T) {
+	config := newConfig()
+	config.ShardCount = 256
+	store := openStore(t, config)
+	defer store.Close()
+	countCompactions := func(isCatchingUp bool) int {
+		store.mergeBudget = 32 * 16_000 // The records of one flush of full blocks.
+		return store.ScheduleCompactions(isCatchingUp)
+	}
+	store.directory.MaxRotationCommits = config.ShardCount
+	require.Less(t, countCompactions(true), countCompactions(false))
+	store.directory.exceedsMemory.Store(true)
+	require.Equal(t, countCompactions(false), countCompactions(true))
 }

@@ -32,6 +32,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 // maxWorkerCount bounds the shards that are loaded, indexed or merged at once.
@@ -84,7 +85,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	directory.adviseReadahead(store.current.listTables(), readAvailableMemory())
+	directory.adviseReadahead(store.current.listTables(), process.ReadAvailableMemory())
 	return store, nil
 }
 
@@ -225,7 +226,7 @@ func (s *Store) publishShards(shards []shard, nextShard int, metadata []byte) er
 		next.Release()
 		return fmt.Errorf("write manifest: %w", err)
 	}
-	s.directory.adviseReadahead(next.listTables(), readAvailableMemory())
+	s.directory.adviseReadahead(next.listTables(), process.ReadAvailableMemory())
 	// Releasing the tables after their deletion leaves the work of freeing them to unmapFile.
 	defer s.current.Release()
 	s.current, s.nextShard, s.metadata = next, nextShard, metadata

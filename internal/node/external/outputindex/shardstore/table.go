@@ -16,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/prefetch"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 const tableSuffix = ".table"
@@ -73,6 +74,9 @@ func (d *directory) openTable(description tableDescription) (*table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map table %s: %w", path, err)
 	}
+	if result.isMapped {
+		process.ReservePageCache(size)
+	}
 	return result, nil
 }
 
@@ -103,6 +107,7 @@ func releaseTables(tables ...*table) {
 }
 
 func (t *table) unmapFile() {
+	process.ReservePageCache(-len(t.data))
 	if err := unix.Munmap(t.data); err != nil {
 		panic(fmt.Sprintf("unmap table %d: %v", t.description.Number, err))
 	}

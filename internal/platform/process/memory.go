@@ -1,4 +1,4 @@
-package shardstore
+package process
 
 import (
 	"io/fs"
@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// readAvailableMemory returns the bytes to which the page cache can grow, or no limit if they are unknown.
-func readAvailableMemory() uint64 {
+// ReadAvailableMemory returns the bytes to which the page cache can grow, or no limit if they are unknown.
+func ReadAvailableMemory() uint64 {
 	available := uint64(math.MaxUint64)
 	procFS, err := procfs.NewDefaultFS()
 	if err != nil {

@@ -1,4 +1,4 @@
-package shardstore
+package process
 
 import (
 	"math"

@@ -1,0 +1,62 @@
+package process
+
+import (
+	"context"
+	"math"
+	"runtime/metrics"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+func TestGarbageGetsHalfOfTheMemoryThatTheReservedFilesLeave(t *testing.T) {
+	for name, test := range map[string]struct {
+		usage                memoryUsage
+		maxPercent, expected int
+	}{
+		"unknown memory":            {memoryUsage{liveBytes: 100, availableBytes: math.MaxUint64, reservedBytes: 900}, 200, 200},
+		"before the first cycle":    {memoryUsage{availableBytes: 1000}, 100, 100},
+		"ample memory":              {memoryUsage{liveBytes: 100, availableBytes: 1300, reservedBytes: 900}, 200, 200},
+		"short memory":              {memoryUsage{liveBytes: 100, availableBytes: 1000, reservedBytes: 900}, 200, 50},
+		"the same, with garbage":    {memoryUsage{liveBytes: 100, garbageBytes: 200, availableBytes: 800, reservedBytes: 900}, 200, 50},
+		"files exceed memory":       {memoryUsage{liveBytes: 100, availableBytes: 100, reservedBytes: 900}, 200, minGCPercent},
+		"no files, and no memory":   {memoryUsage{liveBytes: 100}, 100, minGCPercent},
+		"lower GOGC of an operator": {memoryUsage{liveBytes: 100}, 10, 10},
+		"GOGC=off":                  {memoryUsage{liveBytes: 100, reservedBytes: 900}, -1, -1},
+	} {
+		require.Equal(t, test.expected, test.usage.selectGCPercent(test.maxPercent), name)
+	}
+}
+
+func waitForGCPercent(t *testing.T, expected int) {
+	require.Eventually(t, func() bool {
+		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		metrics.Read(samples)
+		return int(samples[0].Value.Uint64()) == expected
+	}, time.Minute, 10*time.Millisecond, "GOGC did not become %d", expected)
+}
+
+func TestRelaxedCollectorYieldsToTheReservedPageCache(t *testing.T) {
+	initialPercent := getInitialGCPercent()
+	if ReadAvailableMemory() == math.MaxUint64 || initialPercent <= minGCPercent {
+		t.Skipf("the available memory is unknown, or GOGC is %d", initialPercent)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var pacing errgroup.Group
+	pacing.Go(func() error { return PaceCollector(ctx) })
+	SetGCRelaxed(true)
+	defer SetGCRelaxed(false)
+	waitForGCPercent(t, 2*initialPercent)
+
+	ReservePageCache(math.MaxInt)
+	waitForGCPercent(t, minGCPercent)
+	ReservePageCache(-math.MaxInt)
+	waitForGCPercent(t, 2*initialPercent)
+
+	cancel()
+	require.NoError(t, pacing.Wait())
+	waitForGCPercent(t, initialPercent)
+}
