@@ -177,6 +177,9 @@ func (m *Machine) sendQueued(now, deadline time.Time) time.Time {
 		}
 		var items [][]byte
 		var held []*entry
+		if !m.isValidator(m.config.Self) {
+			sortByRank(r.queue) // Its rate is limited, so the order decides what waits.
+		}
 		for _, e := range r.queue {
 			if e.account == nil || m.isOrdered(e) {
 				continue

@@ -24,6 +24,8 @@ type Readiness struct {
 	validators []pinapi.ValidatorReadiness
 	// The end of the current epoch needs endQuorum of its validators. endVoterCount of them are known to be current.
 	endVoterCount, endQuorum int
+	// removesKey is set if the change lacks the identity key of a current validator, whose node may then be retired.
+	removesKey bool
 }
 
 // ProbeValidators makes the node admit the new validators of change as followers, and ask each validator for its
@@ -38,6 +40,9 @@ func (o *Operator) ProbeValidators(ctx context.Context, change *protocol.Network
 	if err != nil {
 		return readiness, err
 	}
+	readiness.removesKey = slices.ContainsFunc(o.Validators, func(current protocol.NamedValidator) bool {
+		return !slices.ContainsFunc(change.Validators, func(next protocol.NamedValidator) bool { return slices.Equal(next.IdentityKey, current.IdentityKey) })
+	})
 	readiness.endVoterCount, readiness.endQuorum = o.countEndVoters(readiness), o.Network.ValidatorSet.Quorum()
 	if readiness.endVoterCount >= readiness.endQuorum {
 		return readiness, nil
@@ -116,14 +121,14 @@ func (r Readiness) CountReady() (count int) {
 }
 
 // CheckQuorum returns an error that wraps ErrNoQuorum unless a quorum of the new validators is ready, and a quorum
-// of the current ones can end their epoch. Some validator must also hold the blocks that any other one is fetching.
+// of the current ones can end their epoch. If a key leaves, some validator must also hold the blocks that any other one is fetching.
 func (r Readiness) CheckQuorum() error {
 	validatorCount := len(r.change.Validators)
 	if count, expected := r.CountReady(), quorum.ComputeQuorum(validatorCount); count < expected {
 		return fmt.Errorf("%w: %d of %d are ready, expected at least %d", ErrNoQuorum, count, validatorCount, expected)
 	}
 	for index, state := range r.validators {
-		if state.MissingBlockCount > 0 && !r.hasHistoryHolder(state.RetainedBlocks) {
+		if r.removesKey && state.MissingBlockCount > 0 && !r.hasHistoryHolder(state.RetainedBlocks) {
 			return fmt.Errorf("%w: %s lacks %d blocks, and every ready validator retains fewer than it does", ErrNoQuorum, r.change.Validators[index].Name, state.MissingBlockCount)
 		}
 	}

@@ -20,6 +20,8 @@ func TestPruningValidatorsDoNotHoldTheHistoryThatAnotherOneFetches(t *testing.T)
 			change:     &protocol.NetworkChange{Validators: make([]protocol.NamedValidator, 4)},
 			validators: []pinapi.ValidatorReadiness{ready, ready, ready, fetching},
 		}
+		require.NoError(t, readiness.CheckQuorum(), "every validator stays")
+		readiness.removesKey = true
 		require.ErrorIs(t, readiness.CheckQuorum(), test.expected, "%+v", test)
 	}
 }

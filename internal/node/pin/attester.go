@@ -14,7 +14,7 @@ const (
 	// maxAttestedHeaders bounds the consecutive successors that a validator attests at once, and the votes of one message.
 	maxAttestedHeaders = 32
 	// maxAttestedSpan is the number of lowest successors of which a validator attests every maxAttestedHeaders-th, so that
-	// a long stall clears in few moves. With the default rules, every anchor can still be claimed at one of those pins.
+	// a long stall clears in few moves. A smaller spent window lowers it, so that every anchor can still be claimed at one of those pins.
 	maxAttestedSpan = 31 * maxAttestedHeaders
 	// votesPerValidator holds an honest validator's attestations for both live slots, on several branches.
 	votesPerValidator = 16 * maxAttestedHeaders
@@ -105,8 +105,9 @@ func (a *Attester) listSuccessors(pin protocol.Pin, tip *headertree.Node) []*hea
 	candidateCount := int(tip.Height()) - int(a.network.External.PinLag) - int(pin.Height)
 	getCandidate := func(index int) *headertree.Node { return tip.Ancestor(pin.Height + 1 + external.Height(index)) }
 	first := sort.Search(candidateCount, func(index int) bool { return getCandidate(index).Ref().IsSuccessorOf(pin.BlockRef) })
+	span := max(maxAttestedHeaders, min(maxAttestedSpan, int(a.network.External.SpentWindow-a.network.External.ConfirmationDepth)))
 	var successors []*headertree.Node
-	for index := first; index < min(candidateCount, first+maxAttestedSpan); index++ {
+	for index := first; index < min(candidateCount, first+span); index++ {
 		if distance := index - first + 1; distance <= maxAttestedHeaders || distance%maxAttestedHeaders == 0 {
 			successors = append(successors, getCandidate(index))
 		}

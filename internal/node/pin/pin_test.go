@@ -316,3 +316,9 @@ func TestPinRecoversFromALongStallInFewMoves(t *testing.T) {
 	}
 	require.Equal(t, getLaggedPin(c.tips[2], 0), c.finalized.Pin)
 }
+
+func TestPinMoveLeavesEverySkippedAnchorInTheSpentWindow(t *testing.T) {
+	c := newCluster(t, protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.External.SpentWindow = 100 }))
+	successors := c.attesters[0].listSuccessors(c.finalized.Pin, c.mineBlocks(c.tree.Genesis(), 200))
+	require.EqualValues(t, 64, successors[len(successors)-1].Height()-c.finalized.Pin.Height)
+}
