@@ -13,3 +13,6 @@ One move to the tip was rejected: it would pass the spent window, and conflictin
 **Cost.** Up to 62 signatures for a move instead of 32. The time to download and index the other branch remains.
 
 **Test.** `TestPinRecoversFromALongStallInFewMoves`, which failed without the added attestations.
+
+**Regression.** An independent model tester (core) set `spent_window` to 256: one move of 992 blocks then skipped four conflicting anchors, because a claim must be within that window of the pin.
+A move now covers at most `spent_window` less `confirmation_depth` blocks (`TestPinMoveLeavesEverySkippedAnchorInTheSpentWindow`).
