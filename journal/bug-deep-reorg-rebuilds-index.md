@@ -1,14 +1,17 @@
-# A deep reorg rebuilds the output index (open)
+# A deep reorg rebuilt the output index
 
 Found by an independent model tester (external view).
 
-**Symptom.** After a reorg deeper than `spent_window + 256`, every validator indexes the external chain again from height 1. The pin stalled for 87 s on a chain of 8,600 empty blocks. Local blocks continue, and no answer is wrong.
+**Symptom.** After a reorg deeper than `spent_window + 256`, every validator indexed the external chain again from height 1. The pin stalled for 87 s on a chain of 8,600 empty blocks. Local blocks continued, and no answer was wrong.
 
-**Cause.** The index has deleted the records that were spent before that depth. The bodies of the old branch name those outputs, but not their values, scripts or heights.
+**Cause.** The index had deleted the records that were spent before that depth. The bodies of the old branch name those outputs, but not their values, scripts or heights.
 
-**Not fixed.** Two designs were considered, and neither was built:
+**Fix.** Each merge saves the versions that it deletes in an undo file, which is durable before the deletion is. For a fork below the floor, the index writes the newest files back, then lowers the floor in one commit, and holds it until the old chain is no longer needed. A branch that the floor once truncated is never extended again, because it has stale records above its tip.
 
-- Keeping every spent record adds about 0.8 MB for each full block to tables that merges rewrite again and again.
-- An undo file for each pinned block needs a floor that can fall during merges and across crashes. A node that started from a snapshot or an upgrade would lack the files, and still rebuild.
+Two other designs were rejected. Keeping every spent record in the tables makes each merge rewrite them. Undo data for each block misses the versions that a repeated txid or another branch supersedes.
 
-**Test.** `TestDeepReorgNeedsNoBodyBelowItsFork`, an expected failure.
+**Cost.** 96 bytes of disk for each spent output, or 0.8 MB for a full block, and one synced file for each merge step. The catalog has two optional fields, and its format version is unchanged.
+
+**Still open.** A node that prunes keeps no undo files, because they grow without bound. It still rebuilds, as does a node whose log starts above the fork, after a snapshot or an upgrade. `TestDeepReorgOnAPruningNodeNeedsNoBodyBelowItsFork` is an expected failure.
+
+**Test.** `TestDeepReorgNeedsNoBodyBelowItsFork`, which failed without the log. `TestRepeatedDeepReorgsGiveSameAnswers` compares random reorgs with the naive view, and `TestCrashAtAnyWriteKeepsTheUndoLogComplete` crashes at each write. In the tester's scenario each validator now downloads 401 bodies, and the pin moves after 4 s.

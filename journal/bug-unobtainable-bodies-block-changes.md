@@ -12,4 +12,4 @@ Comparing the counts of the new validators with those of the current ones was re
 
 **Cost.** If the only holder is offline for over a minute, the count does not show those bodies. They are on the best external chain, so an unpruned peer supplies them.
 
-**Test.** `TestPinnedBackfillIsBlockedOnlyWhileNoSourceHasTheBody`.
+**Test.** `TestPinnedBackfillIsBlockedOnlyWhileNoSourceHasTheBody`. It failed when failures were not counted, and when none were required.

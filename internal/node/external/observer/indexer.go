@@ -71,6 +71,11 @@ func (x *indexer) connectBatch(ctx context.Context, batch []indexTask) error {
 	if err := x.store.Sync(); err != nil {
 		return err
 	}
+	if first := batch[0]; !x.index.HasBlock(first.node.Parent()) {
+		if err := x.index.LowerFloor(ctx, first.target); err != nil && !errors.Is(err, errkind.ErrUnavailable) {
+			return fmt.Errorf("restore the output index at external block %s: %w", first.node.Parent().Ref(), err)
+		}
+	}
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	var results []chan preparedBlock

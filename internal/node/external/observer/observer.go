@@ -65,6 +65,7 @@ type Config struct {
 	GenesisPin  external.BlockRef
 	// RetainsPinnedBodies makes the pruning of the pinned chain count from GenesisPin. A reorg of any
 	// depth can orphan a pinned body, which a replay then needs and external peers no longer serve.
+	// The index then also keeps the undo log for those blocks.
 	RetainsPinnedBodies bool
 	// Archive disables the pruning of bodies.
 	Archive bool
@@ -152,14 +153,17 @@ func (o *Observer) loadStores() error {
 	if o.headers, err = loadHeaderChain(o.store, o.config); err != nil {
 		return err
 	}
-	o.index, err = outputindex.Open(outputindex.Config{
+	indexConfig := outputindex.Config{
 		Directory:   o.config.IndexDirectory,
 		SpentWindow: o.config.SpentWindow,
 		Params:      o.config.Params,
 		Headers:     o.Headers(),
 		Logger:      o.config.Logger,
-	})
-	if err != nil {
+	}
+	if o.config.RetainsPinnedBodies {
+		indexConfig.MinUndoHeight = &o.config.GenesisPin.Height
+	}
+	if o.index, err = outputindex.Open(indexConfig); err != nil {
 		return fmt.Errorf("open output index: %w", err)
 	}
 	o.scheduler = newScheduler(o.Headers(), o.store, o.index, len(o.config.Peers), o.config.GenesisPin)

@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -37,6 +38,8 @@ type effects struct {
 type indexTask struct {
 	node *headertree.Node
 	mode outputindex.Mode
+	// target is the tip of the branch that needs node.
+	target *headertree.Node
 }
 
 // planStep applies timeouts and the fork choice, and assigns missing bodies to sources.
@@ -108,8 +111,8 @@ func (s *scheduler) lacksBody(node *headertree.Node) bool { return !s.bodies.Has
 // listNextBlocks returns the blocks whose bodies b needs next, lowest first, and whether the index
 // should connect them.
 //
-// Connecting from below the index's undo data starts a rebuild. A branch must not cause one unless
-// it can still be pinned and its bodies exist.
+// Connecting from below the index's floor lowers it, or else starts a rebuild. A branch must not
+// cause either unless it can still be pinned and its bodies exist.
 func (s *scheduler) listNextBlocks(b *branch, tip *headertree.Node) (nodes []*headertree.Node, connectable bool) {
 	if b.kind == damaged {
 		return []*headertree.Node{tip}, false
@@ -131,6 +134,9 @@ func (s *scheduler) listNextBlocks(b *branch, tip *headertree.Node) (nodes []*he
 		if replacement := s.listReplacementBlocks(tip); slices.ContainsFunc(replacement, s.lacksBody) {
 			return replacement, false
 		}
+	}
+	if base.Height() == 0 {
+		base = cmp.Or(s.index.FindRestorableFork(tip), base)
 	}
 	nodes = headertree.ListPath(base, tip.Ancestor(min(tip.Height(), base.Height()+downloadWindow)))
 	if s.isExecutionCaughtUp || b.kind == certified || (b.kind == announced && s.outweighsTipChain(tip)) {
@@ -185,7 +191,7 @@ func (s *scheduler) planIndexBatch() []indexTask {
 			if b.kind == certified || b.kind == orphaned || (executedPin != nil && executedPin.Contains(node)) {
 				mode = outputindex.Certified
 			}
-			batch = append(batch, indexTask{node, mode})
+			batch = append(batch, indexTask{node, mode, tip})
 		}
 		if len(batch) > 0 {
 			return batch

@@ -30,6 +30,38 @@ func (h *harness) executePastUndoData() *externaltest.Block {
 	return pin
 }
 
+// countFirstBlockRequestsInDeepReorg starts the observer, and replaces a pinned chain whose fork is below the floor of the index.
+func (h *harness) countFirstBlockRequestsInDeepReorg() int {
+	h.startObserver()
+	h.executePastUndoData()
+	first := h.base.Ancestor(1)
+	h.waitUntil("block 1 is pruned", func() bool { return !h.holdsBody(first) })
+	requestCount := h.fakePeers[0].CountRequests(first)
+	tip := h.chain.MineEmptyBlocks(h.base, 610)
+	h.advanceTip(tip)
+	h.requireView(tip)
+	return h.fakePeers[0].CountRequests(first) - requestCount
+}
+
+func TestDeepReorgNeedsNoBodyBelowItsFork(t *testing.T) {
+	h := newHarness(t, 1)
+	h.nextConfig.RetainsPinnedBodies = true
+	require.Zero(t, h.countFirstBlockRequestsInDeepReorg())
+}
+
+func TestDeepReorgWithoutItsUndoFilesRebuildsTheIndex(t *testing.T) {
+	h := newHarness(t, 1)
+	h.nextConfig.RetainsPinnedBodies = true
+	h.startObserver()
+	h.executePastUndoData()
+	h.stopObserver()
+	require.NoError(t, os.RemoveAll(filepath.Join(h.nextConfig.IndexDirectory, "undo")))
+	h.startObserver()
+	tip := h.chain.MineEmptyBlocks(h.base, 610)
+	h.advanceTip(tip)
+	h.requireView(tip)
+}
+
 func (h *harness) damageFile(path string, offset int64) {
 	file, err := h.filesystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(h.t, err)

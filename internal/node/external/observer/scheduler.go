@@ -62,6 +62,7 @@ type bodySet interface {
 
 type connectedSet interface {
 	FindConnectedAncestor(node *headertree.Node) *headertree.Node
+	FindRestorableFork(node *headertree.Node) *headertree.Node
 }
 
 // scheduler decides which bodies to request, which blocks to index, and the tip. It has no I/O,

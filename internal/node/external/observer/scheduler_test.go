@@ -56,6 +56,8 @@ func (s *simulation) FindConnectedAncestor(node *headertree.Node) *headertree.No
 	return node
 }
 
+func (s *simulation) FindRestorableFork(*headertree.Node) *headertree.Node { return nil }
+
 func (s *simulation) addHeaders(tip *externaltest.Block) *headertree.Node {
 	nodes, err := s.headers.AddHeaders(tip.ListHeadersAbove(0))
 	require.NoError(s.t, err)

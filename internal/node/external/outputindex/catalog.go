@@ -26,6 +26,9 @@ type generation struct {
 	// expiryHeight is the height of the oldest view above which the generation is dropped. Each
 	// flush raises it, so only a replaced generation or an abandoned rebuild expires.
 	expiryHeight external.Height
+	// undo is nil unless the floor can be lowered, and hold unless it has been.
+	undo *undoLog
+	hold *floorHold
 }
 
 // branch holds the ancestors of tip from firstHeight on.
@@ -62,11 +65,15 @@ func (c catalog) findAncestor(target *headertree.Node) *headertree.Node {
 }
 
 // selectBranch returns the branch that stores a child of parent: the one that ends at parent, or a
-// new one.
+// new one. A branch that another one continues was truncated, and may have stale records above its tip.
 func (c catalog) selectBranch(parent *headertree.Node) recordstore.BranchID {
 	if index := c.findGeneration(parent); index >= 0 {
-		for _, candidate := range c.generations[index].branches {
-			if candidate.tip.Hash() == parent.Hash() {
+		branches := c.generations[index].branches
+		isContinued := slices.ContainsFunc(branches, func(candidate branch) bool {
+			return candidate.firstHeight == parent.Height()+1 && candidate.tip.Contains(parent)
+		})
+		for _, candidate := range branches {
+			if candidate.tip.Hash() == parent.Hash() && !isContinued {
 				return candidate.id
 			}
 		}
@@ -100,13 +107,20 @@ func (c catalog) dropGenerations(shouldDrop func(generation) bool) catalog {
 	return c
 }
 
-// raiseFloors returns c with each floor as close to target as the generation's blocks reach.
+// raiseFloors returns c with each floor that has no hold as close to target as the generation's blocks reach.
 func (c catalog) raiseFloors(target *headertree.Node) catalog {
-	c.generations = slices.Clone(c.generations)
-	for index, candidate := range c.generations {
-		if floor := candidate.findFork(target); floor.Height() > candidate.floor.Height() {
-			c.generations[index] = candidate.raiseFloor(floor)
+	return c.editGenerations(func(edited *generation) {
+		if floor := edited.findFork(target); floor.Height() > edited.floor.Height() && edited.hold == nil {
+			*edited = edited.raiseFloor(floor)
 		}
+	})
+}
+
+// editGenerations returns c after a call of edit for each generation.
+func (c catalog) editGenerations(edit func(*generation)) catalog {
+	c.generations = slices.Clone(c.generations)
+	for index := range c.generations {
+		edit(&c.generations[index])
 	}
 	return c
 }
@@ -128,7 +142,6 @@ func (g generation) findFork(target *headertree.Node) *headertree.Node {
 }
 
 // raiseFloor returns g without the blocks that are neither ancestors nor descendants of floor.
-// A truncated branch ends below floor, so it is never extended over its stale records.
 func (g generation) raiseFloor(floor *headertree.Node) generation {
 	var retained []branch
 	for _, candidate := range g.branches {

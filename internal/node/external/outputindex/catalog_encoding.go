@@ -26,6 +26,13 @@ type storedGeneration struct {
 	Floor        chainhash.Hash  `json:"floor"`
 	Branches     []storedBranch  `json:"branches"`
 	ExpiryHeight external.Height `json:"expiry_height"`
+	Undo         *undoLog        `json:"undo,omitempty"`
+	Hold         *storedHold     `json:"hold,omitempty"`
+}
+
+type storedHold struct {
+	Target       chainhash.Hash  `json:"target"`
+	ExpiryHeight external.Height `json:"expiry_height"`
 }
 
 type storedBranch struct {
@@ -40,7 +47,10 @@ func encodeCatalog(source catalog) ([]byte, error) {
 		NextBranch:    source.nextBranch,
 	}
 	for _, entry := range source.generations {
-		encoded := storedGeneration{Floor: entry.floor.Hash(), ExpiryHeight: entry.expiryHeight}
+		encoded := storedGeneration{Floor: entry.floor.Hash(), ExpiryHeight: entry.expiryHeight, Undo: entry.undo}
+		if entry.hold != nil {
+			encoded.Hold = &storedHold{entry.hold.target.Hash(), entry.hold.expiryHeight}
+		}
 		for _, member := range entry.branches {
 			encoded.Branches = append(encoded.Branches, storedBranch{member.id, member.firstHeight, member.tip.Hash()})
 		}
@@ -87,7 +97,11 @@ func (g storedGeneration) resolveHeaders(headers *headertree.Tree) (generation, 
 		}
 		return node
 	}
-	result := generation{floor: getNode(g.Floor), expiryHeight: g.ExpiryHeight}
+	result := generation{floor: getNode(g.Floor), expiryHeight: g.ExpiryHeight, undo: g.Undo}
+	// The header of a target need not be durable, and no answer depends on the hold.
+	if g.Hold != nil && headers.Get(g.Hold.Target) != nil {
+		result.hold = &floorHold{headers.Get(g.Hold.Target), g.Hold.ExpiryHeight}
+	}
 	for _, member := range g.Branches {
 		result.branches = append(result.branches, branch{member.ID, member.FirstHeight, getNode(member.Tip)})
 	}

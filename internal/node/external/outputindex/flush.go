@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
@@ -60,14 +59,19 @@ func (x *Index) waitForFlush() {
 
 func (x *Index) runFlush(pacing context.Context, previous catalog, deltas []*delta, executedPin *headertree.Node) {
 	err := x.flushDeltas(pacing, previous, deltas, executedPin)
+	if err != nil {
+		err = fmt.Errorf("flush output index at block %s: %w", deltas[0].node.Ref(), err)
+	}
+	x.finishFlush(err)
+}
 
+// finishFlush admits the next writer of the store. A failure, unless nil, fails every later write.
+func (x *Index) finishFlush(failure error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.flushing = false
 	x.flushProgressed.Broadcast()
-	if err != nil {
-		x.failure = cmp.Or(x.failure, fmt.Errorf("flush output index at block %s: %w", deltas[0].node.Ref(), err))
-	}
+	x.failure = cmp.Or(x.failure, failure)
 }
 
 // flushDeltas moves deltas, which are consecutive and newest first, into the base, and then runs the
@@ -77,9 +81,7 @@ func (x *Index) flushDeltas(pacing context.Context, previous catalog, deltas []*
 	next := previous.addBlocks(parent, tip, x.limits.getExpiryHeight(tip, executedPin))
 	height := x.getOldestViewHeight(executedPin)
 	next = next.dropGenerations(func(candidate generation) bool { return candidate.expiryHeight < height })
-	if depth := external.Height(x.config.SpentWindow) + x.limits.viewMargin; height > depth {
-		next = next.raiseFloors(executedPin.Ancestor(height - depth))
-	}
+	next = x.advanceFloors(next, executedPin, height)
 	metadata, err := encodeCatalog(next)
 	if err != nil {
 		return err
@@ -91,14 +93,16 @@ func (x *Index) flushDeltas(pacing context.Context, previous catalog, deltas []*
 	x.cache.advanceTip(x.state.Load(), tip)
 	x.publishBase(next)
 
-	isObsolete := newRetentionRule(next).isObsolete
+	if err := x.removeUnusedUndoFiles(next); err != nil {
+		return err
+	}
 	for dueCount := x.store.ScheduleCompactions(pacing.Err() != nil); dueCount > 0; {
 		count := 1
 		if x.pauseFlush(pacing); pacing.Err() != nil {
 			count = min(dueCount, maxCompactionsPerStep)
 		}
 		dueCount -= count
-		if err := x.store.Compact(count, isObsolete); err != nil {
+		if next, err = x.compactBase(next, count); err != nil {
 			return err
 		}
 		x.publishBase(next)

@@ -12,8 +12,9 @@
 // of the base are written under a new branch id: nothing is undone, and both branches stay readable.
 //
 // The floor trails the executed pin by the spent window plus a margin. Records that were already
-// spent at the floor, and branches that fork below it, are deleted lazily. A chain that forks below
-// the floor is connected again from genesis, as a second generation beside the first.
+// spent at the floor, and branches that fork below it, are deleted lazily. For a chain that forks below
+// the floor, LowerFloor restores the deleted records from the undo log. Where that log does not reach,
+// the chain is connected again from genesis, as a second generation beside the first.
 //
 // Invariants:
 //   - An answer is a function of the pin and the spent window. It does not depend on the connection
@@ -67,6 +68,8 @@ type Config struct {
 	// Headers holds the header of every block that was connected before Open.
 	Headers *headertree.Tree
 	Logger  *slog.Logger
+	// MinUndoHeight is the lowest fork that the undo log must serve. Nil disables the log, which grows without bound.
+	MinUndoHeight *external.Height
 }
 
 // Index is the output index. It is safe for concurrent use.
@@ -75,6 +78,8 @@ type Index struct {
 	limits limits
 	store  recordstore.Store
 	cache  *unspentCache
+	// undoStore is store, or nil if that has no undo files.
+	undoStore *shardstore.Store
 	// state is replaced under mutex and read without it. It is nil after Close.
 	state atomic.Pointer[state]
 	// retainedHeight is nil before RetainViews. orphanedDeltas is the cache of GetHistoricalView.
@@ -134,6 +139,7 @@ func newIndex(config Config, limits limits, store recordstore.Store) (*Index, er
 	index := &Index{config: config, limits: limits, store: store, executedPin: config.Headers.Genesis()}
 	index.orphanedDeltas = lru.NewCache[chainhash.Hash, *delta](limits.maxUnflushedBlocks)
 	index.cache = newUnspentCache(limits.cacheChunkBits, config.Headers.Genesis())
+	index.undoStore, _ = store.(*shardstore.Store)
 	index.flushProgressed.L = &index.mutex
 	index.state.Store(&state{catalog: catalog, base: newSharedSnapshot(store.NewSnapshot())})
 	return index, nil
@@ -163,7 +169,7 @@ func (x *Index) HasBlock(node *headertree.Node) bool {
 
 // FindConnectedAncestor returns the highest connected block on the chain that ends at target.
 // Connecting the blocks above it makes target available. The result is the genesis block if
-// target forks below the floor; the index is then rebuilt while existing blocks stay available.
+// target forks below the floor; without LowerFloor, the index is then rebuilt while existing blocks stay available.
 func (x *Index) FindConnectedAncestor(target *headertree.Node) *headertree.Node {
 	current := x.state.Load()
 	if current == nil {

@@ -29,18 +29,21 @@ type limits struct {
 	shardCount, maxRotationCommits int
 	// cacheChunkBits gives the unspentCache cacheChunkCount<<cacheChunkBits records. 2 million take 208 MiB.
 	cacheChunkBits int
+	// restoreBatchVersions is the number of versions from undo files after which LowerFloor commits them.
+	restoreBatchVersions int
 }
 
 func getDefaultLimits() limits {
 	return limits{
-		retainedBlocks:     16,
-		minFlushBlocks:     32,
-		maxUnflushedBlocks: MaxUnflushedBlocks,
-		viewMargin:         256,
-		maxFlushPause:      8 * time.Second,
-		shardCount:         256,
-		maxRotationCommits: 128,
-		cacheChunkBits:     11,
+		retainedBlocks:       16,
+		minFlushBlocks:       32,
+		maxUnflushedBlocks:   MaxUnflushedBlocks,
+		viewMargin:           256,
+		maxFlushPause:        8 * time.Second,
+		shardCount:           256,
+		maxRotationCommits:   128,
+		cacheChunkBits:       11,
+		restoreBatchVersions: 1 << 19,
 	}
 }
 

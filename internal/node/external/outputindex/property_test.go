@@ -60,20 +60,26 @@ func drawBlockTree(t *rapid.T, chain *externaltest.Chain) []*externaltest.Block 
 	for range rapid.IntRange(3, 6).Draw(t, "branchCount") {
 		tip := rapid.SampledFrom(blocks).Draw(t, "fork")
 		for range 25 - rapid.IntRange(0, 24).Draw(t, "omittedBlockCount") {
-			var transactions []*wire.MsgTx
-			for range rapid.IntRange(0, 4).Draw(t, "transactionCount") {
-				transaction := pool[rapid.IntRange(0, len(pool)-1).Draw(t, "repeated")]
-				if rapid.IntRange(0, 3).Draw(t, "kind") < 3 {
-					transaction = drawTransaction(t, pool)
-					pool = slices.Insert(pool, 0, transaction)
-				}
-				transactions = append(transactions, transaction)
-			}
-			tip = chain.MineBlock(tip, transactions...)
-			blocks, pool = slices.Insert(blocks, 0, tip), append(pool, tip.Transactions[0])
+			tip, pool = drawBlock(t, chain, tip, pool)
+			blocks = slices.Insert(blocks, 0, tip)
 		}
 	}
 	return blocks
+}
+
+// drawBlock returns a child of parent, and pool with its new transactions.
+func drawBlock(t *rapid.T, chain *externaltest.Chain, parent *externaltest.Block, pool []*wire.MsgTx) (*externaltest.Block, []*wire.MsgTx) {
+	var transactions []*wire.MsgTx
+	for range rapid.IntRange(0, 4).Draw(t, "transactionCount") {
+		transaction := pool[rapid.IntRange(0, len(pool)-1).Draw(t, "repeated")]
+		if rapid.IntRange(0, 3).Draw(t, "kind") < 3 {
+			transaction = drawTransaction(t, pool)
+			pool = slices.Insert(pool, 0, transaction)
+		}
+		transactions = append(transactions, transaction)
+	}
+	block := chain.MineBlock(parent, transactions...)
+	return block, append(pool, block.Transactions[0])
 }
 
 func drawTransaction(t *rapid.T, pool []*wire.MsgTx) *wire.MsgTx {

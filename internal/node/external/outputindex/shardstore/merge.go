@@ -42,6 +42,11 @@ func (s *Store) ScheduleCompactions(isCatchingUp bool) int {
 
 // Compact implements recordstore.Store. It replaces each of the next count shards by one without runs.
 func (s *Store) Compact(count int, isObsolete recordstore.ObsoletePredicate) error {
+	return s.mergeShards(count, isObsolete, s.ReadMetadata)
+}
+
+// mergeShards calls prepareMetadata after the last call of isObsolete, and before the result is durable.
+func (s *Store) mergeShards(count int, isObsolete recordstore.ObsoletePredicate, prepareMetadata func() ([]byte, error)) error {
 	shards, bases := slices.Clone(s.current.shards), make([]*table, count)
 	defer releaseTables(bases...)
 	err := s.runWorkers(count, func(offset int) (err error) {
@@ -57,7 +62,11 @@ func (s *Store) Compact(count int, isObsolete recordstore.ObsoletePredicate) err
 	if err != nil {
 		return err
 	}
-	return s.publishShards(shards, (s.nextShard+count)%len(shards), s.metadata)
+	metadata, err := prepareMetadata()
+	if err != nil {
+		return err
+	}
+	return s.publishShards(shards, (s.nextShard+count)%len(shards), metadata)
 }
 
 type addVersionFunc func(*recordstore.Record, recordstore.BranchID) error

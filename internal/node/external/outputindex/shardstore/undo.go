@@ -1,0 +1,129 @@
+package shardstore
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/platform/durablefs"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+)
+
+const (
+	undoDirectoryName = "undo"
+	undoFooterBytes   = 16
+	undoBufferBytes   = 1 << 16
+)
+
+// UndoHeader describes an undo file, which holds versions that one compaction deleted. Integers are little-endian:
+//
+//	| encodedRecord, 96 each, in any order | number, 4 | floor height, 4 | record count, 4 | CRC-32C of these three, 4 |
+type UndoHeader struct {
+	Number uint32
+	// FloorHeight is that of the compaction. The store does not interpret it.
+	FloorHeight external.Height
+}
+
+func (h UndoHeader) encodeFooter(recordCount int) (footer []byte) {
+	for _, field := range []uint32{h.Number, uint32(h.FloorHeight), uint32(recordCount)} {
+		footer = binary.LittleEndian.AppendUint32(footer, field)
+	}
+	return appendChecksum(footer)
+}
+
+func (d *directory) getUndoPath(number uint32) string {
+	return d.FileSystem.PathJoin(d.getPath(undoDirectoryName), fmt.Sprintf("%010d.undo", number))
+}
+
+// CompactWithUndo is Compact that also replaces the metadata. The deleted versions for which
+// isSaved holds are durable in the undo file of header before the deletion is.
+func (s *Store) CompactWithUndo(count int, isObsolete recordstore.ObsoletePredicate, isSaved func(*recordstore.Version) bool, header UndoHeader, metadata []byte) (err error) {
+	fileSystem, directoryPath := s.directory.FileSystem, s.directory.getPath(undoDirectoryName)
+	if err := durablefs.CreateDirectory(fileSystem, directoryPath, 0o755); err != nil {
+		return err
+	}
+	file, err := fileSystem.Create(s.directory.getUndoPath(header.Number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	writer := &undoWriter{header: header, buffer: bufio.NewWriterSize(file, undoBufferBytes)}
+	return s.mergeShards(count, func(versions []recordstore.Version, index int) bool {
+		isDeleted := isObsolete(versions, index)
+		if isDeleted && isSaved(&versions[index]) {
+			writer.addVersion(&versions[index])
+		}
+		return isDeleted
+	}, func() ([]byte, error) {
+		return metadata, cmp.Or(writer.writeFooter(), file.Sync(), durablefs.SyncDirectory(fileSystem, directoryPath))
+	})
+}
+
+// undoWriter encodes an undo file. Calls of addVersion may be concurrent.
+type undoWriter struct {
+	header      UndoHeader
+	mutex       sync.Mutex
+	buffer      *bufio.Writer
+	encoded     encodedRecord
+	recordCount int
+}
+
+func (w *undoWriter) addVersion(version *recordstore.Version) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.encoded.encodeVersion(&version.Record, version.Branch)
+	binary.LittleEndian.PutUint32(w.encoded[checksumOffset:], w.encoded.computeChecksum(tableNumber(w.header.Number), w.recordCount))
+	w.recordCount++
+	_, _ = w.buffer.Write(w.encoded[:]) // buffer returns its first error again in writeFooter.
+}
+
+func (w *undoWriter) writeFooter() error {
+	_, err := w.buffer.Write(w.header.encodeFooter(w.recordCount))
+	return cmp.Or(err, w.buffer.Flush())
+}
+
+// ReadUndoFile returns what CompactWithUndo saved under number.
+func (s *Store) ReadUndoFile(number uint32) (UndoHeader, []recordstore.Version, error) {
+	file, err := s.directory.FileSystem.Open(s.directory.getUndoPath(number))
+	if err != nil {
+		return UndoHeader{}, nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return UndoHeader{}, nil, err
+	}
+	return decodeUndoFile(number, content)
+}
+
+func decodeUndoFile(number uint32, content []byte) (UndoHeader, []recordstore.Version, error) {
+	if len(content)%recordBytes != undoFooterBytes {
+		return UndoHeader{}, nil, errkind.Corruptf("undo file %d has the impossible length %d", number, len(content))
+	}
+	versions, footer := make([]recordstore.Version, len(content)/recordBytes), content[len(content)-undoFooterBytes:]
+	header := UndoHeader{Number: number, FloorHeight: external.Height(binary.LittleEndian.Uint32(footer[4:]))}
+	if string(footer) != string(header.encodeFooter(len(versions))) {
+		return UndoHeader{}, nil, errkind.Corruptf("the footer of undo file %d fails its checksum", number)
+	}
+	for index := range versions {
+		encoded := (*encodedRecord)(content[index*recordBytes:])
+		if binary.LittleEndian.Uint32(encoded[checksumOffset:]) != encoded.computeChecksum(tableNumber(number), index) {
+			return UndoHeader{}, nil, errkind.Corruptf("record %d of undo file %d fails its checksum", index, number)
+		}
+		encoded.decodeVersion(&versions[index])
+	}
+	return header, versions, nil
+}
+
+// RemoveUndoFiles deletes all undo files.
+func (s *Store) RemoveUndoFiles() error {
+	return s.directory.FileSystem.RemoveAll(s.directory.getPath(undoDirectoryName))
+}
