@@ -12,4 +12,4 @@ Refusing the file was rejected: the one clock that a starting node has may be th
 
 **Cost.** Such a network has no blocks before its genesis time.
 
-**Test.** `TestWaitForGenesisEndsAtTheGenesisTimeOrWithTheFirstBlock`, and `TestNoBlockPrecedesTheGenesisTime` with processes. The tester's script expects blocks at once, so it now times out; the second test replaces it.
+**Test.** `TestWaitForGenesisEndsAtTheGenesisTimeOrWithTheFirstBlock`, and `TestNoBlockPrecedesTheGenesisTime` with processes. Each failed without the wait. The tester's script expects blocks at once, so it now times out; the second test replaces it.
