@@ -6,7 +6,7 @@
 
 **Cause.** Its empty store looked like a lost one, so it waited for the replies of all three others.
 
-**Fix.** `pinchain init` records in the data directory, and beside the key, that the key which it has just generated is unused. The node deletes the record, durably, before consensus first runs. With the record, a new store has no lost votes.
+**Fix.** `pinchain init` records in the data directory, and beside the key, that the key which it has just generated is unused, and so does a follower that generates its own. The node deletes the record, durably, before consensus first runs. With the record, a new store has no lost votes.
 It names the ctime of a second file, which no copy preserves, so a restored backup of the whole directory does not revive it.
 
 **Failed attempt.** At first only the data directory had the record. An independent model tester (core) ran the node with another `data_directory`, lost that disk and returned to the default, which forked the chain. A record only beside the key would outlast a run with a read-only key directory. So both are required.
@@ -16,4 +16,4 @@ That applies to keys of the previous release, and to a key that moves to another
 
 **Cost.** Four small files until the first start.
 
-**Tests.** `TestKeyIsUnusedOnlyInItsOriginalDirectoryUntilConsensusRuns`, `TestKeyIsUsedAfterARunWithAnotherDataDirectoryOrKeyPath`, `TestInitializeNodeMarksOnlyANewKeyAsUnused`, `TestLossOfVotesOutlastsARestart`.
+**Tests.** `TestKeyIsUnusedOnlyInItsOriginalDirectoryUntilConsensusRuns`, `TestKeyIsUsedAfterARunWithAnotherDataDirectoryOrKeyPath`, `TestInitializeNodeMarksOnlyANewKeyAsUnused`, `TestKeyThatAFollowerGeneratesIsUnused`, `TestLossOfVotesOutlastsARestart`.

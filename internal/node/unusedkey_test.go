@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
@@ -41,4 +43,14 @@ func TestKeyIsUsedAfterARunWithAnotherDataDirectoryOrKeyPath(t *testing.T) {
 		require.NoError(t, edited.markKeyUsed())
 		require.False(t, original.IsKeyUnused(keys))
 	}
+}
+
+func TestKeyThatAFollowerGeneratesIsUnused(t *testing.T) {
+	config := newKeyConfig(t.TempDir())
+	config.GenesisFile, config.Follower.Upstream = filepath.Join(t.TempDir(), "genesis.json"), []string{"validator-0"}
+	config.Validators.PeerAddresses = []string{"127.0.0.1:1"}
+	require.NoError(t, configfile.WriteJSON(config.GenesisFile, protocoltest.NewFixture(t, 1).Network.Genesis, 0o600))
+	v := &validator{config: config, logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, v.loadIdentity())
+	require.True(t, config.IsKeyUnused(v.keyring.original))
 }

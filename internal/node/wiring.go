@@ -70,7 +70,9 @@ func (v *validator) loadIdentity() (err error) {
 	}
 	keys, err := loadKeys(v.config.KeyFile, v.network.IsDevnet())
 	if errors.Is(err, fs.ErrNotExist) && v.config.isFollower() {
-		keys, err = GenerateProductionKeyFile(v.config.KeyFile)
+		if keys, err = GenerateProductionKeyFile(v.config.KeyFile); err == nil {
+			err = v.config.MarkKeyUnused(keys)
+		}
 	}
 	if err != nil {
 		return err

@@ -21,7 +21,18 @@ const maxRetryInterval = 5 * time.Minute
 type backoff struct {
 	interval  time.Duration
 	retryTime time.Time
+	peerCount int
 }
+
+// observePeers makes b due if mesh has more peers than at the last call, because the new one may hold the history.
+func (b *backoff) observePeers(mesh *p2p.Mesh) {
+	previousCount := b.peerCount
+	if b.peerCount = len(mesh.ListConnectedPeers()) + len(p2p.Followers{Mesh: mesh}.ListConnectedPeers()); b.peerCount > previousCount {
+		b.retryTime = time.Time{}
+	}
+}
+
+func (b *backoff) resetInterval() { *b = backoff{peerCount: b.peerCount} }
 
 func (b *backoff) isDue() bool { return !time.Now().Before(b.retryTime) }
 
@@ -36,32 +47,26 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 	if err := s.backfillPreviousEpoch(ctx); err != nil {
 		return err
 	}
-	var (
-		retry     backoff
-		peerCount int
-	)
+	var retry backoff
 	for concurrency.Sleep(ctx, pollInterval) {
 		if s.config.Readiness.CheckCurrent() == nil {
 			if err := s.pruneHistory(); err != nil {
 				return err
 			}
 		}
-		previousPeerCount, mesh := peerCount, s.config.Mesh
-		if peerCount = len(mesh.ListConnectedPeers()) + len(p2p.Followers{Mesh: mesh}.ListConnectedPeers()); peerCount > previousPeerCount {
-			retry.retryTime = time.Time{} // The new peer may hold the history.
-		}
+		retry.observePeers(s.config.Mesh)
 		// A new validator may wait for hours to be admitted, which must not lengthen its retry interval.
 		// For a gap that blocks execution, the backoff applies only to the warning.
-		if peerCount == 0 || (!retry.isDue() && !s.needsSkippedPayload()) {
+		if retry.peerCount == 0 || (!retry.isDue() && !s.needsSkippedPayload()) {
 			continue
 		}
 		switch hasFetched, err := s.backfillGaps(ctx); {
 		case err == nil || ctx.Err() != nil:
-			retry = backoff{}
+			retry.resetInterval()
 		case !errors.Is(err, errkind.ErrUnavailable):
 			return err
 		case hasFetched:
-			retry = backoff{} // A peer has the history, and limits its rate.
+			retry.resetInterval() // A peer has the history, and limits its rate.
 		case retry.isDue():
 			retry.recordFailure()
 			s.config.Logger.Warn("no validator served the missing history", "pruned_by_all_up_to", s.pollPeerPruneLimit(ctx), "retry_in", retry.interval, "error", err)

@@ -11,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // orphanBackfill fetches the external blocks that the recorded reorgs removed from the pinned chain, and those
@@ -18,6 +19,9 @@ import (
 // installed a snapshot has none below its pin. It also lets the observer prune the bodies of all other forks.
 type orphanBackfill struct {
 	config Config
+	// getPruneLimit is Syncer.getPruneLimit.
+	getPruneLimit func() protocol.Height
+	retry         backoff
 	// incomplete has those of the first listedCount reorgs whose bodies may be missing.
 	incomplete    []system.Reorg
 	listedCount   uint64
@@ -37,7 +41,6 @@ func (b *orphanBackfill) countMissingBranches() uint64 {
 }
 
 func (b *orphanBackfill) run(ctx context.Context) error {
-	var retry backoff
 	for concurrency.Sleep(ctx, pollInterval) {
 		if err := b.pruneForkBodies(); err != nil {
 			return err
@@ -49,9 +52,11 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		if err := b.config.Observer.BackfillPinnedBodies(head.Payload.Pin.Hash); err != nil {
 			return err
 		}
+		b.retry.observePeers(b.config.Mesh)
+		b.dropPrunedReorgs()
 		if head.Payload.Pin.ReorgCount > b.listedCount {
-			retry = backoff{}
-		} else if len(b.incomplete) == 0 || !retry.isDue() {
+			b.retry.resetInterval()
+		} else if len(b.incomplete) == 0 || !b.retry.isDue() {
 			continue
 		}
 		if err := b.listReorgs(head); err != nil && !errors.Is(err, execution.ErrStatePruned) {
@@ -69,11 +74,18 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		b.incomplete = incomplete
 		b.completeCount.Store(b.listedCount - uint64(len(incomplete)))
 		if len(incomplete) > 0 && ctx.Err() == nil {
-			retry.recordFailure()
-			b.config.Logger.Warn("no validator served the bodies of some orphaned pins", "branches", len(incomplete), "retry_in", retry.interval)
+			b.retry.recordFailure()
+			b.config.Logger.Warn("no validator served the bodies of some orphaned pins", "branches", len(incomplete), "retry_in", b.retry.interval)
 		}
 	}
 	return ctx.Err()
+}
+
+// dropPrunedReorgs abandons the branches that no retained block pins. If all validators prune, their bodies may exist nowhere.
+func (b *orphanBackfill) dropPrunedReorgs() {
+	limit := b.getPruneLimit()
+	b.incomplete = slices.DeleteFunc(b.incomplete, func(reorg system.Reorg) bool { return reorg.LocalHeight <= limit })
+	b.completeCount.Store(b.listedCount - uint64(len(b.incomplete)))
 }
 
 // pruneForkBodies does nothing while an executed reorg is not yet listed.

@@ -110,7 +110,7 @@ type Syncer struct {
 // New registers with config.Mesh, which must not run yet.
 func New(config Config) *Syncer {
 	s := &Syncer{config: config, server: newServer(config), selector: routeSelector{route: config.Route}}
-	s.reporter.logger, s.orphans.config = config.Logger, config
+	s.reporter.logger, s.orphans.config, s.orphans.getPruneLimit = config.Logger, config, s.getPruneLimit
 	s.guard.startHeight = config.Payloads.Last().Load().Height
 	s.orphans.orphanedHeights = make(map[external.Height]bool)
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {

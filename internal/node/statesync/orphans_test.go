@@ -1,0 +1,43 @@
+package statesync
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/execution/system"
+)
+
+// completeOrphanBackfill runs that of a current validator with one incomplete reorg, whose retry is not due, until it is complete.
+func completeOrphanBackfill(h *harness, reorg system.Reorg, peerCount int) {
+	b := &h.servers[0].orphans
+	h.extendSource(1)
+	h.pin = h.source.External.MineBlock(h.source.External.MineBlock(h.source.External.Genesis))
+	require.NoError(h.t, b.config.Observer.AddCertifiedHeaders(h.pin.ListHeadersAbove(0)))
+	h.extendSource(2)
+	require.EqualValues(h.t, 1, h.source.GetHeadPayload().Pin.ReorgCount)
+	b.incomplete, b.listedCount, b.retry = []system.Reorg{reorg}, 1, backoff{retryTime: time.Now().Add(time.Hour), peerCount: peerCount}
+	h.cluster.Start()
+	var running sync.WaitGroup
+	h.t.Cleanup(running.Wait)
+	running.Go(func() { assert.ErrorIs(h.t, b.run(h.t.Context()), context.Canceled) })
+	require.Eventually(h.t, func() bool { return b.completeCount.Load() == 1 }, waitTimeout, 20*time.Millisecond)
+}
+
+func TestNewPeerEndsTheBackoffOfOrphanedBranches(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	completeOrphanBackfill(h, system.Reorg{LocalHeight: 1}, len(h.servers)-1)
+}
+
+func TestBranchOfPrunedBlocksIsNotMissing(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.servers[0].config.RetainedBlocks = 1
+	completeOrphanBackfill(h, system.Reorg{LocalHeight: 1, OldPinHash: chainhash.Hash{1}}, len(h.servers))
+}
