@@ -59,14 +59,22 @@ func (t *webSocketTransport) connectSocket(ctx context.Context) (*socket, error)
 	if err != nil {
 		return nil, err
 	}
+	s := startSocket(t.lifetime, connection)
+	t.current.Store(s)
+	return s, nil
+}
+
+// startSocket serves connection until it fails or ctx ends, and then closes it.
+func startSocket(ctx context.Context, connection *websocket.Conn) *socket {
 	s := &socket{connection: connection, requests: make(chan []byte, requestQueueLength)}
-	lifetime, endLifetime := context.WithCancelCause(t.lifetime)
+	lifetime, endLifetime := context.WithCancelCause(ctx)
 	s.lifetime = lifetime
+	connection.SetPongHandler(func(string) error { s.unansweredPingCount.Store(0); return nil })
 	context.AfterFunc(lifetime, func() { _ = connection.Close() })
 	go func() { endLifetime(s.writeRequests()) }()
 	go func() { endLifetime(s.readReplies()) }()
-	t.current.Store(s)
-	return s, nil
+	go func() { endLifetime(s.sendPings()) }()
+	return s
 }
 
 func (t *webSocketTransport) exchangeMessages(ctx context.Context, requestID uint64, request []byte) (_ *bytes.Buffer, err error) {
@@ -102,7 +110,8 @@ type socket struct {
 	lifetime context.Context
 	requests chan []byte
 	// replyChannels maps the id of each open request to a chan *bytes.Buffer of capacity 1.
-	replyChannels sync.Map
+	replyChannels       sync.Map
+	unansweredPingCount atomic.Int32
 }
 
 func (s *socket) writeRequests() error {
@@ -129,7 +138,7 @@ func (s *socket) readReplies() error {
 			return err
 		}
 		reply := replyBuffers.Get().(*bytes.Buffer)
-		if _, err := reply.ReadFrom(message); err != nil {
+		if _, err := reply.ReadFrom(progressReader{message, s}); err != nil {
 			return err
 		}
 		requestID, err := decodeReplyID(reply.Bytes())
