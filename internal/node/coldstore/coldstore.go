@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/time/rate"
 
@@ -72,6 +73,7 @@ type Store struct {
 	config      Config
 	movedHeight atomic.Uint64
 	failureLog  rate.Sometimes
+	directories directoryCache
 	// unmovable has the heights of the files for which the database lacks a record outside the gaps.
 	unmovable gaps.Set
 	// hasNewRecords is set from RecordBackfill until MoveRecords has cleared unmovable.
@@ -101,6 +103,7 @@ func Open(config Config) (*Store, error) {
 		}
 	}
 	s := &Store{config: config, failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	s.directories.entries = lru.NewBasicLRU[string, *zipDirectory](cachedDirectoryCount)
 	s.movedHeight.Store(movedHeight)
 	return s, nil
 }
@@ -115,7 +118,7 @@ func (s *Store) ReadMovedRecord(height protocol.Height) (record []byte, found bo
 		return nil, false, nil
 	}
 	heights := getFileHeights(height)
-	if record, err = s.readEntries(s.getPath(heights), gaps.Range{First: height, Last: height}); err != nil {
+	if record, err = s.readRecord(height); err != nil {
 		s.failureLog.Do(func() {
 			s.config.Logger.Error("cannot read old history: check sync.cold_directory, or copy the file from a backup or another node",
 				"path", s.getPath(heights), "error", err)

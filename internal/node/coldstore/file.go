@@ -105,21 +105,28 @@ func (s *Store) readEntries(path string, heights gaps.Range) (record []byte, err
 		return nil, err
 	}
 	defer file.Close()
+	directory, err := s.parseDirectory(file)
+	for height := heights.First; height <= heights.Last && err == nil; height++ {
+		record, err = readEntry(directory.archive, height)
+	}
+	return record, err
+}
+
+func (s *Store) parseDirectory(file vfs.File) (*zipDirectory, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	archive, err := zip.NewReader(file, info.Size())
+	directory := &zipDirectory{ReaderAt: file}
+	archive, err := zip.NewReader(directory, info.Size())
 	if err != nil {
 		return nil, err
 	}
 	if archive.Comment != s.getComment() || len(archive.File) != FileBlocks {
 		return nil, fmt.Errorf("file has comment %.200q and %d entries, expected %q and %d", archive.Comment, len(archive.File), s.getComment(), FileBlocks)
 	}
-	for height := heights.First; height <= heights.Last && err == nil; height++ {
-		record, err = readEntry(archive, height)
-	}
-	return record, err
+	directory.archive = archive
+	return directory, nil
 }
 
 func readEntry(archive *zip.Reader, height protocol.Height) ([]byte, error) {
