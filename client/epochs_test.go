@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // epochNode serves one receipt proof, the headers above its block, and the ends of epochs.
@@ -19,6 +21,8 @@ type epochNode struct {
 	proof   []byte
 	headers []*types.Header
 	epochs  []*protocoltest.Fixture
+	// servedHeaderCount may be nil.
+	servedHeaderCount *atomic.Int64
 }
 
 func (n epochNode) GetReceiptProof(common.Hash) []byte               { return n.proof }
@@ -28,6 +32,9 @@ func (n epochNode) GetHeaders(_, _ uint64) []hexutil.Bytes {
 	encodings := []hexutil.Bytes{}
 	for _, header := range n.headers {
 		encodings = append(encodings, protocol.MustEncodeRLP(header))
+	}
+	if n.servedHeaderCount != nil {
+		n.servedHeaderCount.Add(int64(len(encodings)))
 	}
 	return encodings
 }
@@ -83,21 +90,42 @@ func TestClientFollowsChangesAndExportsProofsThatVerifyOffline(t *testing.T) {
 	}
 }
 
+// endEpochAtHeader makes header the last one of the epoch of genesis, and returns the next epoch.
+func endEpochAtHeader(t *testing.T, genesis *protocoltest.Fixture, header *types.Header) *protocol.Network {
+	last := genesis.Network.GenesisPayload().NewLastChild(1, genesis.SignChange(protocoltest.DeriveKeys(10, 4)))
+	last.Height = protocol.Height(header.Number.Uint64())
+	header.MixDigest = last.Seal().Hash
+	next, err := genesis.Network.VerifyEnd(genesis.SignEnd(last.Seal(), header))
+	require.NoError(t, err)
+	return next
+}
+
+func TestResendOfAnEarlierEpochDoesNotDownloadEveryLaterHeader(t *testing.T) {
+	const laterBlockCount = 200
+	genesis := protocoltest.NewFixture(t, 4)
+	block, proof := proveBlock(t, genesis, 7)
+	headers, verifier := block.BuildHeaders(laterBlockCount), newVerifier(genesis.Network)
+	next := endEpochAtHeader(t, genesis, headers[laterBlockCount])
+	require.NoError(t, verifier.TrustCheckpoint(protocol.EncodeTrustedCheckpoint([]*protocol.Network{genesis.Network, next})))
+	node := epochNode{proof: proof, headers: headers[1:], servedHeaderCount: new(atomic.Int64)}
+	_, err := node.dialClient(t, verifier).SendTransactionVerified(t.Context(), block.Transactions[0])
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "downloaded headers", func(t testing.TB) {
+		require.Less(t, node.servedHeaderCount.Load(), int64(laterBlockCount/2), "downloaded headers")
+	})
+}
+
 func TestRetiredKeysForgeNoReceiptForAClientWithACheckpoint(t *testing.T) {
 	genesis := protocoltest.NewFixture(t, 4)
 	block, proof := proveBlock(t, genesis, 7)
-	keys, headers := protocoltest.DeriveKeys(10, 4), block.BuildHeaders(3)
-	last := genesis.Network.GenesisPayload().NewLastChild(1, genesis.SignChange(keys))
-	last.Height = 10
-	headers[3].MixDigest = last.Seal().Hash
-	next, err := genesis.Network.VerifyEnd(genesis.SignEnd(last.Seal(), headers[3]))
-	require.NoError(t, err)
+	headers := block.BuildHeaders(3)
+	next := endEpochAtHeader(t, genesis, headers[3])
 	transaction, verifier := block.Transactions[0], newVerifier(genesis.Network)
 
 	forgedEpoch := genesis.EndEpoch(t, 10, protocoltest.DeriveKeys(20, 1))
 	_, forkedProof := proveBlock(t, forgedEpoch, 15)
 	forkedNode := epochNode{proof: forkedProof, epochs: []*protocoltest.Fixture{forgedEpoch}}
-	_, err = forkedNode.dialClient(t, verifier).GetVerifiedReceipt(t.Context(), transaction.Hash())
+	_, err := forkedNode.dialClient(t, verifier).GetVerifiedReceipt(t.Context(), transaction.Hash())
 	require.NoError(t, err, "the genesis file alone cannot show which change is true")
 
 	require.NoError(t, verifier.TrustCheckpoint(protocol.EncodeTrustedCheckpoint([]*protocol.Network{genesis.Network, next})))

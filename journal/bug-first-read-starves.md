@@ -11,4 +11,4 @@
 **Not reproduced.** `pin_getStatus` took at most 0.31 s under ten floods of up to 1,500 connections on loopback, including oversized batches. The timeouts on VMs came with packet loss at the flooding machine, which also polled.
 A flood of resubmissions did delay it; see [that bug](bug-resubmission-flood.md).
 
-**Cost.** None measured. **Test.** `TestFirstTaskDoesNotWaitForNewConnectionsOfAnotherClass`.
+**Cost.** None measured. **Test.** `TestFirstTaskDoesNotWaitForNewConnectionsOfAnotherClass`. `TestShortFirstTaskRunsBesideNewConnectionsOfItsOwnClass` is expected to fail: no queue order can prefer a request that it cannot distinguish from the flood.

@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // signPayment returns a transfer of value with nonce 0, whose fees are feeFactor times the usual ones.
@@ -131,6 +132,25 @@ func TestRefusalWithoutAMatchingTimestampNeedsALeaseThatIsOneDurationLater(t *te
 		node.waitForLease.Store(nil)
 		requireCode(t, codeRefused, "insufficient funds", node.client.SendTransaction(t.Context(), payment))
 	}
+}
+
+// The upstream lags, so the first lease does not cover the funding block. The slow clock makes the head appear to follow the request.
+func TestFollowerWithASlowClockDoesNotRefuseOnTheStateOfALaggingUpstream(t *testing.T) {
+	node, now := startNodeWithClock(t, -maxBlockTimeLead/2)
+	node.leaseDuration.Store(time.Millisecond)
+	user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
+	funding := node.signPayment(node.Accounts[0], crypto.PubkeyToAddress(user.Key.PublicKey), params.Ether, 1)
+	var firstLeaseStart watch.Value[time.Time]
+	node.waitForLease.Store(func(_ context.Context, minStart time.Time) error {
+		if firstLeaseStart.Load().IsZero() && !minStart.After(now) {
+			firstLeaseStart.Store(minStart)
+		} else {
+			node.commitBlock(funding)
+		}
+		return nil
+	})
+	err := node.client.SendTransaction(t.Context(), node.signPayment(user, common.Address{1}, 1, 1))
+	knownbug.ExpectFailure(t, "insufficient funds", func(t testing.TB) { require.True(t, err == nil || client.IsSyncing(err), "%v", err) })
 }
 
 func TestSkippedTransactionGetsARetryableError(t *testing.T) {

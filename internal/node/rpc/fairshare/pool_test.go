@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func newSleepingTask(duration time.Duration) func(context.Context) error {
@@ -86,19 +87,33 @@ func TestNewConnectionDoesNotWaitForAnEarlierBurstOfConnections(t *testing.T) {
 	})
 }
 
+// startConnectionFlood runs a task of 10 ms on a new connection every millisecond, for duration.
+func startConnectionFlood(t *testing.T, pool *Pool, clients *Registry, duration time.Duration) {
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	ctx := context.WithoutCancel(t.Context())
+	group.Go(func() {
+		for range duration.Milliseconds() {
+			group.Go(func() { _ = pool.RunTask(ctx, clients.connectFrom("127.0.0.1"), newSleepingTask(10*time.Millisecond)) })
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
+
+func TestShortFirstTaskRunsBesideNewConnectionsOfItsOwnClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, clients := NewPool(2), NewRegistry()
+		startConnectionFlood(t, pool, clients, QueueTimeout+time.Second)
+		time.Sleep(103*time.Millisecond + time.Millisecond/2) // Later tasks of the flood arrive before a worker is free.
+		err := pool.RunTask(t.Context(), clients.connectFrom("127.0.0.1"), newSleepingTask(time.Millisecond))
+		knownbug.ExpectFailure(t, "first task", func(t testing.TB) { require.NoError(t, err, "first task") })
+	})
+}
+
 func TestFirstTaskDoesNotWaitForNewConnectionsOfAnotherClass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, clients := NewPool(2), NewRegistry()
-		var group sync.WaitGroup
-		defer group.Wait()
-		group.Go(func() {
-			for range 3000 {
-				group.Go(func() {
-					_ = pool.RunTask(t.Context(), clients.connectFrom("127.0.0.1"), newSleepingTask(10*time.Millisecond))
-				})
-				time.Sleep(time.Millisecond)
-			}
-		})
+		startConnectionFlood(t, pool, clients, 3*time.Second)
 		for range 20 {
 			time.Sleep(100 * time.Millisecond)
 			startTime := time.Now()

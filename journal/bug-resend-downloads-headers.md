@@ -1,0 +1,11 @@
+# A resend of an earlier epoch's transaction can time out (open)
+
+**Found by** an independent model tester (clients).
+
+**Symptom.** The Go client downloads every header from the transaction's block to the end of its epoch.
+
+**Cause.** Retired keys can certify any block, so the client accepts their receipt only if parent hashes link its block to the epoch's end. A header commits to no earlier block but its parent.
+
+**No fix was tried.** Without the check, retired keys could forge receipts. A short proof needs a commitment to earlier blocks, or a certificate of the current validators for an old one. Both change the protocol.
+
+**Test.** `TestResendOfAnEarlierEpochDoesNotDownloadEveryLaterHeader` is expected to fail.
