@@ -22,6 +22,8 @@ const (
 	leaderCount       = "leader_count"
 	lostByteCount     = "lost_byte_count"
 	stalledCount      = "stalled_count"
+	slowedCount       = "slowed_count"
+	delayedSyncCount  = "delayed_sync_count"
 	impairedByteCount = "impaired_byte_count"
 	switchedCount     = "switched_count"
 	newKeyCount       = "new_key_count"
@@ -75,7 +77,7 @@ var evidenceNames = []string{
 	removedBlockCount, removedTransactionCount, orphanedAnchorCount, orphanedDeepAnchorCount, orphanedCreditCount, replacedPaymentCount,
 	pinnedBranchCount, reorgEventCount, deepEventCount, heldBranchCount, ownBranchCount, foreignBranchCount, localBlockCount, pinAdvance,
 	withheldBlockCount, requesterCount, followerCount, minedBlockCount, excludedAnchorCount, spentDepositCount,
-	switchedCount, newKeyCount, leaderCount, sentCount, acceptedCount, refusedCount, executedCount,
+	switchedCount, newKeyCount, leaderCount, sentCount, acceptedCount, refusedCount, executedCount, slowedCount, delayedSyncCount,
 }
 
 func (e Evidence) checkNames() error {

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -27,6 +28,8 @@ type handover struct {
 	start, end time.Duration
 	// needsBlock disregards a term without a finalized block.
 	needsBlock bool
+	// extraTermCount is the number of terms that the validators of the fault must lead after their first.
+	extraTermCount int
 }
 
 // NeedsControlledValidators reports whether every validator must run as an honest `pinbench liar`,
@@ -108,4 +111,30 @@ func (r *faultRun) passLeadership(ctx context.Context) error {
 		})
 	}
 	return err
+}
+
+// repeatHandover follows passLeadership. It makes other leaders resign until it has seen the further terms of the handover.
+func (r *faultRun) repeatHandover(ctx context.Context) error {
+	var seenCount int
+	var last pinapi.NodeStatus
+	for seenCount < r.handover.extraTermCount && r.clock.GetOffset() < r.handover.end && concurrency.Sleep(ctx, pollInterval/2) {
+		status, err := r.fetchLeadership(ctx)
+		if err != nil || status.Leader == nil {
+			return err
+		}
+		if cmp.Or(cmp.Compare(status.Epoch, last.Epoch), cmp.Compare(status.Term, last.Term)) <= 0 {
+			continue
+		}
+		if slices.Contains(r.listValidators(), *status.Leader) {
+			if last.Leader != nil { // Otherwise this is the term of passLeadership.
+				seenCount++
+			}
+		} else if controller := r.controllers[*status.Leader]; controller != nil {
+			if err := controller.ResignTerm(status.Epoch, status.Term); err != nil {
+				return err
+			}
+		}
+		last = status
+	}
+	return nil
 }

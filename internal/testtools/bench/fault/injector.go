@@ -68,6 +68,7 @@ func NewInjector(config Config) (*Injector, error) {
 	if err := cmp.Or(i.attachControllers(), i.prepareOperators()); err != nil {
 		return nil, err
 	}
+	i.attachSyncDelayers()
 	for _, fault := range config.Schedule.faults {
 		for _, resource := range config.Schedule.listExclusiveResources(fault) {
 			i.resourceLocks[resource] = &sync.Mutex{}
@@ -132,7 +133,7 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 	defer background.Wait()
 	isCoordinator := r.Simulator != nil
 	if r.handover != nil && len(r.Validators) > 0 {
-		background.Go(func() { r.addError(r.passLeadership(ctx)) })
+		background.Go(func() { r.addError(cmp.Or(r.passLeadership(ctx), r.repeatHandover(ctx))) })
 	}
 	if r.LeaderCount > 0 && isCoordinator {
 		background.Go(func() { r.addError(r.countLeaders(ctx)) })
@@ -151,6 +152,8 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 			r.writeRecord(rule.effect, start, rule.faultyValidators...)
 			r.forEachValidator(func(index int) error { return r.observeRecovery(ctx, index) })
 		}
+	case *slowDisk:
+		r.forEachValidator(func(index int) error { return action.delaySyncs(ctx, r, index) })
 	case *manual:
 		if isCoordinator {
 			r.forEachValidator(func(index int) error {

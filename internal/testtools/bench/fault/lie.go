@@ -7,6 +7,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
@@ -19,6 +20,8 @@ type lie struct {
 	// Every, unless 0, splits the fault into one for each lie. They start at this interval.
 	Every scenario.Duration `toml:"every"`
 	Lead  bool              `toml:"lead"`
+	// TermCount, unless 0, implies Lead, and is the minimum number of terms that the liars lead.
+	TermCount int `toml:"terms"`
 }
 
 func (a *lie) prepareFault(_ *scenario.Scenario, fault *Fault) error {
@@ -26,10 +29,10 @@ func (a *lie) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	if fault.LeaderCount > 0 && liar.NeedsRestart(a.Lies) {
 		return fmt.Errorf("one of the lies %q needs a restart, which ends a term: replace leaders with lead = true", a.Lies)
 	}
-	if a.Lead || fault.LeaderCount == 0 && liar.NeedsLeadership(a.Lies) {
-		fault.handover = &handover{start: fault.At.Duration + stopDelay, end: fault.getEnd()}
+	if a.Lead || a.TermCount > 0 || fault.LeaderCount == 0 && liar.NeedsLeadership(a.Lies) {
+		fault.handover = &handover{start: fault.At.Duration + stopDelay, end: fault.getEnd(), extraTermCount: max(a.TermCount-1, 0)}
 	}
-	return liar.CheckLies(a.Lies)
+	return cmp.Or(scenario.CheckRange("terms", a.TermCount, 0, quorum.MaxValidators), liar.CheckLies(a.Lies))
 }
 
 // addEachLie adds the faults that table, whose decoded form is parent, has with the key every.

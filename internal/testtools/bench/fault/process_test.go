@@ -98,3 +98,10 @@ func TestFaultTakesConsecutiveLeadersBeyondTheSuccessor(t *testing.T) {
 		pinapi.NodeStatus{Term: 1, Leader: new(5), NextLeader: new(1)})
 	require.Equal(t, []int{1, 5, 6}, results[0].Validators)
 }
+
+func TestSlowDiskWithoutADelayedSyncHasNotHappened(t *testing.T) {
+	t.Parallel()
+	results, entries := injectFaults(t, `{kind="slow_disk", sync_delay="80ms", duration="2s", group="two"}`, pinapi.NodeStatus{})
+	require.Equal(t, []string{"slowed_count is 0, expected at least 2"}, results[0].Failures)
+	require.Empty(t, entries, "a slow disk excuses nothing")
+}

@@ -74,6 +74,7 @@ func TestRandomFaultsOverlapAndUseEveryChoice(t *testing.T) {
 
 func TestInvalidFaultIsRefusedWithItsCause(t *testing.T) {
 	const kill = `kind="kill", duration="5s", group="two"`
+	const slowDisk = `kind="slow_disk", duration="5s", group="two", sync_delay="80ms"`
 	const random = `kind="random", group="all", duration="9s", mean_gap="1s", min_duration="2s", max_duration="3s", recovery="1s"`
 	for faults, expected := range map[string]string{
 		`{kind="kil"}`:                                             `fault 0: kind is "kil"`,
@@ -85,6 +86,9 @@ func TestInvalidFaultIsRefusedWithItsCause(t *testing.T) {
 		`{` + kill + `}, {` + kill + `, at="4s"}`:                  `"kill-0" and "kill-1" both act on validator-0`,
 		`{` + kill + `, leaders=-1}`:                               "leaders is -1",
 		`{kind="cut", duration="5s", group="two", leaders=1}`:      "cannot select leaders",
+		`{kind="slow_disk", duration="5s", group="two"}`:           "sync_delay is 0s",
+		`{` + slowDisk + `}, {` + slowDisk + `, at="4s"}`:          "both act on the disk of validator-0",
+		`{kind="lie", duration="5s", group="two", terms=-1}`:       "terms is -1",
 		`{kind="kill_custodian", duration="5s"}`:                   "custodian is false",
 		`{kind="pause", duration="5s", group="followers"}`:         "followers is 0",
 		`{kind="hostile_clients", duration="5s"}`:                  `requests is ""`,

@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
+	"github.com/pinchain/pinchain/internal/testtools/bench/fault/syncdelay"
 	"github.com/pinchain/pinchain/internal/testtools/devnet"
 	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
@@ -40,6 +41,8 @@ type Validator struct {
 	CometBFT *node.PeerConfig
 	// ConfigPath is the file that Spec.Command names.
 	ConfigPath string
+	// SyncDelayer, unless nil, intercepts the syncs of each process that Start launches.
+	SyncDelayer *syncdelay.Delayer
 	Service
 }
 
@@ -91,6 +94,9 @@ func (v *Validator) AllowFollower(data *dataset.Dataset, index int) {
 func (v *Validator) Start() error {
 	if err := v.writeConfig(); err != nil {
 		return err
+	}
+	if v.SyncDelayer != nil {
+		return v.SyncDelayer.StartProcess(v.Service.Start)
 	}
 	return v.Service.Start()
 }
