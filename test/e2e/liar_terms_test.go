@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"regexp"
 	"slices"
@@ -19,15 +20,18 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
-	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
+	"github.com/pinchain/pinchain/internal/testtools/corepool"
 )
 
 const (
-	// maxTermCount bounds the terms that one check may use, because on a busy machine a timeout can end any term.
-	maxTermCount = 5
 	// keptTermDuration exceeds the time in which a missed deadline ends a term.
 	keptTermDuration = 3 * time.Second
+	// caseDuration is an estimate, with which the lists of cases start before shorter tests.
+	caseDuration = 15 * time.Second
 )
+
+// maxFailedTermCount exceeds 1 by default, because on a busy machine a timeout can end any term.
+var maxFailedTermCount = flag.Int("max-failed-terms", 5, "number of terms with an unexpected outcome at which the check of a lie fails")
 
 var provenFaultPattern = regexp.MustCompile("signed conflicting votes|rejected a proposal")
 
@@ -82,7 +86,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInParallel(t)
+			corepool.RunInParallel(t, coresPerNetwork, time.Duration(len(cases))*caseDuration)
 			network := startHonestNetwork(t)
 			for index, next := range cases {
 				if index > 0 {
@@ -90,11 +94,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 				}
 				network.startLiar(network.findSuccessor(), next.lies)
 				network.checkCase(next)
-				if liar.NeedsLeadership(network.lies) && index < len(cases)-1 {
-					network.stopLiar() // The check after a later case covers the blocks of this one.
-				} else {
-					network.checkHonestValidators()
-				}
+				network.checkHonestValidators()
 			}
 		})
 	}
@@ -178,37 +178,45 @@ func (n *lyingNetwork) listEndCauses(term uint64) (causes []consensus.Cause) {
 	return causes
 }
 
-// checkSomeTerm requires that one of maxTermCount calls of checkTerm returns true.
-func (n *lyingNetwork) checkSomeTerm(description string, checkTerm func() bool) {
-	for range maxTermCount {
+// checkMostTerms calls checkTerm until it has returned true more often than false. So a fault that shows in 4 of 5 terms
+// passes in under 25% of the runs, against 20% with a single term.
+func (n *lyingNetwork) checkMostTerms(description string, checkTerm func() bool) {
+	for passedCount, failedCount := 0, 0; passedCount <= failedCount; {
 		if checkTerm() {
-			return
+			passedCount++
+		} else {
+			failedCount++
 		}
+		require.Less(n.t, failedCount, *maxFailedTermCount, "lies %v: only %d of %d terms %s", n.lies, passedCount, passedCount+failedCount, description)
 	}
-	require.FailNowf(n.t, "unexpected outcome", "lies %v: none of %d terms %s", n.lies, maxTermCount, description)
+}
+
+// restartLiar also restarts the honest validators. The new process starts with the first variant of its lie again, which the expected log line belongs to.
+func (n *lyingNetwork) restartLiar() {
+	earlierLogs := n.earlierLogs
+	n.stopLiar()
+	n.restartValidators()
+	n.startLiar(n.findSuccessor(), strings.Join(n.lies, ","))
+	n.earlierLogs = earlierLogs
 }
 
 func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
 	return func(n *lyingNetwork) {
-		n.checkSomeTerm("ended with the expected cause", func() bool {
+		hasLed := false
+		n.checkMostTerms("ended with the expected cause", func() bool {
+			if hasLed {
+				n.restartLiar()
+			}
+			hasLed = true
 			term := n.pauseLeadersUntilLiarLeads()
 			n.measureTransfers("the end of the liar's term", func() bool { return n.getStatus().Term > term })
-			if slices.ContainsFunc(n.listEndCauses(term), func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) }) {
-				return true
-			}
-			// A new process starts with the first variant of its lie again, which the expected log line belongs to.
-			earlierLogs := n.earlierLogs
-			n.stopLiar()
-			n.restartValidators()
-			n.startLiar(n.findSuccessor(), strings.Join(n.lies, ","))
-			n.earlierLogs = earlierLogs
-			return false
+			return slices.ContainsFunc(n.listEndCauses(term), func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) })
 		})
 	}
 }
 
 func checkDelayingLeaderKeepsItsTerm(n *lyingNetwork) {
-	n.checkSomeTerm("continued", func() bool {
+	n.checkMostTerms("continued", func() bool {
 		term := n.pauseLeadersUntilLiarLeads()
 		shortestLatency := n.transferForTerm()
 		if n.getStatus().Term != term {
@@ -222,7 +230,7 @@ func checkDelayingLeaderKeepsItsTerm(n *lyingNetwork) {
 
 // checkReceiptsInLiarTerm is for lies under which the speed of the machine decides whether the term ends.
 func checkReceiptsInLiarTerm(n *lyingNetwork) {
-	n.checkSomeTerm("had a lie", func() bool {
+	n.checkMostTerms("had a lie", func() bool {
 		term := n.pauseLeadersUntilLiarLeads()
 		n.transferForTerm()
 		n.listEndCauses(term)
@@ -231,7 +239,7 @@ func checkReceiptsInLiarTerm(n *lyingNetwork) {
 }
 
 func checkHonestLeaderKeepsItsTerm(n *lyingNetwork) {
-	n.checkSomeTerm("continued", func() bool {
+	n.checkMostTerms("continued", func() bool {
 		start := waitForStatus(n.t, n.honest[0], func(status pinapi.NodeStatus) bool { return hasLeader(status) && *status.Leader != n.liarIndex })
 		n.transferForTerm()
 		require.NotContains(n.t, n.listEndCauses(start.Term), consensus.CauseTransaction)

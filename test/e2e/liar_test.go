@@ -104,10 +104,14 @@ func (n *lyingNetwork) readHonestLogs() string {
 	return logs.String()
 }
 
-// signTransfer offers a tip, so that the liar's own work does not go first, and a fee cap above any base fee that the liar causes.
+// signTransfer offers no tip, unless the liar pays for work of its own. It then outbids that work and the base fee that it causes.
 func (n *lyingNetwork) signTransfer() *types.Transaction {
+	tip, feeCap := big.NewInt(0), big.NewInt(10*params.GWei)
+	if slices.Contains(n.lies, "costly_payloads") {
+		tip, feeCap = big.NewInt(1), big.NewInt(1000*params.GWei)
+	}
 	return types.MustSignNewTx(n.key, n.honest[0].Verifier().Signer(), &types.DynamicFeeTx{
-		Nonce: n.nonce, Gas: params.TxGas, GasTipCap: big.NewInt(1), GasFeeCap: big.NewInt(1000 * params.GWei), To: &common.Address{1}, Value: big.NewInt(1),
+		Nonce: n.nonce, Gas: params.TxGas, GasTipCap: tip, GasFeeCap: feeCap, To: &common.Address{1}, Value: big.NewInt(1),
 	})
 }
 
