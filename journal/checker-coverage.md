@@ -45,11 +45,11 @@ pauses of both followers gave 133 stale answers with blocks of 200 ms, and 1,349
 
 An independent review of changed tests left these open.
 
-- `failover.toml` ends `extreme_messages` with a restart. Without one, the repaired validator stayed syncing for over two minutes, probably because its peers throttle the invalid messages that it had queued. `TestQueuedInvalidMessagesDelayARepairedPeerForUnderTwoMinutes` shows that delay on one link, as an expected failure.
-- It requires 3 junk payloads instead of 10, and bounds invalid proposals at 4 s for each short lie instead of 1.5 s over 35 s. `mission-faults.toml` has no invalid proposals or empty disk.
+- `failover.toml` requires 3 junk payloads instead of 10, tells invalid proposals and `extreme_messages` only briefly and alone, and ends with the costly leader. Its strict forms are in `lying-leaders.toml`, which fails and which CI does not run. CI asserts no latency in `failover.toml`.
+- `TestHonestValidatorsTolerateEachLie` repeats a term with an unexpected outcome until most terms are right, because a busy machine causes timeouts. `-max-failed-terms 1` allows no repetition.
+- `mission-faults.toml` has no invalid proposals or empty disk.
 - On several machines, an invalid receipt proof is [not held against a validator](bug-early-agreement-violations.md) within 200 ms before its own lie starts.
 - `mission-faults.toml` was cut from 675 to 480 s. It requires 2 junk payloads instead of 10, and lost the 16-block reorg. Its power loss and partition are 5 s shorter, their steady windows last 13 s instead of 18, and the healthy one 30 s instead of 40.
-- At half of the capacity, the pool's censoring test covers three leaders in a row. It covered six until the excuse was lowered again, which excuses the later ones.
 - `mission-faults.toml` and `capacity.toml` have not passed at any size.
 
 ## Stricter forms that were restored
@@ -58,16 +58,37 @@ An expected failure uses `knownbug.ExpectFailure`, and the weaker test remains b
 
 | Strict form | Test | State |
 |---|---|---|
-| Six censoring leaders miss the deadline at half of the capacity | `TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity` | Expected failure: the fourth is excused. |
+| Six censoring leaders miss the deadline at half of the capacity | `TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity` | Passes. |
 | One outbidding wallet hardly delays users at 30% load | `TestOneWalletWithAHigherTipHardlyDelaysOtherUsers` | Expected failure: 1.32 s against a limit of 1 s. |
-| f faulty leaders at most double the timeout | `TestFaultyLeadersAtMostDoubleTheTimeout` | Expected failure. The faster backoff is deliberate and documented. |
-| Retries have a byte budget, and the lowest nonces go first | `TestEveryRetrySpendsItsBudgetOnTheLowestNonces` | The order holds. Expected failure for the budget: 6 MB a second against 2 MiB. |
-| An exhausted relay quota hides no censorship | `TestExhaustedRelayQuotaHidesNoCensorship` | Expected failure: that witness counts no wait. One with an unused quota does. |
+| A repaired sender of `extreme_messages` needs no restart | `failover.toml` | Passes. |
+| Superfinality and agreement hold under each lie, for users without a tip | `TestHonestValidatorsTolerateEachLie` | Passes. In three runs, no lie needed a second term. |
+| 30 s of `extreme_messages` beside forged votes; 45 s of invalid proposals | `lying-leaders.toml` | Passes with 4 validators. With 16 on 10 cores, the former has a p99 of 2.1 s and the latter [stops blocks for 25 s](bug-resignations-keep-backoff.md). |
+| 10 junk payloads | `lying-leaders.toml` | Fails with a p99 of 3.2 to 4.9 s, at one core or less for each validator. |
+| Further faults after a costly leader | `lying-leaders.toml` | [Fails](bug-costly-leader-stops-receipts.md). |
+| A p99 of 1.5 s directly after a costly leader | `hostile.toml` | Fails on 6 cores, as the weaker bound does. It was not run on the 16 that it is written for. |
+| Retries have a byte budget, and the lowest nonces go first | `TestEveryRetrySpendsItsBudgetOnTheLowestNonces` | Passes. |
+| An exhausted relay quota hides no censorship | `TestExhaustedRelayQuotaHidesNoCensorship` | Passes. |
 | A node drops transactions after 100 receipts | `TestNodeThatAcceptsAndDropsCostsANewClientOneHedge` | Passes. |
 | Tips rise from 10 to 60 | `TestSixfoldRiseOfTipsCannotGrowTheBacklog` | Passes. |
 | The latency bound allows 100 ms before a hedge | `TestHotSenderUsesOneNodeAndLeavesAFaultyOne` | Passes. |
-| A refused sender with a backlog of over 6 s does not move | `TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOld` | Expected failure: the client has no such rule. |
+| A refused sender with a backlog of over 6 s does not move | `TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOld` | Passes. |
 | An overload after a warm-up skips nothing | `TestOverloadAfterAWarmUpSkipsNoTransaction` | Passes. |
 | On one machine, an invalid proof just before a lie is a violation | `TestAgreement` | Passes. |
 | An older offer is not sent after its replacement | `TestOlderOfferIsNotSentAfterItsReplacement` | Passes. |
 | Each planted consensus bug is caught within the seeds that the real code gets | `TestPlantedBugsAreCaught` | Passes: both now get 999. |
+
+## A stricter form that was not restored
+
+A test once required that f faulty leaders at most double the timeout, and only after 8 failed terms. That was a tuning, and no promise. With it, 150 machines under load kept changing leaders, and each change added to the load.
+The earlier backoff has a cost: 4 of 1,008 simulated onsets have a block gap above 5 s, up to 7.1 s. No tuning bounds that gap, because any number of faulty leaders can follow each other.
+`TestFaultyLeadersAtMostQuadrupleTheTimeout` fixes every factor, and `TestTimeoutsOfSixFaultyLeadersTotalUnderFiveSeconds` bounds their sum.
+
+## Slow disks
+
+| Way to delay a sync | Problem |
+|---|---|
+| A device mapper or a FUSE file system | Needs privileges. |
+| `LD_PRELOAD` | Go makes its system calls directly. |
+| `strace` | A further program, and its delay cannot change in a running process. |
+| A hook in the node | Every store must use it, and the released binary would contain it. |
+| A seccomp filter that notifies `pinbench` | Linux only. Chosen: the kernel reports each sync of an unchanged binary. |

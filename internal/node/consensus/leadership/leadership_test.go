@@ -51,9 +51,27 @@ func TestFaultyLeadersAtMostQuadrupleTheTimeout(t *testing.T) {
 	checkTimeoutFactors(t, 2, map[int]time.Duration{2: 1, 3: 2, 11: 2, 12: 4, 49: 4, 50: 8, 100: 32})
 }
 
-func TestFaultyLeadersAtMostDoubleTheTimeout(t *testing.T) {
-	knownbug.ExpectFailure(t, "failed terms", func(t testing.TB) {
-		checkTimeoutFactors(t, 7, map[int]time.Duration{7: 1, 8: 2, 49: 2, 50: 4, 100: 32})
+// With 49 faulty validators of 150, about one change of leader in 1,000 meets six faulty leaders in a row.
+func TestTimeoutsOfSixFaultyLeadersTotalUnderFiveSeconds(t *testing.T) {
+	m, now := NewMonitor(DefaultSettings(), 49, 0), time.Duration(0)
+	for range 6 {
+		now += m.GetTimeout()
+		m.RecordCause(consensus.CauseTimeout)
+		m.StartTerm(now)
+	}
+	require.Less(t, now, 5*time.Second)
+}
+
+func TestFaultyLeadersBetweenResignationsAtMostQuadrupleTheTimeout(t *testing.T) {
+	const maxFaulty = 5
+	m := NewMonitor(DefaultSettings(), maxFaulty, 0)
+	for range 3 {
+		endTerms(m, maxFaulty, consensus.CauseTimeout)
+		m.RecordFinalization(m.BlockInterval, 1)
+		endTerms(m, 1, consensus.CauseResigned)
+	}
+	knownbug.ExpectFailure(t, "timeout after three rounds", func(t testing.TB) {
+		require.LessOrEqual(t, m.GetTimeout(), 4*m.GetBaseTimeout(), "timeout after three rounds")
 	})
 }
 
