@@ -227,6 +227,9 @@ func (c *Client) UpdateParameters(ctx context.Context, edit func(*contracts.Risk
 	if !IsRevert(err, "") {
 		return receipt, err
 	}
+	if version, readErr := c.NewVerifiedReader().GetVersion(ctx); readErr == nil && version >= replaceParametersVersion {
+		return nil, err
+	}
 	if receipt, err = c.SetParameters(ctx, parameters); err != nil {
 		return nil, err
 	}

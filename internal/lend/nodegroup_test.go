@@ -8,19 +8,22 @@ import (
 	"io"
 	"math"
 	"math/big"
-	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
+
+const falseNonceOffset, falseBaseFee = 1000, 1e15
 
 // member serializes the requests of a group to one test node. Its fields from isPaused on are faults.
 type member struct {
@@ -34,12 +37,17 @@ type member struct {
 	// gas and baseFee replace the true values, unless they are zero.
 	gas     uint64
 	baseFee *big.Int
+
+	hidesReverts bool
+	// delay makes the answers of the other members arrive first.
+	delay time.Duration
 }
 
 func serveRequest[Result any](ctx context.Context, m member, answer func() (Result, error)) (result Result, _ error) {
 	if m.isPaused {
 		<-ctx.Done()
 	}
+	time.Sleep(m.delay)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err := errors.Join(ctx.Err(), m.refusal); err != nil {
@@ -52,11 +60,18 @@ func (m member) CallContract(ctx context.Context, message ethereum.CallMsg, numb
 	if m.reportsVersion1 && bytes.Equal(message.Data, binding.PackGetVersion()) {
 		return common.Hash{}.Bytes(), nil
 	}
-	return serveRequest(ctx, m, func() ([]byte, error) { return m.Node.CallContract(ctx, message, number) })
+	output, err := serveRequest(ctx, m, func() ([]byte, error) { return m.Node.CallContract(ctx, message, number) })
+	if m.hidesReverts {
+		return output, nil
+	}
+	return output, err
 }
 
 func (m member) EstimateGas(ctx context.Context, message ethereum.CallMsg) (uint64, error) {
 	gas, err := serveRequest(ctx, m, func() (uint64, error) { return m.Node.EstimateGas(ctx, message) })
+	if m.hidesReverts {
+		return 1_000_000, nil
+	}
 	return cmp.Or(m.gas, gas>>m.gasShift), err
 }
 
@@ -127,25 +142,56 @@ func TestOneLiarOfTwoNodesCannotPreventAnOperation(t *testing.T) {
 	}
 }
 
-// feeCapRecorder retains the highest fee cap that was signed.
-type feeCapRecorder struct {
+// sendRecorder retains the transactions that were signed.
+type sendRecorder struct {
 	member
-	highestFeeCap *big.Int
+	transactions *[]*types.Transaction
 }
 
-func (r *feeCapRecorder) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
-	r.highestFeeCap = slices.MaxFunc([]*big.Int{r.highestFeeCap, transaction.GasFeeCap()}, (*big.Int).Cmp)
+func (r sendRecorder) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	*r.transactions = append(*r.transactions, transaction)
 	return r.member.SendTransactionVerified(ctx, transaction)
+}
+
+func (f *fixture) requireTrueQuotes(transactions []*types.Transaction) {
+	for _, transaction := range transactions {
+		require.Less(f.t, transaction.Nonce(), uint64(falseNonceOffset))
+		require.Negative(f.t, transaction.GasFeeCap().Cmp(big.NewInt(falseBaseFee)))
+	}
 }
 
 func TestFalseQuoteOfTheOwnNodeIsNotSigned(t *testing.T) {
 	f := newFixture(t)
-	liar := member{Node: f.Node, mutex: new(sync.Mutex), nonceOffset: 1000, baseFee: big.NewInt(1e15)}
-	honest, recorder := member{Node: f.Node, mutex: liar.mutex}, &feeCapRecorder{liar, common.Big0}
-	operator := lend.NewClient(recorder, f.deployment, f.Accounts[0].Key)
-	operator.CheckQuotesWith(lend.NewNodeGroup(liar, honest))
-	f.requireSuccess(operator.Pause(t.Context()))
-	require.Negative(t, recorder.highestFeeCap.Cmp(liar.baseFee))
+	for _, liar := range []member{{nonceOffset: falseNonceOffset, baseFee: big.NewInt(params.GWei)}, {baseFee: big.NewInt(falseBaseFee)}} {
+		var signed []*types.Transaction
+		liar.Node, liar.mutex = f.Node, new(sync.Mutex)
+		operator := lend.NewClient(sendRecorder{liar, &signed}, f.deployment, f.Accounts[0].Key)
+		operator.CheckQuotesWith(&lend.QuoteChecker{Nodes: lend.NewNodeGroup(liar, member{Node: f.Node, mutex: liar.mutex})})
+		for range 2 {
+			f.requireSuccess(operator.MintTokens(t.Context(), operator.Address(), common.Big1))
+		}
+		f.requireTrueQuotes(signed)
+	}
+}
+
+func TestOneLiarOfTwoNodesCannotOverrideARevert(t *testing.T) {
+	t.Parallel()
+	for name, liar := range map[string]member{
+		"hidden revert": {hidesReverts: true}, "hidden revert and false base fee": {hidesReverts: true, baseFee: big.NewInt(falseBaseFee)},
+		"false reason": {refusal: &lend.RevertError{Name: "NoDebt"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			f.creditDeposits(coin)
+			f.requireSuccess(f.borrower.Borrow(t.Context(), common.Big2))
+			var signed []*types.Transaction
+			liar.Node, liar.mutex = f.Node, new(sync.Mutex)
+			group := lend.NewNodeGroup(sendRecorder{liar, &signed}, sendRecorder{member{Node: f.Node, mutex: liar.mutex, delay: 20 * time.Millisecond}, &signed})
+			f.requireSuccess(lend.NewClient(group, f.deployment, f.Accounts[1].Key).Repay(t.Context(), f.borrower.Address(), common.Big1))
+			f.requireTrueQuotes(signed)
+		})
+	}
 }
 
 func TestOneNodeCannotOmitAnAccountFromAnUpgrade(t *testing.T) {

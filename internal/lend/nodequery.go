@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -117,7 +118,7 @@ func (p *nodePoll[Result]) getError() error {
 	return p.selectError()
 }
 
-// selectError returns the first of the most frequent kind of refusal, or else the first failure.
+// selectError returns the most frequent kind of refusal, joined with those that are as frequent, or else the first failure.
 func (p *nodePoll[Result]) selectError() error {
 	if len(p.refusals) == 0 {
 		return p.failures[max(0, slices.IndexFunc(p.failures, client.IsPruned))]
@@ -132,7 +133,17 @@ func (p *nodePoll[Result]) selectError() error {
 	for _, err := range p.refusals {
 		countByKind[getKind(err)]++
 	}
-	return slices.MaxFunc(p.refusals, func(a, b error) int { return countByKind[getKind(a)] - countByKind[getKind(b)] })
+	var tied []error
+	maxCount := slices.Max(slices.Collect(maps.Values(countByKind)))
+	for _, err := range p.refusals {
+		if kind := getKind(err); countByKind[kind] == maxCount {
+			tied, countByKind[kind] = append(tied, err), 0
+		}
+	}
+	if len(tied) == 1 {
+		return tied[0]
+	}
+	return errors.Join(tied...)
 }
 
 // QueryAnyNode returns the unverified result of query at one node. If node is a NodeGroup, it skips members

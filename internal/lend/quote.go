@@ -29,6 +29,14 @@ type quote struct {
 	disputing []quote
 }
 
+// refusedEstimate retains the nonce and the base fee of a node that estimates no gas, so that it still disputes false ones.
+type refusedEstimate struct {
+	error
+	quote quote
+}
+
+func (r *refusedEstimate) Unwrap() error { return r.error }
+
 // fetchQuote combines the quotes of all nodes that have reached minHeight. While they disagree on the
 // nonce or on a refusal, it gives those that lag time to catch up.
 func fetchQuote(ctx context.Context, node Node, message ethereum.CallMsg, minHeight uint64) (quote, error) {
@@ -42,7 +50,13 @@ func fetchQuote(ctx context.Context, node Node, message ethereum.CallMsg, minHei
 		combined, err := combineQuotes(p.results, p.group.countToleratedLiars()), p.getError()
 		isSettled := err == nil && !slices.ContainsFunc(p.results, func(q quote) bool { return q.nonce > combined.nonce })
 		if isSettled || time.Now().After(deadline) {
-			return combined.markDispute(p.results, p.group.countToleratedLiars()), err
+			quotes := p.results
+			for _, refusal := range p.refusals {
+				if refused, hasQuote := errors.AsType[*refusedEstimate](refusal); hasQuote {
+					quotes = append(quotes, refused.quote)
+				}
+			}
+			return combined.markDispute(quotes, p.group.countToleratedLiars()), err
 		}
 		if !concurrency.Sleep(ctx, catchUpPollInterval) {
 			return quote{}, ctx.Err()
@@ -77,7 +91,7 @@ func fetchNodeQuote(ctx context.Context, node Node, message ethereum.CallMsg, mi
 		return q, err
 	}
 	if q.gas, err = node.EstimateGas(ctx, message); err != nil {
-		return q, convertRevert(err)
+		return q, &refusedEstimate{convertRevert(err), q}
 	}
 	q.tip, err = node.SuggestGasTipCap(ctx)
 	return q, err

@@ -19,9 +19,17 @@ import (
 // probeTimeout bounds the wait for the receipt of one probe, because a lying node may withhold its refusal.
 const probeTimeout = 5 * time.Second
 
-// CheckQuotesWith makes c compare each nonce and base fee of its own node with those of nodes, unless that base fee is
-// the minimum. A false one could reserve the account's whole balance in the mempools. Call it before any operation.
-func (c *Client) CheckQuotesWith(nodes Node) { c.sender.witnessNodes = nodes }
+// QuoteChecker compares the nonce and the base fee of a client's own node with those of other nodes. False ones could
+// reserve the account's balance in the mempools. It serves the clients of one account, one at a time.
+type QuoteChecker struct {
+	// Nodes is nil if there is nothing to compare with.
+	Nodes Node
+	// nextNonce follows that of the last receipt.
+	nextNonce uint64
+}
+
+// CheckQuotesWith must precede every operation of c.
+func (c *Client) CheckQuotesWith(checker *QuoteChecker) { c.sender.checker = checker }
 
 // agreesWith reports whether the quotes have one nonce, and the fee cap of each covers the base fee of the other.
 func (q quote) agreesWith(other quote) bool {
@@ -42,13 +50,13 @@ func (s *sender) buildProbe() ethereum.CallMsg {
 	return ethereum.CallMsg{From: s.address, To: new(common.Address)}
 }
 
-// checkQuote compares q with the quotes of witnessNodes.
+// checkQuote compares q with the quotes of the checker's nodes, unless neither its nonce nor its base fee can be too high.
 func (s *sender) checkQuote(ctx context.Context, q quote) quote {
-	if s.witnessNodes == nil || q.baseFee.Cmp(new(big.Int).SetUint64(protocol.GetCurrentRules().MinBaseFee)) <= 0 {
+	if s.checker.Nodes == nil || (q.nonce <= s.checker.nextNonce && q.baseFee.Cmp(new(big.Int).SetUint64(protocol.GetCurrentRules().MinBaseFee)) <= 0) {
 		return q
 	}
 	probe, minHeight := s.buildProbe(), s.receiptHeight
-	p := runPoll(ctx, s.witnessNodes, false, func(ctx context.Context, node Node) (quote, error) {
+	p := runPoll(ctx, s.checker.Nodes, false, func(ctx context.Context, node Node) (quote, error) {
 		return fetchNodeQuote(ctx, node, probe, minHeight)
 	})
 	checked := q.markDispute(p.results, p.group.countToleratedLiars())

@@ -28,8 +28,24 @@ func (e *RevertError) Error() string {
 
 // IsRevert reports whether err wraps a *RevertError with one of names.
 func IsRevert(err error, names ...string) bool {
-	revert, ok := errors.AsType[*RevertError](err)
-	return ok && slices.Contains(names, revert.Name)
+	return slices.ContainsFunc(names, func(name string) bool { return errors.Is(err, &RevertError{Name: name}) })
+}
+
+// Is reports whether target is a *RevertError with the same name.
+func (e *RevertError) Is(target error) bool {
+	other, isRevert := target.(*RevertError)
+	return isRevert && other.Name == e.Name
+}
+
+// recordedRevert marks a revert that a receipt proves, unlike one that a node reports for the recording transaction.
+type recordedRevert struct{ error }
+
+func (r recordedRevert) Unwrap() error { return r.error }
+
+// IsVerifiedRevert is IsRevert for a view of Client.NewVerifiedReader, if a receipt proves the revert.
+func IsVerifiedRevert(err error, name string) bool {
+	recorded, isRecorded := errors.AsType[recordedRevert](err)
+	return isRecorded && IsRevert(recorded, name)
 }
 
 // isOutOfGas reports whether err may be the result of too little gas. The proxy turns that into a revert without data.

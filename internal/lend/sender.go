@@ -56,12 +56,11 @@ type sender struct {
 	// receiptHeight and receiptGasPrice are the block and the effective gas price of the last receipt.
 	receiptHeight   uint64
 	receiptGasPrice *big.Int
-	// witnessNodes is the argument of Client.CheckQuotesWith, or nil.
-	witnessNodes Node
+	checker         *QuoteChecker
 }
 
 func newSender(node Node, key *ecdsa.PrivateKey) *sender {
-	return &sender{node: node, key: key, address: crypto.PubkeyToAddress(key.PublicKey)}
+	return &sender{node: node, key: key, address: crypto.PubkeyToAddress(key.PublicKey), checker: new(QuoteChecker)}
 }
 
 // sendCall returns the verified receipt of a successful transaction, or an error.
@@ -104,14 +103,20 @@ func (s *sender) executeMessage(ctx context.Context, message ethereum.CallMsg, q
 		return nil, err
 	}
 	s.receiptHeight, s.receiptGasPrice = receipt.BlockNumber.Uint64(), receipt.EffectiveGasPrice
+	s.checker.nextNonce = q.nonce + 1
 	if receipt.Status == types.ReceiptStatusSuccessful {
 		return receipt, nil
 	}
 	// A receipt has no revert data. Repeating the call on its block's state usually reproduces it.
 	failure := fmt.Errorf("transaction %s failed in block %d", receipt.TxHash, receipt.BlockNumber)
 	message.Gas = transaction.Gas()
-	if _, err := s.node.CallContract(ctx, message, receipt.BlockNumber); err != nil {
-		return nil, fmt.Errorf("%w: %w", failure, convertRevert(err))
+	// A success contradicts the receipt, so it outweighs no revert.
+	p := runPoll(ctx, s.node, false, func(ctx context.Context, node Node) (struct{}, error) {
+		_, err := node.CallContract(ctx, message, receipt.BlockNumber)
+		return struct{}{}, convertRevert(err)
+	})
+	if len(p.refusals) > 0 || len(p.results) == 0 {
+		return nil, fmt.Errorf("%w: %w", failure, p.selectError())
 	}
 	return nil, failure
 }

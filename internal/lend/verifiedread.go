@@ -43,7 +43,7 @@ func (s *sender) recordCall(ctx context.Context, contract common.Address, input 
 		return nil, nil, fmt.Errorf("transaction %s has %d logs, expected 1", receipt.TxHash, len(receipt.Logs))
 	}
 	if reverted, err := recorderBinding.UnpackRevertRecordedEvent(receipt.Logs[0]); err == nil {
-		return nil, nil, DecodeRevert(reverted.Output)
+		return nil, nil, recordedRevert{DecodeRevert(reverted.Output)}
 	}
 	recorded, err := recorderBinding.UnpackCallRecordedEvent(receipt.Logs[0])
 	if err == nil {

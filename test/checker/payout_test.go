@@ -72,6 +72,7 @@ func TestQueriesOfRecordedViewsAreCounted(t *testing.T) {
 	for _, input := range [][]byte{
 		lendBinding.PackListPayouts(common.Big1, common.Big32), lendBinding.PackGetPosition(c.Accounts[2].Address),
 		lendBinding.PackGetPayout(external.NewOutputID(c.payments[0].TxIn[0].PreviousOutPoint)), lendBinding.PackGetPayout(external.NewOutputID(c.credited)),
+		lendBinding.PackGetDeposit(external.NewOutputID(c.credited)), lendBinding.PackGetDeposit(common.Hash{1}),
 	} {
 		c.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(c.book.Lend, input)...))
 	}

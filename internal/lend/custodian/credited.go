@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -20,24 +19,35 @@ import (
 // A credit, and every payout of it, names a txid. So once an output of a payment is credited, a reorg of that payment
 // must be followed by the same transaction, and not by one with another fee.
 
-// creditedOutput is an output that the contract has credited, or may have.
+// creditedOutput is an output that the contract has credited.
 type creditedOutput struct {
 	ID    external.OutputID
 	Value uint64
 }
 
-// creditSearch is the result of findCreditedPayment at one scanned tip.
+// creditSearch is the result of findCreditedPayment. Only a further reorg can change it.
 type creditSearch struct {
-	tip *headertree.Node
+	reorgCount uint64
 	// outputs is nil if no payment was credited.
 	outputs []*wire.TxOut
+	// tip is the scanned tip at which reorgCount was last verified.
+	tip *headertree.Node
 }
 
-// recordCreditableOutput retains the first output of payment, which spends id, if any output can pay a deposit address.
-func (s *state) recordCreditableOutput(id external.OutputID, payment *btcutil.Tx) {
-	outputs := payment.MsgTx().TxOut
-	if slices.ContainsFunc(outputs, func(output *wire.TxOut) bool { return txscript.IsPayToWitnessScriptHash(output.PkScript) }) {
-		s.CreditableOutputs[id] = creditedOutput{external.NewOutputID(wire.OutPoint{Hash: *payment.Hash()}), uint64(outputs[0].Value)}
+// appendCreditableOutputs appends the outputs of payment that may pay a deposit address, unless outpoints has them.
+func appendCreditableOutputs(outpoints []wire.OutPoint, payment *wire.MsgTx) []wire.OutPoint {
+	for vout, output := range payment.TxOut {
+		if outpoint := (wire.OutPoint{Hash: payment.TxHash(), Index: uint32(vout)}); txscript.IsPayToWitnessScriptHash(output.PkScript) && !slices.Contains(outpoints, outpoint) {
+			outpoints = append(outpoints, outpoint)
+		}
+	}
+	return outpoints
+}
+
+// recordCreditableOutputs takes a signed or mined payment that spends id.
+func (s *state) recordCreditableOutputs(id external.OutputID, payment *wire.MsgTx) {
+	if outpoints := appendCreditableOutputs(s.CreditableOutputs[id], payment); outpoints != nil {
+		s.CreditableOutputs[id] = outpoints
 	}
 }
 
@@ -45,11 +55,9 @@ func (s *state) recordCreditableOutput(id external.OutputID, payment *btcutil.Tx
 func (c *custodian) selectPayment(ctx context.Context, s session, p *payout, terms paymentTerms, sendCount int) (*wire.MsgTx, int64, error) {
 	isCreditable := terms.MigrationFee == 0 && (terms.SurplusValue >= minOutputValue || txscript.IsPayToWitnessScriptHash(terms.PayeeScript))
 	if isCreditable && p.creditSearch.tip != s.tip {
-		outputs, err := c.findCreditedPayment(ctx, s, terms)
-		if err != nil {
+		if err := c.updateCreditSearch(ctx, s, p, terms); err != nil {
 			return nil, 0, fmt.Errorf("search for a credited payment: %w", err)
 		}
-		p.creditSearch = creditSearch{s.tip, outputs}
 	}
 	if p.creditSearch.outputs == nil {
 		return terms.buildPayment(c.Fees, sendCount)
@@ -61,24 +69,73 @@ func (c *custodian) selectPayment(ctx context.Context, s session, p *payout, ter
 	return lend.BuildPayment(terms.outpoint, p.creditSearch.outputs...), fee, nil
 }
 
-// findCreditedPayment returns the outputs of a payment of terms that a reorg removed after its credit, or nil. The
-// payment is rebuilt from terms, so a forged receipt can select only its fee and the key version of its surplus.
-func (c *custodian) findCreditedPayment(ctx context.Context, s session, terms paymentTerms) ([]*wire.TxOut, error) {
+// updateCreditSearch searches again if verified receipts show a new reorg that was deep enough to remove a credited payment.
+func (c *custodian) updateCreditSearch(ctx context.Context, s session, p *payout, terms paymentTerms) error {
 	// While the pinned chain lacks every payment, no output of one can be credited, released or seized.
-	view, err := s.lend.NewVerifiedReader().GetPayout(ctx, terms.OutputID)
+	verified, err := c.getVerifiedStatus(ctx, s, p)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if status := lend.PayoutStatus(view.Status); status != lend.PayoutPayable {
-		return nil, fmt.Errorf("the verified status of the payout is %s, expected %s", status, lend.PayoutPayable)
+	if verified.status != lend.PayoutPayable {
+		return fmt.Errorf("the verified status of the payout is %s, expected %s", verified.status, lend.PayoutPayable)
 	}
+	for count := verified.reorgCount; count > p.creditSearch.reorgCount; count-- {
+		reorg, err := c.getVerifiedReorg(ctx, s, count-1)
+		if err != nil {
+			return err
+		} else if reorg.LocalHeight < terms.LocalHeight {
+			break
+		}
+		if reorg.Depth >= lend.MinConfirmations {
+			if p.creditSearch.outputs, err = c.findCreditedPayment(ctx, s, terms); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	p.creditSearch.reorgCount, p.creditSearch.tip = verified.reorgCount, s.tip
+	return nil
+}
+
+// findCreditedPayment returns the outputs of a payment of terms that a reorg removed after its credit, or nil.
+func (c *custodian) findCreditedPayment(ctx context.Context, s session, terms paymentTerms) ([]*wire.TxOut, error) {
 	credits, err := c.listRecipientCredits(ctx, s, terms)
 	if err != nil {
 		return nil, err
 	}
-	if output, wasDeep := c.state.CreditableOutputs[terms.OutputID]; wasDeep {
-		credits = append(credits, output)
+	if outputs, err := c.matchCredits(ctx, terms, credits...); outputs != nil || err != nil {
+		return outputs, err
 	}
+	// No list has an evicted deposit, and the script of an unregistered payee does not tell its account.
+	for _, outpoint := range c.listCreditableOutputs(terms) {
+		deposit, err := s.lend.NewVerifiedReader().GetDeposit(ctx, outpoint)
+		if err == nil {
+			return c.matchCredits(ctx, terms, creditedOutput{deposit.OutputId, deposit.Value})
+		} else if !lend.IsVerifiedRevert(err, "UnknownDeposit") {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// listCreditableOutputs returns the outputs of the known payments of terms. For an unregistered payee it adds those of every
+// fee of the policy, which another custodian, or this one before it lost its state, may have signed.
+func (c *custodian) listCreditableOutputs(terms paymentTerms) []wire.OutPoint {
+	outpoints := slices.Clone(c.state.CreditableOutputs[terms.OutputID])
+	if _, isRegistered := c.registry.ownerByScript[string(terms.PayeeScript)]; isRegistered || !txscript.IsPayToWitnessScriptHash(terms.PayeeScript) {
+		return outpoints
+	}
+	for sendCount := range maxFeeDoublings {
+		if payment, _, err := terms.buildPayment(c.Fees, sendCount); err == nil {
+			outpoints = appendCreditableOutputs(outpoints, payment)
+		}
+	}
+	return outpoints
+}
+
+// matchCredits returns the outputs of the payment that creates one of credits, or nil. The payment is
+// rebuilt from terms, so a forged receipt can select only its fee and the key version of its surplus.
+func (c *custodian) matchCredits(ctx context.Context, terms paymentTerms, credits ...creditedOutput) ([]*wire.TxOut, error) {
 	maxFee := max(c.Fees.MaxFee, DefaultFeePolicy().MaxFee)
 	for _, credit := range credits {
 		for _, scheme := range c.schemes[terms.scheme.KeyVersion:] {

@@ -59,7 +59,11 @@ func TestCreditedSurplusKeepsItsTxidAfterAReorg(t *testing.T) {
 
 func TestCreditedPaymentToADepositAddressKeepsItsTxidAfterAReorg(t *testing.T) {
 	t.Parallel()
-	for name, isRegistered := range map[string]bool{"registered payee and lost state": true, "unregistered payee": false} {
+	for name, test := range map[string]struct{ isRegistered, losesState, changesPolicy bool }{
+		"registered payee":             {true, true, true},
+		"unregistered payee":           {false, false, true},
+		"unregistered payee, no state": {false, true, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			_, outpoint := f.creditDeposit()
@@ -67,12 +71,17 @@ func TestCreditedPaymentToADepositAddressKeepsItsTxidAfterAReorg(t *testing.T) {
 			f.AnchorHead()
 			payment := f.replacePayment()
 			fork := f.Pin
-			f.MineBlocks(lend.MinConfirmations, payment)
+			f.MineBlocks(lend.MinConfirmations, payment) // The custodian never scans this branch.
 			f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, externaltest.GetOutpoint(payment, 0)))
-			f.runRounds()
 			f.reorganizeChain(fork)
-			if f.restartWithState(); isRegistered {
+			f.reorganizeChain(f.Pin.Ancestor(f.Pin.Ref.Height - 1))
+			if test.isRegistered {
 				f.writeAccounts(f.operator.Address().Hex())
+			}
+			if test.changesPolicy {
+				f.config.Fees.MinFeeRate = 5
+			}
+			if f.restartCustodian(); test.losesState {
 				f.replaceDisk()
 			}
 			f.requirePayment(outpoint, payment.TxOut...)

@@ -100,6 +100,8 @@ type custodian struct {
 	state              *state
 	verifier           *verify.Verifier
 	registry           registry
+	verifiedReorgs     map[uint64]contracts.IExternalChainReorg
+	quoteChecker       lend.QuoteChecker
 	progressByURL      map[string]*nodeProgress
 	// depositByOutpoint indexes state.Deposits.
 	depositByOutpoint map[wire.OutPoint]*deposit
@@ -181,9 +183,10 @@ func newCustodian(config Config) (_ *custodian, err error) {
 		return nil, err
 	}
 	c := &custodian{
-		Config: config, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
+		Config: config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
 		searchedBlockCounts: make(map[external.OutputID]external.Height), depositByOutpoint: make(map[wire.OutPoint]*deposit),
-		status: status{failures: make(map[string]taskFailure), tipTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
+		verifiedReorgs: make(map[uint64]contracts.IExternalChainReorg),
+		status:         status{failures: make(map[string]taskFailure), tipTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
 	}
 	for _, url := range c.RPCURLs {
 		c.progressByURL[url] = &nodeProgress{
@@ -242,6 +245,7 @@ type session struct {
 	tip        *headertree.Node
 	// failedSigningTimes holds the duration of the failed requests to the signer of each key version.
 	failedSigningTimes map[uint8]time.Duration
+	verifiedStatuses   map[external.OutputID]verifiedStatus
 }
 
 // runRound runs every task once, with the next node. It returns an error only for a local failure.
@@ -271,7 +275,7 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 	}
 	defer s.node.Close()
 	s.lend = lend.NewClient(s.node, c.Deployment, crypto.ToECDSAUnsafe(c.Key.Serialize()))
-	s.lend.CheckQuotesWith(c.AllNodes)
+	s.lend.CheckQuotesWith(&c.quoteChecker)
 
 	// Payouts are listed before the scan, so that a scan of old blocks recognizes their payments.
 	listPayouts := func(ctx context.Context, _ session) (err error) {
@@ -353,9 +357,6 @@ func (c *custodian) DisconnectBlocks(forkHeight external.Height) {
 		if height > forkHeight {
 			delete(c.state.PaymentHeights, id)
 			c.watchedOutputs[id] = true
-			if height+lend.MinConfirmations-1 > c.state.Cursor.Height {
-				delete(c.state.CreditableOutputs, id)
-			}
 		}
 	}
 }

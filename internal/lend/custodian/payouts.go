@@ -67,7 +67,7 @@ func (c *custodian) recordPayments(height external.Height, transaction *btcutil.
 	for _, input := range transaction.MsgTx().TxIn {
 		if id := external.NewOutputID(input.PreviousOutPoint); c.watchedOutputs[id] {
 			c.state.PaymentHeights[id] = height
-			c.state.recordCreditableOutput(id, transaction)
+			c.state.recordCreditableOutputs(id, transaction.MsgTx())
 			c.Logger.Info("payment is mined", "output", input.PreviousOutPoint, "txid", transaction.Hash().String(), "external_height", height)
 		}
 	}
@@ -108,7 +108,7 @@ func (c *custodian) listOpenPayouts() (indexes []int) {
 
 // sendPayments tries each open payout that is due, and returns the last failure.
 func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error) {
-	s.failedSigningTimes = make(map[uint8]time.Duration)
+	s.failedSigningTimes, s.verifiedStatuses = make(map[uint8]time.Duration), make(map[external.OutputID]verifiedStatus)
 	for _, index := range c.listOpenPayouts() {
 		if ctx.Err() != nil {
 			break
@@ -219,6 +219,10 @@ func (c *custodian) sendPayment(ctx context.Context, s session, p *payout, sendC
 	}
 	if err := c.signPayment(ctx, s, p, terms, transaction); err != nil {
 		return err
+	}
+	if terms.MigrationFee == 0 {
+		c.state.recordCreditableOutputs(p.OutputID, transaction)
+		c.hasUnsavedFees = true
 	}
 	if err := c.Chain.BroadcastTransaction(transaction); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/audit/verify"
@@ -47,9 +48,8 @@ type state struct {
 	RecordedPages []recordedPage
 	// PaymentHeights holds the external height at which the output of a payout was spent.
 	PaymentHeights map[external.OutputID]external.Height
-	// CreditableOutputs holds the first output of each such spend that may pay a deposit address. It outlasts
-	// a reorg of a spend that had the confirmations for a credit.
-	CreditableOutputs map[external.OutputID]creditedOutput
+	// CreditableOutputs holds, for each payout, the P2WSH outputs of its signed and its mined payments. No reorg removes one.
+	CreditableOutputs map[external.OutputID][]wire.OutPoint
 }
 
 // loadState returns the state at the genesis pin if the file is missing or damaged.
@@ -57,7 +57,7 @@ func loadState(config Config) (*state, error) {
 	initial := &state{
 		GenesisHash: config.Network.GenesisHash, Contract: config.Deployment.Lend,
 		Cursor: follower.NewCursor(config.Network.External.Pin()), PaymentHeights: make(map[external.OutputID]external.Height),
-		CreditableOutputs: make(map[external.OutputID]creditedOutput),
+		CreditableOutputs: make(map[external.OutputID][]wire.OutPoint),
 	}
 	path := filepath.Join(config.Directory, stateFileName)
 	content, err := os.ReadFile(path)
@@ -86,7 +86,7 @@ func decodeState(content []byte) (*state, error) {
 	if content[0] < 1 || content[0] > stateFormatVersion {
 		return nil, fmt.Errorf("format version is %d, expected 1..%d", content[0], stateFormatVersion)
 	}
-	decoded := &state{PaymentHeights: make(map[external.OutputID]external.Height), CreditableOutputs: make(map[external.OutputID]creditedOutput)}
+	decoded := &state{PaymentHeights: make(map[external.OutputID]external.Height), CreditableOutputs: make(map[external.OutputID][]wire.OutPoint)}
 	return decoded, gob.NewDecoder(bytes.NewReader(content[1:checksumOffset])).Decode(decoded)
 }
 

@@ -20,6 +20,7 @@ var payeeScriptClasses = []txscript.ScriptClass{
 var (
 	listPayoutsSelector = crypto.Keccak256([]byte("listPayouts(uint256,uint256)"))[:selectorBytes]
 	getPayoutSelector   = crypto.Keccak256([]byte("getPayout(bytes32)"))[:selectorBytes]
+	getDepositSelector  = crypto.Keccak256([]byte("getDeposit(bytes32)"))[:selectorBytes]
 	getPositionSelector = crypto.Keccak256([]byte("getPosition(address)"))[:selectorBytes]
 )
 
@@ -112,8 +113,8 @@ func decodeRefreshPayout(arguments *decoder) *Call {
 	}}
 }
 
-// CountViewQueries returns the queries of a call of Dolmen Lend's listPayouts, getPayout or getPosition with input,
-// and 0 for any other input.
+// CountViewQueries returns the queries of a call of Dolmen Lend's listPayouts, getPayout, getDeposit or getPosition with
+// input, and 0 for any other input.
 func (m *Model) CountViewQueries(input []byte) uint64 {
 	const (
 		queriesPerPayout  = 2 // for the deposit and for the status
@@ -126,6 +127,8 @@ func (m *Model) CountViewQueries(input []byte) uint64 {
 		return queriesPerPayout * min(maxCount, m.payoutCount-min(m.payoutCount, startIndex))
 	case bytes.HasPrefix(input, getPayoutSelector) && m.payoutOutputs[arguments.readWord()] != nil:
 		return queriesPerPayout
+	case bytes.HasPrefix(input, getDepositSelector) && m.owners[arguments.readWord()] != common.Address{}:
+		return 1
 	case bytes.HasPrefix(input, getPositionSelector):
 		return queriesPerDeposit * uint64(len(m.positions[arguments.readAddress()].deposits))
 	}
