@@ -27,14 +27,16 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A failed flush or compaction was retried without end](bug-background-database-errors.md)
 - [The programs needed a processor with ADX](bug-binary-needs-adx.md)
 - [An accepted change stopped blocks until a validator had caught up](bug-boundary-waits-for-catch-up.md)
+- [`eth_getLogs` over cold history timed out at 2,000 blocks](bug-cold-log-scan-times-out.md)
 - [A conflicting anchor in a deep reorg was not recorded](bug-conflict-in-deep-reorg.md)
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
+- [A costly leader stops receipts for 10 to 17 s on slow machines (open)](bug-costly-leader-stops-receipts.md)
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
 - [One flipped bit in a log record's length lost up to 32 KiB of records](bug-damaged-chunk-length.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)
 - [The dashboard and `pinchain status` showed wrong heights, badges and texts](bug-dashboard-wrong-values.md)
 - [A reorg deeper than the spent window made replay impossible](bug-deep-reorg-breaks-replay.md)
-- [A deep reorg rebuilds the output index (open)](bug-deep-reorg-rebuilds-index.md)
+- [A deep reorg rebuilt the output index](bug-deep-reorg-rebuilds-index.md)
 - [One flipped bit deleted all certificates](bug-discarded-certificates.md)
 - [The checker reported forged receipts shortly before their lie began](bug-early-agreement-violations.md)
 - [`eth_estimateGas` was too low for a delegated sender](bug-estimate-for-delegated-sender.md)
@@ -52,6 +54,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A signature with a high S blocked a payout for good](bug-high-s-signature.md)
 - [A transaction behind a nonce gap locked its sender out](bug-higher-nonce-reserves-balance.md)
 - [After a partition at a boundary, blocks waited for a backoff of minutes](bug-history-backoff-delays-blocks.md)
+- [History below a gap is not copied (open)](bug-history-below-a-gap.md)
 - [After a change of all validators by the runbook, none held the old blocks](bug-history-lost-after-turnover.md)
 - [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
@@ -88,6 +91,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A node under nohup exited silently at SIGHUP](bug-nohup-hangup.md)
 - [`MultiClient` moved a sender with an old backlog to a second node](bug-old-backlog-moves.md)
 - [The runbook retired the only unpruned validator before its successor had the history](bug-only-unpruned-validator-retired.md)
+- [A pruning validator waited for ever for an orphaned branch](bug-orphaned-branch-never-complete.md)
 - [A validator waited for an orphaned genesis pin](bug-orphaned-genesis-pin-blocks-consensus.md)
 - [Calls at orphaned pins failed for good](bug-orphaned-views-lost.md)
 - [A node refused a light load as an overload during an outage](bug-outage-refusals-after-congestion.md)
@@ -95,6 +99,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The pin stayed on the dead branch after a reorg of over 32,768 blocks](bug-pin-frozen-after-deep-reorg.md)
 - [The pin never moved with a pin_lag of 1024](bug-pin-lag-1024.md)
 - [Disk replacements lost the bodies that a later reorg orphaned](bug-pinned-bodies-not-backfilled.md)
+- [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
 - [A new account after a restart stopped all payouts on pruned nodes](bug-registration-stops-payouts.md)
 - [A validator that was removed while it lagged reported `lagging` for ever](bug-removed-validator-stays-lagging.md)
@@ -103,6 +108,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [One equivocator, one replaced disk and a partition forked the chain](bug-replaced-disk-votes-twice.md)
 - [Replacing every validator halted the network for good](bug-replaced-validators-halt.md)
 - [One reply of a lying node hung the custodian](bug-reply-exhausts-memory.md)
+- [A resend of an earlier epoch's transaction can time out (open)](bug-resend-downloads-headers.md)
+- [Faulty leaders between resignations stop blocks for 25 s (open)](bug-resignations-keep-backoff.md)
 - [A new validator that restarted before its first vote could halt the network](bug-restart-forgets-completed-poll.md)
 - [A restart made a validator forget that its disk had been empty](bug-restart-forgets-data-loss.md)
 - [A restart disconnected the admitted joiners](bug-restart-forgets-joiners.md)
@@ -143,6 +150,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Each second an entry node sent its whole backlog again](bug-unbounded-retries.md)
 - [Unfunded transactions with a high tip made a node refuse funded ones](bug-unfunded-sends-block-admission.md)
 - [Pinned bodies that no source has blocked every network change](bug-unobtainable-bodies-block-changes.md)
+- [Unpaid EIP-7702 authorizations delay forwarded transactions (open)](bug-unpaid-authorizations.md)
 - [Unpaid transactions were ordered in every block](bug-unpaid-transactions-fill-disks.md)
 - [Two validators that stopped pruning backfilled for ever](bug-unpruned-backfills-forever.md)
 - [The unused gas of a few transfers halved the capacity](bug-unused-gas-serializes-block.md)
