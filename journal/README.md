@@ -27,6 +27,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A failed flush or compaction was retried without end](bug-background-database-errors.md)
 - [The programs needed a processor with ADX](bug-binary-needs-adx.md)
 - [An accepted change stopped blocks until a validator had caught up](bug-boundary-waits-for-catch-up.md)
+- [A returning validator with little memory never caught up](bug-catch-up-with-little-memory.md)
 - [`eth_getLogs` over cold history timed out at 2,000 blocks](bug-cold-log-scan-times-out.md)
 - [A conflicting anchor in a deep reorg was not recorded](bug-conflict-in-deep-reorg.md)
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
@@ -37,6 +38,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The dashboard and `pinchain status` showed wrong heights, badges and texts](bug-dashboard-wrong-values.md)
 - [A reorg deeper than the spent window made replay impossible](bug-deep-reorg-breaks-replay.md)
 - [A deep reorg rebuilt the output index](bug-deep-reorg-rebuilds-index.md)
+- [A healthy leader timed out at 50,000 queries a block](bug-dense-window-leader-timeout.md)
 - [One flipped bit deleted all certificates](bug-discarded-certificates.md)
 - [The checker reported forged receipts shortly before their lie began](bug-early-agreement-violations.md)
 - [`eth_estimateGas` was too low for a delegated sender](bug-estimate-for-delegated-sender.md)
