@@ -83,6 +83,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Small amounts that nothing returned](bug-lend-small-amounts.md)
 - [A node removed a borrower from the loan book during an upgrade](bug-lend-upgrade-omits-borrower.md)
 - [A witness version 1 address was paid as version 0](bug-lend-witness-version.md)
+- [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
 - [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)

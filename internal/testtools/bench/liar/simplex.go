@@ -41,7 +41,8 @@ func (l *liar) addProposalLie(told *counter, propose func(simplex.Header, *proto
 	// Several proposals are in flight, and the engine resends them.
 	selected := lru.NewCache[protocol.Height, *protocol.SealedPayload](maxRememberedProposals)
 	replacedViews := lru.NewCache[simplex.View, struct{}](maxRememberedProposals)
-	l.proposer.addExclusiveEdit(func(p *proposal) { selected.Add(p.Height, p.Seal()) })
+	// The height of a header counts from the start of its epoch.
+	l.proposer.addExclusiveEdit(func(p *proposal) { selected.Add(p.Height+1-l.network.GetFirstHeight(), p.Seal()) })
 	l.addSimplexFilter(p2p.ChannelConsensusBlock, func(message simplex.Message, send func([]byte) bool) {
 		if header := l.findOwnHeader(message); header != nil {
 			if replacedViews.Contains(header.View) {
