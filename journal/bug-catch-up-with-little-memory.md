@@ -43,3 +43,4 @@ A replay looks up each uncached unspent output twice. No format or protocol chan
 the disk, one for each core, and a node can still fall behind. That needs a timed test on a real disk, so it has none. The pin delay of 42 s at the serving validators was not reproduced: here it reached 9 s. Causes 1 and 2 apply to them too.
 
 **Tests.** `TestRelaxedCollectorYieldsToTheReservedPageCache`, `TestCatchUpTradesSpaceForWritesOnlyWhileTheTablesFitInMemory` and `TestCacheServesAReplayWhosePinsAreInTheBase`.
+`TestScenarioReplayOfALocalGapEndsWhileAnchorsAreOrphaned` runs the scenario small, but without a memory limit, so it also passes without the fix.

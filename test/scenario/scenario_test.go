@@ -108,6 +108,13 @@ func TestScenarioAbsenceEndsByEachRoute(t *testing.T) {
 		"fault=["+fmt.Sprintf(rejoin, "replay", "1s")+","+fmt.Sprintf(rejoin, "snapshot", "18s")+"]")
 }
 
+// The validator misses a burst of external blocks under load. A memory limit needs a cgroup, so this run has none.
+func TestScenarioReplayOfALocalGapEndsWhileAnchorsAreOrphaned(t *testing.T) {
+	runScenario(t, "catchup-one-machine", 4, "dataset={absence_blocks=100}", "load.queries.per_transaction=21", "warm_up=1s", "duration=45s",
+		`window=[{name="all", max={unanswered_count=0, unsent_count=0}}]`, `external={block_interval="500ms", transactions_per_block=1000}`,
+		"fault.0.duration=24s", "fault.0.min={missed_block_count=200, refused_query_count=1}", "fault.1.duration=10s", "fault.2.at=25s", "fault.2.depth=24", "fault.3.at=28s")
+}
+
 func TestScenarioCustodyPaysOnceAndKeepsProofsThroughNewDisks(t *testing.T) {
 	runScenario(t, "custody", 4)
 }
