@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"sync"
@@ -8,16 +9,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 )
 
-const (
-	// scrapeTimeout is below Prometheus's default of 10 s.
-	scrapeTimeout        = 5 * time.Second
-	maxConcurrentScrapes = 4
-)
+// scrapeTimeout is below Prometheus's default of 10 s.
+const scrapeTimeout = 5 * time.Second
 
 // Node is the part of client.Client that a scrape reads.
 type Node interface {
@@ -36,7 +35,31 @@ func NewHandler(recorder *Recorder, node Node, version string) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(buildInfo, &statusCollector{node: node},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return promhttp.HandlerFor(prometheus.Gatherers{registry, recorder.registry}, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
+	// Concurrent requests share one encoding, and a blocked write holds only its text. So no client can refuse or delay another.
+	var scrapes singleflight.Group
+	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		text, err, _ := scrapes.Do("", func() (any, error) { return encodeMetrics(prometheus.Gatherers{registry, recorder.registry}) })
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		writer.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+		_, _ = writer.Write(text.([]byte)) // A failed write has closed the connection.
+	})
+}
+
+func encodeMetrics(gatherer prometheus.Gatherer) ([]byte, error) {
+	families, err := gatherer.Gather()
+	if err != nil {
+		return nil, err
+	}
+	var text bytes.Buffer
+	for _, family := range families {
+		if _, err := expfmt.MetricFamilyToText(&text, family); err != nil {
+			return nil, err
+		}
+	}
+	return text.Bytes(), nil
 }
 
 type statusCollector struct {

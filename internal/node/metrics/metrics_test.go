@@ -181,3 +181,25 @@ func TestReceiptStagesAddUpToTheLatency(t *testing.T) {
 	}
 	requireSamples(t, NewHandler(recorder, &fakeNode{}, "test"), expected...)
 }
+
+// blockedWriter is the connection of a client that does not read its reply.
+type blockedWriter struct {
+	http.ResponseWriter
+	closed <-chan struct{}
+}
+
+func (w blockedWriter) Write([]byte) (int, error) {
+	<-w.closed
+	return 0, os.ErrClosed
+}
+
+func TestUnreadRepliesDoNotRefuseAScrape(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := NewHandler(NewRecorder(time.Now), &fakeNode{}, "test")
+		for range 50 {
+			go handler.ServeHTTP(blockedWriter{httptest.NewRecorder(), t.Context().Done()}, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+			synctest.Wait()
+		}
+		require.Contains(t, scrapeMetrics(t, handler), "\npinchain_ready 1\n")
+	})
+}
