@@ -113,7 +113,7 @@ func (v *validator) wireMesh(e *epoch) (err error) {
 
 func (v *validator) wireCheckpoints(e *epoch) (err error) {
 	config := checkpoint.Config{
-		Network: e.network, Signer: e.signer, Mesh: e.mesh, Directory: v.config.GetCheckpointDirectory(),
+		Network: e.network, Signer: e.signer, Mesh: e.mesh, Directory: v.config.GetCheckpointDirectory(), ListGaps: v.chain.ListGaps,
 		Readiness: v.readiness, GetTopology: e.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		GetFinalized: v.payloads.Last().Load, Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
 		FetchCurrentHeight: func(ctx context.Context) (protocol.Height, error) { return e.changes.FetchCurrentHeight(ctx) },

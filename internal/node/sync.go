@@ -2,7 +2,9 @@ package node
 
 import (
 	"path/filepath"
+	"slices"
 
+	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/statesync"
 )
 
@@ -17,7 +19,12 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 	if e.isFollower() && v.config.isFollower() {
 		settings.Route = statesync.RouteReplay // a snapshot needs f+1 signers, which its upstream need not have
 	}
+	upstreamCount := 0
+	if e.isFollower() {
+		upstreamCount = len(slices.DeleteFunc(slices.Clone(v.config.listUpstreamAddresses(e.roster)), func(address string) bool { return address == "" }))
+	}
 	return statesync.New(statesync.Config{
+		UpstreamCount: upstreamCount, HasFormerValidators: len(epochs.ListFormerKeys(e.network)) > 0,
 		Settings: settings, Network: e.network, Signer: e.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		Mesh: e.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: e.checkpoints, Readiness: v.readiness,
 		ExecutePayloads: v.executePayloads, ObserveOutputs: e.importedCoins.ObserveOutputs, Logger: v.getLogger("sync"),

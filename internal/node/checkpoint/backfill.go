@@ -1,8 +1,10 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,14 +36,81 @@ type coverage struct {
 	// scannedHeight is the end of the last span that was searched.
 	scannedHeight protocol.Height
 	uncovered     gaps.Set
+	// tails has the last result of findTail for the block below each gap.
+	tails map[protocol.Height]gaps.Range
 }
 
-// ListUnprovableBlocks returns the spans for whose proofs this node may depend on its peers. It may
+// ListUnprovableBlocks returns the spans and tails for whose proofs this node may depend on its peers. It may
 // include pruned ones.
 func (t *Tracker) ListUnprovableBlocks() gaps.Set {
 	current := t.coverage.Load()
 	unscanned := gaps.Range{First: current.scannedHeight + 1, Last: getSpan(t.certified.Load().Height).First - 1}
-	return current.uncovered.AddRange(unscanned)
+	unprovable := current.uncovered.AddRange(unscanned)
+	for _, stored := range t.listRangesBelowGaps() {
+		tail, isKnown := current.tails[stored.Last]
+		if !isKnown {
+			tail = gaps.Range{First: stored.Last, Last: stored.Last}
+		}
+		unprovable = unprovable.AddRange(tail)
+	}
+	return unprovable
+}
+
+// listRangesBelowGaps returns the stored blocks below the highest gap.
+func (t *Tracker) listRangesBelowGaps() gaps.Set {
+	missing := t.config.ListGaps()
+	return gaps.Set(nil).AddRange(gaps.Range{First: 1, Last: missing.GetHighest().Last}).RemoveSet(missing)
+}
+
+// findTail returns the blocks of stored that are above its last certificate. If a gap follows, no header chain leads from them to a later one.
+func (t *Tracker) findTail(stored gaps.Range) (gaps.Range, error) {
+	certifiedHeight, err := t.store.findLastHeight(stored.Last)
+	return gaps.Range{First: max(stored.First, certifiedHeight+1), Last: stored.Last}, err
+}
+
+// coverTail obtains the highest certificate for the tail of stored, and returns the remaining tail.
+func (t *Tracker) coverTail(ctx context.Context, stored gaps.Range) (gaps.Range, error) {
+	tail, err := t.findTail(stored)
+	if err != nil || tail.IsEmpty() {
+		return tail, err
+	}
+	certified, err := t.ObtainCertificate(ctx, gaps.Range{First: tail.Last, Last: tail.Last})
+	if err != nil {
+		certified, err = t.FetchHighestCertificate(ctx, tail)
+	}
+	if errors.Is(err, errkind.ErrUnavailable) {
+		return tail, nil
+	}
+	return gaps.Range{First: certified.Height + 1, Last: tail.Last}, t.storeOldCertificate(certified)
+}
+
+func (t *Tracker) coverTails(ctx context.Context) (failure error) {
+	current, tails := t.coverage.Load(), make(map[protocol.Height]gaps.Range)
+	for _, stored := range t.listRangesBelowGaps() {
+		tail, err := t.coverTail(ctx, stored)
+		if err != nil {
+			return err
+		}
+		if tails[stored.Last] = tail; !tail.IsEmpty() {
+			failure = errkind.Unavailablef("no peer has a certificate for blocks %d to %d, which precede a gap", tail.First, tail.Last)
+		}
+	}
+	if maps.Equal(tails, current.tails) {
+		return failure
+	}
+	current.tails = tails
+	return cmp.Or(t.commitCoverage(current), failure)
+}
+
+// coverBlocks counts the failures within gaps separately, because all peers may have lost those certificates and hold lower ones.
+func (t *Tracker) coverBlocks(ctx context.Context) (failure error) {
+	for _, err := range []error{t.coverSpans(ctx, false), t.coverSpans(ctx, true), t.coverTails(ctx)} {
+		if err != nil && !errors.Is(err, errkind.ErrUnavailable) {
+			return err
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return failure
 }
 
 // backfillCertificates gives every retained span a certificate, so that no proof depends on another disk.
@@ -55,7 +124,7 @@ func (t *Tracker) backfillCertificates(ctx context.Context) error {
 		if interval = backfillInterval; certifiedHeight == 0 {
 			continue // The retained heights are not known yet.
 		}
-		if err := t.coverSpans(ctx); errors.Is(err, errkind.ErrUnavailable) {
+		if err := t.coverBlocks(ctx); errors.Is(err, errkind.ErrUnavailable) {
 			interval = backfillRetryInterval
 			warning.Do(func() { t.config.Logger.Warn("cannot restore the certificates of some old blocks yet", "error", err) })
 		} else if err != nil {
@@ -84,7 +153,7 @@ func (t *Tracker) scanSpans(ctx context.Context, certifiedHeight protocol.Height
 	next := t.coverage.Load()
 	if retainedCount := protocol.Height(t.config.RetainedBlocks); retainedCount > 0 && certifiedHeight > retainedCount {
 		pruned := gaps.Range{First: 1, Last: getSpan(certifiedHeight - retainedCount).Last}
-		next = coverage{max(next.scannedHeight, pruned.Last), next.uncovered.RemoveRange(pruned)}
+		next = coverage{max(next.scannedHeight, pruned.Last), next.uncovered.RemoveRange(pruned), next.tails}
 	}
 	for ctx.Err() == nil {
 		nearest, err := t.store.FindAtOrAbove(next.scannedHeight + 1)
@@ -95,7 +164,7 @@ func (t *Tracker) scanSpans(ctx context.Context, certifiedHeight protocol.Height
 			return err
 		}
 		covered := getSpan(nearest.Height)
-		next = coverage{covered.Last, next.uncovered.AddRange(gaps.Range{First: next.scannedHeight + 1, Last: covered.First - 1})}
+		next = coverage{covered.Last, next.uncovered.AddRange(gaps.Range{First: next.scannedHeight + 1, Last: covered.First - 1}), next.tails}
 	}
 	if next.scannedHeight == t.coverage.Load().scannedHeight {
 		t.coverage.Store(next)
@@ -115,10 +184,14 @@ func (t *Tracker) commitCoverage(next coverage) error {
 }
 
 // coverSpans obtains the missing certificates from the highest span downward, as blocks are backfilled.
-func (t *Tracker) coverSpans(ctx context.Context) (failure error) {
-	current, failureCount := t.coverage.Load(), 0
+// isWithinGap selects the spans that have no stored block, or the others.
+func (t *Tracker) coverSpans(ctx context.Context, isWithinGap bool) (failure error) {
+	current, missing, failureCount := t.coverage.Load(), t.config.ListGaps(), 0
 	for _, uncovered := range slices.Backward(current.uncovered) {
 		for last := uncovered.Last; last > uncovered.First && failureCount < maxBackfillFailures; last -= SpanBlocks {
+			if stored := (gaps.Set{getSpan(last)}).RemoveSet(missing); (len(stored) == 0) != isWithinGap {
+				continue
+			}
 			certified, err := t.ObtainCertificate(ctx, getSpan(last))
 			if ctx.Err() != nil {
 				return nil

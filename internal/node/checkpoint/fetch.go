@@ -49,6 +49,21 @@ func (t *Tracker) ObtainCertificate(ctx context.Context, heights gaps.Range) (pr
 	return t.recertifyBlock(ctx, heights.Last)
 }
 
+// FetchHighestCertificate returns the highest certificate for one of heights that a peer stores, after a binary search.
+// It does not store it. Every error wraps errkind.ErrUnavailable.
+func (t *Tracker) FetchHighestCertificate(ctx context.Context, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
+	highest, err := t.fetchCertificate(ctx, t.certificateFetcher, heights)
+	for err == nil && highest.Height < heights.Last {
+		heights.First = highest.Height + (heights.Last-highest.Height+1)/2
+		if higher, err := t.fetchCertificate(ctx, t.certificateFetcher, heights); err == nil {
+			highest = higher
+		} else {
+			heights.Last = heights.First - 1
+		}
+	}
+	return highest, err
+}
+
 // storeOldCertificate compares certified with this node's block, unless that is not backfilled yet.
 func (t *Tracker) storeOldCertificate(certified protocol.CertifiedCheckpoint) error {
 	if err := checkOwnResult(certified.Checkpoint, t.getBlockHash); err != nil && !errors.Is(err, gaps.ErrMissing) {

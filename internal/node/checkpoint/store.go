@@ -75,6 +75,18 @@ func (s Store) Put(certified protocol.CertifiedCheckpoint) error {
 // Sync makes all stored certificates durable.
 func (s Store) Sync() error { return s.db.LogData(nil, pebble.Sync) }
 
+// findLastHeight returns the height of the highest stored certificate up to limit, or 0.
+func (s Store) findLastHeight(limit protocol.Height) (height protocol.Height, err error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: encodeKey(0), UpperBound: encodeKey(limit + 1)})
+	if err != nil {
+		return 0, err
+	}
+	if iterator.Last() {
+		height = protocol.Height(binary.BigEndian.Uint64(iterator.Key()[1:]))
+	}
+	return height, classifyStoreError(kvstore.ClassifyError(iterator.Close()))
+}
+
 // FindAtOrAbove returns the lowest stored certificate that covers height.
 func (s Store) FindAtOrAbove(height protocol.Height) (certified protocol.CertifiedCheckpoint, err error) {
 	defer func() { err = classifyStoreError(err) }()

@@ -61,6 +61,8 @@ type Config struct {
 	WatchExecuted func() (protocol.Height, <-chan struct{})
 	// GetHeader returns the header of an executed block.
 	GetHeader func(protocol.Height) (*types.Header, error)
+	// ListGaps returns the heights for which GetHeader returns gaps.ErrMissing.
+	ListGaps func() gaps.Set
 	// FetchCurrentHeight is that of epochs.Service. Only a follower calls it.
 	FetchCurrentHeight func(context.Context) (protocol.Height, error)
 	// GetFinalized returns the last payload of the log.

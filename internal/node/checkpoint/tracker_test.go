@@ -16,6 +16,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -33,13 +34,14 @@ type validator struct {
 	*readiness.Monitor
 	executed watch.Value[protocol.Height]
 	elapsed  watch.Value[time.Duration]
+	missing  watch.Value[gaps.Set]
 	// stateRoot is in every header, so a non-zero value makes this validator diverge.
 	stateRoot common.Hash
 	runResult chan error
 }
 
 func (v *validator) getHeader(height protocol.Height) (*types.Header, error) {
-	return &types.Header{Number: big.NewInt(int64(height)), Root: v.stateRoot, Time: uint64(blockTime.Unix())}, nil
+	return &types.Header{Number: big.NewInt(int64(height)), Root: v.stateRoot, Time: uint64(blockTime.Unix())}, v.missing.Load().CheckStored(height, height)
 }
 
 func (v *validator) getTime() time.Time { return blockTime.Add(v.elapsed.Load()) }
@@ -79,7 +81,7 @@ func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.
 			GetTopology: func() collectors.Topology { return collectors.NewTopology(fixture.Network.ValidatorSet.Size()) },
 			Network:     fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
 			Readiness: v.Monitor, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
-			Now: v.getTime, GetFinalized: fixture.Network.GenesisPayload,
+			Now: v.getTime, GetFinalized: fixture.Network.GenesisPayload, ListGaps: v.missing.Load,
 		})
 		require.NoError(t, err)
 		running.Go(func() { v.runResult <- v.Run(t.Context()) })

@@ -46,6 +46,8 @@ type UnreadableError struct {
 	// Name is Config.Name.
 	Name    string
 	Heights gaps.Range
+	// NeededHeight is the one of Heights that was read.
+	NeededHeight protocol.Height
 }
 
 func (e *UnreadableError) Error() string {
@@ -127,7 +129,7 @@ func (s *Store) ReadMovedRecord(height protocol.Height) (record []byte, found bo
 			return nil, false, err
 		}
 		// The text goes to clients and peers, so it names no path.
-		return nil, false, errkind.Unavailablef("%w", &UnreadableError{Name: s.config.Name, Heights: heights})
+		return nil, false, errkind.Unavailablef("%w", &UnreadableError{Name: s.config.Name, Heights: heights, NeededHeight: height})
 	}
 	return record, true, nil
 }

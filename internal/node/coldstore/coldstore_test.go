@@ -90,6 +90,19 @@ func TestOnlyCompleteFilesBelowTheLimitAreMoved(t *testing.T) {
 	}))
 }
 
+func TestLossOfAPartlyRestoredFileIsKnownAfterARestart(t *testing.T) {
+	filesystem := vfs.NewMem()
+	require.NoError(t, useStore(filesystem, func(s *Store) error {
+		return errors.Join(filesystem.MkdirAll(coldDirectory, 0o755), s.writeRecords(1, FileBlocks), s.MoveRecords(t.Context(), FileBlocks, nil),
+			filesystem.Remove(s.getPath(getFileHeights(1))), s.writeRecords(5, 10), s.writeRecords(100, 200))
+	}))
+	require.NoError(t, useStore(filesystem, func(s *Store) error {
+		require.NoError(t, s.CheckFiles())
+		require.Equal(t, gaps.Set{{First: 1, Last: 4}, {First: 11, Last: 99}, {First: 201, Last: FileBlocks}}, s.GetLoss().Heights)
+		return nil
+	}))
+}
+
 func TestDiskFaults(t *testing.T) {
 	crashtest.Run(t, crashtest.Subject{
 		MaxCaseCount: 100,

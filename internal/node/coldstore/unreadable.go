@@ -64,19 +64,29 @@ func (s *Store) CheckFiles() error {
 	return nil
 }
 
-// recordLoss takes the heights of an unreadable file. Backfill descends, so the database has only the highest of them, if any.
+// recordLoss adds those heights of an unreadable file that the database lacks. RecordBackfill maintains them afterwards.
 func (s *Store) recordLoss(heights gaps.Range) error {
-	storedHeight, found, err := s.findRecord(heights.First)
-	if found {
-		heights.Last = min(heights.Last, storedHeight-1)
+	var recorded, lost gaps.Set
+	if s.updateLoss(func(loss *Loss) { recorded = loss.Heights }); recorded.CheckStored(heights.First, heights.Last) != nil {
+		return nil
 	}
-	if err != nil || heights.IsEmpty() {
-		return err
+	for absent := heights; !absent.IsEmpty(); absent = (gaps.Range{First: absent.Last + 2, Last: heights.Last}) {
+		storedHeight, found, err := s.findRecord(absent.First)
+		if err != nil {
+			return err
+		}
+		if found {
+			absent.Last = min(absent.Last, storedHeight-1)
+		}
+		lost = lost.AddRange(absent)
 	}
-	if isStored, err := s.hasUnmovableRecord(heights.Last); isStored || err != nil {
-		return err
+	for _, absent := range lost {
+		if isStored, err := s.hasUnmovableRecord(absent.Last); err != nil {
+			return err
+		} else if !isStored {
+			s.updateLoss(func(loss *Loss) { loss.Heights = loss.Heights.AddRange(absent) })
+		}
 	}
-	s.updateLoss(func(loss *Loss) { loss.Heights = loss.Heights.AddRange(heights) })
 	return nil
 }
 

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"errors"
+	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
@@ -30,6 +31,33 @@ func (c *Chain) readAncestorHash(height protocol.Height) (hash common.Hash, isKn
 		return nil
 	})
 	return hash, isKnown, err
+}
+
+// FindRecordedBlock returns the highest block up to limit whose hash the head state records: in the history contract,
+// in the archive of rules version 3, or in an accepted anchor. Its height is 0 if there is none.
+func (c *Chain) FindRecordedBlock(limit protocol.Height) (block protocol.Checkpoint, err error) {
+	err = c.readHeadState(func(head *Block, stateDB vm.StateDB) error {
+		if hash, isRecent := system.GetAncestorHash(stateDB, head.Height(), limit); isRecent {
+			block = protocol.Checkpoint{Height: limit, BlockHash: hash}
+		} else {
+			block = findArchivedBlock(system.NewRecords(stateDB), limit)
+		}
+		return nil
+	})
+	return block, err
+}
+
+// findArchivedBlock is FindRecordedBlock below the history contract. Near orphaned anchors, which are out of order,
+// the result may not be the highest.
+func findArchivedBlock(records anchor.Reader, limit protocol.Height) protocol.Checkpoint {
+	if hash, isArchived := anchor.GetArchivedBlockHash(records, limit); isArchived {
+		return protocol.Checkpoint{Height: limit, BlockHash: hash}
+	}
+	lowerCount := sort.Search(int(anchor.CountRecords(records)), func(index int) bool { return anchor.GetRecord(records, uint64(index)).Height > limit })
+	if lowerCount == 0 {
+		return protocol.Checkpoint{}
+	}
+	return anchor.GetRecord(records, uint64(lowerCount-1)).Checkpoint
 }
 
 // ReadHead calls read with the last executed block and its system storage.

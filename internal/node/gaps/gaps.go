@@ -94,6 +94,28 @@ func (s Set) AddRange(added Range) Set {
 	return slices.Concat(below, Set{added}, above)
 }
 
+// AddSet returns s with the heights of added, whose ranges may be in any order.
+func (s Set) AddSet(added []Range) Set {
+	for _, member := range added {
+		s = s.AddRange(member)
+	}
+	return s
+}
+
+// RemoveSet returns s without the heights of removed.
+func (s Set) RemoveSet(removed Set) Set {
+	for _, member := range removed {
+		s = s.RemoveRange(member)
+	}
+	return s
+}
+
+// IntersectSet returns the heights that are in both s and other.
+func (s Set) IntersectSet(other Set) Set { return s.RemoveSet(s.RemoveSet(other)) }
+
+// LimitHeights returns the heights of s up to limit.
+func (s Set) LimitHeights(limit protocol.Height) Set { return s.IntersectSet(Set{{0, limit}}) }
+
 // CountHeights returns the number of heights in s.
 func (s Set) CountHeights() (count uint64) {
 	for _, member := range s {

@@ -36,6 +36,9 @@ func TestSetMatchesAMapOfHeights(t *testing.T) {
 			}
 			require.Equal(t, runs[true], set)
 			require.Equal(t, maxHeight-runs[false].CountHeights(), set.CountHeights())
+			require.Equal(t, Set{{1, maxHeight}}, set.AddSet(runs[false]))
+			require.Empty(t, set.IntersectSet(runs[false]))
+			require.Equal(t, set.RemoveRange(Range{changed.Last + 1, maxHeight}), set.LimitHeights(changed.Last))
 			if stored := set.FindLowestStored(maxHeight); len(runs[false]) > 0 || !stored.IsEmpty() {
 				require.Equal(t, runs[false][0], stored)
 			}

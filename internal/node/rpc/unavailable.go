@@ -4,13 +4,20 @@ import (
 	"errors"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 )
 
 // convertUnavailable returns a permanent error if err needs a block that the node will not backfill,
 // and otherwise a retryable one.
 func convertUnavailable(err error, status pinapi.SyncStatus) *rpcError {
-	if missing, isMissing := errors.AsType[*gaps.MissingError](err); !isMissing || uint64(missing.NeededHeight) >= status.FirstRetainedHeight {
+	neededHeight := status.FirstRetainedHeight
+	if missing, isMissing := errors.AsType[*gaps.MissingError](err); isMissing {
+		neededHeight = uint64(missing.NeededHeight)
+	} else if unreadable, isUnreadable := errors.AsType[*coldstore.UnreadableError](err); isUnreadable {
+		neededHeight = uint64(unreadable.NeededHeight)
+	}
+	if neededHeight >= status.FirstRetainedHeight {
 		return newError(pinapi.CodeSyncing, "node is syncing: %v (stage: %s)", err, status)
 	}
 	pruned := newError(pinapi.CodeHistoryPruned,

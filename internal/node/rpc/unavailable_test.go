@@ -7,6 +7,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
@@ -25,6 +26,8 @@ func TestMissingBlocksAreRetryableOnlyIfBackfillCanAnswer(t *testing.T) {
 		"retained block during backfill": {backfilling.CheckStored(100, 100), 100, false},
 		"unknown hash during backfill":   {backfilling.CheckEmpty(), 100, false},
 		"node that keeps all history":    {pruned.CheckStored(1, 1), 0, false},
+		"cold file that no peer holds":   {&coldstore.UnreadableError{NeededHeight: 99}, 100, true},
+		"cold file during backfill":      {&coldstore.UnreadableError{NeededHeight: 100}, 100, false},
 		"another cause":                  {errkind.ErrUnavailable, 100, false},
 	} {
 		err := convertUnavailable(test.err, pinapi.SyncStatus{FirstRetainedHeight: test.firstRetainedHeight})

@@ -1,9 +1,14 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
+	"sync"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/coldstore"
@@ -109,19 +114,26 @@ func (s *Syncer) getPruneLimit() protocol.Height {
 	return executedHeight - min(executedHeight, retainedCount)
 }
 
-// getUnretainedHeight is getPruneLimit, or the highest missing height that every peer has pruned.
+// getUnretainedHeight is getPruneLimit, or the highest missing height that every peer has pruned or lost.
 func (s *Syncer) getUnretainedHeight() protocol.Height {
-	return max(s.getPruneLimit(), s.findMissingHeight(protocol.Height(s.peerPruneLimit.Load())))
+	return max(s.getPruneLimit(), s.listLostBlocks(s.lastPoll.Load().gapReport).GetHighest().Last)
 }
 
-// listUnfetchedBlocks returns the part of missing that this node retains and may yet obtain. A validator that is not
-// connected may hold the last copy of a block, so an incomplete poll proves no loss.
-func (s *Syncer) listUnfetchedBlocks(missing gaps.Set) gaps.Set {
-	abandonedHeight := s.getPruneLimit()
-	if s.isPrunePollComplete.Load() {
-		abandonedHeight = s.getUnretainedHeight()
+// listUnfetchedBlocks returns the part of missing that this node retains and may yet obtain from sourceCount validators.
+// A validator that is not connected may hold the last copy of a block, so a poll of fewer proves no loss.
+func (s *Syncer) listUnfetchedBlocks(missing gaps.Set, sourceCount int) gaps.Set {
+	if poll := s.lastPoll.Load(); poll.peerCount >= sourceCount {
+		lost := s.listLostBlocks(poll.gapReport)
+		payloads, blocks := s.listOwnGaps()
+		uncertifiable := poll.Certificates.LimitHeights(lost.GetHighest().Last).RemoveSet(payloads).RemoveSet(blocks)
+		missing = missing.RemoveSet(lost).RemoveSet(uncertifiable)
 	}
-	return missing.RemoveRange(gaps.Range{First: 1, Last: abandonedHeight})
+	return missing.RemoveRange(gaps.Range{First: 1, Last: s.getPruneLimit()})
+}
+
+// listOwnGaps omits the records of a cold directory that is not mounted.
+func (s *Syncer) listOwnGaps() (payloads, blocks gaps.Set) {
+	return addRestorableLoss(s.config.Payloads.ListGaps(), s.config.Payloads.GetColdLoss()), addRestorableLoss(s.config.Chain.ListGaps(), s.config.Chain.GetColdLoss())
 }
 
 // listNeededGaps returns what to backfill. Until the node is current, that is only what execution needs.
@@ -130,17 +142,19 @@ func (s *Syncer) listNeededGaps() (payloads, blocks gaps.Set) {
 	if s.config.Readiness.CheckCurrent() != nil {
 		unneeded.Last = s.getExecutedHeight()
 	}
-	payloads = addRestorableLoss(s.config.Payloads.ListGaps(), s.config.Payloads.GetColdLoss())
-	blocks = addRestorableLoss(s.config.Chain.ListGaps(), s.config.Chain.GetColdLoss())
+	payloads, blocks = s.listOwnGaps()
 	return payloads.RemoveRange(unneeded), blocks.RemoveRange(unneeded)
 }
 
-// backfillGaps fills the needed gaps from the highest height, each payload before its block.
-func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, _ error) {
+// backfillGaps fills the needed gaps from the highest height, each payload before its block. After a height that no
+// peer serves, it continues with the next lower one that some peer may hold, and returns the first such failure.
+func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, failure error) {
 	var (
-		heights progress
-		meter   rateMeter
+		heights                  progress
+		meter                    rateMeter
+		payloadLimit, blockLimit protocol.Height = math.MaxUint64, math.MaxUint64
 	)
+	getGapReports := sync.OnceValue(func() []gapReport { return s.fetchGapReports(ctx) })
 	for {
 		payloads, blocks := s.listNeededGaps()
 		remaining := max(payloads.CountHeights(), blocks.CountHeights())
@@ -148,33 +162,35 @@ func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, _ error) {
 		heights.done = heights.total - remaining
 		s.reporter.reportStatus(heights.buildStatus(pinapi.StageBackfilling), meter.estimateDuration(time.Now(), heights), heights.done > 0)
 
-		var err error
-		switch payloadGap, blockGap := payloads.GetHighest(), blocks.GetHighest(); {
-		case remaining == 0:
-			return hasFetched, nil
-		case payloadGap.Last >= blockGap.Last:
-			err = s.backfillPayloads(ctx, payloadGap)
-		default:
-			err = s.backfillBlocks(ctx, gaps.Range{First: max(blockGap.First, payloadGap.Last+1), Last: blockGap.Last})
+		gap, limit, backfillRange := payloads.LimitHeights(payloadLimit).GetHighest(), &payloadLimit, s.backfillPayloads
+		if blockGap := blocks.RemoveSet(payloads).LimitHeights(blockLimit).GetHighest(); blockGap.Last > gap.Last {
+			gap, limit, backfillRange = blockGap, &blockLimit, s.backfillBlocks
 		}
+		if gap.IsEmpty() {
+			return hasFetched, failure
+		}
+		err := backfillRange(ctx, gap)
 		if unreadable, isUnreadable := errors.AsType[*coldstore.UnreadableError](err); isUnreadable {
 			err = s.restorePayloads(ctx, unreadable.Heights)
 		}
-		if err != nil {
+		switch {
+		case err == nil:
+			hasFetched = true
+			s.lastPoll.Store(gapPoll{})
+		case !errors.Is(err, errkind.ErrUnavailable) || ctx.Err() != nil || gap.Last > s.getExecutedHeight():
 			return hasFetched, err
+		default:
+			failure, *limit = cmp.Or(failure, err), findResumeHeight(gap, getGapReports())
 		}
-		hasFetched = true
-		s.peerPruneLimit.Store(0)
-		s.confirmedPruneLimit.Store(0)
 	}
 }
 
-func (s *Syncer) backfillPayloads(ctx context.Context, heights gaps.Range) error {
-	child, err := s.config.Payloads.GetPayload(heights.Last + 1)
-	if err != nil {
+func (s *Syncer) backfillPayloads(ctx context.Context, heights gaps.Range) (err error) {
+	var lastHash common.Hash
+	if heights.Last, lastHash, err = s.findVerifiablePayload(ctx, heights); err != nil {
 		return err
 	}
-	payloads, err := s.fetchPayloads(ctx, heights, child.ParentHash)
+	payloads, err := s.fetchPayloads(ctx, heights, lastHash)
 	if err != nil {
 		return err
 	}
@@ -182,13 +198,57 @@ func (s *Syncer) backfillPayloads(ctx context.Context, heights gaps.Range) error
 }
 
 func (s *Syncer) backfillBlocks(ctx context.Context, heights gaps.Range) error {
-	child, err := s.config.Chain.GetHeader(heights.Last + 1)
+	last, err := s.findVerifiableBlock(ctx, heights)
 	if err != nil {
 		return err
 	}
-	blocks, err := s.fetchBlocks(ctx, heights, child.ParentHash, s.config.Payloads.GetPayload)
+	blocks, err := s.fetchBlocks(ctx, gaps.Range{First: heights.First, Last: last.Height}, last.BlockHash, s.config.Payloads.GetPayload)
 	if err != nil {
 		return err
 	}
 	return s.config.Chain.BackfillBlocks(blocks)
+}
+
+// findVerifiablePayload is findVerifiableBlock for a payload.
+func (s *Syncer) findVerifiablePayload(ctx context.Context, heights gaps.Range) (protocol.Height, common.Hash, error) {
+	if child, err := s.config.Payloads.GetPayload(heights.Last + 1); err == nil {
+		return heights.Last, child.ParentHash, nil
+	} else if !errors.Is(err, errkind.ErrUnavailable) || heights.Last >= s.getExecutedHeight() {
+		return 0, common.Hash{}, err
+	}
+	if child, err := s.config.Chain.GetHeader(heights.Last + 1); err == nil {
+		return heights.Last, child.Payload.ParentHash, nil
+	}
+	block, err := s.findVerifiableBlock(ctx, heights)
+	if err != nil {
+		return 0, common.Hash{}, err
+	}
+	header, err := s.fetchHeader(ctx, block)
+	if err != nil {
+		return 0, common.Hash{}, err
+	}
+	return block.Height, header.MixDigest, nil
+}
+
+// findVerifiableBlock returns the highest block of heights whose hash is in its stored child, in the state, or in a
+// certificate of the current epoch. A certificate of an earlier epoch proves nothing, because retired keys may sign anything.
+func (s *Syncer) findVerifiableBlock(ctx context.Context, heights gaps.Range) (protocol.Checkpoint, error) {
+	if child, err := s.config.Chain.GetHeader(heights.Last + 1); err == nil {
+		return protocol.Checkpoint{Height: heights.Last, BlockHash: child.ParentHash}, nil
+	} else if !errors.Is(err, gaps.ErrMissing) {
+		return protocol.Checkpoint{}, err
+	}
+	block, err := s.config.Chain.FindRecordedBlock(heights.Last)
+	if err != nil {
+		return block, err
+	}
+	if unrecorded := (gaps.Range{First: max(heights.First, block.Height+1, s.config.Network.GetFirstHeight()), Last: heights.Last}); !unrecorded.IsEmpty() {
+		if certified, err := s.config.Checkpoints.FetchHighestCertificate(ctx, unrecorded); err == nil {
+			block = certified.Checkpoint
+		}
+	}
+	if block.Height < heights.First {
+		return block, errkind.Unavailablef("neither the state nor a certificate of this epoch has the hash of a block from %d to %d", heights.First, heights.Last)
+	}
+	return block, nil
 }

@@ -49,9 +49,7 @@ func (s *Syncer) checkColdFiles() error {
 // addRestorableLoss returns missing with the heights of loss that backfill may fetch.
 func addRestorableLoss(missing gaps.Set, loss coldstore.Loss) gaps.Set {
 	if loss.IsRestorable {
-		for _, heights := range loss.Heights {
-			missing = missing.AddRange(heights)
-		}
+		return missing.AddSet(loss.Heights)
 	}
 	return missing
 }

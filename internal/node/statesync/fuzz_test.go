@@ -27,8 +27,10 @@ func FuzzMessageCost(f *testing.F) {
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP([]offer{{}}))
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(offerRequest{statePart, snapshotInterval}))
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(offerRequest{2 * statePart, snapshotInterval}))
+	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(pruneLimitRequest{IsForGaps: true}))
+	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(gapReport{PruneLimit: 2, Blocks: gaps.Set{{First: 1, Last: 2}}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		for _, serve := range []func(quorum.ValidatorIndex, []byte) ([]byte, error){s.serveHistory, s.serveOffers, s.serveChunk} {
+		for _, serve := range []func(quorum.ValidatorIndex, []byte) ([]byte, error){s.serveHistory, s.serveOffers, s.serveChunk, h.servers[0].servePruneLimit} {
 			_ = costtest.Check(t, len(message), func() error {
 				_, err := serve(1, message)
 				return err
@@ -36,6 +38,10 @@ func FuzzMessageCost(f *testing.F) {
 		}
 		_ = costtest.Check(t, len(message), func() error {
 			_, err := decodeMessage[[]offer](message)
+			return err
+		})
+		_ = costtest.Check(t, len(message), func() error {
+			_, err := decodeMessage[gapReport](message[:min(len(message), maxGapReportBytes)])
 			return err
 		})
 	})

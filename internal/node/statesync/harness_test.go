@@ -89,6 +89,10 @@ func (f fakeTracker) ObtainCertificate(_ context.Context, heights gaps.Range) (p
 	return protocol.CertifiedCheckpoint{Checkpoint: protocol.Checkpoint{Height: heights.Last, BlockHash: header.Hash()}}, nil
 }
 
+func (f fakeTracker) FetchHighestCertificate(ctx context.Context, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
+	return f.ObtainCertificate(ctx, heights)
+}
+
 func (fakeTracker) ListUnprovableBlocks() gaps.Set { return nil }
 
 func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Genesis)) *harness {

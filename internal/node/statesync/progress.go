@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"slices"
@@ -86,22 +87,20 @@ func (r *reporter) reportStatus(status pinapi.SyncStatus, timeLeft time.Duration
 
 func (s *Syncer) listIncompleteBlocks() (missing gaps.Set) {
 	chain, payloads := s.config.Chain, s.config.Payloads
-	for _, gap := range slices.Concat(chain.ListGaps(), payloads.ListGaps(), chain.GetColdLoss().Heights, payloads.GetColdLoss().Heights, s.config.Checkpoints.ListUnprovableBlocks()) {
-		missing = missing.AddRange(gap)
-	}
-	return missing
+	return missing.AddSet(slices.Concat(chain.ListGaps(), payloads.ListGaps(), chain.GetColdLoss().Heights, payloads.GetColdLoss().Heights, s.config.Checkpoints.ListUnprovableBlocks()))
 }
 
 // CountMissingHistory returns the retained blocks and the external branches that this node has yet to fetch, in any stage.
+// A follower may become a validator, so this includes the blocks that only its upstream validators are known to lack.
 func (s *Syncer) CountMissingHistory() (blockCount, branchCount uint64) {
-	return s.listUnfetchedBlocks(s.listIncompleteBlocks()).CountHeights(), s.orphans.countMissingBranches()
+	return s.listUnfetchedBlocks(s.listIncompleteBlocks(), s.countOtherValidators()).CountHeights(), s.orphans.countMissingBranches()
 }
 
 // GetStatus returns the state and the stage that this node is in.
 func (s *Syncer) GetStatus() pinapi.SyncStatus {
 	missing := s.listIncompleteBlocks()
 	state, unretained := s.config.Readiness.GetState(), gaps.Range{First: 1, Last: s.getUnretainedHeight()}
-	status := s.getStage(state, s.listUnfetchedBlocks(missing).CountHeights())
+	status := s.getStage(state, s.listUnfetchedBlocks(missing, cmp.Or(s.config.UpstreamCount, s.countOtherValidators())).CountHeights())
 	status.State, status.SnapshotHeight = state, s.installedHeight.Load()
 	status.MissingBlockCount, status.MissingBranchCount = missing.CountHeights(), s.orphans.countMissingBranches()
 	if !unretained.IsEmpty() {

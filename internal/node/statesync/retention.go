@@ -17,6 +17,8 @@ type pruneLimitRequest struct {
 	// IsForSkip asks for the highest height that the receiver may fail to serve while a node with RetainedBlocks needs it.
 	IsForSkip      bool   `rlp:"optional"`
 	RetainedBlocks uint64 `rlp:"optional"`
+	// IsForGaps asks for a gapReport instead of a height.
+	IsForGaps bool `rlp:"optional"`
 }
 
 // getSkipLimit answers a request with IsForSkip. pruneLimit is the reply without it.
@@ -78,7 +80,9 @@ func (s *Syncer) arePeersRetaining(ctx context.Context, executedHeight protocol.
 	if networkHeight, retainedCount := s.config.Readiness.GetHeights().Network, protocol.Height(s.config.RetainedBlocks); retainedCount > 0 {
 		unneededHeight = max(executedHeight, networkHeight-min(networkHeight, retainedCount))
 	}
-	getRequest := func(quorum.ValidatorIndex) any { return pruneLimitRequest{true, s.config.RetainedBlocks} }
+	getRequest := func(quorum.ValidatorIndex) any {
+		return pruneLimitRequest{IsForSkip: true, RetainedBlocks: s.config.RetainedBlocks}
+	}
 	for _, limit := range pollPeers[*protocol.Height](ctx, s, s.pruneLimitService, getRequest) {
 		if limit != nil && *limit <= unneededHeight {
 			if missingCount--; missingCount == 0 {

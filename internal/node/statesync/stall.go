@@ -3,8 +3,6 @@ package statesync
 import (
 	"context"
 	"errors"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -105,36 +103,18 @@ func (s *Syncer) needsSkippedPayload() bool {
 // isNextPayloadPruned reports whether replay, as the only route, needs a payload that no peer holds.
 func (s *Syncer) isNextPayloadPruned() bool {
 	next := s.getExecutedHeight() + 1
-	return s.config.Route == RouteReplay && !s.isPayloadStored(next) && next <= protocol.Height(s.peerPruneLimit.Load())
+	return s.config.Route == RouteReplay && !s.isPayloadStored(next) && next <= s.lastPoll.Load().PruneLimit
 }
 
-// pollPeerPruneLimit updates and returns the height up to which every connected validator claims to
+// pollPeerPruneLimit updates lastPoll, and returns the height up to which every connected validator claims to
 // have pruned. One that does not reply counts as keeping all.
-func (s *Syncer) pollPeerPruneLimit(ctx context.Context) (lowest protocol.Height) {
-	var limits []protocol.Height
-	for _, limit := range pollPeers[protocol.Height](ctx, s, s.pruneLimitService, func(quorum.ValidatorIndex) any { return pruneLimitRequest{} }) {
-		limits = append(limits, limit)
-	}
-	slices.Sort(limits)
-	var confirmed protocol.Height
-	if index := len(limits) - s.config.Network.ValidatorSet.WeakQuorum(); index >= 0 {
-		confirmed = limits[index]
-	}
-	s.confirmedPruneLimit.Store(uint64(confirmed))
-	if len(limits) > 0 {
-		lowest = limits[0]
-	}
-	lowest = min(lowest, s.config.Readiness.GetHeights().Network)
-	otherCount := s.config.Network.ValidatorSet.Size()
-	if s.config.Signer != nil {
-		otherCount--
-	}
-	s.isPrunePollComplete.Store(len(limits) == otherCount)
-	s.peerPruneLimit.Store(uint64(lowest))
-	return lowest
+func (s *Syncer) pollPeerPruneLimit(ctx context.Context) protocol.Height {
+	poll := s.combineGapReports(s.fetchGapReports(ctx))
+	s.lastPoll.Store(poll)
+	return poll.PruneLimit
 }
 
-// servePruneLimit replies with the RLP of the highest height that this node does not retain, or that it
+// servePruneLimit replies with the RLP of the highest height that this node does not retain, that it has lost with a cold file, or that it
 // lacks and it or f+1 validators have pruned. Waiting for all peers to report that would let two such nodes wait for each other.
 func (s *Syncer) servePruneLimit(_ quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
 	request, err := decodeMessage[pruneLimitRequest](encoding)
@@ -145,16 +125,15 @@ func (s *Syncer) servePruneLimit(_ quorum.ValidatorIndex, encoding []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
-	missingHeight := s.findMissingHeight(max(formerLimit, protocol.Height(s.confirmedPruneLimit.Load())))
-	limit := max(s.getUnretainedHeight(), missingHeight)
+	payloads, blocks := s.listOwnGaps()
+	pruned := payloads.AddSet(blocks).LimitHeights(max(formerLimit, s.lastPoll.Load().confirmedPruneLimit))
+	deleted := addRestorableLoss(addRestorableLoss(pruned, s.config.Payloads.GetColdLoss()), s.config.Chain.GetColdLoss())
+	limit := max(s.getUnretainedHeight(), deleted.LimitHeights(s.getExecutedHeight()).GetHighest().Last)
+	if request.IsForGaps {
+		return protocol.MustEncodeRLP(s.buildGapReport(limit)), nil
+	}
 	if request.IsForSkip {
 		limit = s.getSkipLimit(request, limit)
 	}
 	return protocol.MustEncodeRLP(limit), nil
-}
-
-// findMissingHeight returns the highest height up to limit whose block this node lacks, or 0.
-func (s *Syncer) findMissingHeight(limit protocol.Height) protocol.Height {
-	above := gaps.Range{First: min(limit, s.getExecutedHeight()) + 1, Last: math.MaxUint64}
-	return s.config.Chain.ListGaps().RemoveRange(above).GetHighest().Last
 }

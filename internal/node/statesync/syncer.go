@@ -39,6 +39,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -49,6 +50,7 @@ const pollInterval = time.Second
 // Checkpoints is the part of checkpoint.Tracker that a Syncer needs.
 type Checkpoints interface {
 	ObtainCertificate(context.Context, gaps.Range) (protocol.CertifiedCheckpoint, error)
+	FetchHighestCertificate(context.Context, gaps.Range) (protocol.CertifiedCheckpoint, error)
 	ListUnprovableBlocks() gaps.Set
 }
 
@@ -65,6 +67,10 @@ type Config struct {
 	Settings
 	Network *protocol.Network
 	Signer  *quorum.Signer
+	// UpstreamCount is the number of validators that a follower dials, and 0 on a validator.
+	UpstreamCount int
+	// HasFormerValidators is set once a key has left the validator set. Its node may hold history that no validator has.
+	HasFormerValidators bool
 	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.
 	Directory string
 
@@ -87,12 +93,8 @@ type Syncer struct {
 	server          *server
 	reporter        reporter
 	installedHeight atomic.Uint64
-	// peerPruneLimit is the last result of pollPeerPruneLimit.
-	peerPruneLimit atomic.Uint64
-	// isPrunePollComplete is set if every other validator was connected in that poll.
-	isPrunePollComplete atomic.Bool
-	// confirmedPruneLimit is the highest height that f+1 replies in that poll reach.
-	confirmedPruneLimit atomic.Uint64
+	// lastPoll is the last result of pollPeerPruneLimit, until a peer serves missing history.
+	lastPoll watch.Value[gapPoll]
 	// hasSnapshotFailed is set once the validators have refused a snapshot, or have not delivered it in time.
 	hasSnapshotFailed atomic.Bool
 	// needsAllBuilders is set from a failure of the validators of selectBuilders until the next installation.
@@ -121,7 +123,7 @@ func New(config Config) *Syncer {
 	}
 	s.offerService = openService(p2p.ChannelSnapshotOffer, maxOffersBytes, s.server.serveOffers)
 	s.chunkService = openService(p2p.ChannelSnapshotChunk, maxChunkBytes, s.server.serveChunk)
-	s.pruneLimitService = openService(p2p.ChannelPruneLimit, maxRequestBytes, s.servePruneLimit)
+	s.pruneLimitService = openService(p2p.ChannelPruneLimit, maxGapReportBytes, s.servePruneLimit)
 	history := openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory)
 	s.historyFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, history)
 	return s

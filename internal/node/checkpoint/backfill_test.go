@@ -1,0 +1,39 @@
+package checkpoint
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+func TestCertificatesBelowALostRangeAreCopied(t *testing.T) {
+	const certifiedHeight, lastHeight = SpanBlocks + 40, 10 * SpanBlocks
+	lost := gaps.Range{First: certifiedHeight + 20, Last: lastHeight - 1}
+	_, cluster, validators := startValidators(t)
+	for index := range 3 {
+		cluster.StartMesh(index)
+	}
+	for _, height := range []protocol.Height{7, SpanBlocks + 1, certifiedHeight - 1, certifiedHeight} {
+		executeOnAll(t, validators[:3], height)
+	}
+	// Only the joiner holds the blocks below lost, so none can be signed again.
+	joiner := validators[3]
+	joiner.missing.Store(gaps.Set{lost})
+	for _, v := range validators[:3] {
+		v.missing.Store(gaps.Set{{First: certifiedHeight + 1, Last: lost.Last}})
+	}
+	executeOnAll(t, validators[:3], lastHeight)
+	cluster.Start()
+	executeOnAll(t, validators[3:], lastHeight)
+
+	require.Eventually(t, func() bool { return joiner.ListUnprovableBlocks()[0].First == certifiedHeight+1 }, time.Minute, time.Millisecond)
+	for _, height := range []protocol.Height{7, certifiedHeight} {
+		stored, err := joiner.store.FindAtOrAbove(height)
+		require.NoError(t, err)
+		require.Equal(t, height, stored.Height)
+	}
+}
