@@ -63,7 +63,7 @@ func (s *Service) waitForPinHeader(ctx context.Context, getPayload PayloadGetter
 		if finalized = s.config.Finalized.Load(); s.hasPinHeader(finalized) {
 			return nil
 		}
-		s.config.Observer.Prefetch(finalized.Pin.Hash) // external peers do not announce an orphaned pin
+		s.config.Observer.FetchAncestors(finalized.Pin.Hash) // external peers do not announce an orphaned pin
 		if !concurrency.Sleep(ctx, restoreRetryInterval) {
 			return ctx.Err()
 		}

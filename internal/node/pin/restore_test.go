@@ -35,12 +35,13 @@ func (o *fakeObserver) AddCertifiedHeaders(headers []wire.BlockHeader) error {
 	return err
 }
 
-func (o *fakeObserver) Prefetch(chainhash.Hash, ...wire.BlockHeader) {
+// Prefetch delivers nothing, as for a branch that exceeds the observer's limit on detached headers.
+func (*fakeObserver) Prefetch(chainhash.Hash, ...wire.BlockHeader) {}
+
+func (o *fakeObserver) FetchAncestors(chainhash.Hash) {
 	o.prefetchCount++
 	_ = o.AddCertifiedHeaders(o.peerHeaders)
 }
-
-func (o *fakeObserver) FetchAncestors(hash chainhash.Hash) { o.Prefetch(hash) }
 
 func TestRestoreHeadersNeedsPeersOnlyForPrunedPayloads(t *testing.T) {
 	c, oldTip := newPinnedCluster(t, 4)

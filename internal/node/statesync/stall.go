@@ -89,7 +89,7 @@ func (s *Syncer) fetchSkipTarget(ctx context.Context, height protocol.Height, ha
 		return nil, err
 	}
 	if pin := payloads[0].Pin; s.config.Observer.Headers().Get(pin.Hash) == nil {
-		s.config.Observer.Prefetch(pin.Hash) // the external peers do not announce an orphaned pin
+		s.config.Observer.FetchAncestors(pin.Hash) // the external peers do not announce an orphaned pin
 		return nil, errkind.Unavailablef("the header of pin %s is unknown", pin.BlockRef)
 	}
 	return payloads[0], nil

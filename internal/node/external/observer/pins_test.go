@@ -129,3 +129,12 @@ func TestAncestorsOfACertifiedBlockAreFetchedFromAnyDepth(t *testing.T) {
 		return h.Headers().Get(last.Ref.Hash) != nil
 	})
 }
+
+func TestWaitViewFetchesAnOrphanedPinFromAnyDepth(t *testing.T) {
+	h := newHarness(t, 1)
+	h.enableValidatorSource()
+	pin := h.chain.MineEmptyBlocks(h.base, maxDetachedHeaders+2)
+	h.nextConfig.GenesisPin = pin.Ref
+	h.startObserver()
+	h.requireView(pin)
+}

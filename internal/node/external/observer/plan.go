@@ -22,7 +22,7 @@ const (
 	// maxIndexBatch bounds the blocks that the indexer connects before it reconsiders priorities.
 	maxIndexBatch = 16
 	// maxDetachedHeaders bounds the backward walk from an attested hash. For a deeper fork the
-	// pin proof brings the headers.
+	// pin proof brings the headers. No proof has those of the genesis pin, so a finalized pin has no bound.
 	maxDetachedHeaders = 1024
 )
 
@@ -60,7 +60,7 @@ func (s *scheduler) planStep(now time.Time) effects {
 		headers, parentHash := s.walkDetachedHeaders(b.tipHash)
 		if s.headers.Get(parentHash) != nil {
 			result.headerChains = append(result.headerChains, headers)
-		} else if b.ignoresDetachedLimit || len(s.detachedHeaders) < maxDetachedHeaders {
+		} else if b.kind != attested || b.ignoresDetachedLimit || len(s.detachedHeaders) < maxDetachedHeaders {
 			round.assignBodies(b, []chainhash.Hash{parentHash})
 		}
 	}
