@@ -24,7 +24,7 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 		upstreamCount = len(slices.DeleteFunc(slices.Clone(v.config.listUpstreamAddresses(e.roster)), func(address string) bool { return address == "" }))
 	}
 	return statesync.New(statesync.Config{
-		UpstreamCount: upstreamCount, HasFormerValidators: len(epochs.ListFormerKeys(e.network)) > 0,
+		UpstreamCount: upstreamCount, HasFormerValidators: len(epochs.ListFormerKeys(e.network)) > 0, RetentionFile: v.config.JoinDataDirectory("retention.json"),
 		Settings: settings, Network: e.network, Signer: e.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		Mesh: e.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: e.checkpoints, Readiness: v.readiness,
 		ExecutePayloads: v.executePayloads, ObserveOutputs: e.importedCoins.ObserveOutputs, Logger: v.getLogger("sync"),

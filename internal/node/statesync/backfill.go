@@ -119,16 +119,17 @@ func (s *Syncer) getUnretainedHeight() protocol.Height {
 	return max(s.getPruneLimit(), s.listLostBlocks(s.lastPoll.Load().gapReport).GetHighest().Last)
 }
 
-// listUnfetchedBlocks returns the part of missing that this node retains and may yet obtain from sourceCount validators.
-// A validator that is not connected may hold the last copy of a block, so a poll of fewer proves no loss.
+// listUnfetchedBlocks returns the part of missing that this node retains and may yet obtain. A validator that is not
+// connected may hold the last copy of each block that it retains, unless the last poll had sourceCount validators.
 func (s *Syncer) listUnfetchedBlocks(missing gaps.Set, sourceCount int) gaps.Set {
-	if poll := s.lastPoll.Load(); poll.peerCount >= sourceCount {
-		lost := s.listLostBlocks(poll.gapReport)
-		payloads, blocks := s.listOwnGaps()
-		uncertifiable := poll.Certificates.LimitHeights(lost.GetHighest().Last).RemoveSet(payloads).RemoveSet(blocks)
-		missing = missing.RemoveSet(lost).RemoveSet(uncertifiable)
+	poll := s.lastPoll.Load()
+	lost := s.listLostBlocks(poll.gapReport)
+	if poll.peerCount < sourceCount {
+		lost = lost.LimitHeights(poll.offlinePruneLimit)
 	}
-	return missing.RemoveRange(gaps.Range{First: 1, Last: s.getPruneLimit()})
+	payloads, blocks := s.listOwnGaps()
+	uncertifiable := poll.Certificates.LimitHeights(lost.GetHighest().Last).RemoveSet(payloads).RemoveSet(blocks)
+	return missing.RemoveSet(lost).RemoveSet(uncertifiable).RemoveRange(gaps.Range{First: 1, Last: s.getPruneLimit()})
 }
 
 // listOwnGaps omits the records of a cold directory that is not mounted.
@@ -154,7 +155,7 @@ func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, failure err
 		meter                    rateMeter
 		payloadLimit, blockLimit protocol.Height = math.MaxUint64, math.MaxUint64
 	)
-	getGapReports := sync.OnceValue(func() []gapReport { return s.fetchGapReports(ctx) })
+	getGapReports := sync.OnceValue(func() gapReports { return s.fetchGapReports(ctx) })
 	for {
 		payloads, blocks := s.listNeededGaps()
 		remaining := max(payloads.CountHeights(), blocks.CountHeights())

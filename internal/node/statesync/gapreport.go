@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -17,8 +18,8 @@ import (
 const (
 	// maxReportedGaps bounds each set of a gapReport. The omitted heights count as stored.
 	maxReportedGaps = 64
-	// maxGapReportBytes fits three such sets, whose ranges take at most 19 bytes each.
-	maxGapReportBytes = 3 * 20 * maxReportedGaps
+	// maxGapReportBytes fits three such sets, whose ranges take at most 19 bytes each, and the retentions.
+	maxGapReportBytes = 3*20*maxReportedGaps + 9*quorum.MaxValidators
 )
 
 // gapReport is the reply to a pruneLimitRequest with IsForGaps, in RLP.
@@ -27,6 +28,17 @@ type gapReport struct {
 	PruneLimit protocol.Height
 	// The heights for which the sender lacks, or does not retain, each kind of data.
 	Payloads, Blocks, Certificates gaps.Set
+	// Retentions is indexed by validator.
+	Retentions []retention
+}
+
+type gapReports map[quorum.ValidatorIndex]gapReport
+
+func (r *gapReport) getRetention(validator quorum.ValidatorIndex) retention {
+	if int(validator) >= len(r.Retentions) {
+		return 0
+	}
+	return r.Retentions[validator]
 }
 
 // DecodeRLP also accepts the prune limit alone, with which earlier releases reply.
@@ -62,20 +74,17 @@ func (s *Syncer) buildGapReport(pruneLimit protocol.Height) gapReport {
 		return missing[:min(len(missing), maxReportedGaps)]
 	}
 	payloads, blocks := s.listOwnGaps()
-	return gapReport{pruneLimit, buildSet(payloads), buildSet(blocks), buildSet(s.config.Checkpoints.ListUnprovableBlocks())}
+	return gapReport{pruneLimit, buildSet(payloads), buildSet(blocks), buildSet(s.config.Checkpoints.ListUnprovableBlocks()), s.listRetentions()}
 }
 
 // fetchGapReports returns a report for each connected validator, which is empty for one that fails.
-func (s *Syncer) fetchGapReports(ctx context.Context) (reports []gapReport) {
-	for _, report := range pollPeers[gapReport](ctx, s, s.pruneLimitService, func(quorum.ValidatorIndex) any { return pruneLimitRequest{IsForGaps: true} }) {
-		reports = append(reports, report)
-	}
-	return reports
+func (s *Syncer) fetchGapReports(ctx context.Context) gapReports {
+	return maps.Collect(pollPeers[gapReport](ctx, s, s.pruneLimitService, func(quorum.ValidatorIndex) any { return pruneLimitRequest{IsForGaps: true} }))
 }
 
 // findResumeHeight returns the highest height below failed.Last that precedes failed or a gap of one of reports.
 // Every report counts, so a false one cannot hide the blocks of another validator.
-func findResumeHeight(failed gaps.Range, reports []gapReport) protocol.Height {
+func findResumeHeight(failed gaps.Range, reports gapReports) protocol.Height {
 	for _, report := range reports {
 		for _, set := range []gaps.Set{report.Payloads, report.Blocks} {
 			failed.First = max(failed.First, set.LimitHeights(failed.Last).GetHighest().First)
@@ -89,15 +98,18 @@ type gapPoll struct {
 	// gapReport has the lowest prune limit, and the heights that none of them can supply or expects to obtain.
 	gapReport
 	peerCount int
+	// offlinePruneLimit is the result of findOfflinePruneLimit.
+	offlinePruneLimit protocol.Height
 	// confirmedPruneLimit is the highest height that f+1 prune limits reach.
 	confirmedPruneLimit protocol.Height
 }
 
-func (s *Syncer) combineGapReports(reports []gapReport) gapPoll {
+func (s *Syncer) combineGapReports(reports gapReports) gapPoll {
 	if len(reports) == 0 {
 		return gapPoll{}
 	}
-	poll := gapPoll{gapReport: reports[0], peerCount: len(reports)}
+	all := gaps.Set{{First: 1, Last: math.MaxInt64}}
+	poll := gapPoll{gapReport: gapReport{Payloads: all, Blocks: all, Certificates: all}, peerCount: len(reports), offlinePruneLimit: s.findOfflinePruneLimit(reports)}
 	var limits []protocol.Height
 	for _, report := range reports {
 		limits = append(limits, report.PruneLimit)
@@ -110,7 +122,7 @@ func (s *Syncer) combineGapReports(reports []gapReport) gapPoll {
 	}
 	poll.PruneLimit = min(limits[0], s.config.Readiness.GetHeights().Network)
 	// Blocks that the peers have only skipped may be on a node outside this poll.
-	if s.config.HasFormerValidators || poll.peerCount < s.countOtherValidators() {
+	if s.config.HasFormerValidators || len(reports) < s.countOtherValidators() {
 		poll.Payloads, poll.Blocks = poll.Payloads.LimitHeights(poll.PruneLimit), poll.Blocks.LimitHeights(poll.PruneLimit)
 	}
 	unverifiable := s.listUnverifiableBlocks(poll.gapReport)

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // deleteSourceRanges leaves the servers without the payloads and blocks of lost, and with all others.
@@ -87,23 +89,23 @@ func TestMissingBlocksCountUntilEverySourceHasLostThem(t *testing.T) {
 	h.deleteSourceRanges(gaps.Set{{First: 1, Last: 20}})
 	buildReport := func(pruneLimit, first, last protocol.Height) gapReport {
 		missing := gaps.Set{{First: first, Last: last}}
-		return gapReport{pruneLimit, missing, missing, missing}
+		return gapReport{pruneLimit, missing, missing, missing, nil}
 	}
 	s, pruned, skipped, holder := h.servers[0], buildReport(25, 1, 25), buildReport(0, 1, 20), buildReport(20, 11, 20)
 	for name, test := range map[string]struct {
-		reports             []gapReport
+		reports             gapReports
 		upstreamCount       int
 		hasFormerValidators bool
 		expectedCount       uint64
 		expectedStage       pinapi.SyncStage
 	}{
-		"a peer holds blocks below its gap":    {[]gapReport{pruned, pruned, holder}, 0, true, 10, pinapi.StageBackfilling},
-		"a peer does not reply":                {[]gapReport{pruned, pruned, {}}, 0, false, 20, pinapi.StageBackfilling},
-		"all have skipped the blocks":          {[]gapReport{skipped, skipped, skipped}, 0, false, 0, pinapi.StageCurrent},
-		"a former validator may hold them":     {[]gapReport{skipped, skipped, pruned}, 0, true, 20, pinapi.StageBackfilling},
-		"the only upstream has pruned them":    {[]gapReport{pruned}, 1, false, 20, pinapi.StageCurrent},
-		"the only upstream still fetches them": {[]gapReport{skipped}, 1, false, 20, pinapi.StageBackfilling},
-		"one of two upstreams is offline":      {[]gapReport{pruned}, 2, false, 20, pinapi.StageBackfilling},
+		"a peer holds blocks below its gap":    {gapReports{1: pruned, 2: pruned, 3: holder}, 0, true, 10, pinapi.StageBackfilling},
+		"a peer does not reply":                {gapReports{1: pruned, 2: pruned, 3: {}}, 0, false, 20, pinapi.StageBackfilling},
+		"all have skipped the blocks":          {gapReports{1: skipped, 2: skipped, 3: skipped}, 0, false, 0, pinapi.StageCurrent},
+		"a former validator may hold them":     {gapReports{1: skipped, 2: skipped, 3: pruned}, 0, true, 20, pinapi.StageBackfilling},
+		"the only upstream has pruned them":    {gapReports{1: pruned}, 1, false, 20, pinapi.StageCurrent},
+		"the only upstream still fetches them": {gapReports{1: skipped}, 1, false, 20, pinapi.StageBackfilling},
+		"one of two upstreams is offline":      {gapReports{1: pruned}, 2, false, 20, pinapi.StageBackfilling},
 	} {
 		s.config.UpstreamCount, s.config.HasFormerValidators = test.upstreamCount, test.hasFormerValidators
 		s.lastPoll.Store(s.combineGapReports(test.reports))
@@ -111,20 +113,20 @@ func TestMissingBlocksCountUntilEverySourceHasLostThem(t *testing.T) {
 		require.Equal(t, test.expectedCount, blockCount, name)
 		require.Equal(t, test.expectedStage, s.GetStatus().Stage, name)
 	}
-	require.EqualValues(t, 10, findResumeHeight(gaps.Range{First: 1, Last: 20}, []gapReport{{}, pruned, holder}))
+	require.EqualValues(t, 10, findResumeHeight(gaps.Range{First: 1, Last: 20}, gapReports{1: {}, 2: pruned, 3: holder}))
 }
 
 func TestGapReportDecodesAPruneLimitAndRefusesInvalidSets(t *testing.T) {
 	pruned := gaps.Set{{First: 1, Last: 300}}
 	report, err := decodeMessage[gapReport](protocol.MustEncodeRLP(protocol.Height(300)))
 	require.NoError(t, err)
-	require.Equal(t, gapReport{300, pruned, pruned, pruned}, report)
+	require.Equal(t, gapReport{300, pruned, pruned, pruned, nil}, report)
 
 	var largest gaps.Set
 	for index := range protocol.Height(maxReportedGaps) {
 		largest = append(largest, gaps.Range{First: 1<<62 + 2*index, Last: 1<<62 + 2*index})
 	}
-	require.LessOrEqual(t, len(protocol.MustEncodeRLP(gapReport{1 << 62, largest, largest, largest})), maxGapReportBytes)
+	require.LessOrEqual(t, len(protocol.MustEncodeRLP(gapReport{1 << 62, largest, largest, largest, slices.Repeat([]retention{fullRetention}, quorum.MaxValidators)})), maxGapReportBytes)
 	for _, invalid := range []gaps.Set{{{Last: 1}}, {{First: 2, Last: 1}}, {pruned[0], pruned[0]}, {{First: 1, Last: 1 << 63}}, largest.AddSet(pruned)} {
 		_, err := decodeMessage[gapReport](protocol.MustEncodeRLP(gapReport{Blocks: invalid}))
 		require.ErrorIs(t, err, errkind.ErrInvalid)

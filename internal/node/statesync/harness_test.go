@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -111,6 +112,7 @@ func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Gen
 	}))
 	newSyncer := func(index int, config Config) *Syncer {
 		config.Mesh, config.Signer = h.cluster.Meshes[index], h.source.Signers[index]
+		config.RetentionFile = filepath.Join(t.TempDir(), "retention.json")
 		return New(config)
 	}
 	for index := range executiontest.ValidatorCount - 1 {

@@ -21,22 +21,17 @@ func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, 
 		reply Reply
 	}
 	return func(yield func(quorum.ValidatorIndex, Reply) bool) {
-		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		peers := s.config.Mesh.ListConnectedPeers()
 		responses := make(chan response, len(peers))
 		for _, peer := range peers {
 			go func() {
-				received := response{peer: peer}
-				encoding, err := service.Request(ctx, peer, protocol.MustEncodeRLP(getRequest(peer)))
-				if err == nil {
-					received.reply, err = decodeMessage[Reply](encoding)
-				}
+				reply, err := requestReply[Reply](ctx, service, peer, getRequest(peer))
 				if err != nil {
 					s.config.Logger.Debug("poll of a validator failed", "peer", peer, "error", err)
-					received = response{peer: peer}
 				}
-				responses <- received
+				responses <- response{peer, reply}
 			}()
 		}
 		for range peers {
@@ -45,4 +40,19 @@ func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, 
 			}
 		}
 	}
+}
+
+// requestReply exchanges RLP messages with one validator within pollTimeout. With an error it returns the zero Reply.
+func requestReply[Reply any](ctx context.Context, service *p2p.Service, peer quorum.ValidatorIndex, request any) (zero Reply, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	encoding, err := service.Request(ctx, peer, protocol.MustEncodeRLP(request))
+	if err != nil {
+		return zero, err
+	}
+	reply, err := decodeMessage[Reply](encoding)
+	if err != nil {
+		return zero, err
+	}
+	return reply, nil
 }

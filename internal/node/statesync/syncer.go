@@ -73,6 +73,8 @@ type Config struct {
 	HasFormerValidators bool
 	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.
 	Directory string
+	// RetentionFile is the path of the saved peerRetentions.
+	RetentionFile string
 
 	Mesh        *p2p.Mesh
 	Payloads    *payloadlog.Log
@@ -107,6 +109,7 @@ type Syncer struct {
 	selector                                      routeSelector
 	orphans                                       orphanBackfill
 	guard                                         skipGuard
+	retentions                                    peerRetentions
 }
 
 // New registers with config.Mesh, which must not run yet.
@@ -126,6 +129,7 @@ func New(config Config) *Syncer {
 	s.pruneLimitService = openService(p2p.ChannelPruneLimit, maxGapReportBytes, s.servePruneLimit)
 	history := openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory)
 	s.historyFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, history)
+	s.loadPeerRetentions()
 	return s
 }
 
@@ -133,6 +137,7 @@ func New(config Config) *Syncer {
 func (s *Syncer) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.server.run(ctx) })
+	group.Go(func() error { return s.trackPeerRetentions(ctx) })
 	group.Go(func() error { return s.moveOldHistory(ctx) })
 	group.Go(func() error { return s.alternateRoutes(ctx) })
 	return group.Wait()

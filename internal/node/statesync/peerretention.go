@@ -1,0 +1,110 @@
+package statesync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+// retention is the number of blocks that a validator keeps. It is 0 if unknown.
+type retention uint64
+
+const fullRetention retention = math.MaxUint64
+
+// peerRetentions holds what each validator stated on its last connection, so that one that prunes is not
+// taken for the holder of old blocks while it is offline. The setting changes only with a restart.
+type peerRetentions struct {
+	// Both are indexed by validator.
+	known   watch.Value[[]retention]
+	isStale []atomic.Bool
+}
+
+// loadPeerRetentions leaves them unknown if the file is unreadable.
+func (s *Syncer) loadPeerRetentions() {
+	var byKey map[string]retention
+	if err := configfile.ReadJSON(s.config.RetentionFile, &byKey); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.config.Logger.Warn("ignoring the saved retention of the validators", "error", err)
+		byKey = nil
+	}
+	var known []retention
+	for _, validator := range s.config.Network.Validators {
+		known = append(known, byKey[validator.IdentityKey.String()])
+	}
+	s.retentions.known.Store(known)
+	s.retentions.isStale = make([]atomic.Bool, len(known))
+	s.config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) { s.retentions.isStale[peer].Store(true) })
+}
+
+// listRetentions returns gapReport.Retentions.
+func (s *Syncer) listRetentions() []retention {
+	known := slices.Clone(s.retentions.known.Load())
+	if s.config.Signer != nil {
+		known[s.config.Signer.Index()] = cmp.Or(retention(s.config.RetainedBlocks), fullRetention)
+	}
+	return known
+}
+
+// trackPeerRetentions asks each validator once for each connection.
+func (s *Syncer) trackPeerRetentions(ctx context.Context) error {
+	for concurrency.Sleep(ctx, pollInterval) {
+		known := slices.Clone(s.retentions.known.Load())
+		for _, peer := range s.config.Mesh.ListConnectedPeers() {
+			if !s.retentions.isStale[peer].Swap(false) {
+				continue
+			}
+			report, err := requestReply[gapReport](ctx, s.pruneLimitService, peer, pruneLimitRequest{IsForGaps: true})
+			if known[peer] = report.getRetention(peer); err != nil {
+				s.retentions.isStale[peer].Store(true)
+			}
+		}
+		if ctx.Err() == nil && !slices.Equal(known, s.retentions.known.Load()) {
+			s.savePeerRetentions(known)
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Syncer) savePeerRetentions(known []retention) {
+	byKey := make(map[string]retention)
+	for index, validator := range s.config.Network.Validators {
+		byKey[validator.IdentityKey.String()] = known[index]
+	}
+	if err := configfile.WriteJSON(s.config.RetentionFile, byKey, 0o644); err != nil {
+		s.config.Logger.Warn("cannot save the retention of the validators", "error", err)
+	}
+	s.retentions.known.Store(known)
+}
+
+// findOfflinePruneLimit returns the height up to which no other validator without a report retains a block.
+// f+1 validators must know such a retention, and the longest one counts.
+func (s *Syncer) findOfflinePruneLimit(reports gapReports) protocol.Height {
+	limit := protocol.Height(math.MaxInt64)
+	networkHeight, set := s.config.Readiness.GetHeights().Network, s.config.Network.ValidatorSet
+	for offline := range quorum.ValidatorIndex(set.Size()) {
+		var statements []retention
+		if _, hasReport := reports[offline]; hasReport || s.config.Signer != nil && offline == s.config.Signer.Index() {
+			continue
+		} else if s.config.Signer != nil {
+			statements = append(statements, s.retentions.known.Load()[offline])
+		}
+		for _, report := range reports {
+			statements = append(statements, report.getRetention(offline))
+		}
+		statements = slices.DeleteFunc(statements, func(stated retention) bool { return stated == 0 })
+		if len(statements) < set.WeakQuorum() {
+			return 0
+		}
+		limit = min(limit, networkHeight-min(networkHeight, protocol.Height(slices.Max(statements))))
+	}
+	return limit
+}
