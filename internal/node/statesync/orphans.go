@@ -64,7 +64,7 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		}
 		var incomplete []system.Reorg
 		for _, reorg := range slices.Backward(b.incomplete) { // A branch can fork from one that a later reorg removed.
-			if err := b.config.Observer.StoreOrphanedBranch(ctx, reorg.OldPinHash, reorg.ForkHash, head.Payload.Pin.Hash); errors.Is(err, errkind.ErrUnavailable) {
+			if err := b.config.Observer.StoreOrphanedBranch(ctx, reorg.OldPinHeight, reorg.OldPinHash, reorg.ForkHash, head.Payload.Pin.Hash); errors.Is(err, errkind.ErrUnavailable) {
 				incomplete = append(incomplete, reorg)
 			} else if err != nil {
 				return err

@@ -11,6 +11,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
@@ -91,11 +92,12 @@ func (o *Observer) BackfillPinnedBodies(pinHash chainhash.Hash) error {
 
 // StoreOrphanedBranch restores the missing bodies and headers from tipHash down to forkHash,
 // exclusive, apart from those that are on the chain of pinHash again. If no validator delivers
-// a body, it returns errkind.ErrUnavailable, and asks the external peers in the background.
-func (o *Observer) StoreOrphanedBranch(ctx context.Context, tipHash, forkHash, pinHash chainhash.Hash) error {
+// a body, it returns errkind.ErrUnavailable, and asks the external peers in the background. Unless this is
+// an archive node, the branch instead ends at such a body if only archive nodes retain it.
+func (o *Observer) StoreOrphanedBranch(ctx context.Context, tipHeight external.Height, tipHash, forkHash, pinHash chainhash.Hash) error {
 	pin, err := o.getPinHeader(pinHash)
 	var headers []wire.BlockHeader
-	for hash := tipHash; err == nil && hash != forkHash; {
+	for hash, height := tipHash, tipHeight; err == nil && hash != forkHash; height-- {
 		var header wire.BlockHeader
 		node := o.Headers().Get(hash)
 		if node != nil && pin.Contains(node) {
@@ -105,6 +107,9 @@ func (o *Observer) StoreOrphanedBranch(ctx context.Context, tipHash, forkHash, p
 			header = node.Header()
 		} else if header, err = o.storeBody(ctx, hash); errors.Is(err, errkind.ErrUnavailable) {
 			o.updateScheduler(func(s *scheduler) { s.requestOrphanedBodies(hash, pin, time.Now()) })
+			if !o.config.Archive && height <= o.findGenesisHorizon(pin).Height() {
+				return o.store.Sync()
+			}
 		}
 		headers, hash = append(headers, header), header.PrevBlock
 	}

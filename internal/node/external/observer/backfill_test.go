@@ -9,10 +9,12 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/watch"
 )
 
 func TestPinnedBodiesAreRetainedAndBackfilled(t *testing.T) {
@@ -47,7 +49,7 @@ func TestOrphanedBranchWithoutHeadersServesViewsAgain(t *testing.T) {
 			h.advanceTip(pin)
 			h.SetExecutedPin(pin.Ref.Hash)
 
-			require.NoError(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash))
+			require.NoError(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash))
 			require.NotNil(t, h.Headers().Get(orphan.Ref.Hash))
 			history := History{h.Observer}
 			history.RestoreOrphanedView(orphan.Ref.Hash)
@@ -70,7 +72,7 @@ func TestOrphanedBranchAlsoComesFromExternalPeers(t *testing.T) {
 	require.NoError(t, h.AddCertifiedHeaders(pin.ListHeadersAbove(h.base.Ref.Height)))
 	require.NoError(t, h.store.DeleteBody(orphan.Parent.Ref.Hash))
 	storeBranch := func() error {
-		return h.StoreOrphanedBranch(t.Context(), orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash)
+		return h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash)
 	}
 	require.ErrorIs(t, storeBranch(), errkind.ErrUnavailable)
 	h.waitUntil("the branch is complete", func() bool { return storeBranch() == nil })
@@ -116,4 +118,24 @@ func TestPinnedBackfillIsBlockedOnlyWhileNoSourceHasTheBody(t *testing.T) {
 		backfillFor(5 * time.Second)
 		require.True(h.t, h.HoldsPinnedBodies(pin.Ref.Hash))
 	})
+}
+
+func TestOrphanedBranchEndsAtTheBodiesThatOnlyArchiveNodesRetain(t *testing.T) {
+	h := newHarness(t, 1)
+	orphan, fork := h.base, h.base.Ancestor(1)
+	pin, horizonHeight := h.chain.MineEmptyBlocks(fork, 111), orphan.Ref.Height-testSpentWindow
+	var prunedHeight watch.Value[external.Height]
+	h.nextConfig.FetchFromValidators = func(_ context.Context, hash chainhash.Hash) ([]byte, error) {
+		if block := h.chain.GetBlock(hash); block.Ref.Height > prunedHeight.Load() {
+			return externaltest.EncodeBlock(block.MsgBlock), nil
+		}
+		return nil, errkind.ErrUnavailable
+	}
+	h.nextConfig.Peers = nil
+	h.startObserver()
+	require.NoError(t, h.AddCertifiedHeaders(pin.ListHeadersAbove(0)))
+	for index, expected := range []error{errkind.ErrUnavailable, nil} {
+		prunedHeight.Store(horizonHeight + 1 - external.Height(index))
+		require.ErrorIs(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, fork.Ref.Hash, pin.Ref.Hash), expected)
+	}
 }

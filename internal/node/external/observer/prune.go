@@ -13,10 +13,15 @@ func (o *Observer) findWindowStart(pin *headertree.Node, height external.Height)
 	return pin.Ancestor(height - min(height, external.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))))
 }
 
+// findGenesisHorizon is findRequiredHorizon with Config.RetainsPinnedBodies.
+func (o *Observer) findGenesisHorizon(pin *headertree.Node) *headertree.Node {
+	return o.findWindowStart(pin, min(pin.Height(), o.config.GenesisPin.Height))
+}
+
 // findRequiredHorizon returns the highest ancestor of pin whose body only an archive node retains.
 func (o *Observer) findRequiredHorizon(pin *headertree.Node) *headertree.Node {
 	if o.config.RetainsPinnedBodies {
-		return o.findWindowStart(pin, min(pin.Height(), o.config.GenesisPin.Height))
+		return o.findGenesisHorizon(pin)
 	}
 	return o.findWindowStart(pin, pin.Height())
 }
