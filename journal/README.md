@@ -56,7 +56,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A signature with a high S blocked a payout for good](bug-high-s-signature.md)
 - [A transaction behind a nonce gap locked its sender out](bug-higher-nonce-reserves-balance.md)
 - [After a partition at a boundary, blocks waited for a backoff of minutes](bug-history-backoff-delays-blocks.md)
-- [History below a gap is not copied (open)](bug-history-below-a-gap.md)
+- [History below a gap was not copied](bug-history-below-a-gap.md)
+- [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
 - [After a change of all validators by the runbook, none held the old blocks](bug-history-lost-after-turnover.md)
 - [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
@@ -96,6 +97,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The runbook retired the only unpruned validator before its successor had the history](bug-only-unpruned-validator-retired.md)
 - [A pruning validator waited for ever for an orphaned branch](bug-orphaned-branch-never-complete.md)
 - [A validator waited for an orphaned genesis pin](bug-orphaned-genesis-pin-blocks-consensus.md)
+- [Replay stalled after a reorg that forked far below the genesis pin](bug-reorg-far-below-genesis-pin.md)
 - [Calls at orphaned pins failed for good](bug-orphaned-views-lost.md)
 - [A node refused a light load as an overload during an outage](bug-outage-refusals-after-congestion.md)
 - [A custodian without its state missed old payments](bug-partial-payout-list.md)
