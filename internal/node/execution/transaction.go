@@ -3,7 +3,7 @@ package execution
 import (
 	"bytes"
 	"crypto/sha256"
-	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/txpool"
@@ -32,8 +32,8 @@ type Transaction struct {
 	// hint is nil or verified.
 	hint *senderhint.Hint
 
-	authorities     []Authority
-	authoritiesOnce sync.Once
+	// authorities caches the result of ListAuthorities.
+	authorities atomic.Pointer[[]Authority]
 }
 
 // Authority is the signer of an EIP-7702 authorization, with the nonce at which that is valid.
@@ -44,14 +44,29 @@ type Authority struct {
 
 // ListAuthorities returns those with a valid signature and chain id. Its first call recovers them.
 func (t *Transaction) ListAuthorities() []Authority {
-	t.authoritiesOnce.Do(func() {
+	if t.HasUnrecoveredAuthorities() {
+		var authorities []Authority
 		for _, authorization := range t.SetCodeAuthorizations() {
 			if address, err := authorization.Authority(); err == nil && (authorization.ChainID.IsZero() || authorization.ChainID.CmpBig(t.ChainId()) == 0) {
-				t.authorities = append(t.authorities, Authority{address, authorization.Nonce})
+				authorities = append(authorities, Authority{address, authorization.Nonce})
 			}
 		}
-	})
-	return t.authorities
+		t.authorities.Store(&authorities)
+	}
+	return t.ListRecoveredAuthorities()
+}
+
+// ListRecoveredAuthorities returns the result of an earlier call of ListAuthorities, or nil.
+func (t *Transaction) ListRecoveredAuthorities() []Authority {
+	if authorities := t.authorities.Load(); authorities != nil {
+		return *authorities
+	}
+	return nil
+}
+
+// HasUnrecoveredAuthorities reports whether ListAuthorities would recover a signer.
+func (t *Transaction) HasUnrecoveredAuthorities() bool {
+	return len(t.SetCodeAuthorizations()) > 0 && t.authorities.Load() == nil
 }
 
 // TransactionCache decodes transactions and keeps the recent results, so that the mempool and

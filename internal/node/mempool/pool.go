@@ -30,17 +30,11 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 	pool := &Pool{tickRequests: make(chan struct{}, 1)}
 	clientCores, peerCores := newCoreLimit(), newCoreLimit()
 	pool.recoveries = &recoveryQueue{getTime: config.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (decoded *execution.Transaction, err error) {
-		clientCores.runCall(func() {
-			decoded, err = transactions.Decode(raw)
-			recoverAuthorities(decoded)
-		})
+		clientCores.runCall(func() { decoded, err = transactions.Decode(raw) })
 		return decoded, err
 	}}
 	received := &hintBatcher{decode: func(encodings [][]byte, hints []byte) (decoded []*execution.Transaction) {
-		peerCores.runCall(func() {
-			decoded = transactions.DecodeBatch(encodings, hints)
-			recoverAuthorities(decoded...)
-		})
+		peerCores.runCall(func() { decoded = transactions.DecodeBatch(encodings, hints) })
 		return decoded
 	}}
 	pool.Machine = NewMachine(config, Environment{
@@ -61,15 +55,6 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 // SubmitForClient is SubmitTracked within the share that client has of sender recovery.
 func (p *Pool) SubmitForClient(client Client, raw []byte) (*Submission, error) {
 	return p.submitWithDecoder(raw, p.recoveries.bindClient(client))
-}
-
-// recoverAuthorities keeps that work from happening under the mutex. It ignores nil.
-func recoverAuthorities(transactions ...*execution.Transaction) {
-	for _, transaction := range transactions {
-		if transaction != nil {
-			transaction.ListAuthorities()
-		}
-	}
 }
 
 // EnterEpoch is Machine.EnterEpoch for a running pool, which then ignores its previous mesh. It must precede mesh.Run.

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/core/types"
-
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
@@ -37,7 +35,7 @@ func (l coreLimit) runCall(call func()) {
 }
 
 // recoveryQueue applies the admission rule to the submissions that wait for sender recovery. Their tips are not yet known to be
-// funded, so it refuses no client within its equal share. It counts signatures, and is safe for concurrent use.
+// funded, so it refuses no client within its equal share. It is safe for concurrent use.
 type recoveryQueue struct {
 	decode  decodeFunc
 	getTime func() time.Time
@@ -46,7 +44,7 @@ type recoveryQueue struct {
 	count         int
 	countByTip    map[int64]int
 	countByClient clientTally
-	// serviceTime is the mean time for each signature of a result, and progressAt the time of the last one.
+	// serviceTime is the mean time for each result, and progressAt the time of the last one.
 	serviceTime time.Duration
 	// busySince is the last time that the queue was empty.
 	progressAt, busySince time.Time
@@ -54,9 +52,8 @@ type recoveryQueue struct {
 
 // recovery is a submission in a recoveryQueue.
 type recovery struct {
-	client         Client
-	tip            int64
-	signatureCount int
+	client Client
+	tip    int64
 }
 
 func (q *recoveryQueue) decodeSubmission(raw []byte, tip int64) (*execution.Transaction, error) {
@@ -66,21 +63,13 @@ func (q *recoveryQueue) decodeSubmission(raw []byte, tip int64) (*execution.Tran
 // bindClient returns decodeSubmission for the submissions of client.
 func (q *recoveryQueue) bindClient(client Client) submissionDecoder {
 	return func(raw []byte, tip int64) (*execution.Transaction, error) {
-		queued := recovery{client, tip, countSignatures(raw)}
+		queued := recovery{client, tip}
 		if !q.enterQueue(queued) {
 			return nil, errRecoveryQueueFull
 		}
 		defer q.leaveQueue(queued)
 		return q.decode(raw)
 	}
-}
-
-func countSignatures(raw []byte) int {
-	var unsigned types.Transaction
-	if len(raw) == 0 || raw[0] != types.SetCodeTxType || unsigned.UnmarshalBinary(raw) != nil {
-		return 1
-	}
-	return 1 + len(unsigned.SetCodeAuthorizations())
 }
 
 // enterQueue admits a burst that finds the queue empty, whatever its delay.
@@ -92,9 +81,9 @@ func (q *recoveryQueue) enterQueue(queued recovery) (isAdmitted bool) {
 		q.progressAt, q.busySince = now, now
 	}
 	isFull := q.count >= maxQueuedRecoveries || (now.Sub(q.busySince) > maxRecoveryDelay && q.exceedsDelay(queued.tip))
-	q.addCount(queued, queued.signatureCount)
+	q.addCount(queued, 1)
 	if isFull && !q.countByClient.isWithinShare(queued.client, min(int(maxRecoveryDelay/max(q.serviceTime, 1)), maxQueuedRecoveries)) {
-		q.addCount(queued, -queued.signatureCount)
+		q.addCount(queued, -1)
 		return false
 	}
 	return true
@@ -122,7 +111,7 @@ func (q *recoveryQueue) leaveQueue(queued recovery) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.getTime()
-	q.serviceTime += (now.Sub(q.progressAt) - q.serviceTime*time.Duration(queued.signatureCount)) / time.Duration(max(serviceSampleCount, queued.signatureCount))
+	q.serviceTime += (now.Sub(q.progressAt) - q.serviceTime) / serviceSampleCount
 	q.progressAt = now
-	q.addCount(queued, -queued.signatureCount)
+	q.addCount(queued, -1)
 }

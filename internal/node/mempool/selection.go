@@ -32,27 +32,51 @@ type forecast struct {
 	// height is that of the proposal, and shareDebt the debt of the arrival share before it.
 	height    protocol.Height
 	shareDebt time.Duration
+	// requiresAuthorities excludes the entries with unrecovered authorities, unless they are overdue.
+	requiresAuthorities bool
 }
 
 func (f *forecast) getNonce(a *account) uint64 { return max(f.nonces[a], a.nonce) }
+
+// isUnpredictable reports whether an authorization may invalidate e, or one of e an unknown account.
+func (f *forecast) isUnpredictable(e *entry) bool {
+	return f.isAuthorized[e.account] || (f.requiresAuthorities && e.HasUnrecoveredAuthorities())
+}
 
 // SelectTransactions returns the transactions for a child of parent with timestamp, in the order of their ranks.
 func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp) [][]byte {
 	if _, err := m.syncHead(); err != nil {
 		return nil // Tick reports it.
 	}
+	selected, rules := m.selectEntries(parent, timestamp, false)
+	if recoverAuthorities(selected, rules) {
+		selected, _ = m.selectEntries(parent, timestamp, true)
+	}
+	return listEncodings(selected)
+}
+
+func listEncodings(entries []*entry) (encodings [][]byte) {
+	for _, e := range entries {
+		encodings = append(encodings, e.Raw)
+	}
+	return encodings
+}
+
+// selectEntries also returns the current rules, which the mutex guards.
+func (m *Machine) selectEntries(parent *protocol.SealedPayload, timestamp protocol.Timestamp, requiresAuthorities bool) ([]*entry, *protocol.Rules) {
 	networkHeight := m.config.GetNetworkHeight()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	backlogBase := m.payloads.emptyHeights.skipEmptyPayloads(networkHeight)
 	if m.isExecutionFarBehind() || countBlocksAbove(m.payloads.finalizedHeight, backlogBase) > maxNetworkLag ||
 		countBlocksAbove(parent.Height+1, backlogBase) > maxProposalLead {
-		return nil
+		return nil, m.capacity.rules
 	}
 	expected := m.forecastAncestors(parent, timestamp)
+	expected.requiresAuthorities = requiresAuthorities
 	maxTime := m.computeAccrualLimit(expected, networkHeight, timestamp.CountMillisecondsSince(parent.Timestamp))
 	ranked := m.rankCandidates(expected, maxTime)
-	return m.fillPayload(m.prependArrivalShare(ranked, expected.shareDebt), expected, maxTime)
+	return m.fillPayload(m.prependArrivalShare(ranked, expected.shareDebt), expected, maxTime), m.capacity.rules
 }
 
 // computeAccrualLimit returns the most work, as accrual time, that a proposal may add to what validators execute.
@@ -125,7 +149,7 @@ func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) 
 
 // fillPayload takes a prefix of ranked, which may repeat entries, without those that exceed the remaining gas or bytes. It then adds the overdue entries whatever the estimates: if those
 // are too high, the voters see no paid work that excuses an omission.
-func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime time.Duration) (selected [][]byte) {
+func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime time.Duration) (selected []*entry) {
 	sum, limits := m.capacity.newLoad(), m.config.Network.Limits
 	// Overdue entries would use up a reserve in each block, and so take that share from higher tips.
 	allowance := expected.budget
@@ -137,7 +161,7 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 	remainingBytes := int(limits.TransactionBytes)
 	for _, next := range ranked {
 		e := next.entry
-		if e.nonce != expected.getNonce(e.account) || ((isFull || expected.isAuthorized[e.account]) && !e.isOverdue()) {
+		if e.nonce != expected.getNonce(e.account) || ((isFull || expected.isUnpredictable(e)) && !e.isOverdue()) {
 			continue
 		}
 		if len(selected) == int(limits.TransactionCount) {
@@ -162,7 +186,7 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 		if next.isPromoted {
 			e.promotedHeight = expected.height
 		}
-		selected, remainingBytes, expected.nonces[e.account] = append(selected, e.Raw), remainingBytes-e.byteCount, e.nonce+1
+		selected, remainingBytes, expected.nonces[e.account] = append(selected, e), remainingBytes-e.byteCount, e.nonce+1
 		m.forecastAuthorizations(expected, e)
 	}
 	return selected

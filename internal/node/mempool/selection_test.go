@@ -200,7 +200,7 @@ func TestSelectionFromALargeBacklogEqualsThatOfAFullRanking(t *testing.T) {
 		}
 		sortRanked(all)
 		expected := leader.fillPayload(append(listOldest(all, blockInterval), all...), leader.forecastAncestors(n.tip, timestamp), blockInterval*maxBlockPercent/100)
-		require.Equal(r, expected, leader.SelectTransactions(n.tip, timestamp))
+		require.Equal(r, listEncodings(expected), leader.SelectTransactions(n.tip, timestamp))
 	})
 }
 
