@@ -76,7 +76,7 @@ func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte
 	for index, raw := range encodings {
 		if reason := b.checkCapacity(); reason != nil {
 			b.scheduler.cancel()
-			b.skipTransaction(raw, reason)
+			b.skipTransaction(raw, nil, reason)
 			continue
 		}
 		next := b.scheduler.getTask(index)
@@ -89,7 +89,7 @@ func (b *blockBuilder) applyTransactions(ctx context.Context, encodings [][]byte
 		}
 		if result.rejection != nil {
 			b.budget.addSkippedEntry(next, len(raw))
-			b.skipTransaction(raw, result.rejection)
+			b.skipTransaction(raw, next.transaction, result.rejection)
 			continue
 		}
 		isCodeless, err := b.isDiscardedRunCodeless(next, isIndependent)
@@ -146,8 +146,13 @@ func (b *blockBuilder) finishRuns() {
 	})
 }
 
-func (b *blockBuilder) skipTransaction(raw []byte, reason error) {
-	b.block.Skipped = append(b.block.Skipped, SkippedTransaction{Hash: crypto.Keccak256Hash(raw), Reason: reason, IsDeferred: isDeferral(reason), ByteCount: len(raw)})
+// skipTransaction takes nil as transaction if raw was not decoded.
+func (b *blockBuilder) skipTransaction(raw []byte, transaction *Transaction, reason error) {
+	skipped := SkippedTransaction{Hash: crypto.Keccak256Hash(raw), Reason: reason, IsDeferred: isDeferral(reason), ByteCount: len(raw)}
+	if transaction != nil {
+		skipped.Sender, skipped.Nonce, skipped.Cost = transaction.Sender, transaction.Nonce(), transaction.Cost()
+	}
+	b.block.Skipped = append(b.block.Skipped, skipped)
 }
 
 // takeOptimisticOutcome returns nil unless next has an optimistic outcome that holds on the current

@@ -6,26 +6,44 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // The arrival share starts a payload, where its entries can exhaust the budget before the highest tips. Their senders control
 // the estimates, so the leader counts the executed work: what exceeds the share is a debt, which later shares repay.
 
 // prependArrivalShare returns the order in which a proposal takes ranked. The share yields to an overdue entry, for whose
-// wait lower tips are no excuse.
-func (m *Machine) prependArrivalShare(ranked []rankedEntry, debt time.Duration) []rankedEntry {
-	if hasOverdueEntry(ranked) {
+// wait lower tips are no excuse. It starts with exempt, unless that is nil.
+func (m *Machine) prependArrivalShare(ranked []rankedEntry, exempt *entry, expected *forecast) []rankedEntry {
+	if hasOverdueEntry(ranked) || m.isSharePaused(expected.height) {
 		return ranked
 	}
 	interval := m.config.BlockInterval
-	return append(takeDuration(listOldest(ranked, interval), interval/arrivalShareDivisor-debt), ranked...)
+	share := listOldest(ranked, interval)
+	if exempt != nil && exempt.account != nil {
+		share = slices.Insert(share, 0, rankedEntry{entry: exempt, duration: m.estimateDuration(&exempt.offer), isPromoted: true})
+	}
+	return append(takeDuration(share, interval/arrivalShareDivisor-expected.shareDebt), ranked...)
+}
+
+// recordLackOfRoom takes an entry that exceeds the gas or bytes that remain after selected, in the proposal at height.
+func (m *Machine) recordLackOfRoom(omitted rankedEntry, selected []*entry, height protocol.Height) {
+	omitted.entry.hasLackedRoom = true
+	if !omitted.isPromoted && len(selected) > 0 && selected[len(selected)-1].promotedHeight == height {
+		m.displacingHeight = height
+	}
+}
+
+// isSharePaused charges the share for the whole block at m.displacingHeight, however little work it had.
+func (m *Machine) isSharePaused(height protocol.Height) bool {
+	return m.displacingHeight != 0 && height > m.displacingHeight && height < m.displacingHeight+arrivalShareDivisor
 }
 
 func hasOverdueEntry(ranked []rankedEntry) bool {
 	return slices.ContainsFunc(ranked, func(next rankedEntry) bool { return next.entry.isOverdue() })
 }
 
-// listOldest returns the arrival share of capacity, from those of ranked that do not fit in capacity.
+// listOldest returns the arrival share of capacity, from those of ranked that do not fit in capacity, or in the limits of a block.
 func listOldest(ranked []rankedEntry, capacity time.Duration) (oldest []rankedEntry) {
 	var totalDuration time.Duration
 	// A sender's first entry that is longer than a turn ranks after every new sender. The oldest such entry competes too.
@@ -35,11 +53,11 @@ func listOldest(ranked []rankedEntry, capacity time.Duration) (oldest []rankedEn
 		if e.isRelayed() && next.rank.senderDuration == next.duration {
 			arrival.tip = 1 // Its witnesses may know no older entry, and then see no progress.
 		}
-		if totalDuration += next.duration; next.rank.isInFirstRound() && totalDuration > capacity {
+		if totalDuration += next.duration; next.rank.isInFirstRound() && (totalDuration > capacity || e.hasLackedRoom) {
 			oldest = append(oldest, rankedEntry{e, arrival, next.duration, true})
 		} else if !next.rank.isInFirstRound() && e.nonce == e.account.nonce {
 			if arrival = (rank{arrival.tip, 0, max(e.sequence, e.account.turnSequence)}); long.entry == nil || compareRanks(arrival, long.rank) < 0 {
-				long = rankedEntry{e, arrival, next.duration, totalDuration-next.duration >= capacity}
+				long = rankedEntry{e, arrival, next.duration, totalDuration-next.duration >= capacity || e.hasLackedRoom}
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -21,6 +22,10 @@ const (
 	saturatedPercent = 90
 	// fullBlockPercent is the share of the block interval from which a block counts as full.
 	fullBlockPercent = 70
+	// senderShareDivisor gives the part of the window for which one sender can outbid others. The leader may be slower than
+	// a voter, which therefore accepts the smaller part of the executed work that toleratedSenderShareDivisor gives.
+	senderShareDivisor          = 2
+	toleratedSenderShareDivisor = 3
 	// blockOverhead is the execution time of a block that its transactions do not explain.
 	blockOverhead = 5 * time.Millisecond
 	// slowdownPrior is added to both terms of the slowdown, so that small blocks hardly change it.
@@ -62,6 +67,12 @@ type tipLevel struct {
 	lastForwardedAt time.Time
 }
 
+// senderUsage covers the transactions of one sender.
+type senderUsage struct {
+	lowestTip int64
+	duration  time.Duration
+}
+
 // blockUsage describes a block that has transactions.
 type blockUsage struct {
 	executedAt time.Time
@@ -71,9 +82,8 @@ type blockUsage struct {
 	localDuration time.Duration
 	paidCount     int
 	// levels is in descending order of tip.
-	levels []tipLevel
-	// lowestTips is keyed by sender.
-	lowestTips map[common.Address]int64
+	levels  []tipLevel
+	senders map[common.Address]senderUsage
 	// oldestSequence is the lowest of the block's pooled entries, or 0.
 	oldestSequence uint64
 }
@@ -134,7 +144,7 @@ func (c *capacityModel) computeDuration(work protocol.Work, entryCount, byteCoun
 
 // addBlock completes usage with the levels of paid, which it reorders.
 func (c *capacityModel) addBlock(usage blockUsage, paid []*paidWork) {
-	usage.paidCount, usage.lowestTips = len(paid), make(map[common.Address]int64)
+	usage.paidCount, usage.senders = len(paid), make(map[common.Address]senderUsage)
 	maxTime := blockOverhead + (usage.accrualTime+slowdownPrior)*time.Duration(maxSlowdownStep*max(c.slowdownPercent, c.lastSlowdownPercent))/100
 	c.lastSlowdownPercent = int64(100 * usage.measuredTime / (usage.accrualTime + slowdownPrior))
 	usage.measuredTime = min(usage.measuredTime, maxTime)
@@ -144,7 +154,7 @@ func (c *capacityModel) addBlock(usage blockUsage, paid []*paidWork) {
 	sum, levels := c.newLoad(), &c.blocks[len(c.blocks)-1].levels
 	for index, next := range paid {
 		sum.addEntry(&next.offer, next.work)
-		usage.lowestTips[next.sender] = next.tip
+		usage.senders[next.sender] = senderUsage{next.tip, usage.senders[next.sender].duration + c.computeDuration(next.work.Work, 1, next.offer.byteCount, next.work.gasUsed)}
 		if index+1 == len(paid) || paid[index+1].tip != next.tip {
 			*levels = append(*levels, tipLevel{next.tip, sum.gasUsed, sum.byteCount, c.computeDuration(sum.tally.Sum, sum.entryCount, sum.byteCount, sum.gasUsed), time.Time{}})
 		}
@@ -188,15 +198,31 @@ func (c *capacityModel) computeUnavailableTime(level tipLevel, waiting *offer) t
 	return max(level.duration, c.blockInterval)
 }
 
-// limitTip returns the lowest of tip and those that sender paid in the window. A transaction has waited for its
-// predecessors, and so for all that outranked them.
-func (c *capacityModel) limitTip(sender common.Address, tip int64) int64 {
+// sumSenderUsage covers the window.
+func (c *capacityModel) sumSenderUsage(sender common.Address) senderUsage {
+	sum := senderUsage{lowestTip: math.MaxInt64}
 	for index := range c.blocks {
-		if paidTip, hasPaid := c.blocks[index].lowestTips[sender]; hasPaid {
-			tip = min(tip, paidTip)
+		if usage, hasPaid := c.blocks[index].senders[sender]; hasPaid {
+			sum = senderUsage{min(sum.lowestTip, usage.lowestTip), sum.duration + usage.duration}
 		}
 	}
-	return tip
+	return sum
+}
+
+// exceedsSenderShare reports whether the tip of a transaction with ownDuration counts as 0. earlierDuration covers its
+// queued predecessors, and its sender's transactions in the window.
+func (c *capacityModel) exceedsSenderShare(earlierDuration, ownDuration time.Duration) bool {
+	return earlierDuration > 0 && earlierDuration+ownDuration > c.window/senderShareDivisor
+}
+
+// limitTip returns the lowest of tip and those that sender paid in the window. A transaction has waited for its
+// predecessors, and so for all that outranked them. It returns 0 if sender has had its share of the window.
+func (c *capacityModel) limitTip(sender common.Address, tip int64) int64 {
+	usage := c.sumSenderUsage(sender)
+	if usage.duration > 0 && int64(100*toleratedSenderShareDivisor*usage.duration/c.window) >= c.computeUsedPercent(0) {
+		return 0
+	}
+	return min(tip, usage.lowestTip)
 }
 
 // hasRoom reports whether the limits of a block that has gasUsed and byteCount admit o.

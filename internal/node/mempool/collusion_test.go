@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestByzantineEntryNodesTogetherCannotOverflowAWitnessQuotaAtTheLeader(t *testing.T) {
@@ -43,4 +45,20 @@ func TestRelayThatArrivesBeforeTheLeaderSeesItsFundsDoesNotFrameIt(t *testing.T)
 	clear(n.ledger.IsUnfunded)
 	n.runFor(peerLifetime)
 	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}
+
+func TestVariantsForEachWitnessCostTheLeaderFewRecoveries(t *testing.T) {
+	t.Parallel()
+	const senderCount = 100
+	n, witnesses := newTestNetwork(t, 31), listValidators(1, 30)
+	recoveryCount, specs := 0, n.repeatWithNewSenders(mempooltest.Transaction{}, senderCount)
+	n.nodes[0].environment.DecodeReceived = func(encodings [][]byte, hints []byte) []*execution.Transaction {
+		recoveryCount += len(encodings)
+		return n.ledger.DecodeReceived(encodings, hints)
+	}
+	for index := range witnesses {
+		n.declareLate(witnesses[index:index+1], specs...)
+	}
+	n.runFor(2 * time.Second)
+	knownbug.ExpectFailure(t, "recoveries", func(t testing.TB) { require.LessOrEqual(t, recoveryCount, witnessCount*senderCount, "recoveries") })
 }

@@ -149,6 +149,7 @@ func (m *Machine) applyBlock(block *execution.Block) {
 		}
 	}
 	for _, skipped := range block.Skipped {
+		t.resetUnaffordableWaits(skipped)
 		if e := t.entryByHash[skipped.Hash]; e != nil && skipped.IsDeferred {
 			e.wasDeferred = true
 		} else if e != nil {
@@ -160,6 +161,16 @@ func (m *Machine) applyBlock(block *execution.Block) {
 			e.account.isStale = true
 			t.markTimed(e.account)
 			t.removeEntry(e, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
+		}
+	}
+}
+
+// resetUnaffordableWaits covers the variants that execution would have rejected too at the index of skipped. That excuses
+// no censorship: by ordering one of them there, the leader could have removed it from all pools.
+func (t *table) resetUnaffordableWaits(skipped execution.SkippedTransaction) {
+	for _, variant := range t.listVariants(skipped.Sender, skipped.Nonce) {
+		if isBalanceError(skipped.Reason) && variant.cost.CmpBig(skipped.Cost) >= 0 {
+			variant.resetWaits()
 		}
 	}
 }
@@ -180,7 +191,7 @@ func (m *Machine) accessSenders(addresses []common.Address, access func(map[comm
 		if err != nil {
 			return err
 		}
-		senders, err := head.readSenders(addresses)
+		senders, err := readSenders(head.state, addresses...)
 		if errors.Is(err, execution.ErrStatePruned) {
 			continue
 		} else if err != nil {
@@ -202,15 +213,15 @@ func (m *Machine) accessSenders(addresses []common.Address, access func(map[comm
 	return errCatchingUp
 }
 
-func (h *chainHead) readSenders(addresses []common.Address) (map[common.Address]senderState, error) {
+func readSenders(state State, addresses ...common.Address) (map[common.Address]senderState, error) {
 	senders := make(map[common.Address]senderState)
 	for _, address := range addresses {
 		if _, isRead := senders[address]; isRead {
 			continue
 		}
-		nonce, nonceErr := h.state.GetNonce(address)
-		balance, balanceErr := h.state.GetBalance(address)
-		code, codeErr := h.state.GetCode(address)
+		nonce, nonceErr := state.GetNonce(address)
+		balance, balanceErr := state.GetBalance(address)
+		code, codeErr := state.GetCode(address)
 		if err := errors.Join(nonceErr, balanceErr, codeErr); err != nil {
 			return nil, fmt.Errorf("read account %s: %w", address, err)
 		}

@@ -79,6 +79,8 @@ type Config struct {
 type Environment struct {
 	Chain    Chain
 	GetState func(protocol.Height) (State, error)
+	// FindSpeculatedState is that of execution.Chain. It is called only if a sender has code.
+	FindSpeculatedState func(payloadHash common.Hash) (state State, isFound bool)
 	// DecodeSubmitted recovers the sender of a client's transaction.
 	DecodeSubmitted func(raw []byte, tip int64) (*execution.Transaction, error)
 	// DecodeReceived is execution.TransactionCache.DecodeBatch for a peer's transactions.
@@ -127,6 +129,8 @@ type Machine struct {
 	reports        []waitReport
 	sweptAt        time.Time
 	selectionCount uint64
+	// displacingHeight is that of the last proposal whose arrival share left no room for the entry with the best rank, or 0.
+	displacingHeight protocol.Height
 	// relievedUntil is when getBusyPercent is busyPercent again.
 	relievedUntil time.Time
 	// usualPercent is the mean use of the capacity while nothing is late.

@@ -139,9 +139,27 @@ func TestHostileTransactionsHardlyDelayOtherUsers(t *testing.T) {
 
 func TestOneWalletWithAHigherTipHardlyDelaysOtherUsers(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `is not less than "1s"`, func(t testing.TB) {
-		checkHostileLoad(t, hostileLoad{284, 1, 1, 10, protocol.Work{Total: int64(params.MaxTxGas), Serial: int64(params.MaxTxGas)}})
-	})
+	checkHostileLoad(t, hostileLoad{284, 1, 1, 10, protocol.Work{Total: int64(params.MaxTxGas), Serial: int64(params.MaxTxGas)}})
+	checkHostileLoad(t, hostileLoad{2000, 1, 1, 10, computeWork(5 * time.Millisecond)})
+}
+
+func TestOneWalletWithAHigherTipKeepsHalfOfAnOverloadedNetwork(t *testing.T) {
+	t.Parallel()
+	const duration, runTime = 5 * time.Millisecond, 6 * time.Second
+	n, users := newTestNetwork(t, 4), newClient(200, 1, time.Millisecond)
+	isFromWallet := make(map[string]bool)
+	for nonce := range uint64(2000) {
+		isFromWallet[string(n.submitTransaction(1, mempooltest.Transaction{Nonce: nonce, Callee: 1, Tip: 10, Work: computeWork(duration)}))] = true
+	}
+	n.runClients(runTime, users)
+	require.InDelta(t, 0.55, float64(n.nodes[1].table.accountByAddress[mempooltest.GetAddress(0)].nonce)/float64(runTime/duration), 0.1, "share of the wallet")
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+
+	n.editProposal = func(selected [][]byte) [][]byte {
+		return append(slices.DeleteFunc(selected, func(raw []byte) bool { return isFromWallet[string(raw)] }), n.buildFullBlock(1)...)
+	}
+	n.runClients(usageWindow+1400*time.Millisecond, users)
+	require.Greater(t, slices.Min(n.maxWaits), inclusionDeadline, "inclusion wait under a leader that censors the wallet")
 }
 
 func TestHigherTipsLeaveAShareForTheOldestTransactions(t *testing.T) {
@@ -343,6 +361,23 @@ func TestCensoringLeadersGainTheirSuccessorsNoExcuse(t *testing.T) {
 func TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity(t *testing.T) {
 	t.Parallel()
 	checkCensoringLeaders(t, 50, 6)
+}
+
+// The load is half of the capacity, and the leader executes nine tenths of it.
+func TestFourthLyingLeaderCannotDelayAllTransactions(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "term of lying leader 4", func(t testing.TB) {
+		n, client := newTestNetwork(t, 7), newClient(50, 1, time.Millisecond)
+		n.runClients(15*time.Second, client)
+		n.editProposal = func(selected [][]byte) [][]byte { return selected[:min(len(selected), 45)] }
+		for index := range 4 {
+			for start := n.now; slices.Min(n.maxWaits) <= inclusionDeadline; n.runClients(blockInterval, client) {
+				require.Less(t, n.now.Sub(start), 10*time.Second, "term of lying leader %d", index+1)
+			}
+			n.changeLeader(n.leaders[1])
+			clear(n.maxWaits)
+		}
+	})
 }
 
 // setRelief gives every node the state after maxReliefCount terms that ended with late transactions.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -38,10 +40,11 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 		return decoded
 	}}
 	pool.Machine = NewMachine(config, Environment{
-		Chain:           chain,
-		GetState:        func(height protocol.Height) (State, error) { return chain.GetState(height) },
-		DecodeSubmitted: pool.recoveries.decodeSubmission,
-		DecodeReceived:  received.decodeChunk,
+		Chain:               chain,
+		GetState:            func(height protocol.Height) (State, error) { return chain.GetState(height) },
+		FindSpeculatedState: func(payloadHash common.Hash) (State, bool) { return chain.FindSpeculatedState(payloadHash) },
+		DecodeSubmitted:     pool.recoveries.decodeSubmission,
+		DecodeReceived:      received.decodeChunk,
 		Send: func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
 			(*pool.channels.Load())[id].Send(to, message)
 		},

@@ -17,7 +17,7 @@ func (c *capacityModel) followsOrder(waiting *entry, sentAt time.Time, tip int64
 		if levelIndex := usage.countLevelsAbove(tip); levelIndex < len(usage.levels) && usage.levels[levelIndex].lastForwardedAt.After(turnStart) {
 			return false
 		}
-		_, hasServedSender := usage.lowestTips[waiting.Sender]
+		_, hasServedSender := usage.senders[waiting.Sender]
 		hasProgress = hasProgress || hasServedSender || (usage.oldestSequence != 0 && usage.oldestSequence < waiting.sequence)
 	}
 	return hasProgress

@@ -48,7 +48,7 @@ const arrivalShareDivisor = 5
 
 // rank is the order of selection, admission, forwarding and eviction. It never improves along a sender's nonces.
 type rank struct {
-	// tip is the lowest effective tip of the entry and its queued predecessors, or blockedTip.
+	// tip is the lowest effective tip of the entry and its queued predecessors, 0 beyond the sender's share, or blockedTip.
 	tip int64
 	// senderDuration is their estimated duration, and sequence their highest.
 	senderDuration time.Duration
@@ -101,8 +101,17 @@ func (e *entry) getSelectionPriority() int {
 	return e.skippedVariantCount
 }
 
+// compareVariants returns a positive number if a is preferred to b. Of overdue variants that is the cheapest,
+// because its rejection restarts the waits of all others.
+func compareVariants(a, b *entry, baseFee int64) int {
+	if a.isOverdue() && b.isOverdue() && a.cost != b.cost {
+		return b.cost.Cmp(&a.cost)
+	}
+	return cmp.Compare(a.getTip(baseFee), b.getTip(baseFee))
+}
+
 // iterateExecutable yields the entries of a that can execute in turn from nonce on, each with the lowest
-// effective tip so far. Of several affordable variants it takes the one with the highest priority, and then the highest tip.
+// effective tip so far. Of several affordable variants it takes the one with the highest priority, and then by compareVariants.
 func (a *account) iterateExecutable(nonce uint64, head *chainHead, getPriority func(*entry) int) iter.Seq2[*entry, int64] {
 	return func(yield func(*entry, int64) bool) {
 		balance, byteCount := a.forecastSpending(nonce)
@@ -111,7 +120,7 @@ func (a *account) iterateExecutable(nonce uint64, head *chainHead, getPriority f
 			var best *entry
 			for ; len(entries) > 0 && entries[0].nonce == nonce; entries = entries[1:] {
 				if e := entries[0]; getPriority(e) != ineligiblePriority && !e.cost.Gt(&balance) && e.getTip(baseFee) >= 0 &&
-					(best == nil || cmp.Or(cmp.Compare(getPriority(e), getPriority(best)), cmp.Compare(e.getTip(baseFee), best.getTip(baseFee))) > 0) {
+					(best == nil || cmp.Or(cmp.Compare(getPriority(e), getPriority(best)), compareVariants(e, best, baseFee)) > 0) {
 					best = e
 				}
 			}
@@ -163,10 +172,14 @@ type rankedEntry struct {
 
 // appendRanked appends the executable entries of a from nonce on.
 func (m *Machine) appendRanked(ranked []rankedEntry, a *account, nonce uint64) []rankedEntry {
-	var previous rank
+	previous := rank{tip: math.MaxInt64}
+	usedDuration := m.capacity.sumSenderUsage(a.address).duration
 	for e, tip := range a.iterateExecutable(nonce, m.head.Load(), (*entry).getSelectionPriority) {
 		duration := m.estimateDuration(&e.offer)
-		previous = rank{tip, previous.senderDuration + duration, max(previous.sequence, e.sequence)}
+		if m.capacity.exceedsSenderShare(usedDuration+previous.senderDuration, duration) && !e.isOverdue() {
+			tip = 0
+		}
+		previous = rank{min(tip, previous.tip), previous.senderDuration + duration, max(previous.sequence, e.sequence)}
 		ranked = append(ranked, rankedEntry{entry: e, rank: previous, duration: duration})
 	}
 	return ranked
@@ -183,15 +196,18 @@ func (m *Machine) rankOffer(o *offer) rank {
 
 // rankCandidate derives the rank of a new entry from that of its predecessor.
 func (m *Machine) rankCandidate(candidate *entry, sender senderState) rank {
-	own := m.rankOffer(&candidate.offer)
+	own, queuedDuration := m.rankOffer(&candidate.offer), time.Duration(0)
 	if candidate.nonce > sender.nonce {
 		if previous := m.table.listVariants(candidate.Sender, candidate.nonce-1); len(previous) == 0 {
 			own.tip = blockedTip
 		} else if !m.isOrdered(previous[0]) {
-			own.tip, own.senderDuration = min(own.tip, previous[0].rank.tip), own.senderDuration+previous[0].rank.senderDuration
+			own.tip, queuedDuration = min(own.tip, previous[0].rank.tip), previous[0].rank.senderDuration
 		}
 	}
-	if own.tip < 0 {
+	if m.capacity.exceedsSenderShare(m.capacity.sumSenderUsage(candidate.Sender).duration+queuedDuration, own.senderDuration) {
+		own.tip = min(own.tip, 0)
+	}
+	if own.senderDuration += queuedDuration; own.tip < 0 {
 		own = rankBlocked(candidate, sender.nonce)
 		own.sequence = math.MaxUint64
 	}

@@ -45,12 +45,14 @@ func (f *forecast) isUnpredictable(e *entry) bool {
 
 // SelectTransactions returns the transactions for a child of parent with timestamp, in the order of their ranks.
 func (m *Machine) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp) [][]byte {
-	if _, err := m.syncHead(); err != nil {
+	head, err := m.syncHead()
+	if err != nil {
 		return nil // Tick reports it.
 	}
-	selected, rules := m.selectEntries(parent, timestamp, false)
+	exempt := m.findExemptEntry(head, parent)
+	selected, rules := m.selectEntries(parent, timestamp, exempt, false)
 	if recoverAuthorities(selected, rules) {
-		selected, _ = m.selectEntries(parent, timestamp, true)
+		selected, _ = m.selectEntries(parent, timestamp, exempt, true)
 	}
 	return listEncodings(selected)
 }
@@ -62,8 +64,8 @@ func listEncodings(entries []*entry) (encodings [][]byte) {
 	return encodings
 }
 
-// selectEntries also returns the current rules, which the mutex guards.
-func (m *Machine) selectEntries(parent *protocol.SealedPayload, timestamp protocol.Timestamp, requiresAuthorities bool) ([]*entry, *protocol.Rules) {
+// selectEntries also returns the current rules, which the mutex guards. exempt is the result of findExemptEntry.
+func (m *Machine) selectEntries(parent *protocol.SealedPayload, timestamp protocol.Timestamp, exempt *entry, requiresAuthorities bool) ([]*entry, *protocol.Rules) {
 	networkHeight := m.config.GetNetworkHeight()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -76,7 +78,7 @@ func (m *Machine) selectEntries(parent *protocol.SealedPayload, timestamp protoc
 	expected.requiresAuthorities = requiresAuthorities
 	maxTime := m.computeAccrualLimit(expected, networkHeight, timestamp.CountMillisecondsSince(parent.Timestamp))
 	ranked := m.rankCandidates(expected, maxTime)
-	return m.fillPayload(m.prependArrivalShare(ranked, expected.shareDebt), expected, maxTime), m.capacity.rules
+	return m.fillPayload(m.prependArrivalShare(ranked, exempt, expected), expected, maxTime), m.capacity.rules
 }
 
 // computeAccrualLimit returns the most work, as accrual time, that a proposal may add to what validators execute.
@@ -168,6 +170,7 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 			break
 		}
 		if e.byteCount > remainingBytes || (!e.isOverdue() && !m.capacity.hasRoom(sum.gasUsed, sum.byteCount, &e.offer)) {
+			m.recordLackOfRoom(next, selected, expected.height)
 			continue
 		}
 		if !isFull {

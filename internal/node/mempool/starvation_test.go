@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,47 @@ func TestLaterTransactionsWithAnEqualTipDoNotStarveALargeOne(t *testing.T) {
 	checkInclusion(t, smallDuration)
 	checkInclusion(t, 2*smallDuration)
 	checkInclusion(t, 25*smallDuration)
+}
+
+func TestTransactionThatNeedsAWholeBlockDoesNotStarve(t *testing.T) {
+	t.Parallel()
+	for name, spec := range map[string]mempooltest.Transaction{
+		"long":       {Tip: 1, GasLimit: params.MaxTxGas, Work: computeWork(2 * turnDuration)},
+		"short":      {Tip: 1, GasLimit: params.MaxTxGas, Work: computeWork(time.Millisecond)},
+		"higher tip": {Tip: 2, GasLimit: params.MaxTxGas, Work: computeWork(time.Millisecond)},
+		"bytes":      {Tip: 1, GasLimit: 2_000_000, DataBytes: maxTransactionBytes - 200},
+	} {
+		for _, percent := range []int{50, 150} {
+			t.Run(fmt.Sprintf("%s at %d%% load", name, percent), func(t *testing.T) {
+				n, users, spec := newTestNetwork(t, 4), newClient(percent/5, 1, 5*time.Millisecond), spec
+				n.setLowestLimits()
+				spec.Callee = 1
+				n.submitTransaction(1, spec) // Its execution sets the estimate.
+				n.runClients(time.Second, users)
+				spec.Nonce++
+				raw := n.submitTransaction(1, spec)
+				n.runClients(2*time.Second, users)
+				require.True(t, n.isExecuted(raw), "the transaction is pending after 2 s")
+				require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+			})
+		}
+	}
+}
+
+func TestArrivalShareTakesAFifthOfTheBlocksThatHoldOneTransaction(t *testing.T) {
+	t.Parallel()
+	const blockCount = 30
+	n := newTestNetwork(t, 4)
+	n.setLowestLimits()
+	var transactionsByTip [2][][]byte
+	for tip := range transactionsByTip {
+		for _, spec := range n.repeatWithNewSenders(mempooltest.Transaction{Tip: int64(tip), GasLimit: params.MaxTxGas, Work: computeWork(time.Millisecond)}, blockCount) {
+			transactionsByTip[tip] = append(transactionsByTip[tip], n.submitTransaction(0, spec))
+		}
+	}
+	n.runFor(blockCount*blockInterval + finalizationDelay)
+	require.InDelta(t, blockCount/arrivalShareDivisor, blockCount-len(slices.DeleteFunc(transactionsByTip[0], n.isExecuted)), 1, "executed transactions without a tip")
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
 }
 
 func TestUnfundedTransactionsWithAHighTipCauseNoRefusalOfFundedOnes(t *testing.T) {

@@ -20,8 +20,8 @@ const (
 
 // unpaidLimiter bounds the stored bytes of entries that become invalid between their selection and their execution. Any
 // transaction can change the balance and nonce of a sender with EIP-7702 code, so no forecast covers such a sender. During a
-// restriction, only its first restrictedSenderBytes are executable. The limiter depends only on blocks, so that the leader
-// and the voters agree on it.
+// restriction, only its first restrictedSenderBytes are executable, apart from the result of findExemptEntry.
+// The limiter depends only on blocks, so that the leader and the voters agree on it.
 type unpaidLimiter struct {
 	restrictedUntil protocol.Timestamp
 	// unrestrictedHeight is that of the last head without a restriction.
@@ -49,7 +49,59 @@ func (l *unpaidLimiter) addBlock(parent, block *execution.Block) {
 	l.restrictedUntil = min(l.restrictedUntil+protocol.Timestamp(1000*byteCount/unpaidBytesPerSecond), block.Payload.Timestamp+maxRestrictionMilliseconds)
 }
 
+// findExemptEntry returns the restricted entry with the best rank that is valid on the state after parent, if that is known.
+// No transaction can invalidate it at the start of a payload. It runs without the mutex.
+func (m *Machine) findExemptEntry(head *chainHead, parent *protocol.SealedPayload) *entry {
+	restricted := m.listRestrictedEntries(head)
+	if len(restricted) == 0 {
+		return nil
+	}
+	state, isKnown := head.state, true
+	if parent.Hash != head.PayloadHash() {
+		state, isKnown = m.environment.FindSpeculatedState(parent.Hash)
+	}
+	if !isKnown {
+		return nil
+	}
+	sortRanked(restricted)
+	for _, next := range restricted[:min(len(restricted), maxSweepReads)] {
+		e := next.entry
+		if senders, err := readSenders(state, e.Sender); err == nil && senders[e.Sender].nonce == e.nonce && checkSender(e, senders[e.Sender]) == nil {
+			return e
+		}
+	}
+	return nil
+}
+
+// listRestrictedEntries returns the first unordered entry of each restricted sender, if it exceeds restrictedSenderBytes.
+func (m *Machine) listRestrictedEntries(head *chainHead) (restricted []rankedEntry) {
+	if !head.restrictsDelegated {
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	unrestricted := &chainHead{nextBaseFee: head.nextBaseFee}
+	for _, a := range m.table.accounts {
+		if !a.isDelegated {
+			continue
+		}
+		for e, tip := range a.iterateExecutable(a.nonce, unrestricted, (*entry).getSelectionPriority) {
+			if m.isOrdered(e) {
+				continue
+			}
+			if e.byteCount > restrictedSenderBytes {
+				restricted = append(restricted, rankedEntry{entry: e, rank: rank{tip: tip, sequence: max(e.sequence, a.turnSequence)}})
+			}
+			break
+		}
+	}
+	return restricted
+}
+
 func isSenderStateError(reason error) bool {
-	return errors.Is(reason, core.ErrNonceTooLow) || errors.Is(reason, core.ErrNonceTooHigh) ||
-		errors.Is(reason, core.ErrInsufficientFunds) || errors.Is(reason, core.ErrInsufficientFundsForTransfer)
+	return errors.Is(reason, core.ErrNonceTooLow) || errors.Is(reason, core.ErrNonceTooHigh) || isBalanceError(reason)
+}
+
+func isBalanceError(reason error) bool {
+	return errors.Is(reason, core.ErrInsufficientFunds) || errors.Is(reason, core.ErrInsufficientFundsForTransfer)
 }

@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -138,13 +139,51 @@ func TestReplayedAuthorizationDoesNotDelayItsSigner(t *testing.T) {
 	require.Len(t, node.selectTransactions(node.GetHeadPayload()), 2)
 }
 
-func TestSkippedEntriesOfOneSenderDoNotRestrictAnother(t *testing.T) {
+// newRestrictedNode returns a node on which accounts 1 and 3 are restricted for the skipped entries of account 2.
+func newRestrictedNode(t *testing.T) *testNode {
 	node := newTestNode(t, addDrainContract)
 	node.DelegateAccount(node.Accounts[1], drainAddress)
-	node.ExecuteBlock(nil, slices.Repeat([][]byte{node.signTransfer(2, 5, setDataBytes(largeDataBytes))}, 10)...)
-	node.advanceTime(0)
-	node.ExecuteBlock(nil, slices.Repeat([][]byte{node.signTransfer(2, 5, setDataBytes(largeDataBytes))}, 10)...)
+	node.DelegateAccount(node.Accounts[3], drainAddress)
+	for range 2 {
+		node.ExecuteBlock(nil, slices.Repeat([][]byte{node.signTransfer(2, 5, setDataBytes(largeDataBytes))}, 10)...)
+		node.advanceTime(0)
+	}
+	require.True(t, node.pool.head.Load().restrictsDelegated)
+	return node
+}
+
+func TestSkippedEntriesOfOneSenderDoNotRestrictAnother(t *testing.T) {
+	node := newRestrictedNode(t)
 	node.submitTransaction(node.signTransfer(1, 2, setDataBytes(largeDataBytes)))
-	selected := node.selectTransactions(node.GetHeadPayload())
-	knownbug.ExpectFailure(t, "selected transactions", func(t testing.TB) { require.Equal(t, 1, len(selected), "selected transactions") })
+	require.Equal(t, 1, len(node.selectTransactions(node.GetHeadPayload())), "selected transactions")
+}
+
+func TestExemptEntryCannotBeDrained(t *testing.T) {
+	node := newRestrictedNode(t)
+	node.submitTransaction(node.signTransfer(3, 2, setDataBytes(largeDataBytes), raiseFees(50)))
+	funded := node.submitTransaction(node.signTransfer(1, 2, setDataBytes(largeDataBytes)))
+	parent := node.finalizeChild(node.GetHeadPayload(), node.signAccountCall(3, 0))
+	require.Zero(t, len(node.selectTransactions(parent)), "transactions selected on an unknown state")
+
+	node.Chain.Speculate(parent)
+	require.Eventually(t, func() bool { return node.Chain.FindSpeculatedBlock(parent.Hash) != nil }, testTimeout, time.Millisecond)
+	node.submitTransaction(node.signAccountCall(1, 0))
+	payload := node.proposePayload(parent)
+	require.Equal(t, 2, len(payload.Transactions))
+	node.commitPayload(parent)
+	require.Empty(t, node.commitPayload(payload).Skipped)
+	requireOutcome(t, funded, nil)
+}
+
+func TestLeaderThatOmitsARestrictedEntryMissesTheDeadline(t *testing.T) {
+	node := newRestrictedNode(t)
+	node.submitTransaction(node.signTransfer(1, 2, setDataBytes(largeDataBytes)))
+	for range 20 {
+		parent := node.GetHeadPayload()
+		node.commitPayload(parent.NewChild(parent.Timestamp + protocol.Timestamp(blockInterval.Milliseconds())).Seal())
+		node.advanceTime(blockInterval)
+	}
+	knownbug.ExpectFailure(t, "inclusion wait", func(t testing.TB) {
+		require.Greater(t, node.pool.GetInclusionWait(), inclusionDeadline, "inclusion wait")
+	})
 }

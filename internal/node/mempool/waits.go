@@ -105,24 +105,20 @@ func (s *sweep) advanceSubmissionWaits(a *account) {
 // advanceLateWaits applies the same rules to the relayed entries.
 func (s *sweep) advanceLateWaits(a *account) {
 	isTimed := func(e *entry) bool { return e.isWitnessed() || e.isRelayed() }
-	var previous *lateState
-	nonce := a.nonce
-	for e, tip := range a.iterateExecutable(nonce, s.head.Load(), filterVariants(isTimed)) {
-		state := e.late
-		tip = s.capacity.limitTip(a.address, tip)
-		rate := s.computeWaitRate(e, cmp.Or(state.waitingSince, state.declaredAt), tip)
+	head, nonce := s.head.Load(), a.nonce
+	previousTip, previousWait := s.capacity.limitTip(a.address, math.MaxInt64), time.Duration(math.MaxInt64)
+	for e, tip := range a.iterateExecutable(nonce, head, filterVariants(isTimed)) {
 		// An excused entry needs no relay yet, and must not take the room of one whose wait would grow.
-		if e.needsRelay(s.now) && (!state.waitingSince.IsZero() || rate > 0) {
+		if rate := s.advanceLateWait(e, min(tip, previousTip), previousWait); e.needsRelay(s.now) && (e.isRelayed() || rate > 0) {
 			s.dueForRelay = append(s.dueForRelay, e)
 		}
-		step := s.computeWaitStep(cmp.Or(state.waitingSince, s.end), rate)
-		if step > 0 && state.burstTime < maxBurstTime && s.capacity.isOccupied(tip, &e.offer, s.end) {
-			state.burstTime, step = state.burstTime+step, 0
+		// Each witness may time another variant, so the leader times all.
+		for _, variant := range s.table.listVariants(a.address, nonce) {
+			if variant != e && variant.isRelayed() && s.forwarder.isLeader(s.config.Self) {
+				s.advanceLateWait(variant, min(variant.getTip(head.nextBaseFee), previousTip), previousWait)
+			}
 		}
-		if state.wait = max(state.wait+step, 0); previous != nil {
-			state.wait = min(state.wait, previous.wait)
-		}
-		s.longestWait, previous, nonce = max(s.longestWait, state.wait), state, nonce+1
+		s.longestWait, previousTip, previousWait, nonce = max(s.longestWait, e.late.wait), min(tip, previousTip), e.late.wait, nonce+1
 	}
 	for _, e := range a.entries {
 		if e.late != nil && e.nonce >= nonce {
@@ -132,4 +128,16 @@ func (s *sweep) advanceLateWaits(a *account) {
 			s.relayedWeight += computeWeight(e.Raw)
 		}
 	}
+}
+
+// advanceLateWait keeps the wait of e at or below maxWait, and returns its rate.
+func (s *sweep) advanceLateWait(e *entry, tip int64, maxWait time.Duration) (rate time.Duration) {
+	state := e.late
+	rate = s.computeWaitRate(e, cmp.Or(state.waitingSince, state.declaredAt), tip)
+	step := s.computeWaitStep(cmp.Or(state.waitingSince, s.end), rate)
+	if step > 0 && state.burstTime < maxBurstTime && s.capacity.isOccupied(tip, &e.offer, s.end) {
+		state.burstTime, step = state.burstTime+step, 0
+	}
+	state.wait = min(max(state.wait+step, 0), maxWait)
+	return rate
 }

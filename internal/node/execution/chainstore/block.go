@@ -1,6 +1,7 @@
 package chainstore
 
 import (
+	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -45,6 +46,10 @@ type SkippedTransaction struct {
 	IsDeferred bool
 	// ByteCount is the length of the entry.
 	ByteCount int
+	// Sender, Nonce and Cost are zero unless execution has decoded the entry. Cost is the balance that it requires.
+	Sender common.Address
+	Nonce  uint64
+	Cost   *big.Int
 }
 
 // Height returns the block number.
