@@ -62,6 +62,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
+- [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
 - [`lend configure` signed parameters from one node](bug-lend-configure-node-values.md)
 - [An eviction hid collateral from liquidators](bug-lend-eviction-hides-collateral.md)
@@ -94,6 +95,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [No superfinality proof was valid once the genesis pin was orphaned](bug-no-proof-after-genesis-pin-reorg.md)
 - [A node under nohup exited silently at SIGHUP](bug-nohup-hangup.md)
 - [`MultiClient` moved a sender with an old backlog to a second node](bug-old-backlog-moves.md)
+- [One wallet with a higher tip limited all others to a fifth of the capacity](bug-one-wallet-outbids-all.md)
 - [The runbook retired the only unpruned validator before its successor had the history](bug-only-unpruned-validator-retired.md)
 - [A pruning validator waited for ever for an orphaned branch](bug-orphaned-branch-never-complete.md)
 - [A validator waited for an orphaned genesis pin](bug-orphaned-genesis-pin-blocks-consensus.md)
@@ -155,7 +157,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Each second an entry node sent its whole backlog again](bug-unbounded-retries.md)
 - [Unfunded transactions with a high tip made a node refuse funded ones](bug-unfunded-sends-block-admission.md)
 - [Pinned bodies that no source has blocked every network change](bug-unobtainable-bodies-block-changes.md)
-- [Unpaid EIP-7702 authorizations delay forwarded transactions (open)](bug-unpaid-authorizations.md)
+- [Unpaid EIP-7702 authorizations delayed forwarded transactions](bug-unpaid-authorizations.md)
 - [Unpaid transactions were ordered in every block](bug-unpaid-transactions-fill-disks.md)
 - [Two validators that stopped pruning backfilled for ever](bug-unpruned-backfills-forever.md)
 - [Unread `/metrics` replies refused all other scrapes](bug-unread-metrics-block-scrapes.md)

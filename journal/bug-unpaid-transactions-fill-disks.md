@@ -12,11 +12,14 @@ Rejected on paper:
 - A penalty for the sender. A new account has none.
 - Counting skipped bytes toward the base fee. A wallet could then raise everybody's fee almost for free.
 
-An authorization invalidates the entries of a sender that is not yet delegated, so the pool recovers its signer. It selects none of that signer's entries behind a valid authorization, unless they are overdue.
+An authorization invalidates the entries of a sender that is not yet delegated, so the leader [recovers its signer](bug-unpaid-authorizations.md). It selects none of that signer's entries behind a valid authorization, unless they are overdue.
 Once the authorization is executed, the signer's nonce advances and it counts as delegated.
 
-It stays open that a leader or a wallet can cause restrictions on purpose, and so delay the large transactions of delegated senders. `TestSkippedEntriesOfOneSenderDoNotRestrictAnother` shows it.
-A restriction of only the skipped sender would bound nothing, because accounts are free.
+Anyone can cause restrictions on purpose, and a restriction of only the skipped sender would bound nothing, because accounts are free. But nothing can drain the sender of a payload's first entry.
+So the leader starts its arrival share with the restricted entry with the highest tip that is valid on the state after the parent. `TestSkippedEntriesOfOneSenderDoNotRestrictAnother` and `TestExemptEntryCannotBeDrained` cover that.
+
+**Open.** That entry has no deadline, so a lying leader can omit it (`TestLeaderThatOmitsARestrictedEntryMissesTheDeadline`). An honest one also omits it while it has not executed the parent, which no voter can check.
+Taking an overdue entry on an unknown state would let a wallet store 128 KiB unpaid in each block, ten times the limiter's rate.
 
 **Cost.** One more read of a cached account for each admission, and one recovery for each authorization. During a restriction, a delegated sender waits for up to 30 s with whatever exceeds 4 KiB.
 

@@ -8,6 +8,7 @@ Found by an independent model tester (execution). Sixty transfers a second with 
 
 **Open.** Dependent contract calls with a high gas limit, placed between all the costly calls of a block, still occupy the workers. They can really loop on the stale state, and their result in turn does not show whether they did.
 Charging only their work in turn would let a leader build blocks that take three times their budget.
+Repeating each discarded run to measure it would exempt only the calls that do not loop, and looping costs an attacker nothing. What remains is to charge the sender for the occupied worker, which breaks the promise that unused gas costs nothing.
 
 **Cost.** One more read of a cached account for each discarded run.
 

@@ -11,6 +11,12 @@ Found by two independent model testers (execution, review). A backlog whose tips
 
 **Cost.** In a congestion, a sender who raises its tip gets the deadline of the higher tip up to 1 s later.
 
-**Open.** Each lying entry node can delay the voters' variant by one block, with a rejected variant of its own.
+**Rejected variants of many entry nodes.** Each could still delay the voters' variant by one block. A variant that is rejected for its sender's balance now restarts the waits of those that cost at least as much, since they would have been rejected too.
+The leader times every relayed variant, and takes the cheapest overdue one. Either that uses the nonce, or all their waits restart. Restarting every wait would have let a leader censor a transaction with an unaffordable variant of it.
 
-**Test.** `TestBacklogOfOneSenderWithRisingTipsCausesNoComplaint` and `TestRepeatedlySkippedVariantDoesNotExcludeARelayedOne`.
+**Open.** Entry nodes that give each witness other variants of many transactions make the leader recover the sender of each ([measurement](witnesses.md)). `TestVariantsForEachWitnessCostTheLeaderFewRecoveries` shows it. Rejected on paper:
+
+- A claimed sender in each relay, so that the leader drops used nonces before recovery. All witnesses relay at the same time, before any variant is executed.
+- A small window of unexecuted relays for each witness. Lying entry nodes could fill it, and so keep the wait of a censored transaction from starting.
+
+**Test.** `TestBacklogOfOneSenderWithRisingTipsCausesNoComplaint`, `TestRepeatedlySkippedVariantDoesNotExcludeARelayedOne` and `TestRejectedVariantsOfManyEntryNodesCauseNoComplaint`.
