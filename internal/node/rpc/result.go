@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -45,8 +47,22 @@ func encodeRevert(ctx context.Context, revert *execution.RevertError) error {
 	if err := reserveResult(ctx, revertByteJSONBytes*len(revert.Data)); err != nil {
 		return err
 	}
+	return newRevertReply(revert)
+}
+
+// newRevertReply encodes into one buffer. json.Marshal would allocate six times the reply while it escapes the reason,
+// and then keep a buffer of that size for each core.
+func newRevertReply(revert *execution.RevertError) *rpcError {
 	reply := &rpcError{code: pinapi.CodeReverted, message: revert.Error(), data: hexutil.Bytes(revert.Data)}
-	reply.encoding = jsonrpc.EncodeError(reply)
+	encoding := fmt.Appendf(make([]byte, 0, revertByteJSONBytes*len(revert.Data)), `{"code":%d,"message":"`, reply.code)
+	for _, character := range reply.message {
+		if character < ' ' || character == '"' || character == '\\' {
+			encoding = hex.AppendEncode(append(encoding, `\u00`...), []byte{byte(character)})
+		} else {
+			encoding = utf8.AppendRune(encoding, character)
+		}
+	}
+	reply.encoding = append(hex.AppendEncode(append(encoding, `","data":"0x`...), revert.Data), `"}`...)
 	return reply
 }
 

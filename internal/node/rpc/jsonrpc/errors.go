@@ -47,19 +47,15 @@ func (e *errorObject) ErrorCode() int { return e.Code }
 // EncodedError is an error whose method may have encoded it, after reserving its memory.
 type EncodedError interface {
 	error
-	// GetEncoding returns the result of EncodeError, or nil.
+	// GetEncoding returns the JSON-RPC error object, or nil.
 	GetEncoding() []byte
 }
 
+// encodeError takes the code and the data from go-ethereum's error interfaces.
 func encodeError(err error) []byte {
 	if encoded, hasEncoding := errors.AsType[EncodedError](err); hasEncoding && encoded.GetEncoding() != nil {
 		return encoded.GetEncoding()
 	}
-	return EncodeError(err)
-}
-
-// EncodeError returns the JSON-RPC error object of err. It takes the code and the data from go-ethereum's error interfaces.
-func EncodeError(err error) []byte {
 	object := errorObject{Code: codeDefault, Message: err.Error()}
 	if coded, hasCode := errors.AsType[ethrpc.Error](err); hasCode {
 		object.Code = coded.ErrorCode()
