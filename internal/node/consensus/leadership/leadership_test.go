@@ -10,7 +10,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestSeedBindsItsLeaderAndTermAndShufflesTheSuccessors(t *testing.T) {
@@ -28,8 +27,10 @@ func TestSeedBindsItsLeaderAndTermAndShufflesTheSuccessors(t *testing.T) {
 	require.Len(t, successors, 6)
 }
 
+// endTerms ends one term of each leader with an index below count.
 func endTerms(m *Monitor, count int, cause consensus.Cause) {
-	for range count {
+	for leader := range quorum.ValidatorIndex(count) {
+		m.RecordLeader(leader)
 		m.RecordCause(cause)
 		m.StartTerm(0)
 	}
@@ -70,9 +71,43 @@ func TestFaultyLeadersBetweenResignationsAtMostQuadrupleTheTimeout(t *testing.T)
 		m.RecordFinalization(m.BlockInterval, 1)
 		endTerms(m, 1, consensus.CauseResigned)
 	}
-	knownbug.ExpectFailure(t, "timeout after three rounds", func(t testing.TB) {
-		require.LessOrEqual(t, m.GetTimeout(), 4*m.GetBaseTimeout(), "timeout after three rounds")
-	})
+	require.LessOrEqual(t, m.GetTimeout(), 4*m.GetBaseTimeout(), "timeout after three rounds")
+}
+
+func TestEachFailureThatFaultyLeadersCannotExplainDoublesTheTimeoutOnce(t *testing.T) {
+	const maxFaulty = 1
+	m := NewMonitor(DefaultSettings(), maxFaulty, 0)
+	for doublingCount := 1; doublingCount <= maxDoublings; doublingCount++ {
+		endTerms(m, maxFaulty+1, consensus.CauseTimeout)
+		endTerms(m, maxFaulty, consensus.CauseTimeout)
+		require.Equal(t, m.GetBaseTimeout()<<doublingCount, m.GetTimeout())
+	}
+}
+
+func TestDeadlinesFollowTheMedianSyncTime(t *testing.T) {
+	const slowSyncTime = 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		slowCount, fastCount              int
+		expectedTimeout, expectedDeadline time.Duration
+	}{
+		"slow disk":      {100, 0, 1580 * time.Millisecond, 3530 * time.Millisecond},
+		"few slow syncs": {syncSampleCount / 2, 0, 500 * time.Millisecond, InclusionDeadline},
+		"recovered disk": {100, syncSampleCount/2 + 1, 500 * time.Millisecond, InclusionDeadline},
+	} {
+		m := NewMonitor(DefaultSettings(), 1, 0)
+		for range test.slowCount {
+			m.RecordSync(slowSyncTime)
+		}
+		for range test.fastCount {
+			m.RecordSync(assumedSyncTime)
+		}
+		require.Equal(t, test.expectedTimeout, m.GetTimeout(), name)
+		m.RecordNotarization(0)
+		m.RecordDuty(time.Minute, consensus.Duty{Cause: consensus.CauseTransaction, Wait: test.expectedDeadline})
+		require.Empty(t, m.GetCause(), name)
+		m.RecordDuty(time.Minute, consensus.Duty{Cause: consensus.CauseTransaction, Wait: test.expectedDeadline + 1})
+		require.Equal(t, consensus.CauseTransaction, m.GetCause(), name)
+	}
 }
 
 func TestTimeoutDecaysOnlyWhileTheHalfWouldSuffice(t *testing.T) {

@@ -1,9 +1,11 @@
 package leadership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
@@ -15,8 +17,18 @@ const (
 	// payloadByteTime is the time in which the leader and then a relay upload ten times a payload's size in all, at 1 Gbit/s.
 	payloadByteTime = 80 * time.Nanosecond
 
+	// assumedSyncTime is the duration of a disk sync that progressMargin and InclusionDeadline allow for.
+	assumedSyncTime = 20 * time.Millisecond
+	// maxSyncTime bounds the timeout after a disk has recovered, because a silent leader causes no new samples.
+	maxSyncTime = time.Second
+	// A proposal, a notarize vote and a finalize vote each wait for a running sync and for their own.
+	finalizationSyncCount = 6
+	// A duty also waits for two deliveries of three syncs each, and for a notarization if the leader's pipeline is full.
+	inclusionSyncCount = finalizationSyncCount + 6 + 4
+	syncSampleCount    = 15
+
 	maxDoublings = 5
-	// The timeout doubles after earlyFailureCount failed terms, and again after four times as many, although
+	// The timeout doubles after earlyFailureCount failed leaders, and again after four times as many, although
 	// faulty leaders may be the cause: in an overloaded network each change of leader adds to the load.
 	earlyFailureCount = 3
 	// A term that finalizes blocks for establishedTimeouts base timeouts beyond the inclusion deadline has not failed.
@@ -51,6 +63,8 @@ type termRecord struct {
 	delay                                   time.Duration
 	hasProposed, hasNotarized, hasFinalized bool
 	firstNotarizedAt, firstFinalizedAt      time.Duration
+	// leader is 0 until RecordLeader.
+	leader quorum.ValidatorIndex
 	// cause is the first reason to end the term, or empty.
 	cause consensus.Cause
 }
@@ -61,19 +75,39 @@ type Monitor struct {
 	maxFaulty int
 	term      termRecord
 
-	failedTermCount, doublingCount int
-	decayAt                        time.Duration
+	doublingCount int
+	decayAt       time.Duration
 	// stalledTermCount counts the failed terms that timed out although their leader had proposed.
 	stalledTermCount int
+	// failureCounts has each leader's failed terms since the last successful one.
+	failureCounts map[quorum.ValidatorIndex]int
+
+	// syncTimes has the latest arguments of RecordSync, and syncDelay is the excess of their median over assumedSyncTime.
+	syncTimes [syncSampleCount]time.Duration
+	syncDelay time.Duration
 }
 
 // NewMonitor returns a monitor for a term whose start it has not seen.
 func NewMonitor(settings Settings, maxFaulty int, now time.Duration) *Monitor {
-	return &Monitor{Settings: settings, maxFaulty: maxFaulty, term: termRecord{progressAt: now, proposedAt: now}}
+	return &Monitor{
+		Settings: settings, maxFaulty: maxFaulty, term: termRecord{progressAt: now, proposedAt: now}, failureCounts: make(map[quorum.ValidatorIndex]int),
+	}
 }
 
 // GetTimeout returns the current limit for the time between two finalizations.
-func (m *Monitor) GetTimeout() time.Duration { return m.GetBaseTimeout() << m.doublingCount }
+func (m *Monitor) GetTimeout() time.Duration {
+	return m.GetBaseTimeout()<<m.doublingCount + finalizationSyncCount*m.syncDelay
+}
+
+// RecordSync takes the duration of a write to this validator's log, and lengthens the deadlines if its disk is slow.
+// Slow disks delay a leader only if every quorum has one, and then every quorum of complaints has one too.
+func (m *Monitor) RecordSync(duration time.Duration) {
+	copy(m.syncTimes[1:], m.syncTimes[:])
+	m.syncTimes[0] = min(duration, maxSyncTime)
+	sorted := m.syncTimes
+	slices.Sort(sorted[:])
+	m.syncDelay = max(sorted[syncSampleCount/2]-assumedSyncTime, 0)
+}
 
 // GetProgressTime returns the time from which the timeout runs, if the largest pending payload has payloadBytes.
 func (m *Monitor) GetProgressTime(payloadBytes uint32) time.Duration {
@@ -104,6 +138,9 @@ func (m *Monitor) RecordCause(cause consensus.Cause) {
 	}
 }
 
+// RecordLeader takes the leader of the current term.
+func (m *Monitor) RecordLeader(leader quorum.ValidatorIndex) { m.term.leader = leader }
+
 // StartTerm lengthens the deadlines once faulty leaders no longer explain the failed terms.
 func (m *Monitor) StartTerm(now time.Duration) {
 	ended := m.term
@@ -111,20 +148,31 @@ func (m *Monitor) StartTerm(now time.Duration) {
 	switch {
 	case ended.cause == consensus.CausePlanned,
 		ended.hasFinalized && ended.progressAt-ended.firstFinalizedAt >= establishedTimeouts*m.GetBaseTimeout()+InclusionDeadline<<m.doublingCount:
-		m.failedTermCount, m.stalledTermCount = 0, 0
+		m.stalledTermCount = 0
+		clear(m.failureCounts)
 	case (ended.cause != "" || ended.hasNotarized) && ended.cause != consensus.CauseResigned && ended.cause != consensus.CauseInvalid:
 		if ended.hasProposed && ended.cause == consensus.CauseTimeout {
 			m.stalledTermCount++
 		}
-		switch m.failedTermCount++; {
-		case m.failedTermCount > m.maxFaulty:
+		m.failureCounts[ended.leader]++
+		switch {
+		case m.countLeadersWithFailures(m.failureCounts[ended.leader]) > m.maxFaulty: // An honest leader has failed as often.
 			m.doublingCount = min(m.doublingCount+1, maxDoublings)
-		case m.failedTermCount >= 4*earlyFailureCount:
+		case len(m.failureCounts) >= 4*earlyFailureCount:
 			m.doublingCount = max(m.doublingCount, 2)
-		case m.failedTermCount >= earlyFailureCount:
+		case len(m.failureCounts) >= earlyFailureCount:
 			m.doublingCount = max(m.doublingCount, 1)
 		}
 	}
+}
+
+func (m *Monitor) countLeadersWithFailures(minFailureCount int) (leaderCount int) {
+	for _, failureCount := range m.failureCounts {
+		if failureCount >= minFailureCount {
+			leaderCount++
+		}
+	}
+	return leaderCount
 }
 
 // RecordNotarization takes a notarization of the current term.
@@ -172,6 +220,7 @@ func (m *Monitor) RecordDuty(now time.Duration, duty consensus.Duty) {
 	}
 	// The deadline assumes the default interval, and the duty may just have missed a proposal.
 	deadline += 2 * max(m.BlockInterval-DefaultSettings().BlockInterval, 0)
+	deadline += inclusionSyncCount * m.syncDelay
 	if wait > deadline {
 		m.RecordCause(duty.Cause)
 	}

@@ -121,6 +121,9 @@ func (m *Machine) checkLeader() {
 		return
 	}
 	monitor, term := m.leaders.monitor, m.getTerm()
+	if leader, isKnown := m.findLeader(term); isKnown {
+		monitor.RecordLeader(leader)
+	}
 	switch {
 	case m.isUnableToLead():
 		m.resignTerm()

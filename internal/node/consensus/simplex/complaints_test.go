@@ -161,3 +161,17 @@ func TestEarlyHeadersDoNotHideASlowLeader(t *testing.T) {
 	}
 	require.NotEmpty(t, h.listSentBallots(Complain), "after %d blocks in %s", len(h.listDelivered()), h.now)
 }
+
+func TestRepeatedFailuresOfOneLeaderDoNotLengthenTheTimeout(t *testing.T) {
+	for failingCount, expectedTimeout := range map[int]time.Duration{1: initialTimeout, 2: 32 * initialTimeout} {
+		h := newHarness(t, 4)
+		monitor := h.machine.leaders.monitor
+		for term := leadership.Term(1); term <= 24; term++ {
+			if leader, _ := h.machine.findLeader(term); slices.Contains(h.peers[:failingCount], leader) {
+				h.advanceClock(monitor.GetTimeout())
+			}
+			h.startTerm(term + 1)
+		}
+		require.Equal(t, expectedTimeout, monitor.GetTimeout(), "%d failing leaders", failingCount)
+	}
+}

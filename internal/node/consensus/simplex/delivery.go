@@ -50,7 +50,8 @@ func (m *Machine) deliverBlocks() {
 		d.syncAt = m.now + syncDelay
 	}
 	d.missingBlock = missing
-	if segment != nil && d.incompleteCount < maxDeliveries {
+	// A queued segment would start its syncs without the blocks that are finalized while it waits.
+	if segment != nil && d.incompleteCount == 0 {
 		m.queueSegment(segment)
 	}
 	if missing.Height > 0 && m.isDue(d.syncAt) {

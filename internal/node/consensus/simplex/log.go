@@ -3,6 +3,7 @@ package simplex
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 const (
@@ -24,7 +25,8 @@ type logBatch struct {
 type logBuffer struct {
 	next logBatch
 	// writing is the batch of the incomplete WriteLog, or nil.
-	writing *logBatch
+	writing        *logBatch
+	writeStartedAt time.Duration
 	// Records below obsoleteBelow may be deleted, and those below prunedBelow have been.
 	obsoleteBelow, prunedBelow View
 	// hasLostVotes is that of the last WriteLog.
@@ -60,6 +62,7 @@ func (m *Machine) flushLog() {
 			l.prunedBelow = l.obsoleteBelow
 		}
 		l.writing, l.next, l.hasLostVotes = new(l.next), logBatch{}, hasLostVotes
+		l.writeStartedAt = m.now
 		m.emit(WriteLog{Records: l.writing.records, PruneBelow: l.prunedBelow, HasLostVotes: hasLostVotes, HasLostData: m.hasLostData()})
 	}
 	isVoteWaiting := l.writing != nil && len(l.writing.votes)+len(l.next.votes) > 0
@@ -71,6 +74,7 @@ func (m *Machine) flushLog() {
 func (m *Machine) handleLogSynced() {
 	batch := m.log.writing
 	m.log.writing = nil
+	m.leaders.monitor.RecordSync(m.now - m.log.writeStartedAt)
 	m.effects = append(m.effects, batch.proposal...)
 	m.sendVotes(batch.votes)
 	for _, vote := range batch.votes {
