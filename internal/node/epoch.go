@@ -116,7 +116,8 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		Network: e.network, Signer: e.signer, Mesh: e.mesh, Directory: v.config.GetCheckpointDirectory(), ListGaps: v.chain.ListGaps,
 		Readiness: v.readiness, GetTopology: e.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		GetFinalized: v.payloads.Last().Load, Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
-		FetchCurrentHeight: func(ctx context.Context) (protocol.Height, error) { return e.changes.FetchCurrentHeight(ctx) },
+		FetchCurrentHeight:   func(ctx context.Context) (protocol.Height, error) { return e.changes.FetchCurrentHeight(ctx) },
+		ObserveNetworkHeight: v.backlog.ObserveNetworkHeight,
 	}
 	var previousChanges *epochs.Service
 	if previous := v.getEpoch(); previous != nil {
@@ -180,10 +181,14 @@ func (v *validator) wireOrdering(e *epoch) (err error) {
 	e.duties = duty.NewTracker(duty.Config{
 		Self: e.self, Pins: e.pins, Anchors: e.anchors, Changes: e.changes, GetTransactionWait: v.pool.GetInclusionWait, NextLeaders: listNextLeaders,
 	})
-	e.application = &ordering.Application{
+	application := &ordering.Application{
 		Network: e.network, Log: v.payloads, Pins: e.pins, Anchors: e.anchors, Mempool: v.pool, Executor: measuredExecutor{v.chain, v.metrics}, Now: e.clock.Now,
 		ObserveProposal: e.duties.ObserveProposal, GetPendingChange: e.changes.GetPendingChange,
 	}
+	if !e.isFollower() {
+		application.Backlog = v.backlog
+	}
+	e.application = application
 	e.engine, err = v.hooks.NewEngine(v.getParts(e))
 	return err
 }

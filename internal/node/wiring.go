@@ -23,6 +23,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/metrics"
+	"github.com/pinchain/pinchain/internal/node/ordering"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/rpc"
@@ -48,6 +49,7 @@ type validator struct {
 	pool         *mempool.Pool
 	payloads     *payloadlog.Log
 	chain        *execution.Chain
+	backlog      *ordering.BacklogMeter
 	endAnchors   *endscan.Scanner
 	readiness    *readiness.Monitor
 	server       *rpc.Server
@@ -123,7 +125,8 @@ func (v *validator) openStores() (err error) {
 	executionConfig := v.config.BuildExecutionConfig(v.network, v.getHistory(), v.getLogger("execution"))
 	executionConfig.GetPayloadEntries, executionConfig.ColdDirectory = v.payloads.GetTransactions, v.config.Sync.ColdDirectory
 	executionConfig.FS = v.storeMonitor.WrapFS(vfs.Default, errDerivedCorrupt)
-	v.transactions = executionConfig.Transactions
+	v.backlog = ordering.NewBacklogMeter(v.config.Consensus.BlockInterval.Duration, time.Now)
+	v.transactions, executionConfig.ObserveExecution = executionConfig.Transactions, v.backlog.ObserveExecution
 	v.chain, err = execution.Open(executionConfig)
 	if err != nil {
 		return err

@@ -65,6 +65,8 @@ type Config struct {
 	ListGaps func() gaps.Set
 	// FetchCurrentHeight is that of epochs.Service. Only a follower calls it.
 	FetchCurrentHeight func(context.Context) (protocol.Height, error)
+	// ObserveNetworkHeight, unless nil, receives each value of readiness.Heights.Network on a validator. It must not block.
+	ObserveNetworkHeight func(protocol.Height)
 	// GetFinalized returns the last payload of the log.
 	GetFinalized func() *protocol.SealedPayload
 	Now          func() time.Time
@@ -314,7 +316,11 @@ func (t *Tracker) addMessage(from quorum.ValidatorIndex, message Message) error 
 
 // publishCertificates follows every change of the certifier.
 func (t *Tracker) publishCertificates() error {
-	t.config.Readiness.RecordNetworkHeight(t.getNetworkHeight())
+	networkHeight := t.getNetworkHeight()
+	t.config.Readiness.RecordNetworkHeight(networkHeight)
+	if t.config.ObserveNetworkHeight != nil {
+		t.config.ObserveNetworkHeight(networkHeight)
+	}
 	t.config.Readiness.RecordProgress(t.certifier.full.highest.Height)
 	if certified := t.certifier.weak.matched; certified.Height > t.certified.Load().Height {
 		if err := t.publishCertified(certified); err != nil {

@@ -30,6 +30,8 @@ type processor struct {
 	jumpDests    vm.JumpDestCache
 	traceQuery   func(common.Hash, precompile.Call)
 	unpaidRuns   *unpaidRunLimiter
+	// observeExecution may be nil.
+	observeExecution func(*protocol.SealedPayload) func(isComplete bool)
 	// workers counts the goroutines of schedulers, which may outlive their blocks.
 	workers sync.WaitGroup
 }
@@ -69,7 +71,7 @@ func (b *derivedBlock) getEncoding(store *chainstore.Store, payload *protocol.Se
 
 // deriveBlock executes payload on parent, and stores nothing. Every error is a local failure or that
 // of ctx: no content of a verified payload causes one.
-func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, payload *protocol.SealedPayload, decoder *entryDecoder) (*derivedBlock, error) {
+func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, payload *protocol.SealedPayload, decoder *entryDecoder) (block *derivedBlock, err error) {
 	rules, err := protocol.GetRules(payload.RulesVersion)
 	if err != nil {
 		return nil, err
@@ -102,11 +104,15 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 	if err := builder.applySystemStep(parent.Payload.Pin, payload); err != nil {
 		return nil, err
 	}
+	if p.observeExecution != nil {
+		recordEnd := p.observeExecution(payload)
+		defer func() { recordEnd(block != nil) }()
+	}
 	startTime := time.Now()
 	if err := builder.applyTransactions(ctx, payload.Transactions, decoder); err != nil {
 		return nil, err
 	}
-	block := builder.sealBlock()
+	block = builder.sealBlock()
 	block.ExecutionTime, block.BatchVerifiedCount = time.Since(startTime), int(decoder.verifiedCount.Load())
 	return block, nil
 }

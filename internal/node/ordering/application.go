@@ -1,8 +1,8 @@
 // Package ordering gives consensus payloads their meaning: it builds them, decides their validity
 // and stores the finalized ones.
 //
-// Validity needs no EVM state and no output index, so execution, reorgs and catch-up stay off the
-// voting path.
+// Validity needs no EVM state and no output index, so reorgs and catch-up stay off the voting path.
+// Execution delays a vote only while the whole network has a backlog: see BacklogMeter.
 package ordering
 
 import (
@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/pin"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -61,7 +62,7 @@ type Executor interface {
 }
 
 // Application implements consensus.Application for the epoch of Network. Each epoch has its own engine, for which
-// the epoch's parent payload has height 0. All exported fields but GetPendingChange are required.
+// the epoch's parent payload has height 0. All exported fields but GetPendingChange and Backlog are required.
 type Application struct {
 	Network  *protocol.Network
 	Log      Log
@@ -74,6 +75,8 @@ type Application struct {
 	ObserveProposal func(*protocol.Payload)
 	// GetPendingChange returns a change that Network.VerifyChange accepts, or nil.
 	GetPendingChange func() *protocol.SignedChange
+	// Backlog must be nil on a follower, which verifies only finalized payloads.
+	Backlog *BacklogMeter
 
 	// verifiedHashes holds recent payloads that this node built or verified, by height modulo its length.
 	verifiedHashes [16]atomic.Pointer[common.Hash]
@@ -104,7 +107,9 @@ func (a *Application) buildChild(parent *protocol.SealedPayload, timestamp proto
 	payload := parent.NewChild(timestamp)
 	payload.Pin, payload.PinProof = a.Pins.SelectPin(parent.PayloadHeader)
 	payload.AnchorClaim = a.Anchors.SelectClaim(parent, payload.Pin.BlockRef)
-	payload.Transactions = a.Mempool.SelectTransactions(parent, payload.Timestamp)
+	if a.Backlog.estimateBacklog(parent.Height) <= maxProposedBacklog {
+		payload.Transactions = a.Mempool.SelectTransactions(parent, payload.Timestamp)
+	}
 	return payload
 }
 
@@ -129,6 +134,9 @@ func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding 
 	}
 	if err := a.Pins.VerifyPin(parent.PayloadHeader, &sealed.Payload); err != nil {
 		return err
+	}
+	if backlog := a.Backlog.estimateBacklog(parent.Height); backlog > maxVotedBacklog && len(sealed.Transactions) > 0 {
+		return errkind.Unavailablef("payload %d adds transactions to an execution backlog of %s, the limit is %s", sealed.Height, backlog, maxVotedBacklog)
 	}
 	// The clock comes last, because a *consensus.ClockError implies that the payload is valid.
 	if err := CheckClock(parent.Timestamp, &sealed.Payload, a.getTimestamp()); err != nil {
@@ -155,6 +163,7 @@ func (a *Application) DeliverPayload(ctx context.Context, encodings ...[]byte) e
 	}
 	// Appending starts execution, which the mempool expects only for a payload that it knows.
 	for _, sealed := range payloads {
+		a.Backlog.recordPayload(sealed, true)
 		a.Mempool.FinalizePayload(sealed)
 	}
 	return a.Log.Append(payloads...)
@@ -233,6 +242,7 @@ func (a *Application) ReadPayload(height protocol.Height) ([]byte, error) {
 func (a *Application) announceProposal(payload *protocol.SealedPayload) {
 	a.getVerifiedHash(payload.Height).Store(new(payload.Hash))
 	a.recentPayloads[payload.Height%protocol.Height(len(a.recentPayloads))].Store(payload)
+	a.Backlog.recordPayload(payload, false)
 	a.Executor.Speculate(payload)
 	a.Mempool.ObservePayload(payload)
 	a.ObserveProposal(&payload.Payload)

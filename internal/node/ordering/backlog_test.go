@@ -1,0 +1,118 @@
+package ordering
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const testBlockInterval = 100 * time.Millisecond
+
+// backlogHarness finalizes each payload for which its validator votes, and executes it on a manual clock.
+type backlogHarness struct {
+	*Application
+	t        *testing.T
+	services *fakeServices
+	now      time.Time
+	// payloads is indexed by height.
+	payloads                    []*protocol.SealedPayload
+	localExecution, peerNetwork fakeExecution
+}
+
+// fakeExecution needs blockTime for a payload with transactions, and no time for an empty one.
+type fakeExecution struct {
+	blockTime time.Duration
+	observe   func(*protocol.SealedPayload) func(isComplete bool)
+
+	executedHeight int
+	endsAt         time.Time
+	recordEnd      func(isComplete bool)
+}
+
+func (e *fakeExecution) executePayloads(payloads []*protocol.SealedPayload, now time.Time) {
+	for _, payload := range payloads[e.executedHeight+1:] {
+		if e.recordEnd == nil {
+			e.recordEnd, e.endsAt = e.observe(payload), now.Add(e.blockTime*time.Duration(len(payload.Transactions)))
+		}
+		if now.Before(e.endsAt) {
+			return
+		}
+		e.recordEnd(true)
+		e.executedHeight, e.recordEnd = e.executedHeight+1, nil
+	}
+}
+
+func newBacklogHarness(t *testing.T, localBlockTime, networkBlockTime time.Duration) *backlogHarness {
+	h := &backlogHarness{t: t, now: time.Unix(1, 0)}
+	h.Application, h.services = newApplication(t, 0)
+	h.services.transactions, h.payloads = [][]byte{encodeTransaction(t, 21000, 0)}, []*protocol.SealedPayload{h.Network.GenesisPayload()}
+	h.Backlog = NewBacklogMeter(testBlockInterval, func() time.Time { return h.now })
+	h.localExecution = fakeExecution{blockTime: localBlockTime, observe: h.Backlog.ObserveExecution}
+	h.peerNetwork = fakeExecution{blockTime: networkBlockTime, observe: func(payload *protocol.SealedPayload) func(bool) {
+		return func(bool) { h.Backlog.ObserveNetworkHeight(payload.Height) }
+	}}
+	return h
+}
+
+// runLeader returns the numbers of finalized payloads with transactions and of withheld votes. A faulty leader always proposes transactions.
+func (h *backlogHarness) runLeader(duration time.Duration, isFaulty bool) (filledCount, withheldCount int) {
+	for range duration / testBlockInterval {
+		parent := h.payloads[len(h.payloads)-1]
+		payload := h.buildChild(parent, parent.Timestamp+1)
+		if isFaulty {
+			payload.Transactions = h.services.transactions
+		}
+		sealed := payload.Seal()
+		if err := h.VerifyPayload(h.t.Context(), parent.Encoding, sealed.Encoding); err != nil {
+			require.ErrorIs(h.t, err, errkind.ErrUnavailable)
+			withheldCount++
+		} else {
+			require.NoError(h.t, h.DeliverPayload(h.t.Context(), sealed.Encoding))
+			h.payloads, filledCount = append(h.payloads, sealed), filledCount+len(sealed.Transactions)
+		}
+		for _, step := range []time.Duration{0, testBlockInterval} {
+			h.now = h.now.Add(step)
+			h.localExecution.executePayloads(h.payloads, h.now)
+			h.peerNetwork.executePayloads(h.payloads, h.now)
+		}
+	}
+	return filledCount, withheldCount
+}
+
+func TestVotersBoundTheExecutionTimeOfAFaultyLeadersBacklog(t *testing.T) {
+	for _, blockTime := range []time.Duration{200 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
+		h := newBacklogHarness(t, blockTime, blockTime)
+		for range 100 {
+			h.runLeader(testBlockInterval, true)
+			pendingCount := len(h.payloads) - 1 - h.peerNetwork.executedHeight
+			require.LessOrEqual(t, time.Duration(pendingCount)*blockTime, 2500*time.Millisecond, "backlog of blocks of %s", blockTime)
+		}
+		filledCount, withheldCount := h.runLeader(5*time.Second, false)
+		require.Zero(t, withheldCount, "votes withheld from the honest successor")
+		require.Positive(t, filledCount)
+	}
+}
+
+func TestHonestLeaderKeepsASlowNetworkBusyWithoutLosingVotes(t *testing.T) {
+	const blockTime, duration = 500 * time.Millisecond, 20 * time.Second
+	filledCount, withheldCount := newBacklogHarness(t, blockTime, blockTime).runLeader(duration, false)
+	require.Zero(t, withheldCount)
+	require.GreaterOrEqual(t, filledCount, int(duration/blockTime))
+}
+
+func TestBacklogNeedsBothLocalAndNetworkEvidence(t *testing.T) {
+	for name, blockTimes := range map[string][2]time.Duration{
+		"only this validator is slow":     {time.Minute, testBlockInterval},
+		"only checkpoint votes are late":  {testBlockInterval, time.Minute},
+		"all keep up with the block rate": {testBlockInterval, testBlockInterval},
+	} {
+		for _, isFaulty := range []bool{false, true} {
+			filledCount, _ := newBacklogHarness(t, blockTimes[0], blockTimes[1]).runLeader(2*maxPendingPayloads*testBlockInterval, isFaulty)
+			require.Equal(t, 2*maxPendingPayloads, filledCount, name)
+		}
+	}
+}
