@@ -25,7 +25,7 @@ const (
 	finalizationSyncCount = 6
 	// A duty also waits for two deliveries of three syncs each, and for a notarization if the leader's pipeline is full.
 	inclusionSyncCount = finalizationSyncCount + 6 + 4
-	syncSampleCount    = 15
+	syncSampleCount    = 7
 
 	maxDoublings = 5
 	// The timeout doubles after earlyFailureCount failed leaders, and again after four times as many, although
@@ -190,7 +190,8 @@ func (m *Monitor) RecordFinalization(now time.Duration, blockCount int) {
 	if m.term.hasFinalized {
 		excess, tolerated := now-m.term.progressAt-time.Duration(blockCount)*m.BlockInterval, time.Duration(blockCount)*(m.GetStageTimeout()-m.BlockInterval)/4
 		m.recordWait(now, excess, tolerated)
-		if m.term.delay = max(m.term.delay+excess-tolerated, 0); m.term.delay > m.GetStageTimeout() {
+		// Slow disks finalize blocks in bursts.
+		if m.term.delay = max(m.term.delay+excess-tolerated, 0); m.term.delay > m.GetStageTimeout()+finalizationSyncCount*m.syncDelay {
 			m.RecordCause(consensus.CauseTimeout)
 		}
 	} else {
