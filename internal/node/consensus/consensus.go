@@ -8,9 +8,13 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
+
+// ErrBacklog is the result of Application.VerifyPayload while a payload would add to a long backlog of execution.
+var ErrBacklog = errkind.Unavailablef("the execution backlog is too long for further transactions")
 
 // Application builds, verifies and stores payloads. In every method, parent is the encoding of
 // the preceding payload, or nil at height 1; it need not be finalized or executed. Calls of

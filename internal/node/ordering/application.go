@@ -17,10 +17,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/pin"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -136,7 +136,7 @@ func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding 
 		return err
 	}
 	if backlog := a.Backlog.estimateBacklog(parent.Height); backlog > maxVotedBacklog && len(sealed.Transactions) > 0 {
-		return errkind.Unavailablef("payload %d adds transactions to an execution backlog of %s, the limit is %s", sealed.Height, backlog, maxVotedBacklog)
+		return fmt.Errorf("%w: %s below payload %d, the limit is %s", consensus.ErrBacklog, backlog, sealed.Height, maxVotedBacklog)
 	}
 	// The clock comes last, because a *consensus.ClockError implies that the payload is valid.
 	if err := CheckClock(parent.Timestamp, &sealed.Payload, a.getTimestamp()); err != nil {

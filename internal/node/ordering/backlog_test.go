@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -68,7 +68,7 @@ func (h *backlogHarness) runLeader(duration time.Duration, isFaulty bool) (fille
 		}
 		sealed := payload.Seal()
 		if err := h.VerifyPayload(h.t.Context(), parent.Encoding, sealed.Encoding); err != nil {
-			require.ErrorIs(h.t, err, errkind.ErrUnavailable)
+			require.ErrorIs(h.t, err, consensus.ErrBacklog)
 			withheldCount++
 		} else {
 			require.NoError(h.t, h.DeliverPayload(h.t.Context(), sealed.Encoding))

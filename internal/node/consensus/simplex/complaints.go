@@ -130,7 +130,7 @@ func (m *Machine) checkLeader() {
 	case m.isLeaderUnreachable(term):
 		monitor.RecordCause(consensus.CauseUnreachable)
 	case m.isDue(m.getProgressTime() + monitor.GetTimeout()), !m.hasPendingProposal() && m.isDue(monitor.GetProposalDeadline()):
-		monitor.RecordCause(consensus.CauseTimeout)
+		monitor.RecordTimeout(m.now)
 	}
 	if monitor.GetCause() == "" {
 		return

@@ -175,3 +175,15 @@ func TestRepeatedFailuresOfOneLeaderDoNotLengthenTheTimeout(t *testing.T) {
 		require.Equal(t, expectedTimeout, monitor.GetTimeout(), "%d failing leaders", failingCount)
 	}
 }
+
+func TestBacklogDelaysTheVoteAndIsTheCauseOfItsTimeout(t *testing.T) {
+	h := newHarness(t, 4)
+	h.verdict = consensus.ErrBacklog
+	ref := h.receiveProposal(firstView, genesisRef, "a")
+	h.advanceClock(initialTimeout - 1)
+	require.Empty(t, append(h.listSentBallots(Notarize), h.listSentBallots(Complain)...))
+	h.verdict = nil
+	h.advanceClock(verifyRetryInterval)
+	require.Equal(t, []Ballot{{Notarize, ref}}, h.listSentBallots(Notarize))
+	require.Equal(t, consensus.CauseTransaction, h.endTerm())
+}
