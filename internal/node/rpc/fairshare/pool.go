@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// TimeSlice is the running time after which a task is long. An ordinary read takes under a millisecond.
 	TimeSlice = 20 * time.Millisecond
+	// trialSlice is the running time after which the first task of a connection yields to those of its queue that have not run.
+	trialSlice = 1500 * time.Microsecond
 	// maxAttempts allows for a short task whose thread was descheduled for a whole time slice.
 	maxAttempts = 2
 	// QueueTimeout bounds each wait for a worker.
@@ -23,6 +26,7 @@ var (
 	ErrQueueTimeout = fmt.Errorf("the request waited %v for a worker", QueueTimeout)
 
 	errPreempted    = errors.New("the task exceeded its time slice")
+	errTrialEnded   = errors.New("the task yielded to first tasks that have not run")
 	errDeclaredLong = errors.New("the task declared itself long")
 )
 
@@ -49,6 +53,8 @@ type attempt struct {
 	// once guards permit, which is nil unless the attempt became a long task.
 	once   sync.Once
 	permit *worker
+	// isDeclaredLong is set by DeclareLong, also after another cause has canceled the attempt.
+	isDeclaredLong atomic.Bool
 }
 
 type attemptKey struct{}
@@ -57,8 +63,11 @@ type attemptKey struct{}
 // if it then fails, it runs again, finally as with RunLongTask. So a failed run must have no effects.
 func (p *Pool) RunTask(ctx context.Context, client *Client, task func(context.Context) error) error {
 	defer client.hasRunTask.Store(true)
-	for range maxAttempts {
-		err := p.runAttempt(ctx, client, task)
+	for index := range maxAttempts {
+		err := p.runAttempt(ctx, client, index > 0, task)
+		if errors.Is(err, errTrialEnded) {
+			err = p.runAttempt(ctx, client, true, task)
+		}
 		if errors.Is(err, errDeclaredLong) {
 			break
 		}
@@ -69,16 +78,22 @@ func (p *Pool) RunTask(ctx context.Context, client *Client, task func(context.Co
 	return p.RunLongTask(ctx, client, task)
 }
 
-func (p *Pool) runAttempt(ctx context.Context, client *Client, task func(context.Context) error) error {
+func (p *Pool) runAttempt(ctx context.Context, client *Client, isRetry bool, task func(context.Context) error) error {
 	current := &attempt{pool: p, client: client}
 	attemptCtx, cancel := context.WithCancelCause(context.WithValue(ctx, attemptKey{}, current))
 	defer cancel(nil)
 	current.cancel = cancel
-	return p.workers.runTask(ctx, client, func() error {
+	return p.workers.runTask(ctx, client, isRetry, func() error {
 		defer current.releasePermit()
+		if !isRetry && !client.hasRunTask.Load() {
+			defer time.AfterFunc(trialSlice, func() { current.endTrial(getClass(ctx)) }).Stop()
+		}
 		defer time.AfterFunc(TimeSlice, func() { current.promoteOrCancel(errPreempted) }).Stop()
 		err := task(attemptCtx)
 		if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
+			if current.isDeclaredLong.Load() {
+				return errDeclaredLong
+			}
 			return context.Cause(attemptCtx)
 		}
 		return err
@@ -88,8 +103,8 @@ func (p *Pool) runAttempt(ctx context.Context, client *Client, task func(context
 // RunLongTask runs task once, on a worker and with a permit.
 func (p *Pool) RunLongTask(ctx context.Context, client *Client, task func(context.Context) error) error {
 	defer client.hasRunTask.Store(true)
-	return p.longPermits.runTask(ctx, client, func() error {
-		return p.workers.runTask(ctx, client, func() error { return task(ctx) })
+	return p.longPermits.runTask(ctx, client, false, func() error {
+		return p.workers.runTask(ctx, client, false, func() error { return task(ctx) })
 	})
 }
 
@@ -97,6 +112,7 @@ func (p *Pool) RunLongTask(ctx context.Context, client *Client, task func(contex
 // cannot be canceled, and must return its error.
 func DeclareLong(ctx context.Context) error {
 	if current, isAttempt := ctx.Value(attemptKey{}).(*attempt); isAttempt {
+		current.isDeclaredLong.Store(true)
 		current.promoteOrCancel(errDeclaredLong)
 	}
 	return ctx.Err()
@@ -110,14 +126,21 @@ func (a *attempt) promoteOrCancel(cause error) {
 	})
 }
 
+// endTrial does not cancel an attempt that has a permit, because its work may not be cancelable.
+func (a *attempt) endTrial(class string) {
+	if a.pool.workers.hasUntriedRequest(a.client, class) {
+		a.once.Do(func() { a.cancel(errTrialEnded) })
+	}
+}
+
 func (a *attempt) releasePermit() {
 	if a.once.Do(func() {}); a.permit != nil {
 		a.permit.endRequest(false)
 	}
 }
 
-func (s *scheduler) runTask(ctx context.Context, client *Client, task func() error) (err error) {
-	acquired := s.acquireWorker(ctx, client, 0)
+func (s *scheduler) runTask(ctx context.Context, client *Client, isRetry bool, task func() error) (err error) {
+	acquired := s.acquireWorker(ctx, client, 0, isRetry)
 	if acquired == nil {
 		return cmp.Or(context.Cause(ctx), ErrQueueTimeout)
 	}

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func newSleepingTask(duration time.Duration) func(context.Context) error {
@@ -105,8 +105,25 @@ func TestShortFirstTaskRunsBesideNewConnectionsOfItsOwnClass(t *testing.T) {
 		pool, clients := NewPool(2), NewRegistry()
 		startConnectionFlood(t, pool, clients, QueueTimeout+time.Second)
 		time.Sleep(103*time.Millisecond + time.Millisecond/2) // Later tasks of the flood arrive before a worker is free.
-		err := pool.RunTask(t.Context(), clients.connectFrom("127.0.0.1"), newSleepingTask(time.Millisecond))
-		knownbug.ExpectFailure(t, "first task", func(t testing.TB) { require.NoError(t, err, "first task") })
+		for range 40 {
+			require.NoError(t, pool.RunTask(t.Context(), clients.connectFrom("127.0.0.1"), newSleepingTask(time.Millisecond)), "first task")
+			time.Sleep(103 * time.Millisecond)
+		}
+	})
+}
+
+func TestFirstTasksThatYieldedComplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const taskCount, duration = 100, 10 * time.Millisecond
+		pool, clients, startTime := NewPool(2), NewRegistry(), time.Now()
+		var tasks errgroup.Group
+		for range taskCount {
+			tasks.Go(func() error {
+				return pool.RunTask(t.Context(), clients.connectFrom("127.0.0.1"), newSleepingTask(duration))
+			})
+		}
+		require.NoError(t, tasks.Wait())
+		require.LessOrEqual(t, time.Since(startTime), taskCount*(trialSlice+duration)/2+duration)
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 //
 // A connection has no history at its first request, and costs a client nothing. So the first requests from an
 // address count as another address, with one queue for each class. Each serves the newest first: a burst then delays
-// no later request.
+// no later request. A retry goes last, so a flood delays a short request only by a trialSlice for each of its own.
 type scheduler struct {
 	mutex     sync.Mutex
 	freeCount int
@@ -77,6 +77,11 @@ func WithClass(ctx context.Context, class string) context.Context {
 	return context.WithValue(ctx, classKey{}, class)
 }
 
+func getClass(ctx context.Context) string {
+	class, _ := ctx.Value(classKey{}).(string)
+	return class
+}
+
 func (a *addressFlows) getFirstRequests(class string) *flow {
 	if a.firstRequestsByClass == nil {
 		a.firstRequestsByClass = make(map[string]*flow)
@@ -92,7 +97,7 @@ type worker struct {
 	scheduler           *scheduler
 	flows               *addressFlows
 	address, connection *flow
-	isFirst             bool
+	isFirst, isRetry    bool
 	granted             chan struct{}
 	startTime           time.Time
 	// charge is paid at the start, so that one client does not receive every worker that becomes free.
@@ -111,17 +116,17 @@ func (s *scheduler) tryAcquireWorker(client *Client) *worker {
 
 // acquireWorker is tryAcquireWorker, except that it waits until QueueTimeout or the end of ctx.
 // knownCost is zero unless the cost of the request is known, which then needs no history.
-func (s *scheduler) acquireWorker(ctx context.Context, client *Client, knownCost time.Duration) *worker {
-	class, _ := ctx.Value(classKey{}).(string)
+func (s *scheduler) acquireWorker(ctx context.Context, client *Client, knownCost time.Duration, isRetry bool) *worker {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	requested := s.newWorker(client, class, knownCost)
+	requested := s.newWorker(client, getClass(ctx), knownCost)
+	requested.isRetry = isRetry
 	if s.freeCount > 0 {
 		return requested.startRequest()
 	}
 	requested.granted = make(chan struct{})
 	entry := requested.connection.waiters.PushBack(requested)
-	if requested.isFirst {
+	if requested.isFirst && !isRetry {
 		requested.connection.waiters.MoveToFront(entry)
 	}
 	requested.chargeTime(0)
@@ -138,6 +143,14 @@ func (s *scheduler) acquireWorker(ctx context.Context, client *Client, knownCost
 		return nil
 	}
 	return requested
+}
+
+// hasUntriedRequest reports whether a first request of class, from the address of client, waits and is no retry.
+func (s *scheduler) hasUntriedRequest(client *Client, class string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := getAccount[addressFlows](client.address, s).firstRequestsByClass[class]
+	return queue != nil && queue.waiters.Len() > 0 && !queue.waiters.Front().Value.(*worker).isRetry
 }
 
 func (s *scheduler) hasFreeWorker() bool {

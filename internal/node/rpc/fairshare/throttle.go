@@ -34,7 +34,7 @@ func (t *Throttle) ChargeTime(ctx context.Context, client *Client, cost time.Dur
 	if t.queue.hasFreeWorker() && t.takeTokens(cost) {
 		return nil
 	}
-	acquired := t.queue.acquireWorker(ctx, client, cost)
+	acquired := t.queue.acquireWorker(ctx, client, cost, false)
 	if acquired == nil {
 		return cmp.Or(context.Cause(ctx), ErrQueueTimeout)
 	}
