@@ -46,7 +46,7 @@ a block for a chain without more work, which the fork choice never does.
 ## Syncing peers
 
 Core's minimum chain work would need an update with each release, and says nothing about a node that is months behind. A tip that is over 24 hours old is Core's and btcd's own test.
-It cannot apply to regtest, where the sign is a height in the handshake without any header. A regtest peer that is partly synced and answers is not detected.
+It cannot apply to regtest, where the sign is a height in the handshake without any header. A regtest peer that is partly synced and answers is [detected by its fee filter](bug-partly-synced-regtest-peer.md).
 
 ## Testing the public networks without connecting to them
 

@@ -91,6 +91,19 @@ func TestSyncingPeerSuppliesNoTip(t *testing.T) {
 	}
 }
 
+func TestPartlySyncedRegtestPeerSuppliesNoTip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const initialSyncFeeFilter = 9_170_997
+		c := newLinkChecker(t)
+		f, _ := startOnLink(t, peerstest.NewLink(fastLinkBitsPerSecond), c.chain, c.tip, peerstest.Behavior{FeeFilter: initialSyncFeeFilter})
+		_, err := f.WaitForHeaders(t.Context())
+		require.ErrorContains(t, err, "still syncing")
+
+		f, _ = startOnLink(t, peerstest.NewLink(fastLinkBitsPerSecond), c.chain, c.tip, peerstest.Behavior{FeeFilter: 100_000})
+		requireHeaders(t, f, c.tip)
+	})
+}
+
 func TestOldBodyIsNotRequestedFromAPrunedPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newLinkChecker(t)

@@ -82,6 +82,8 @@ func (s *Set) CheckSynced(id ID, tip *headertree.Node) error {
 	switch status := s.GetStatus(id); {
 	case status.IgnoresHeaderRequests:
 		return errors.New("it is still syncing: it does not answer requests for headers")
+	case status.FeeFilter >= syncingFeeFilter:
+		return fmt.Errorf("it is still syncing: its fee filter of %d announces an initial block download", status.FeeFilter)
 	case tip == nil:
 		return nil
 	case tip.Height() == 0 && status.StartHeight > 0:
