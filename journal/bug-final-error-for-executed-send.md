@@ -13,8 +13,8 @@ The timestamp covers a follower whose upstream is behind too. Without such a blo
 A first version refused when the 5 s had passed; an independent model tester (lending) cut a lagging upstream off in that time, and got the final error again. An accepted transaction gets a final error only if another has used its nonce and no block since its admission is missing.
 Every other drop, and a canceled request, gives code 4 or -32005 with the hash.
 
-**Limit.** A follower whose clock is behind by less than its upstream lags, plus 1 s, can still refuse on state that is old by that clock error. No node can rule out that somebody submits a refused transaction later, once it is valid. The Go client therefore still marks refusals with `ErrOutcomeUnknown`.
+**Limit.** A follower whose clock is behind by less than its upstream lags, plus 1 s, could still refuse on state that is old by that clock error; see [its fix](bug-follower-refuses-on-old-state.md). No node can rule out that somebody submits a refused transaction later, once it is valid. The Go client therefore still marks refusals with `ErrOutcomeUnknown`.
 
 **Cost.** Such a refusal takes up to about 0.4 s, and over 5 s on a node whose clock differs from the chain's by seconds. While one waits, a validator probes its peers four times a second.
 
-**Tests.** `internal/node/rpc/refusals_test.go`, and `TestWaitForLeaseNeedsALaterProbeAndRequestsIt`. `TestFollowerWithASlowClockDoesNotRefuseOnTheStateOfALaggingUpstream` shows the limit, and is expected to fail. Ignoring timestamps would remove it, but every such refusal would take over 5 s.
+**Tests.** `internal/node/rpc/refusals_test.go`, and `TestWaitForConfirmationNeedsALaterProbeAndRequestsIt`.

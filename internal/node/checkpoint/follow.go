@@ -77,10 +77,17 @@ func (t *Tracker) waitForExecution(ctx context.Context, height protocol.Height) 
 	}
 }
 
+func (t *Tracker) checkFollower(peer quorum.ValidatorIndex) error {
+	if peer < p2p.GetFollowerSelf(t.config.Network) {
+		return errkind.Invalidf("only a follower may wait for a certificate, because each wait holds a slot of the service")
+	}
+	return nil
+}
+
 // serveLatestCertificate waits until the latest certificate has at least minHeight.
 func (t *Tracker) serveLatestCertificate(from quorum.ValidatorIndex, minHeight protocol.Height) (any, error) {
-	if from < p2p.GetFollowerSelf(t.config.Network) {
-		return nil, errkind.Invalidf("only a follower may wait for a certificate, because each wait holds a slot of the service")
+	if err := t.checkFollower(from); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), peerfetch.MaxPollWait)
 	defer cancel()

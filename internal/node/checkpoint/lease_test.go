@@ -118,7 +118,7 @@ func TestNewFollowerKeepsItsCertifiedHeightAndStopsLagging(t *testing.T) {
 	assert.False(t, monitor.IsLagging())
 }
 
-func TestWaitForLeaseNeedsALaterProbeAndRequestsIt(t *testing.T) {
+func TestWaitForConfirmationNeedsALaterProbeAndRequestsIt(t *testing.T) {
 	p := startProbers(t, protocoltest.NewFixture(t, 4), 3)[0]
 	var readingCount atomic.Int64
 	p.config.Now = func() time.Time { return blockTime.Add(time.Duration(readingCount.Add(1))) }
@@ -127,9 +127,9 @@ func TestWaitForLeaseNeedsALaterProbeAndRequestsIt(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), (leaseCount-1)*probeInterval)
 	defer cancel()
 	for range leaseCount {
-		require.NoError(t, p.config.Readiness.WaitForLease(ctx, p.config.Now()))
+		require.NoError(t, p.config.Readiness.WaitForConfirmation(ctx, p.config.Now()))
 	}
 	ctx, cancel = context.WithTimeout(t.Context(), 2*rejoinProbeInterval)
 	defer cancel()
-	require.ErrorIs(t, p.config.Readiness.WaitForLease(ctx, blockTime.Add(time.Second)), context.DeadlineExceeded)
+	require.ErrorIs(t, p.config.Readiness.WaitForConfirmation(ctx, blockTime.Add(time.Second)), context.DeadlineExceeded)
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
@@ -19,15 +21,18 @@ import (
 const (
 	// probeInterval lets a node keep its lease while it is up to 3.5 s behind its peers.
 	probeInterval = 1500 * time.Millisecond
-	// rejoinProbeInterval applies while a node without a lease certifies new blocks.
+	// rejoinProbeInterval applies while a node certifies new blocks, and its lease is missing or expiring. It allows a lag of 4.75 s.
 	rejoinProbeInterval = 250 * time.Millisecond
 	// maxOpenProbes covers the probes of one lease.
 	maxOpenProbes = int(readiness.MinLeaseDuration / rejoinProbeInterval)
 	// probeMessagesPerSecond is twice the requests and replies of an honest validator.
 	probeMessagesPerSecond = int(4 * time.Second / rejoinProbeInterval)
+	// readProbeRequestsPerSecond bounds a validator's requests on p2p.ChannelReadProbe, to all peers together.
+	// It allows 10 rounds a second among 150 validators.
+	readProbeRequestsPerSecond = 1500
 )
 
-// probeMessage is the message on p2p.ChannelHeightProbe, in RLP. A reply repeats the random ID of its
+// probeMessage is the message on p2p.ChannelHeightProbe and p2p.ChannelReadProbe, in RLP. A reply repeats the random ID of its
 // request, which proves that it is younger. The link identifies the sender.
 type probeMessage struct {
 	ID              uint64
@@ -47,6 +52,8 @@ type prober struct {
 	config   Config
 	channel  *p2p.Channel
 	limiters peerLimiters
+	// isOnDemand is set by newReadProber.
+	isOnDemand bool
 	// networkHeight is the height that f+1 validators reported in one probe.
 	networkHeight atomic.Uint64
 
@@ -60,6 +67,34 @@ func newProber(config Config) *prober {
 	return p
 }
 
+// newReadProber returns a prober whose rounds only confirm client requests. It has its own channel, because validators of
+// earlier releases drop the lease's messages too once a peer exceeds probeMessagesPerSecond.
+func newReadProber(config Config) *prober {
+	messagesPerSecond := 4 * getReadProbeRate(config.Network) // Twice the requests and replies of an honest validator.
+	p := &prober{config: config, limiters: newPeerLimiters(config.Network, messagesPerSecond, messagesPerSecond), isOnDemand: true}
+	p.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{ID: p2p.ChannelReadProbe, MaxMessageBytes: maxMessageBytes, Handle: p.receiveMessage})
+	return p
+}
+
+// getReadProbeRate returns the maximum number of rounds in a second.
+func getReadProbeRate(network *protocol.Network) int {
+	return max(1, readProbeRequestsPerSecond/network.ValidatorSet.Size())
+}
+
+func (p *prober) sendReadProbes(ctx context.Context) {
+	roundsPerSecond := getReadProbeRate(p.config.Network)
+	p.config.Readiness.ScheduleRounds(ctx, rate.NewLimiter(rate.Limit(roundsPerSecond), roundsPerSecond), func() bool {
+		p.broadcastProbe()
+		return true
+	})
+}
+
+func (p *prober) broadcastProbe() {
+	p.channel.Broadcast(protocol.MustEncodeRLP(&probeMessage{ID: p.openProbe(p.getMinHeight())}))
+}
+
+// sendProbes renews the lease. Its rounds also confirm the requests whose read probe got no quorum, because a
+// link was down or peers run an earlier release.
 func (p *prober) sendProbes(ctx context.Context) {
 	var (
 		probedHeight protocol.Height
@@ -67,9 +102,10 @@ func (p *prober) sendProbes(ctx context.Context) {
 	)
 	for concurrency.Sleep(ctx, rejoinProbeInterval) {
 		height := p.config.Readiness.GetHeights().Certified
-		if time.Since(probedAt) >= probeInterval || p.config.Readiness.IsLeaseAwaited() || height > probedHeight && p.config.Readiness.CheckCurrent() != nil {
+		needsRenewal := p.config.Readiness.IsLeaseExpiring() || p.config.Readiness.CheckCurrent() != nil
+		if time.Since(probedAt) >= probeInterval || p.config.Readiness.IsConfirmationAwaited() || height > probedHeight && needsRenewal {
 			probedHeight, probedAt = height, time.Now()
-			p.channel.Broadcast(protocol.MustEncodeRLP(&probeMessage{ID: p.openProbe(p.getMinHeight())}))
+			p.broadcastProbe()
 		}
 	}
 }
@@ -119,7 +155,13 @@ func (p *prober) recordReply(from quorum.ValidatorIndex, id uint64, height proto
 		return
 	}
 	heights := slices.Sorted(maps.Values(probe.heights))
+	quorumHeight := max(heights[set.Quorum()-1], p.getMinHeight())
+	// A confirmed request checks the lease, so that is renewed first.
+	defer p.config.Readiness.RecordConfirmation(quorumHeight, probe.sentAt)
+	if p.isOnDemand {
+		return
+	}
 	p.networkHeight.Store(uint64(heights[len(heights)-set.WeakQuorum()]))
-	p.config.Readiness.RecordReport(readiness.Report{Height: max(heights[set.Quorum()-1], p.getMinHeight()), RequestedAt: probe.sentAt, ReceivedAt: p.config.Now()})
+	p.config.Readiness.RecordReport(readiness.Report{Height: quorumHeight, RequestedAt: probe.sentAt, ReceivedAt: p.config.Now()})
 	p.config.Readiness.RecordProbe(heights, max(len(heights), len(p.probes[max(0, index-1)].heights)), set.Size())
 }

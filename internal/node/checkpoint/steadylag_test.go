@@ -11,7 +11,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // countRefusalsAtLag samples CheckCurrent at each block of a validator that certifies every block lag after its peers.
@@ -45,9 +44,9 @@ func countRefusalsAtLag(t *testing.T, lag time.Duration) (refusalCount int) {
 	return refusalCount
 }
 
-// A disk that needs 500 ms for a sync causes a lag of up to 4 s.
+// A slow disk causes a lag of up to six syncs.
 func TestValidatorWithASteadyLagBelowTheLeaseDurationKeepsAnswering(t *testing.T) {
-	require.Zero(t, countRefusalsAtLag(t, 3*time.Second))
-	refusalCount := countRefusalsAtLag(t, 4*time.Second)
-	knownbug.ExpectFailure(t, "refused samples", func(t testing.TB) { require.Zero(t, refusalCount, "refused samples") })
+	for _, lag := range []time.Duration{2 * time.Second, 3 * time.Second, 4 * time.Second, 4500 * time.Millisecond} {
+		require.Zero(t, countRefusalsAtLag(t, lag), "refused samples at a lag of %s", lag)
+	}
 }

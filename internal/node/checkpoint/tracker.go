@@ -91,15 +91,16 @@ type certifiedState struct {
 // Tracker exchanges the checkpoint votes of one epoch, and publishes the certified heights.
 type Tracker struct {
 	*certifiedState
-	config             Config
-	voteChannel        *p2p.Channel
-	certificateFetcher *peerfetch.Fetcher
-	latestFetcher      *peerfetch.Fetcher
-	signatureService   *p2p.Service
-	prober             *prober
-	receivedMessages   chan receivedMessage
-	openedAt           time.Time
-	stopped            chan struct{}
+	config              Config
+	voteChannel         *p2p.Channel
+	certificateFetcher  *peerfetch.Fetcher
+	latestFetcher       *peerfetch.Fetcher
+	confirmationFetcher *peerfetch.Fetcher
+	signatureService    *p2p.Service
+	prober, readProber  *prober
+	receivedMessages    chan receivedMessage
+	openedAt            time.Time
+	stopped             chan struct{}
 
 	voteLimiters, signatureLimiters peerLimiters
 
@@ -125,7 +126,7 @@ func (t *Tracker) NewSuccessor(config Config) *Tracker { return newTracker(confi
 
 func newTracker(config Config, state *certifiedState) *Tracker {
 	t := &Tracker{config: config, certifiedState: state, openedAt: time.Now(), receivedMessages: make(chan receivedMessage, voteQueueLength), stopped: make(chan struct{})}
-	t.prober = newProber(config)
+	t.prober, t.readProber = newProber(config), newReadProber(config)
 	t.voteLimiters = newPeerLimiters(config.Network, voteRateFactor*int(config.Readiness.CountBlocks(time.Second)), votesPerValidator)
 	t.signatureLimiters = newPeerLimiters(config.Network, signaturesPerSecond, signatureBurstCount)
 	t.signedHeights = make([]atomic.Uint64, config.Network.ValidatorSet.Size())
@@ -141,7 +142,9 @@ func newTracker(config Config, state *certifiedState) *Tracker {
 		ID: p2p.ChannelCheckpointVote, MaxMessageBytes: maxMessageBytes, Handle: t.receiveMessage,
 	})
 	t.certificateFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, t.openService(p2p.ChannelCheckpointCertificate, t.serveCertificate))
-	t.latestFetcher = peerfetch.NewPoller(config.Mesh, t.openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate))
+	latestService := t.openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate)
+	t.latestFetcher = peerfetch.NewPoller(config.Mesh, latestService)
+	t.confirmationFetcher = peerfetch.New(config.Mesh, confirmationService{t.openService(p2p.ChannelConfirmedCertificate, t.serveConfirmedCertificate), latestService})
 	t.signatureService = t.openService(p2p.ChannelCheckpointSignature, t.serveVote)
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
 		if vote := t.latestOwnVote.Load(); vote != nil {
@@ -202,9 +205,11 @@ func (t *Tracker) Run(ctx context.Context) error {
 		}()
 		if t.config.Signer == nil {
 			group.Go(func() error { t.confirmHeights(ctx); return nil })
+			group.Go(func() error { t.requestConfirmations(ctx); return nil })
 			return t.followCertificates(ctx)
 		}
 		group.Go(func() error { t.prober.sendProbes(ctx); return nil })
+		group.Go(func() error { t.readProber.sendReadProbes(ctx); return nil })
 		return t.exchangeVotes(ctx)
 	})
 	return group.Wait()

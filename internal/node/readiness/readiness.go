@@ -3,6 +3,8 @@
 // A certificate does not show when it was made: after a pause or a partition, old ones arrive from
 // buffers. So a node answers only under a lease. It gets one by requesting the certified height of
 // its peers and reaching that height, and the lease counts from the time of the request.
+// A lease cannot detect a pause in which the clocks stop, so an answer that depends on the latest
+// block also needs a confirmation: the same evidence, requested after the client's request arrived.
 // No rule compares the clocks of two machines, and every threshold is a duration.
 package readiness
 
@@ -14,7 +16,6 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
-	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -61,11 +62,9 @@ type Monitor struct {
 	config Config
 	// startHeight is the finalized height at the start. The node may have shown every block up to it
 	// before a restart, and its peers may certify lower ones again after theirs.
-	startHeight protocol.Height
-	isLagging   atomic.Bool
-	// renewals publishes leaseStart.
-	renewals         watch.Value[time.Time]
-	leaseWaiterCount atomic.Int64
+	startHeight   protocol.Height
+	isLagging     atomic.Bool
+	confirmations confirmations
 
 	mutex                          sync.Mutex
 	certifiedHeight, networkHeight protocol.Height
@@ -175,6 +174,18 @@ func (m *Monitor) CheckCurrent() error {
 // IsLagging reports whether the node persistently executes blocks after a quorum of validators.
 func (m *Monitor) IsLagging() bool { return m.isLagging.Load() }
 
+// IsLeaseExpiring reports whether less than half of the lease remains.
+func (m *Monitor) IsLeaseExpiring() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.config.Now().Sub(m.leaseStart) > m.GetLeaseDuration()/2
+}
+
+// GetLeaseDuration returns the validity of a lease and of a certificate.
+func (m *Monitor) GetLeaseDuration() time.Duration {
+	return max(MinLeaseDuration, leaseBlockIntervals*m.config.BlockInterval)
+}
+
 // isExpired also checks the wall clock, because the monotonic one stops while a machine is suspended.
 func (m *Monitor) isExpired(start, now time.Time) bool {
 	return max(now.Sub(start), now.Round(0).Sub(start)) >= m.GetLeaseDuration()
@@ -194,6 +205,7 @@ func (m *Monitor) RecordCertified(height protocol.Height) {
 	defer m.mutex.Unlock()
 	m.certifiedHeight, m.certifiedAt = height, m.config.Now()
 	m.renewLease(m.certifiedAt)
+	m.confirmReports(m.certifiedAt)
 }
 
 func (m *Monitor) renewLease(now time.Time) {
@@ -210,7 +222,6 @@ func (m *Monitor) renewLease(now time.Time) {
 		isSteady := m.isExpired(m.steadySince, now)
 		if pending.RequestedAt.After(m.leaseStart) && (!m.isExpired(m.leaseStart, now) || now.Sub(pending.ReceivedAt) <= maxRejoinLag || isSteady) {
 			m.leaseStart = pending.RequestedAt
-			m.renewals.Store(m.leaseStart)
 		}
 		return true
 	})

@@ -16,7 +16,7 @@ import (
 
 // serveBlock replies with the result of format for a block, or with null if it is unknown.
 func (s *Server) serveBlock(ctx context.Context, id pinapi.BlockID, format func(context.Context, *execution.Block) (any, error)) (json.RawMessage, error) {
-	return s.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+	return s.serveAtBlock(ctx, id, func(ctx context.Context, chain snapshot) (any, error) {
 		block, err := chain.getBlock(id)
 		if err != nil {
 			return nil, err
@@ -49,7 +49,7 @@ func (api ethAPI) GetBlockByHash(ctx context.Context, hash common.Hash, hasFullT
 
 // GetBlockTransactionCountByNumber implements eth_getBlockTransactionCountByNumber.
 func (api ethAPI) GetBlockTransactionCountByNumber(ctx context.Context, id pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+	return api.server.serveAtBlock(ctx, id, func(_ context.Context, chain snapshot) (any, error) {
 		header, err := chain.getHeader(id)
 		if err != nil {
 			return nil, err
@@ -76,7 +76,7 @@ func (api ethAPI) GetBlockReceipts(ctx context.Context, id pinapi.BlockID) (json
 
 // GetTransactionByBlockNumberAndIndex implements eth_getTransactionByBlockNumberAndIndex.
 func (api ethAPI) GetTransactionByBlockNumberAndIndex(ctx context.Context, id pinapi.BlockID, index hexutil.Uint) (json.RawMessage, error) {
-	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+	return api.server.serveAtBlock(ctx, id, func(_ context.Context, chain snapshot) (any, error) {
 		header, err := chain.getHeader(id)
 		if err != nil || uint64(index) >= header.TransactionCount {
 			return nil, cmp.Or(err, errNullResult)
@@ -97,11 +97,13 @@ func (api ethAPI) GetTransactionByBlockHashAndIndex(ctx context.Context, hash co
 // GetTransactionByHash implements eth_getTransactionByHash. A transaction is pending from its
 // submission to this node until its block is certified.
 func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+	return api.server.serveImmutable(ctx, func(_ context.Context, chain snapshot) (any, error) {
 		// A transaction moves from the mempool to the chain, so this order of reads cannot miss it.
 		pooled := api.server.config.Pool.GetPendingTransaction(hash)
 		location, isExecuted, err := chain.executed.GetTransactionLocation(hash)
 		switch {
+		case errors.Is(chain.checkVisible(location.Height, isExecuted, err), errUnconfirmed):
+			return nil, errUnconfirmed
 		case err != nil && (pooled == nil || !errors.Is(err, gaps.ErrMissing)):
 			return nil, err
 		case !isExecuted && pooled == nil:

@@ -21,7 +21,7 @@ type debugAPI struct{ server *Server }
 
 // TraceTransaction implements debug_traceTransaction.
 func (api debugAPI) TraceTransaction(ctx context.Context, hash common.Hash, config *tracer.Config) (json.RawMessage, error) {
-	return api.server.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+	return api.server.serveImmutable(ctx, func(ctx context.Context, chain snapshot) (any, error) {
 		location, err := chain.locateTransaction(hash)
 		if errors.Is(err, errNullResult) {
 			return nil, newError(codeRefused, "transaction not found")

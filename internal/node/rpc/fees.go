@@ -17,8 +17,8 @@ import (
 
 // MaxPriorityFeePerGas implements eth_maxPriorityFeePerGas. Like a send, it does not wait for a worker.
 func (api ethAPI) MaxPriorityFeePerGas(ctx context.Context) (json.RawMessage, error) {
-	return api.server.admitRequest(ctx, func(context.Context) (any, error) {
-		if err := api.server.config.Checkpoints.CheckCurrent(); err != nil {
+	return api.server.admitRequest(ctx, func(ctx context.Context) (any, error) {
+		if err := api.server.confirmLatest(ctx); err != nil {
 			return nil, err
 		}
 		tip, _ := api.server.suggestTip(api.server.takeSnapshot())

@@ -61,15 +61,16 @@ type testNode struct {
 	isLate          watch.Value[bool]
 	// These errors, if set, are the results of CheckCurrent, FindCertificate and GetView.
 	currentError, certificateError, viewError watch.Value[error]
-	// waitForLease, if set, implements WaitForLease.
-	waitForLease  watch.Value[func(context.Context, time.Time) error]
-	leaseDuration watch.Value[time.Duration]
+	// waitForConfirmation, if set, implements WaitForConfirmation.
+	waitForConfirmation watch.Value[func(context.Context, time.Time) error]
+	leaseDuration       watch.Value[time.Duration]
+	payloadReadDelay    watch.Value[time.Duration]
 }
 
 func (n *testNode) GetLeaseDuration() time.Duration { return n.leaseDuration.Load() }
 
-func (n *testNode) WaitForLease(ctx context.Context, minStart time.Time) error {
-	if wait := n.waitForLease.Load(); wait != nil {
+func (n *testNode) WaitForConfirmation(ctx context.Context, minStart time.Time) error {
+	if wait := n.waitForConfirmation.Load(); wait != nil {
 		return wait(ctx, minStart)
 	}
 	return nil
@@ -102,9 +103,17 @@ func (n *testNode) getPayload(height protocol.Height) (*protocol.SealedPayload, 
 	return payload.(*protocol.SealedPayload), nil
 }
 
+func (n *testNode) getPayloadEntries(height protocol.Height) ([][]byte, error) {
+	time.Sleep(n.payloadReadDelay.Load())
+	payload, err := n.getPayload(height)
+	return payload.Transactions, err
+}
+
 // startNode returns a node with one certified, empty block.
 func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	node := &testNode{Harness: executiontest.NewHarness(t), t: t}
+	node.Config.GetPayloadEntries = node.getPayloadEntries
+	node.Reopen()
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	mesh := p2ptest.NewCluster(t, node.Fixture).Meshes[1]
 	node.pool = mempool.New(mempool.Config{

@@ -59,7 +59,9 @@ func (s *Server) serveHeaders(ctx context.Context, firstHeight, count uint64, co
 	if err := checkLimit("count", count, pinapi.MaxPageLength); err != nil {
 		return nil, err
 	}
-	return s.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+	latest := uint64(s.config.Checkpoints.Certified().Load().Height)
+	passesLatest := firstHeight > latest || firstHeight+count > latest+1
+	return s.serveChain(ctx, passesLatest, func(ctx context.Context, chain snapshot) (any, error) {
 		page := []any{}
 		for height := firstHeight; height <= uint64(chain.latest) && height-firstHeight < count; height++ {
 			header, err := chain.getHeader(pinapi.AtHeight(height))

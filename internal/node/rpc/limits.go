@@ -20,6 +20,10 @@ const (
 const (
 	// readTimeout bounds the running time of a read. execution.MaxCallGas bounds a call's gas.
 	readTimeout = 5 * time.Second
+	// confirmationTimeout bounds the wait of a read for Checkpoints.WaitForConfirmation. The wait also ends within
+	// leaseCheckInterval once the node is not current.
+	confirmationTimeout = 5 * time.Second
+	leaseCheckInterval  = 250 * time.Millisecond
 	// defaultReceiptTimeout and maxReceiptTimeout bound the wait of a synchronous send.
 	defaultReceiptTimeout = 20 * time.Second
 	maxReceiptTimeout     = time.Minute
@@ -38,6 +42,8 @@ const (
 	// maxLogRangeBlocks is 55 hours at 10 blocks a second.
 	maxLogRangeBlocks = 2_000_000
 	maxLogResults     = 50_000
+	// maxLogScanTime is the running time after which a log query releases its worker and queues again.
+	maxLogScanTime = readTimeout / 2
 	// maxFilterValues bounds the addresses of a log filter, and its alternatives for one topic.
 	maxFilterValues = 1000
 	// maxFilterTopics is the number of topics of LOG4.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -76,6 +77,9 @@ func (a *filterArguments) resolveRange(chain snapshot) (from, to protocol.Height
 	}
 	for _, id := range []pinapi.BlockID{fromID, toID} {
 		if height, _ := id.Height(); height > uint64(chain.latest) {
+			if err := chain.checkConfirmed(); err != nil {
+				return 0, 0, err
+			}
 			return 0, 0, newError(pinapi.CodeInvalidParams, "block range extends beyond current head block: %d is above %d", height, chain.latest)
 		}
 	}
@@ -101,14 +105,26 @@ func (api ethAPI) GetLogs(ctx context.Context, arguments filterArguments) (json.
 	if err != nil {
 		return nil, err
 	}
-	return api.server.serveScan(ctx, func(ctx context.Context, chain snapshot) (result any, err error) {
-		if filter.From, filter.To, err = arguments.resolveRange(chain); err != nil {
+	hasTag := arguments.BlockHash == nil && (isBlockTag(getOrZero(arguments.FromBlock)) || isBlockTag(getOrZero(arguments.ToBlock)))
+	// suspended is the result of the last run. A run that the pool preempts does not change it.
+	var suspended *execution.LogScan
+	return api.server.serveChain(ctx, hasTag, func(ctx context.Context, chain snapshot) (result any, err error) {
+		scan := execution.LogScan{Filter: filter}
+		if suspended != nil {
+			scan = *suspended
+		} else if scan.Filter.From, scan.Filter.To, err = arguments.resolveRange(chain); err != nil {
 			return nil, err
 		}
-		logs, err := chain.executed.FilterLogs(ctx, filter)
-		if errors.Is(err, execution.ErrTooManyLogs) {
+		switch scan, err = chain.executed.ScanLogs(ctx, scan, maxLogScanTime); {
+		case errors.Is(err, execution.ErrTooManyLogs):
 			return nil, newError(pinapi.CodeInvalidParams, "%v", err)
+		case err != nil || scan.IsComplete:
+			return ensureArray(scan.Logs), err
 		}
-		return ensureArray(logs), err
+		if err := jsonrpc.ReserveResult(ctx, estimateListBytes(scan.Logs)); err != nil {
+			return nil, err
+		}
+		suspended = &scan
+		return nil, errReadSuspended
 	})
 }

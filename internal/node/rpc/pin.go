@@ -16,7 +16,7 @@ import (
 
 // GetPin implements pin_getPin.
 func (api pinAPI) GetPin(ctx context.Context, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+	return api.server.serveAtBlock(ctx, getOrZero(id), func(_ context.Context, chain snapshot) (any, error) {
 		header, err := chain.getHeader(getOrZero(id))
 		if err != nil {
 			return nil, err
@@ -86,7 +86,7 @@ func (s *Server) serveQueries(ctx context.Context, keyCount int, id pinapi.Block
 
 // serveView replies with the result of read on the view at the pin of a block.
 func (s *Server) serveView(ctx context.Context, id pinapi.BlockID, read viewReader) (json.RawMessage, error) {
-	return s.serveScan(ctx, func(_ context.Context, chain snapshot) (any, error) {
+	return s.serveAtBlock(ctx, id, func(_ context.Context, chain snapshot) (any, error) {
 		header, err := chain.getHeader(id)
 		if err != nil {
 			return nil, requireBlock(id, err)

@@ -20,7 +20,7 @@ const proofCacheBlocks = 64
 
 // GetReceiptProof implements pin_getReceiptProof.
 func (api pinAPI) GetReceiptProof(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	return api.server.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+	return api.server.serveImmutable(ctx, func(ctx context.Context, chain snapshot) (any, error) {
 		location, err := chain.locateTransaction(hash)
 		if err != nil {
 			return nil, err

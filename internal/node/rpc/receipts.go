@@ -38,7 +38,7 @@ func (api ethAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (
 	for {
 		_, changed := s.config.Checkpoints.Certified().Watch()
 		isExpected := false
-		receipt, err := s.serveLookup(ctx, func(chain snapshot) (receipt any, err error) {
+		receipt, err := s.serveImmutable(ctx, func(_ context.Context, chain snapshot) (receipt any, err error) {
 			receipt, isExpected, err = s.findReceipt(chain, hash)
 			return receipt, err
 		})
@@ -62,6 +62,8 @@ func (s *Server) findReceipt(chain snapshot, hash common.Hash) (receipt *receipt
 	pooled := s.config.Pool.GetPendingTransaction(hash)
 	location, isExecuted, err := chain.executed.GetTransactionLocation(hash)
 	switch {
+	case errors.Is(chain.checkVisible(location.Height, isExecuted, err), errUnconfirmed):
+		return nil, false, errUnconfirmed
 	case err != nil && (pooled == nil || !errors.Is(err, gaps.ErrMissing)):
 		return nil, false, err
 	case isExecuted && location.Height <= chain.latest:

@@ -71,14 +71,13 @@ func (s *Server) submitOnce(ctx context.Context, raw []byte) (*acceptedSend, err
 }
 
 func (s *Server) waitForCurrentState(ctx context.Context, timeout time.Duration) error {
-	elapsed := time.Since(jsonrpc.GetArrivalTime(ctx))
-	arrivalTime := s.config.Now().Add(-elapsed)
+	arrivalTime := s.getArrivalTime(ctx)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := s.config.Checkpoints.WaitForLease(ctx, arrivalTime); err != nil {
+	if err := s.config.Checkpoints.WaitForConfirmation(ctx, arrivalTime); err != nil {
 		return err
 	}
-	// The peers that granted the lease may be behind too, by less than their own lease. A later timestamp excludes that.
+	// The confirming quorum may be behind the other validators, by less than a lease. A later timestamp excludes that.
 	leaseDuration := s.config.Checkpoints.GetLeaseDuration()
 	clockCtx, cancelClockWait := context.WithTimeout(ctx, leaseDuration-time.Since(jsonrpc.GetArrivalTime(ctx)))
 	defer cancelClockWait()
@@ -89,7 +88,7 @@ func (s *Server) waitForCurrentState(ctx context.Context, timeout time.Duration)
 		return err
 	}
 	// The local clock is wrong, or no block arrives. A peer that answers from now on has got its own lease after arrivalTime.
-	return s.config.Checkpoints.WaitForLease(ctx, arrivalTime.Add(leaseDuration))
+	return s.config.Checkpoints.WaitForConfirmation(ctx, arrivalTime.Add(leaseDuration))
 }
 
 // resolveDrop returns the location of a transaction that the mempool dropped, which may have executed from another

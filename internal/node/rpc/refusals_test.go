@@ -20,7 +20,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // signPayment returns a transfer of value with nonce 0, whose fees are feeFactor times the usual ones.
@@ -36,12 +35,12 @@ func TestNodeThatIsBehindDoesNotRefuseAFinalTransaction(t *testing.T) {
 	funding := node.signPayment(node.Accounts[0], crypto.PubkeyToAddress(user.Key.PublicKey), params.Ether, 1)
 	payment := node.signPayment(user, common.Address{1}, 1, 1)
 
-	node.waitForLease.Store(func(ctx context.Context, _ time.Time) error { <-ctx.Done(); return ctx.Err() })
+	node.waitForConfirmation.Store(func(ctx context.Context, _ time.Time) error { <-ctx.Done(); return ctx.Err() })
 	_, err := node.client.SendTransactionSync(ctx, payment, new(time.Millisecond))
 	require.True(t, client.IsSyncing(err), "%v", err)
 
 	steps := make(chan struct{})
-	node.waitForLease.Store(func(context.Context, time.Time) error { <-steps; <-steps; return nil })
+	node.waitForConfirmation.Store(func(context.Context, time.Time) error { <-steps; <-steps; return nil })
 	waitForReceipt := node.startSend(node.client, payment)
 	steps <- struct{}{}
 	node.commitBlock(funding)
@@ -103,7 +102,7 @@ func TestRefusalWaitsForABlockWithALaterTimestamp(t *testing.T) {
 	require.True(t, client.IsSyncing(err), "%v", err)
 
 	leaseRequests := make(chan struct{})
-	node.waitForLease.Store(func(context.Context, time.Time) error { close(leaseRequests); return nil })
+	node.waitForConfirmation.Store(func(context.Context, time.Time) error { close(leaseRequests); return nil })
 	waitForReceipt := node.startSend(node.client, payment)
 	<-leaseRequests
 	payload := node.NewPayload(node.GetHeadPayload(), nil)
@@ -118,7 +117,7 @@ func TestRefusalWithoutAMatchingTimestampNeedsALeaseThatIsOneDurationLater(t *te
 		node.leaseDuration.Store(time.Millisecond)
 		payment := node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1)
 		var arrivalTime watch.Value[time.Time]
-		node.waitForLease.Store(func(_ context.Context, minStart time.Time) error {
+		node.waitForConfirmation.Store(func(_ context.Context, minStart time.Time) error {
 			if arrivalTime.Load().IsZero() {
 				arrivalTime.Store(minStart)
 			}
@@ -129,28 +128,9 @@ func TestRefusalWithoutAMatchingTimestampNeedsALeaseThatIsOneDurationLater(t *te
 		})
 		err := node.client.SendTransaction(t.Context(), payment)
 		require.True(t, client.IsSyncing(err), "clock offset %v: %v", clockOffset, err)
-		node.waitForLease.Store(nil)
+		node.waitForConfirmation.Store(nil)
 		requireCode(t, codeRefused, "insufficient funds", node.client.SendTransaction(t.Context(), payment))
 	}
-}
-
-// The upstream lags, so the first lease does not cover the funding block. The slow clock makes the head appear to follow the request.
-func TestFollowerWithASlowClockDoesNotRefuseOnTheStateOfALaggingUpstream(t *testing.T) {
-	node, now := startNodeWithClock(t, -maxBlockTimeLead/2)
-	node.leaseDuration.Store(time.Millisecond)
-	user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
-	funding := node.signPayment(node.Accounts[0], crypto.PubkeyToAddress(user.Key.PublicKey), params.Ether, 1)
-	var firstLeaseStart watch.Value[time.Time]
-	node.waitForLease.Store(func(_ context.Context, minStart time.Time) error {
-		if firstLeaseStart.Load().IsZero() && !minStart.After(now) {
-			firstLeaseStart.Store(minStart)
-		} else {
-			node.commitBlock(funding)
-		}
-		return nil
-	})
-	err := node.client.SendTransaction(t.Context(), node.signPayment(user, common.Address{1}, 1, 1))
-	knownbug.ExpectFailure(t, "insufficient funds", func(t testing.TB) { require.True(t, err == nil || client.IsSyncing(err), "%v", err) })
 }
 
 func TestSkippedTransactionGetsARetryableError(t *testing.T) {

@@ -1,11 +1,15 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"time"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 // handler returns the result of a method.
@@ -58,14 +62,79 @@ func (s *Server) serveRequest(ctx context.Context, handle handler) (json.RawMess
 	return s.admitRequest(ctx, func(ctx context.Context) (any, error) { return s.runOnWorker(ctx, handle) })
 }
 
-// serveScan serves a read of the certified chain. It must end soon after its context does.
-func (s *Server) serveScan(ctx context.Context, read func(context.Context, snapshot) (any, error)) (json.RawMessage, error) {
-	return s.serveRequest(ctx, func(ctx context.Context) (any, error) {
+// chainReader returns the result of a read of the certified chain. It must end soon after its context does.
+type chainReader func(context.Context, snapshot) (any, error)
+
+// errReadSuspended is the result of a chainReader that has saved its progress. It runs again after it has waited for a worker.
+var errReadSuspended = errors.New("the read continues in another task")
+
+// getArrivalTime returns the time of Config.Now at which the request of ctx arrived, or a slightly later one.
+func (s *Server) getArrivalTime(ctx context.Context) time.Time {
+	elapsed := time.Since(jsonrpc.GetArrivalTime(ctx))
+	return s.config.Now().Add(-elapsed)
+}
+
+// confirmLatest returns nil once the node shows every block that a quorum showed when the request of ctx arrived.
+func (s *Server) confirmLatest(ctx context.Context) error {
+	arrivalTime := s.getArrivalTime(ctx)
+	for range confirmationTimeout / leaseCheckInterval {
+		if err := cmp.Or(ctx.Err(), s.config.Checkpoints.CheckCurrent()); err != nil {
+			return err
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, leaseCheckInterval)
+		err := s.config.Checkpoints.WaitForConfirmation(waitCtx, arrivalTime)
+		if cancel(); err == nil {
+			return nil
+		}
+	}
+	return errkind.Unavailablef("no quorum of validators confirmed this node's latest block within %v", confirmationTimeout)
+}
+
+func (s *Server) readChain(ctx context.Context, isUnconfirmed bool, read chainReader) (json.RawMessage, error) {
+	handle := func(ctx context.Context) (any, error) {
 		if err := s.config.Checkpoints.CheckCurrent(); err != nil {
 			return nil, err
 		}
-		return read(ctx, s.takeSnapshot())
+		chain := s.takeSnapshot()
+		chain.isUnconfirmed = isUnconfirmed
+		return read(ctx, chain)
+	}
+	for {
+		if encoding, err := s.runOnWorker(ctx, handle); !errors.Is(err, errReadSuspended) {
+			return encoding, err
+		}
+	}
+}
+
+// serveChain serves a read of the certified chain. Unless needsLatest is set, read first gets an unconfirmed snapshot,
+// and runs again on a confirmed one only if it returns errUnconfirmed.
+func (s *Server) serveChain(ctx context.Context, needsLatest bool, read chainReader) (json.RawMessage, error) {
+	return s.admitRequest(ctx, func(ctx context.Context) (any, error) {
+		if !needsLatest {
+			if encoding, err := s.readChain(ctx, true, read); !errors.Is(err, errUnconfirmed) {
+				return encoding, err
+			}
+		}
+		if err := s.confirmLatest(ctx); err != nil {
+			return nil, err
+		}
+		return s.readChain(ctx, false, read)
 	})
+}
+
+// serveScan serves a read whose result depends on the latest block.
+func (s *Server) serveScan(ctx context.Context, read chainReader) (json.RawMessage, error) {
+	return s.serveChain(ctx, true, read)
+}
+
+// serveImmutable serves a read whose result no later block can change, provided that the node has the blocks that it names.
+func (s *Server) serveImmutable(ctx context.Context, read chainReader) (json.RawMessage, error) {
+	return s.serveChain(ctx, false, read)
+}
+
+// serveAtBlock serves a read whose result depends only on the block id.
+func (s *Server) serveAtBlock(ctx context.Context, id pinapi.BlockID, read chainReader) (json.RawMessage, error) {
+	return s.serveChain(ctx, isBlockTag(id), read)
 }
 
 // serveLookup is serveScan for a read of a few records, which needs no cancellation.

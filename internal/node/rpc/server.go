@@ -5,6 +5,7 @@
 //   - Every read goes through a snapshot, which hides the blocks above the certified height.
 //   - While the node is not current, only the methods that report its status answer. The others
 //     return a retryable error, never old state or "not found".
+//   - An answer that a later block can change needs a snapshot that a quorum confirmed after the request arrived.
 //   - Every read runs on a worker of one pool, which bounds the cores that reads take from execution.
 //     The status methods need no worker.
 //   - A large result is encoded only after its memory is reserved in the budget of package jsonrpc.
@@ -49,7 +50,7 @@ type Checkpoints interface {
 	Certified() *watch.Value[protocol.CertifiedCheckpoint]
 	FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error)
 	CheckCurrent() error
-	WaitForLease(ctx context.Context, minStart time.Time) error
+	WaitForConfirmation(ctx context.Context, arrivalTime time.Time) error
 	GetLeaseDuration() time.Duration
 	IsLagging() bool
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -19,6 +21,26 @@ import (
 type snapshot struct {
 	executed *execution.Chain
 	latest   protocol.Height
+	// isUnconfirmed is set if later blocks may have been final when the request arrived.
+	isUnconfirmed bool
+}
+
+// errUnconfirmed reports that a read of an unconfirmed snapshot depends on the absence of later blocks.
+var errUnconfirmed = errors.New("the read needs a confirmed snapshot")
+
+// checkConfirmed must precede each result that a later block can change.
+func (s snapshot) checkConfirmed() error {
+	if s.isUnconfirmed {
+		return errUnconfirmed
+	}
+	return nil
+}
+
+// isBlockTag reports whether a later block can change the block that id names.
+func isBlockTag(id pinapi.BlockID) bool {
+	_, isHeight := id.Height()
+	_, isHash := id.Hash()
+	return !isHeight && !isHash
 }
 
 // takeSnapshot must follow Checkpoints.CheckCurrent: in the other order, a height from before the
@@ -35,6 +57,9 @@ func (s snapshot) resolveHeight(id pinapi.BlockID) (protocol.Height, error) {
 		height, found, err := s.executed.GetHeightByHash(hash)
 		return height, s.checkVisible(height, found, err)
 	}
+	if err := s.checkConfirmed(); err != nil {
+		return 0, err
+	}
 	if id.IsSuperfinal() {
 		superfinal, _, err := s.getAnchorHeights()
 		return superfinal, err
@@ -45,7 +70,10 @@ func (s snapshot) resolveHeight(id pinapi.BlockID) (protocol.Height, error) {
 // checkVisible turns the results of a lookup in the executed chain into one error.
 func (s snapshot) checkVisible(height protocol.Height, found bool, err error) error {
 	if err == nil && (!found || height > s.latest) {
-		return errNullResult
+		return cmp.Or(s.checkConfirmed(), errNullResult)
+	}
+	if errors.Is(err, gaps.ErrMissing) {
+		return cmp.Or(s.checkConfirmed(), err)
 	}
 	return err
 }

@@ -21,7 +21,7 @@ import (
 
 // serveState replies with the result of read on the state after a block, by default the latest.
 func (s *Server) serveState(ctx context.Context, id *pinapi.BlockID, read func(context.Context, *execution.State) (any, error)) (json.RawMessage, error) {
-	return s.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+	return s.serveAtBlock(ctx, getOrZero(id), func(ctx context.Context, chain snapshot) (any, error) {
 		height, err := chain.resolveHeight(getOrZero(id))
 		if err != nil {
 			return nil, requireBlock(getOrZero(id), err)

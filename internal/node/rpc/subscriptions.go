@@ -80,7 +80,8 @@ func isPermanentReadError(err error) bool {
 func (s *Server) followChain(ctx context.Context, subscription *jsonrpc.Subscription, position *cursor) {
 	var readErr error
 	readNotifications := func(ctx context.Context) (encodings []json.RawMessage) {
-		_, readErr = s.serveScan(ctx, func(ctx context.Context, chain snapshot) (_ any, err error) {
+		_, readErr = s.serveImmutable(ctx, func(ctx context.Context, chain snapshot) (_ any, err error) {
+			chain.isUnconfirmed = false // A notification does not state that its block is the latest.
 			encodings, err = position.readChanges(ctx, chain, maxNotificationBytes)
 			return nil, err
 		})

@@ -1,0 +1,65 @@
+package rpc
+
+import (
+	"context"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/node/execution"
+)
+
+// listImmutableReads returns the parameters of each method whose result no block after block can change.
+func listImmutableReads(block *execution.Block) map[string][]any {
+	number := hexutil.Uint64(block.Height())
+	reads := listLookups(block)
+	maps.Copy(reads, listBlockReads(block))
+	maps.Copy(reads, map[string][]any{
+		"eth_getTransactionByHash": {block.Transactions()[0].Hash()},
+		"eth_getLogs":              {jsonObject{"fromBlock": "0x0", "toBlock": number}},
+		"pin_getHeaders":           {1, uint64(number)},
+	})
+	delete(reads, "pin_getFinality")
+	delete(reads, "eth_feeHistory")
+	return reads
+}
+
+// A node has its lease but no confirmation after a pause in which its clocks stopped.
+func TestUnconfirmedNodeAnswersOnlyImmutableReads(t *testing.T) {
+	node := startNode(t)
+	certified := node.commitBlock(node.signTransfer(0))
+	uncertified := node.executeBlock(node.signTransfer(0))
+	node.waitForConfirmation.Store(func(context.Context, time.Time) error { return context.DeadlineExceeded })
+
+	for method, parameters := range listImmutableReads(certified) {
+		require.NotNil(t, mustSucceed(node.callMethod(method, parameters...))(t), method)
+	}
+	sender := certified.Senders[0]
+	latestReads := map[string][]any{
+		"eth_blockNumber": nil, "eth_gasPrice": nil, "eth_maxPriorityFeePerGas": nil, "eth_newBlockFilter": nil, "pin_getPin": nil,
+		"eth_getBalance": {sender}, "eth_getTransactionCount": {sender, "pending"}, "eth_getBlockByNumber": {"superfinal", false},
+		"eth_getLogs": {jsonObject{"fromBlock": "0x0"}}, "pin_getFinality": {certified.Hash()}, "pin_getReorgs": {0, 1},
+		"debug_traceTransaction": {uncertified.Transactions()[0].Hash()},
+	}
+	for _, reads := range []map[string][]any{listImmutableReads(uncertified), latestReads} {
+		for method, parameters := range reads {
+			result, err := node.callMethod(method, parameters...)
+			require.True(t, client.IsSyncing(err), "%s returned %v and error %v", method, result, err)
+		}
+	}
+}
+
+func TestReadSeesTheBlocksThatItsConfirmationAwaited(t *testing.T) {
+	node := startNode(t)
+	for _, method := range []string{"eth_getTransactionReceipt", "eth_getTransactionByHash"} {
+		transaction := node.signTransfer(0)
+		block := node.executeBlock(transaction)
+		node.waitForConfirmation.Store(func(context.Context, time.Time) error { node.certifyBlock(block); return nil })
+		result := mustSucceed(node.callMethod(method, transaction.Hash()))(t)
+		require.Subset(t, result, map[string]any{"blockHash": block.Hash().Hex()}, method)
+	}
+}
