@@ -50,7 +50,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A few megabytes of transactions made a follower refuse all requests](bug-follower-relay-burst.md)
 - [A follower ignored its healthy upstream validators](bug-follower-upstreams.md)
 - [The fourth Byzantine leader in a row could censor](bug-fourth-leader-censors.md)
-- [Open: a node serves old state after a pause in which both clocks stop](bug-frozen-clocks-keep-lease.md)
+- [A follower with a slow clock refused a transaction on the state of a lagging upstream](bug-follower-refuses-on-old-state.md)
+- [A node served old state after a pause in which both clocks stopped](bug-frozen-clocks-keep-lease.md)
 - [Full blocks did not count as full with a low gas limit or a long interval](bug-full-blocks-not-recognized.md)
 - [A genesis time in the future throttled the chain](bug-future-genesis-time.md)
 - [A signature with a high S blocked a payout for good](bug-high-s-signature.md)
@@ -103,6 +104,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Calls at orphaned pins failed for good](bug-orphaned-views-lost.md)
 - [A node refused a light load as an overload during an outage](bug-outage-refusals-after-congestion.md)
 - [A custodian without its state missed old payments](bug-partial-payout-list.md)
+- [A partly synced regtest peer passed for current](bug-partly-synced-regtest-peer.md)
 - [The pin stayed on the dead branch after a reorg of over 32,768 blocks](bug-pin-frozen-after-deep-reorg.md)
 - [The pin never moved with a pin_lag of 1024](bug-pin-lag-1024.md)
 - [Disk replacements lost the bodies that a later reorg orphaned](bug-pinned-bodies-not-backfilled.md)
