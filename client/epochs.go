@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -57,32 +59,61 @@ func (c *Client) verifyReceipt(ctx context.Context, firstEpoch quorum.Epoch, tra
 		if err := c.fetchEpochs(ctx, trust, proof.Epoch+1); err != nil {
 			return nil, err
 		}
-		if err := c.checkAncestry(ctx, receipt, trust.network.Epochs.List()[proof.Epoch+1].ParentCheckpoint.Checkpoint); err != nil {
+		if err := c.checkAncestry(ctx, &trust.ancestors, receipt, trust.network.Epochs.List()[proof.Epoch+1].ParentCheckpoint.Checkpoint); err != nil {
 			return nil, err
 		}
 	}
 	return receipt, nil
 }
 
+// ancestorCache holds every pinapi.MaxPageLength-th verified ancestor of the last block of an epoch. So a
+// check that times out is continued by the next one, at any node, and a repeated check downloads one page.
+type ancestorCache struct {
+	// hashes maps an ancestorKey to a common.Hash.
+	hashes sync.Map
+}
+
+type ancestorKey struct{ lastHeight, height uint64 }
+
+// findLowestAncestor continues from the ancestor with key and hash, and returns the lowest cached one at or above minHeight.
+func (a *ancestorCache) findLowestAncestor(key ancestorKey, hash common.Hash, minHeight uint64) (ancestorKey, common.Hash) {
+	for ; key.height >= minHeight+pinapi.MaxPageLength; key.height -= pinapi.MaxPageLength {
+		lower, isCached := a.hashes.Load(ancestorKey{key.lastHeight, key.height - pinapi.MaxPageLength})
+		if !isCached {
+			break
+		}
+		hash = lower.(common.Hash)
+	}
+	return key, hash
+}
+
 // checkAncestry checks that the parent hashes lead from last to the block of receipt.
-func (c *Client) checkAncestry(ctx context.Context, receipt *types.Receipt, last protocol.Checkpoint) error {
-	height, hash := receipt.BlockNumber.Uint64(), receipt.BlockHash
-	for isLinked := true; isLinked && height < uint64(last.Height); {
-		headers, err := c.GetHeaders(ctx, height+1, min(uint64(last.Height)-height, pinapi.MaxPageLength))
+func (c *Client) checkAncestry(ctx context.Context, cache *ancestorCache, receipt *types.Receipt, last protocol.Checkpoint) error {
+	errUnlinked := fmt.Errorf("%w: its block %d is no ancestor of block %d, which ends their epoch", ErrRetiredEpoch, receipt.BlockNumber, last.Height)
+	receiptHeight, key, hash := receipt.BlockNumber.Uint64(), ancestorKey{uint64(last.Height), uint64(last.Height)}, last.BlockHash
+	for {
+		if key, hash = cache.findLowestAncestor(key, hash, receiptHeight); hash == receipt.BlockHash {
+			return nil
+		} else if key.height <= receiptHeight {
+			return errUnlinked
+		}
+		count := min(key.height-receiptHeight, pinapi.MaxPageLength)
+		headers, err := c.GetHeaders(ctx, key.height-count+1, count)
 		if err != nil {
 			return err
+		} else if uint64(len(headers)) != count {
+			return errUnlinked
 		}
-		isLinked = len(headers) > 0
-		for _, header := range headers {
-			if isLinked = isLinked && header.ParentHash == hash; isLinked {
-				height, hash = height+1, header.Hash()
+		for _, header := range slices.Backward(headers) {
+			if header.Hash() != hash {
+				return errUnlinked
 			}
+			hash = header.ParentHash
+		}
+		if key.height -= count; count == pinapi.MaxPageLength {
+			cache.hashes.Store(key, hash)
 		}
 	}
-	if hash != last.BlockHash {
-		return fmt.Errorf("%w: its block %d is no ancestor of block %d, which ends their epoch", ErrRetiredEpoch, receipt.BlockNumber, last.Height)
-	}
-	return nil
 }
 
 // addEpochEnds makes a node's proof verifiable with the genesis file alone.

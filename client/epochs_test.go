@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
@@ -28,10 +29,12 @@ type epochNode struct {
 func (n epochNode) GetReceiptProof(common.Hash) []byte               { return n.proof }
 func (n epochNode) SendRawTransactionWithProof(hexutil.Bytes) []byte { return n.proof }
 
-func (n epochNode) GetHeaders(_, _ uint64) []hexutil.Bytes {
+func (n epochNode) GetHeaders(firstHeight, count uint64) []hexutil.Bytes {
 	encodings := []hexutil.Bytes{}
 	for _, header := range n.headers {
-		encodings = append(encodings, protocol.MustEncodeRLP(header))
+		if height := header.Number.Uint64(); height >= firstHeight && height < firstHeight+count {
+			encodings = append(encodings, protocol.MustEncodeRLP(header))
+		}
 	}
 	if n.servedHeaderCount != nil {
 		n.servedHeaderCount.Add(int64(len(encodings)))
@@ -113,6 +116,24 @@ func TestResendOfAnEarlierEpochDoesNotDownloadEveryLaterHeader(t *testing.T) {
 	knownbug.ExpectFailure(t, "downloaded headers", func(t testing.TB) {
 		require.Less(t, node.servedHeaderCount.Load(), int64(laterBlockCount/2), "downloaded headers")
 	})
+}
+
+func TestResendOfAnEarlierEpochContinuesAnInterruptedDownload(t *testing.T) {
+	const laterBlockCount = 3*pinapi.MaxPageLength + 5
+	genesis := protocoltest.NewFixture(t, 4)
+	block, proof := proveBlock(t, genesis, 7)
+	headers, verifier := block.BuildHeaders(laterBlockCount), newVerifier(genesis.Network)
+	epochs := []*protocol.Network{genesis.Network, endEpochAtHeader(t, genesis, headers[laterBlockCount])}
+	require.NoError(t, verifier.TrustCheckpoint(protocol.EncodeTrustedCheckpoint(epochs)))
+	// Each node serves one page, and only the last attempt completes.
+	for end := len(headers); end > 0; end -= pinapi.MaxPageLength {
+		node := epochNode{proof: proof, headers: headers[max(0, end-pinapi.MaxPageLength):end]}
+		_, err := node.dialClient(t, verifier).SendTransactionVerified(t.Context(), block.Transactions[0])
+		require.Equal(t, end < pinapi.MaxPageLength, err == nil, "headers below index %d: %v", end, err)
+	}
+	_, forgedProof := proveBlock(t, genesis, 12)
+	_, err := epochNode{proof: forgedProof, headers: headers}.dialClient(t, verifier).SendTransactionVerified(t.Context(), block.Transactions[0])
+	require.ErrorIs(t, err, ErrRetiredEpoch, "the cache has the hash of block 12")
 }
 
 func TestRetiredKeysForgeNoReceiptForAClientWithACheckpoint(t *testing.T) {

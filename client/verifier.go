@@ -25,13 +25,14 @@ type Verifier struct {
 // trustState is what a Verifier has derived from its genesis file or last checkpoint.
 type trustState struct {
 	// network is the first epoch whose signatures suffice for a receipt.
-	network *protocol.Network
-	proofs  *receiptproof.Verifier
+	network   *protocol.Network
+	proofs    *receiptproof.Verifier
+	ancestors ancestorCache
 }
 
 func newVerifier(network *protocol.Network) *Verifier {
 	verifier := &Verifier{network: network}
-	verifier.trust.Store(&trustState{network, receiptproof.NewVerifier(network)})
+	verifier.trust.Store(&trustState{network: network, proofs: receiptproof.NewVerifier(network)})
 	return verifier
 }
 
@@ -53,7 +54,7 @@ func (v *Verifier) CopyAtGenesis() *Verifier { return newVerifier(v.network.Copy
 func (v *Verifier) TrustCheckpoint(checkpoint []byte) error {
 	network, err := v.network.DecodeTrustedCheckpoint(checkpoint)
 	if err == nil {
-		v.trust.Store(&trustState{network, receiptproof.NewVerifier(network)})
+		v.trust.Store(&trustState{network: network, proofs: receiptproof.NewVerifier(network)})
 	}
 	return err
 }

@@ -10,12 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // dialPipe returns the client end of an in-memory WebSocket, and runs serve on the other end.
@@ -93,26 +90,28 @@ func (c lateWriteConn) Write(data []byte) (int, error) {
 
 func TestCallEndsIfItsConnectionFailsBeforeItsWriteReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		clientEnd, relayEnd := net.Pipe()
-		go runRelay(relayEnd, dialPipe(t, func(connection *websocket.Conn) {
-			for range 2 {
-				_, _, _ = connection.ReadMessage()
-			}
-		}))
-		stream := lateWriteConn{clientEnd, new(atomic.Bool), make(chan struct{})}
-		dialer := websocket.Dialer{NetDial: func(_, _ string) (net.Conn, error) { return stream, nil }}
-		connection, err := rpc.DialOptions(t.Context(), "ws://relay.invalid", rpc.WithWebsocketDialer(dialer))
+		isDelayed, release, dialCount := new(atomic.Bool), make(chan struct{}), 0
+		connection, err := dialRelay(t.Context(), func() (net.Conn, net.Conn) {
+			clientEnd, relayEnd := net.Pipe()
+			return lateWriteConn{clientEnd, isDelayed, release}, relayEnd
+		}, func(context.Context) (*websocket.Conn, error) {
+			dialCount++
+			return dialPipe(t, func(connection *websocket.Conn) {
+				_, request, _ := connection.ReadMessage()
+				assert.Contains(t, string(request), "eth_blockNumber")
+			}), nil
+		})
 		require.NoError(t, err)
 		defer connection.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		go func() { // This call returns when the client has handled the failure.
-			defer close(stream.release)
-			assert.True(t, IsRetryable(connection.CallContext(t.Context(), nil, "eth_chainId")))
-		}()
-		synctest.Wait()
-		stream.isDelayed.Store(true)
-		require.Error(t, connection.CallContext(ctx, nil, "eth_blockNumber"))
-		knownbug.ExpectFailure(t, "context deadline exceeded", func(t testing.TB) { require.NoError(t, ctx.Err()) })
+		isDelayed.Store(true)
+		time.AfterFunc(5*time.Second, func() { close(release) })
+		for index := range 2 {
+			err = connection.CallContext(ctx, nil, "eth_blockNumber")
+			require.NoError(t, ctx.Err())
+			require.True(t, IsRetryable(err), "%v", err)
+			require.Equal(t, index+1, dialCount)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,23 +15,44 @@ import (
 	"github.com/gorilla/websocket"
 )
 
+// barrierMethod names a notification that the client sends to its own relay, and that no node receives.
+//
+// If a read fails, go-ethereum's client fails every pending call except one that it is still sending. That call
+// would hang if its write had succeeded. Sends are serial, so a relay reports a failure only after it has read a barrier,
+// and then reads nothing. Every earlier call thus fails, and every later one is sent on a new connection.
+const barrierMethod = "relay_barrier"
+
+// relayPongTimeout is below the 30 s of go-ethereum's client, so that a barrier also precedes this failure.
+const relayPongTimeout = 29 * time.Second
+
 // dialThroughRelay returns go-ethereum's client for the WebSocket at address. That client has no hook between receiving
 // a message and decoding it, so each of its connections is a pipe to a relay that applies checkReply.
 func dialThroughRelay(ctx context.Context, address url.URL) (*rpc.Client, error) {
+	return dialRelay(ctx, net.Pipe, func(ctx context.Context) (*websocket.Conn, error) { return openWebSocket(ctx, address) })
+}
+
+func dialRelay(ctx context.Context, newPipe func() (net.Conn, net.Conn), openRemote func(context.Context) (*websocket.Conn, error)) (connection *rpc.Client, _ error) {
+	dialed := make(chan struct{})
+	defer close(dialed)
+	sendBarrier := func(ctx context.Context) {
+		if <-dialed; connection != nil {
+			_ = connection.Notify(ctx, barrierMethod) // It fails only if the pipe is closed or ctx has ended.
+		}
+	}
 	dialer := websocket.Dialer{ReadBufferSize: socketReadBufferBytes, NetDialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		remote, err := openWebSocket(ctx, address)
+		remote, err := openRemote(ctx)
 		if err != nil {
 			return nil, err
 		}
-		clientEnd, relayEnd := net.Pipe()
-		go runRelay(relayEnd, remote)
+		clientEnd, relayEnd := newPipe()
+		go runRelay(relayEnd, remote, sendBarrier)
 		return clientEnd, nil
 	}}
 	return rpc.DialOptions(ctx, "ws://relay.invalid", rpc.WithWebsocketDialer(dialer), rpc.WithWebsocketMessageSizeLimit(maxReplyBytes))
 }
 
 // runRelay accepts a WebSocket on pipe and connects it to remote, until either fails. It closes both.
-func runRelay(pipe net.Conn, remote *websocket.Conn) {
+func runRelay(pipe net.Conn, remote *websocket.Conn, sendBarrier func(context.Context)) {
 	defer pipe.Close()
 	defer remote.Close()
 	buffers := bufio.NewReadWriter(bufio.NewReader(pipe), bufio.NewWriter(pipe))
@@ -44,35 +66,67 @@ func runRelay(pipe net.Conn, remote *websocket.Conn) {
 		return
 	}
 	// The client's pings must detect a dead node, so the relay does not answer them itself.
-	local.SetPingHandler(func(data string) error { return writeControl(remote, websocket.PingMessage, []byte(data)) })
-	remote.SetPongHandler(func(data string) error { return writeControl(local, websocket.PongMessage, []byte(data)) })
+	local.SetPingHandler(func(data string) error {
+		if remote.NetConn().SetReadDeadline(time.Now().Add(relayPongTimeout)) != nil || writeControl(remote, websocket.PingMessage, []byte(data)) != nil {
+			_ = remote.Close()
+		}
+		return nil
+	})
+	remote.SetPongHandler(func(data string) error {
+		return errors.Join(remote.SetReadDeadline(time.Time{}), writeControl(local, websocket.PongMessage, []byte(data)))
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	failures := make(chan error, 1)
 	go func() {
-		defer remote.Close()
-		relayMessages(local, remote, func([]byte) error { return remote.SetWriteDeadline(time.Now().Add(socketWriteTimeout)) })
+		failures <- relayReplies(remote, local)
+		_ = remote.Close()
+		if ctx.Err() == nil {
+			sendBarrier(ctx)
+		}
 	}()
-	relayMessages(remote, local, checkReply)
+	for {
+		messageType, message, err := local.ReadMessage()
+		switch {
+		case err != nil:
+			cancel()
+			writeClosure(remote, err)
+			return
+		case string(bytes.TrimSpace(message)) != `{"jsonrpc":"2.0","method":"`+barrierMethod+`"}`:
+			if remote.SetWriteDeadline(time.Now().Add(socketWriteTimeout)) != nil || remote.WriteMessage(messageType, message) != nil {
+				_ = remote.Close() // relayReplies then fails.
+			}
+		case len(failures) > 0:
+			cancel()
+			writeClosure(local, <-failures)
+			return
+		}
+	}
 }
 
-// relayMessages calls prepareWrite before it writes a message. After the first failure, it sends the cause in a close message.
-func relayMessages(source, destination *websocket.Conn, prepareWrite func(message []byte) error) {
+// relayReplies returns the first failure.
+func relayReplies(remote, local *websocket.Conn) error {
 	for {
-		messageType, message, err := source.ReadMessage()
+		messageType, message, err := remote.ReadMessage()
 		if err == nil {
-			err = prepareWrite(message)
-		}
-		if err == nil {
-			err = destination.WriteMessage(messageType, message)
+			err = checkReply(message)
 		}
 		if err == nil {
-			continue
+			err = local.WriteMessage(messageType, message)
 		}
-		code := websocket.CloseInternalServerErr
-		if closure, isClosure := errors.AsType[*websocket.CloseError](err); isClosure && closure.Code != websocket.CloseAbnormalClosure {
-			code, err = closure.Code, errors.New(closure.Text)
+		if err != nil {
+			return err
 		}
-		_ = writeControl(destination, websocket.CloseMessage, websocket.FormatCloseMessage(code, fmt.Sprintf("%.120s", err)))
-		return
 	}
+}
+
+// writeClosure sends cause in a close message.
+func writeClosure(connection *websocket.Conn, cause error) {
+	code := websocket.CloseInternalServerErr
+	if closure, isClosure := errors.AsType[*websocket.CloseError](cause); isClosure && closure.Code != websocket.CloseAbnormalClosure {
+		code, cause = closure.Code, errors.New(closure.Text)
+	}
+	_ = writeControl(connection, websocket.CloseMessage, websocket.FormatCloseMessage(code, fmt.Sprintf("%.120s", cause)))
 }
 
 func writeControl(connection *websocket.Conn, messageType int, data []byte) error {
