@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -108,6 +109,18 @@ func (m memberNode) SuggestGasTipCap(ctx context.Context) (*big.Int, error) {
 func (m memberNode) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
 	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]types.Log, error) {
 		return c.FilterLogs(ctx, query)
+	})
+}
+
+func (m memberNode) BlockReceipts(ctx context.Context, block rpc.BlockNumberOrHash) ([]*types.Receipt, error) {
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]*types.Receipt, error) {
+		return c.BlockReceipts(ctx, block)
+	})
+}
+
+func (m memberNode) GetHeaders(ctx context.Context, firstHeight, count uint64) ([]*types.Header, error) {
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]*types.Header, error) {
+		return c.GetHeaders(ctx, firstHeight, count)
 	})
 }
 

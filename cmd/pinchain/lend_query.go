@@ -165,7 +165,7 @@ func (s *lendSession) printPayouts(ctx context.Context, _ []string) error {
 
 func (s *lendSession) printPayout(index uint64, payout *contracts.PayoutView) {
 	s.printField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, recorded in block %d", lend.PayoutStatus(payout.Status), payout.LocalHeight))
-	if lend.PayoutStatus(payout.Status) == lend.PayoutUnpayable {
+	if lend.PayoutStatus(payout.Status).HasOrphanedBlock() {
 		s.printField("caution", "a reorg removed the output's block; it is unpaid only if `lend reconcile` says orphaned")
 	}
 	s.printDeposit(payout.Deposit)

@@ -42,11 +42,11 @@ func (s *spendSearch) close() {
 	}
 }
 
-// listPayouts returns the payouts from startIndex on, with each UNPAYABLE checked against the external chain.
+// listPayouts returns the payouts from startIndex on, with each UNPAYABLE and UNPROVEN checked against the external chain.
 func (s *lendSession) listPayouts(ctx context.Context, startIndex uint64) (payouts []*contracts.PayoutView, _ error) {
 	var unpayable []*contracts.PayoutView
 	if err := s.reader.VisitPayouts(ctx, startIndex, func(_ uint64, payout contracts.PayoutView) {
-		if payouts = append(payouts, &payout); lend.PayoutStatus(payout.Status) == lend.PayoutUnpayable {
+		if payouts = append(payouts, &payout); lend.PayoutStatus(payout.Status).HasOrphanedBlock() {
 			unpayable = append(unpayable, &payout)
 		}
 	}); err != nil {

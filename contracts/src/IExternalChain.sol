@@ -96,6 +96,14 @@ interface IExternalChain {
 
     function getPin() external view returns (Pin memory);
 
+    /// @notice When the pin recovered from its last stall, which is a time of over `maxAge` seconds between two moves.
+    /// It has caught up once the time in its header is not before the end of that stall. Needs rules version 3.
+    /// @return The `block.timestamp` of that move; `type(uint64).max` until then, and 0 if there was no stall.
+    function getPinCaughtUpAt(uint64 maxAge) external view returns (uint64);
+
+    /// @notice The number of blocks for which a spent output stays visible. Needs rules version 3.
+    function getSpentWindow() external view returns (uint32);
+
     /// @notice Reverts if `height` is above the pin.
     /// @return blockHash The hash of the pinned chain's block at `height`.
     /// @return header Its 80-byte header.

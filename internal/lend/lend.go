@@ -59,11 +59,16 @@ const (
 	PayoutPayable
 	PayoutPaid
 	PayoutUnpayable
+	PayoutUnproven
 )
 
 func (s PayoutStatus) String() string {
-	return formatEnum(uint8(s), "pending", "payable", "paid", "unpayable")
+	return formatEnum(uint8(s), "pending", "payable", "paid", "unpayable", "unproven")
 }
+
+// HasOrphanedBlock reports whether a reorg removed the block in which the contract last saw the output. Below
+// version 3, the contract reports PayoutUnpayable in place of PayoutUnproven.
+func (s PayoutStatus) HasOrphanedBlock() bool { return s == PayoutUnpayable || s == PayoutUnproven }
 
 func formatEnum(value uint8, names ...string) string {
 	if int(value) >= len(names) {

@@ -58,5 +58,5 @@ func TestScanTellsAMovedAndPaidPayoutFromAnOrphanedOne(t *testing.T) {
 	require.NoError(t, err)
 	scanner := locate.SpendScanner{Reader: f.operator.Reader, Chain: followertest.StartFollower(t, f.External, f.Pin).Follower}
 	require.NoError(t, scanner.CorrectStatuses(t.Context(), &payouts[0], &payouts[1]))
-	require.Equal(t, []uint8{uint8(lend.PayoutPaid), uint8(lend.PayoutUnpayable)}, []uint8{payouts[0].Status, payouts[1].Status})
+	require.Equal(t, []uint8{uint8(lend.PayoutPaid), uint8(lend.PayoutUnproven)}, []uint8{payouts[0].Status, payouts[1].Status})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client"
 )
@@ -49,6 +50,18 @@ func (g *NodeGroup) SuggestGasTipCap(ctx context.Context) (*big.Int, error) {
 // FilterLogs implements Node.
 func (g *NodeGroup) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
 	return QueryAnyNode(ctx, g, func(ctx context.Context, node Node) ([]types.Log, error) { return node.FilterLogs(ctx, query) })
+}
+
+// BlockReceipts implements Node.
+func (g *NodeGroup) BlockReceipts(ctx context.Context, block rpc.BlockNumberOrHash) ([]*types.Receipt, error) {
+	return QueryAnyNode(ctx, g, func(ctx context.Context, node Node) ([]*types.Receipt, error) { return node.BlockReceipts(ctx, block) })
+}
+
+// GetHeaders implements Node.
+func (g *NodeGroup) GetHeaders(ctx context.Context, firstHeight, count uint64) ([]*types.Header, error) {
+	return QueryAnyNode(ctx, g, func(ctx context.Context, node Node) ([]*types.Header, error) {
+		return node.GetHeaders(ctx, firstHeight, count)
+	})
 }
 
 // GetVerifiedReceipt implements Node.

@@ -16,11 +16,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 const falseNonceOffset, falseBaseFee = 1000, 1e15
@@ -211,16 +211,46 @@ func TestUpgradeOfAContractThatListsItsAccountsNeedsNoSecondNode(t *testing.T) {
 func TestRepeatedUpgradeListsAnOmittedAccount(t *testing.T) {
 	f := newVersionFixture(t, lendtest.DeployReleased)
 	f.creditDeposits(coin)
-	f.requireSuccess(lend.NewClient(member{Node: f.Node, mutex: new(sync.Mutex), omitsLogs: true}, f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context()))
+	f.PruneHistory()
+	f.requireSuccess(f.operator.UpgradeContract(t.Context(), f.thirdParty.Address()))
+	f.requireAccounts(f.thirdParty.Address())
 	f.requireSuccess(f.operator.UpgradeContract(t.Context(), f.borrower.Address()))
-	f.requireAccounts(f.borrower.Address())
+	f.requireAccounts(f.thirdParty.Address(), f.borrower.Address())
+}
+
+// creditHider forges the header or the receipts of the block at height.
+type creditHider struct {
+	lend.Node
+	height      uint64
+	clearsBloom bool
+	receipts    []*types.Receipt
+}
+
+func (n creditHider) GetHeaders(ctx context.Context, firstHeight, count uint64) ([]*types.Header, error) {
+	headers, err := n.Node.GetHeaders(ctx, firstHeight, count)
+	if index := n.height - firstHeight; n.clearsBloom {
+		headers[index] = types.CopyHeader(headers[index])
+		headers[index].Bloom = types.Bloom{}
+	}
+	return headers, err
+}
+
+func (n creditHider) BlockReceipts(ctx context.Context, block rpc.BlockNumberOrHash) ([]*types.Receipt, error) {
+	if height, _ := block.Number(); uint64(height) == n.height {
+		return n.receipts, nil
+	}
+	return n.Node.BlockReceipts(ctx, block)
 }
 
 func TestOnlyNodeCannotOmitAnAccountFromAnUpgrade(t *testing.T) {
 	f := newVersionFixture(t, lendtest.DeployReleased)
 	f.creditDeposits(coin)
-	f.requireSuccess(lend.NewClient(member{Node: f.Node, mutex: new(sync.Mutex), omitsLogs: true}, f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context()))
-	positions, err := lend.NewBook(nil).ListPositions(t.Context(), f.operator.Reader, 0)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "but has 0", func(t testing.TB) { require.Len(t, positions, 1) })
+	node, height := member{Node: f.Node, mutex: new(sync.Mutex), omitsLogs: true}, uint64(f.GetHeadPayload().Height)
+	for _, liar := range []creditHider{{clearsBloom: true}, {}, {receipts: []*types.Receipt{nil}}, {receipts: []*types.Receipt{{Type: 99}}}} {
+		liar.Node, liar.height = node, height
+		_, err := lend.NewClient(liar, f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context())
+		require.ErrorContains(t, err, "must be repeated: the node's")
+	}
+	f.requireSuccess(lend.NewClient(node, f.deployment, f.Accounts[0].Key).UpgradeContract(t.Context()))
+	f.requireAccounts(f.borrower.Address())
 }

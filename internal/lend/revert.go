@@ -57,6 +57,7 @@ func isOutOfGas(err error) bool {
 var reasonTemplates = map[string]string{
 	"AccessControlUnauthorizedAccount": "account $account does not have the $neededRole role",
 	"AlreadyCredited":                  "the output was already credited to $account",
+	"ClaimRequired":                    "output ID $creditedOutputId, of another version of the same payment, has the credit: `lend claim` moves it to this output",
 	"DebtLimitExceeded":                "a debt of $debt would exceed the loan-to-value limit of $debtLimit",
 	"DepositNotSpendable":              "the deposit is spent, orphaned or not deep enough at the pin",
 	"DepositTooSmall":                  "the output's value of $value is below the minimum of $minValue",
@@ -73,6 +74,7 @@ var reasonTemplates = map[string]string{
 	"InvalidMerkleProof":               "the pinned block at that height does not contain the output's transaction",
 	"InvalidMigrationFee":              "the fee of $feeValue must be above 0 and at most a tenth of the deposit, $maxValue",
 	"KeyRetired":                       "custodian key version $keyVersion is retired, and its addresses are no longer credited",
+	"LiquidationGracePeriod":           "the pin was stale, and borrowers have another $remainingSeconds s to claim their deposits",
 	"NoDebt":                           "account $account has no debt",
 	"NotDepositOwner":                  "the deposit belongs to $owner",
 	"OutputNotFound":                   "output $txid:$vout is not on the pinned chain: the pin has not reached it, it does not exist, or it was spent long ago",
@@ -80,6 +82,7 @@ var reasonTemplates = map[string]string{
 	"OutputSpent":                      "the output was spent at external height $spentHeight",
 	"OwnableUnauthorizedAccount":       "account $account does not own the token",
 	"ParametersChanged":                "another transaction changed the parameters meanwhile: repeat the command",
+	"PinCatchingUp":                    "the pin was stale, and has not yet reached a block that was mined since then",
 	"PositionFull":                     "the position of $account is full: only its owner can claim, and a deposit that enters must count more than the smallest one",
 	"PositionHealthy":                  "the debt of $debt does not exceed the liquidation threshold of $liquidationThreshold",
 	"PositionLiquidatable":             "after the fee, the debt of $account would exceed the liquidation threshold",

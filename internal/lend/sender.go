@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
@@ -37,7 +38,9 @@ type Node interface {
 	ethereum.ContractCaller
 	ethereum.GasEstimator
 	ethereum.GasPricer1559
+	BlockReceipts(ctx context.Context, block rpc.BlockNumberOrHash) ([]*types.Receipt, error)
 	FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error)
+	GetHeaders(ctx context.Context, firstHeight, count uint64) ([]*types.Header, error)
 	GetVerifiedReceipt(ctx context.Context, transactionHash common.Hash) (*types.Receipt, error)
 	HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error)
 	PendingNonceAt(ctx context.Context, account common.Address) (uint64, error)

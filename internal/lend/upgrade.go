@@ -30,17 +30,21 @@ func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Ad
 	if receipt, err = c.sendToLend(ctx, lendBinding.PackUpgradeToAndCall(receipt.ContractAddress, nil)); err != nil {
 		return nil, err
 	}
-	if err := c.completeUpgrade(ctx, knownAccounts); err != nil {
+	if err := c.completeUpgrade(ctx, receipt, knownAccounts); err != nil {
 		return nil, fmt.Errorf("the upgrade is incomplete, and must be repeated: %w", err)
 	}
 	return receipt, nil
 }
 
-// completeUpgrade lists, after version 1, the union of the nodes' accounts, so that none can omit one.
-func (c *Client) completeUpgrade(ctx context.Context, knownAccounts []common.Address) error {
+// completeUpgrade lists, after version 1, the union of the nodes' accounts, so that none can omit one. A single node
+// must prove its list up to the block of receipt, which replaced the code.
+func (c *Client) completeUpgrade(ctx context.Context, receipt *types.Receipt, knownAccounts []common.Address) error {
 	var lists [][]common.Address
 	err := c.NewVerifiedReader().CheckCurrentVersion(ctx)
-	if errors.Is(err, ErrUpgradeRequired) {
+	if errors.Is(err, ErrUpgradeRequired) && toGroup(c.node).countToleratedLiars() == 0 {
+		lists = make([][]common.Address, 1)
+		lists[0], err = c.proveCreditedAccounts(ctx, receipt, len(knownAccounts) > 0)
+	} else if errors.Is(err, ErrUpgradeRequired) {
 		lists, err = CollectCurrentAnswers(ctx, c, func(ctx context.Context, r *Reader) ([]common.Address, error) {
 			return r.listCreditedAccounts(ctx, len(knownAccounts) > 0)
 		})

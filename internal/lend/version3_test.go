@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -16,7 +17,6 @@ import (
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestUpgradeOfVersion2KeepsLoansMigrationsAndSettings(t *testing.T) {
@@ -72,6 +72,8 @@ func TestStalePinRefusesLiquidations(t *testing.T) {
 	f.AdvanceTime(time.Minute)
 	f.requireRevert("StalePin")(f.liquidateDeposit(id))
 	f.MineBlocks(1)
+	f.requireRevert("LiquidationGracePeriod")(f.liquidateDeposit(id))
+	f.AdvanceTime(5 * time.Second)
 	f.requireSuccess(f.liquidateDeposit(id))
 }
 
@@ -181,24 +183,55 @@ func TestConfirmedMigrationsDoNotAddToTheCostOfARecheck(t *testing.T) {
 	require.Equal(t, gasUses[0], gasUses[2])
 }
 
-func TestMovedPayoutReadsPaidAfterTheSpentWindowWithoutAProof(t *testing.T) {
+func TestMovedAndPaidPayoutNeverReadsUnpayable(t *testing.T) {
 	f := newFixture(t)
-	deposit := f.creditDeposits(coin)
-	f.requireSuccess(f.borrower.RequestRelease(t.Context(), deposit.getID(0), payeeScript))
-	f.reorganizeChain(deposit.parent)
-	f.MineBlocks(lendtest.SpentWindow+1, deposit.MsgTx, deposit.newSpend(0))
-	payout, err := f.operator.GetPayout(t.Context(), deposit.getID(0))
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "unpayable", func(t testing.TB) { require.Equal(t, "paid", lend.PayoutStatus(payout.Status).String()) })
+	moved, orphaned := f.creditDeposits(coin), f.creditDeposits(coin)
+	for _, deposit := range []payment{moved, orphaned} {
+		f.requireSuccess(f.borrower.RequestRelease(t.Context(), deposit.getID(0), payeeScript))
+	}
+	f.reorganizeChain(moved.parent, moved.MsgTx, moved.newSpend(0))
+	block := f.Pin.Ancestor(moved.parent.Ref.Height + 1)
+	for ; f.Pin.Ref.Height < block.Ref.Height+lendtest.SpentWindow; f.MineBlocks(1) {
+		f.requirePayout(lend.PayoutPaid, moved.getID(0))
+		f.requirePayout(lend.PayoutUnpayable, orphaned.getID(0))
+	}
+	for range 2 {
+		f.requirePayout(lend.PayoutUnproven, moved.getID(0))
+		f.requirePayout(lend.PayoutUnproven, orphaned.getID(0))
+		f.reorganizeChain(f.Pin.Parent)
+	}
+	f.requireSuccess(f.thirdParty.ProvePayout(t.Context(), moved.getID(0), block.Ref.Height, btcutil.NewBlock(block.MsgBlock), 1))
+
+	recent := f.creditDeposits(coin)
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), recent.getID(0), payeeScript))
+	f.reorganizeChain(recent.parent)
+	var statuses []lend.PayoutStatus
+	require.NoError(t, f.operator.VisitPayouts(t.Context(), 0, func(_ uint64, payout contracts.PayoutView) {
+		statuses = append(statuses, lend.PayoutStatus(payout.Status))
+	}))
+	require.Equal(t, []lend.PayoutStatus{lend.PayoutPaid, lend.PayoutUnproven, lend.PayoutUnpayable}, statuses)
 }
 
-func TestPinThatCatchesUpIsStale(t *testing.T) {
+func TestBorrowerClaimsADepositOfAnOutageBeforeLiquidationsResume(t *testing.T) {
 	f := newFixture(t)
-	f.creditDeposits(coin)
-	minedBeforeTheOutage := f.External.MineBlock(f.Pin)
+	id := f.creditDeposits(coin).getID(0)
+	f.requireSuccess(f.borrowTokens(35_000))
+	deposit := f.newPayment(coin)
+	firstStep := f.External.MineEmptyBlocks(f.Pin, 32)
+	secondStep := f.External.MineBlock(firstStep, deposit.MsgTx)
 	f.AdvanceTime(24 * time.Hour)
-	f.ExecuteBlock(minedBeforeTheOutage)
-	f.requireSuccess(f.operator.SetPrice(t.Context(), lend.NewAmount(50_000)))
-	_, err := f.borrower.Borrow(t.Context(), lend.NewAmount(1))
-	knownbug.ExpectFailure(t, "got nil", func(t testing.TB) { require.ErrorContains(t, err, "StalePin") })
+	f.setPrice(43_000)
+	for _, f.Pin = range secondStep.ListBlocksAbove(firstStep.Ref.Height - 1) {
+		f.ExecuteBlock(f.Pin)
+		f.AdvanceTime(20 * time.Second)
+		f.requireRevert("PinCatchingUp")(f.liquidateDeposit(id))
+		f.requireRevert("PinCatchingUp")(f.borrowTokens(1))
+		f.requireRevert("PinCatchingUp")(f.borrower.RequestRelease(t.Context(), id, payeeScript))
+	}
+	f.MineBlocks(lend.MinConfirmations)
+	f.requireRevert("LiquidationGracePeriod")(f.liquidateDeposit(id))
+	f.requireSuccess(f.claimDeposit(f.borrower, deposit.getOutpoint(0)))
+	f.requireSuccess(f.borrowTokens(1))
+	f.AdvanceTime(3 * time.Second)
+	f.requireRevert("PositionHealthy")(f.liquidateDeposit(id))
 }

@@ -31,6 +31,9 @@ type Rules struct {
 	RejectsPrecompileValue bool
 	// ArchivesBlockHashes keeps the hashes that leave the EIP-2935 contract in the system account, for the anchor rule.
 	ArchivesBlockHashes bool
+	// RecordsPinStalls keeps the times between pin moves in the system account, and enables the precompile's
+	// getPinCaughtUpAt and getSpentWindow.
+	RecordsPinStalls bool
 	// AllowsOmittedPinHeaders makes PinProof.OmittedCount valid, so that the pin follows a reorg of any depth.
 	AllowsOmittedPinHeaders bool
 
@@ -87,6 +90,7 @@ func newVersion3Rules() *Rules {
 	rules.MaxFeeRiseMilliseconds = 2000
 	rules.RejectsPrecompileValue = true
 	rules.ArchivesBlockHashes = true
+	rules.RecordsPinStalls = true
 	rules.AllowsOmittedPinHeaders = true
 	return &rules
 }

@@ -9,9 +9,10 @@ contract CallRecorder {
     error CallFailed();
 
     constructor(address target, bytes memory input) {
+        uint256 initialGas = gasleft();
         (bool succeeded, bytes memory output) = target.staticcall(input);
-        // A failure without data proves nothing, because too little gas has that result too.
-        require(succeeded || output.length != 0, CallFailed());
+        // An unknown selector fails without data. So does too little gas, which leaves only 1/64 for each call frame.
+        require(succeeded || output.length != 0 || gasleft() > initialGas / 2, CallFailed());
         if (succeeded) emit CallRecorded(output);
         else emit RevertRecorded(output);
         assembly ("memory-safe") {

@@ -14,6 +14,9 @@ import {DepositState, DepositView, MIN_RELEASE_VALUE, PositionView, RiskParamete
 contract DolmenLend is LendRotation, UUPSUpgradeable {
     using SafeERC20 for IERC20;
 
+    /// @dev After a stale pin, borrowers have `maxPinAge` divided by this to claim deposits: by default 3 external block intervals.
+    uint256 private constant GRACE_PERIOD_DIVISOR = 5;
+
     // In these events `collateral` and `debt` describe the position after the operation.
     event Borrowed(address indexed account, uint256 amount, uint64 collateral, uint256 debt);
     event Repaid(address indexed account, address payer, uint256 amount, uint256 debt);
@@ -43,24 +46,20 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
         IERC20 token,
         bytes calldata custodianKey,
         RiskParameters calldata parameters
-    ) external initializer {
-        require(operator != address(0), InvalidParameter("operator"));
-        require(address(token).code.length != 0, InvalidParameter("token"));
+    ) external initializer delegatesToModule {
+        (token, custodianKey, parameters); // The module stores these.
         __AccessControl_init();
         __Pausable_init();
         bytes32[5] memory roles = [DEFAULT_ADMIN_ROLE, PRICE_FEED_ROLE, TREASURER_ROLE, PAUSER_ROLE, UPGRADER_ROLE];
         for (uint256 index; index < roles.length; ++index) {
             _grantRole(roles[index], operator);
         }
-        _token = token;
         _initializeVersion();
-        _addCustodianKey(custodianKey);
-        _setParameters(parameters);
     }
 
     /// @notice Lends `amount` to the caller, if the debt stays within the loan-to-value limit.
     function borrow(uint256 amount) external whenNotPaused {
-        _requireFreshPin();
+        _requireCurrentPin(0);
         Position storage position = _positions[msg.sender];
         uint64 collateral = _recheckCollateral(msg.sender);
         uint256 debt = Math.saturatingAdd(_getDebt(position), amount);
@@ -86,7 +85,7 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
     /// @notice Irrevocably orders the payout of one of the caller's deposits to `payeeScript`, if the
     /// remaining collateral keeps the debt within the loan-to-value limit.
     function requestRelease(bytes32 outputId, bytes calldata payeeScript) external whenNotPaused {
-        _requireFreshPin();
+        _requireCurrentPin(0);
         uint64 collateral = _recheckCollateral(msg.sender);
         (DepositState state, uint256 index) = _locateDeposit(outputId);
         Deposit storage deposit = _deposits[outputId];
@@ -107,7 +106,7 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
     /// @notice Irrevocably orders the payout of an output that pays the caller's deposit address, and is too small
     /// for a claim. The output never counts as collateral.
     function releaseSmallOutput(uint8 keyVersion, bytes32 txid, uint32 vout, bytes calldata payeeScript) external whenNotPaused {
-        (bytes32 outputId, uint64 value) = _recordClaim(msg.sender, keyVersion, txid, vout, 0);
+        (bytes32 outputId, uint64 value, ) = _recordClaim(msg.sender, keyVersion, txid, vout, 0);
         require(value < _parameters.minDepositValue, UnknownDeposit(outputId));
         emit DepositCredited(msg.sender, outputId, txid, vout, value);
         _releaseDeposit(outputId, _recheckCollateral(msg.sender), _getDebt(_positions[msg.sender]), payeeScript);
@@ -119,7 +118,7 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
     /// @param maxRepayment The call reverts if it would cost the caller more.
     function liquidate(bytes32 outputId, uint256 maxRepayment, bytes calldata payeeScript) external whenNotPaused {
         _requireFreshPrice();
-        _requireFreshPin();
+        _requireCurrentPin(_parameters.maxPinAge / GRACE_PERIOD_DIVISOR);
         Deposit memory deposit = _deposits[outputId];
         (uint64 collateral, uint256 debt) = _removeSeizedDeposit(outputId, deposit);
         (uint256 repayment, uint64 surplusValue) = _quoteSeizure(debt, deposit.value);
@@ -156,6 +155,20 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
         for (uint256 index; index < result.deposits.length; ++index) {
             result.deposits[index] = getDeposit(position.outputIds[index]);
         }
+    }
+
+    function _copyPayout(address account, bytes32 replacedId, bytes32 outputId) internal override {
+        Payout storage payout = _payouts[replacedId];
+        (uint64 collateral, uint256 debt) = (_recheckCollateral(account), _getDebt(_positions[account]));
+        // The liquidator has already repaid.
+        if (payout.depositState == DepositState.SEIZED) emit DepositSeized(account, outputId, address(0), 0, collateral, debt);
+        else emit DepositReleased(account, outputId, collateral, debt);
+        // A surplus absorbs the difference of the two values.
+        uint256 surplusValue = payout.surplusValue;
+        if (surplusValue != 0) {
+            surplusValue = Math.saturatingSub(surplusValue + _deposits[outputId].value, _deposits[replacedId].value);
+        }
+        _createPayout(outputId, payout.depositState, payout.payeeScript, uint64(surplusValue));
     }
 
     function _authorizeUpgrade(address) internal view override {

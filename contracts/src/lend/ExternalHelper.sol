@@ -1,9 +1,9 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
-import {Bytes} from "@openzeppelin/contracts/utils/Bytes.sol";
-
 import {ExternalChain} from "../ExternalChain.sol";
+import {EXTERNAL_CHAIN, IExternalChain} from "../IExternalChain.sol";
+import {PaymentEncoding} from "./PaymentEncoding.sol";
 
 /// @notice Stateless functions on the external chain's formats, which exceed Dolmen Lend's limit of code size.
 /// @dev The constructor of each implementation creates one.
@@ -18,24 +18,29 @@ contract ExternalHelper {
         return ExternalChain.verifyTxid(txid, height, transactionIndex, branch);
     }
 
-    /// @dev The transaction has version 2, one input with sequence 0xfffffffd, one output and lock time 0.
+    /// @notice The local height of the last reorg whose first new block has left the spent window, or 1 if there is none.
+    /// If an output was unspent at or above that height, the precompile shows its spend on any branch of a later reorg.
+    function findLastExpiredReorg() external view returns (uint64 localHeight) {
+        uint256 spentWindow;
+        // Below rules version 3 the call fails, and every reorg counts as expired.
+        try EXTERNAL_CHAIN.getSpentWindow() returns (uint32 blockCount) {
+            spentWindow = blockCount;
+        } catch {} // solhint-disable-line no-empty-blocks
+        IExternalChain.Pin memory pin = EXTERNAL_CHAIN.getPin();
+        for (uint64 count = pin.reorgCount; count != 0; --count) {
+            IExternalChain.Reorg memory reorg = EXTERNAL_CHAIN.getReorg(count - 1);
+            if (reorg.forkHeight + spentWindow < pin.height) return reorg.localHeight;
+        }
+        return 1;
+    }
+
     function computeMigrationTxid(
         bytes32 txid,
         uint32 vout,
         uint256 value,
         bytes calldata script
     ) external pure returns (bytes32) {
-        bytes memory transaction = bytes.concat(
-            hex"02000000_01",
-            Bytes.reverseBytes32(txid),
-            Bytes.reverseBytes4(bytes4(vout)),
-            hex"00_fdffffff_01",
-            bytes8(Bytes.reverseBytes32(bytes32(value))),
-            hex"22",
-            script,
-            hex"00000000"
-        );
-        return Bytes.reverseBytes32(sha256(abi.encodePacked(sha256(transaction))));
+        return PaymentEncoding.computeTxid(txid, vout, 1, PaymentEncoding.encodeOutput(value, script));
     }
 
     /// @dev Whether external nodes relay an output with `script`. One transaction pays the payee and the

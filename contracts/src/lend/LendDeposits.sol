@@ -13,11 +13,19 @@ import {DepositState, DepositView, MAX_POSITION_DEPOSITS, MIN_CONFIRMATIONS} fro
 abstract contract LendDeposits is LendAccounts {
     /// @notice Emitted at most once for an `outputId`.
     event DepositCredited(address indexed account, bytes32 indexed outputId, bytes32 txid, uint32 vout, uint64 value);
+    /// @notice A claim moved the credit of `replacedOutputId` to the output of a conflicting version of the same payment.
+    event DepositReplaced(
+        address indexed account,
+        bytes32 indexed outputId,
+        bytes32 indexed replacedOutputId,
+        bytes32 txid,
+        uint32 vout,
+        uint64 value
+    );
     event DepositEvicted(address indexed account, bytes32 indexed outputId);
     event DepositReinstated(address indexed account, bytes32 indexed outputId);
 
     error ZeroAccount();
-    error UnknownKeyVersion(uint8 keyVersion);
     error KeyRetired(uint8 keyVersion);
     error OutputNotFound(bytes32 txid, uint32 vout);
     error AlreadyCredited(bytes32 outputId, address account);
@@ -29,13 +37,23 @@ abstract contract LendDeposits is LendAccounts {
     error UnknownDeposit(bytes32 outputId);
     error UnexpectedDepositState(DepositState state);
     error DepositNotSpendable(bytes32 outputId);
+    error ClaimRequired(bytes32 creditedOutputId);
 
-    /// @notice Credits an output that pays the deposit address of `account`. Anyone may call it.
+    /// @notice Credits an output that pays the deposit address of `account`. Anyone may call it. If another version
+    /// of the same payment has the credit, the output takes its position or a copy of its payout.
     function claimDeposit(address account, uint8 keyVersion, bytes32 txid, uint32 vout) external whenNotPaused {
         require(account != address(0), ZeroAccount());
-        (bytes32 outputId, uint64 value) = _recordClaim(account, keyVersion, txid, vout, _parameters.minDepositValue);
+        uint64 minValue = _parameters.minDepositValue;
+        (bytes32 outputId, uint64 value, bytes32 replacedId) = _recordClaim(account, keyVersion, txid, vout, minValue);
+        if (replacedId != 0) {
+            _creditedOutputIds[_shareIds[outputId]] = outputId;
+            emit DepositReplaced(account, outputId, replacedId, txid, vout, value);
+            (DepositState state, uint256 index) = _locateDeposit(replacedId);
+            if (state > DepositState.EVICTED) return _copyPayout(account, replacedId, outputId);
+            if (state != DepositState.EVICTED) _evictDeposit(account, index);
+        }
         _admitDeposit(account, outputId, value, msg.sender == account);
-        emit DepositCredited(account, outputId, txid, vout, value);
+        if (replacedId == 0) emit DepositCredited(account, outputId, txid, vout, value);
     }
 
     /// @notice Returns an EVICTED deposit to its position. Anyone may call it, also for a full position,
@@ -72,42 +90,54 @@ abstract contract LendDeposits is LendAccounts {
         return uint8(_custodianKeys.length - 1);
     }
 
-    function getCustodianKey(uint8 keyVersion) public view returns (bytes memory) {
-        require(keyVersion < _custodianKeys.length, UnknownKeyVersion(keyVersion));
-        return _custodianKeys[keyVersion];
+    function getCustodianKey(uint8 keyVersion) external view returns (bytes memory) {
+        return _getCustodianKey(keyVersion);
     }
 
     /// @notice The P2WSH output script of `<commitment> OP_DROP <custodian key> OP_CHECKSIG`.
     function getDepositScript(address account, uint8 keyVersion) public view returns (bytes memory) {
-        bytes32 commitment = keccak256(abi.encode(block.chainid, address(this), account, keyVersion));
-        bytes memory witnessScript = bytes.concat(hex"20", commitment, hex"7521", getCustodianKey(keyVersion), hex"ac");
-        return bytes.concat(hex"0020", sha256(witnessScript));
+        return _buildDepositScript(account, keyVersion);
     }
 
+    /// @dev Orders the payment of `outputId` to the payees of `replacedId`, which is RELEASED or SEIZED.
+    function _copyPayout(address account, bytes32 replacedId, bytes32 outputId) internal virtual;
+
     /// @dev Records a claimable output of at least `minValue` as a deposit that is in no position.
+    /// `replacedId` is the conflicting output that has the credit of its share, or 0.
     function _recordClaim(
         address account,
         uint8 keyVersion,
         bytes32 txid,
         uint32 vout,
         uint64 minValue
-    ) internal returns (bytes32 outputId, uint64 value) {
+    ) internal returns (bytes32 outputId, uint64 value, bytes32 replacedId) {
         _requireFreshPin();
         IExternalChain.Output memory output = ExternalChain.getOutput(txid, vout);
         require(output.status != IExternalChain.Status.ABSENT, OutputNotFound(txid, vout));
         (outputId, value) = (output.outputId, output.value);
+        bytes32 shareId = _shareIds[outputId];
+        if (shareId != 0 && _creditedOutputIds[shareId] != outputId && _payouts[outputId].depositState == DepositState.NONE) {
+            replacedId = _creditedOutputIds[shareId];
+            // An output that was itself replaced is recorded again, with the same values.
+            delete _deposits[outputId].account;
+        }
         _recordDeposit(outputId, txid, account, SafeCast.toUint56(value), keyVersion);
-        _requireClaimable(output, account, keyVersion, minValue);
+        _requireClaimable(output, account, keyVersion, minValue, replacedId != 0);
+    }
+
+    /// @dev Makes `outputId` the credited output of its share, if it has one. Only a claim takes that from another output.
+    function _assignShare(bytes32 outputId) internal {
+        bytes32 shareId = _shareIds[outputId];
+        if (shareId == 0) return;
+        bytes32 creditedId = _creditedOutputIds[shareId];
+        require(creditedId == 0 || creditedId == outputId, ClaimRequired(creditedId));
+        _creditedOutputIds[shareId] = outputId;
     }
 
     function _recordDeposit(bytes32 outputId, bytes32 txid, address account, uint56 value, uint8 keyVersion) internal {
         address creditedAccount = _deposits[outputId].account;
         require(creditedAccount == address(0), AlreadyCredited(outputId, creditedAccount));
         _deposits[outputId] = Deposit(account, bytes4(txid << 224), value, keyVersion);
-    }
-
-    function _getTxid(bytes32 outputId) internal view returns (bytes32) {
-        return bytes32(bytes28(outputId)) | (bytes32(_deposits[outputId].txidSuffix) >> 224);
     }
 
     /// @return state The recorded state. An output that was never credited reverts.
@@ -126,16 +156,21 @@ abstract contract LendDeposits is LendAccounts {
     /// @dev In a full position it evicts a deposit that counts less than `value`, if `mayEvict`. Only the owner's
     /// claims do, so deposits by others can neither block nor reduce the owner's collateral.
     function _admitDeposit(address account, bytes32 outputId, uint256 value, bool mayEvict) private {
+        _assignShare(outputId);
         Position storage position = _positions[account];
         if (position.depositCount == 0) _addAccount(account);
         if (position.depositCount == MAX_POSITION_DEPOSITS) {
             require(mayEvict, PositionFull(account));
-            uint256 index = _selectEviction(account, position, value);
-            emit DepositEvicted(account, position.outputIds[index]);
-            _removeDeposit(position, index);
+            _evictDeposit(account, _selectEviction(account, position, value));
         }
         position.outputIds[position.depositCount] = outputId;
         ++position.depositCount;
+    }
+
+    function _evictDeposit(address account, uint256 index) private {
+        Position storage position = _positions[account];
+        emit DepositEvicted(account, position.outputIds[index]);
+        _removeDeposit(position, index);
     }
 
     /// @dev An impaired deposit may return. So for another sender than the owner it counts with its value, unless
@@ -159,12 +194,13 @@ abstract contract LendDeposits is LendAccounts {
         IExternalChain.Output memory output,
         address account,
         uint8 keyVersion,
-        uint64 minValue
+        uint64 minValue,
+        bool isReplacement
     ) private view {
         require(output.scriptHash == sha256(getDepositScript(account, keyVersion)), ScriptMismatch(account, keyVersion));
-        require(!_isKeyRetired[keyVersion], KeyRetired(keyVersion));
+        require(isReplacement || !_isKeyRetired[keyVersion], KeyRetired(keyVersion));
         require(output.status == IExternalChain.Status.UNSPENT, OutputSpent(output.spentHeight));
-        require(output.value >= minValue, DepositTooSmall(output.value, minValue));
+        require(isReplacement || output.value >= minValue, DepositTooSmall(output.value, minValue));
         uint256 required = output.coinbase ? OutputBatches.COINBASE_MATURITY : MIN_CONFIRMATIONS;
         require(output.confirmations >= required, InsufficientConfirmations(output.confirmations, required));
     }

@@ -6,7 +6,7 @@ import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {ExternalChain} from "../ExternalChain.sol";
 import {EXTERNAL_CHAIN, IExternalChain} from "../IExternalChain.sol";
 import {LendDeposits} from "./LendDeposits.sol";
-import {DepositState, PayoutStatus, PayoutView} from "./LendTypes.sol";
+import {DepositState, PaymentVersion, PayoutStatus, PayoutView} from "./LendTypes.sol";
 import {ExternalHelper} from "./ExternalHelper.sol";
 
 /// @notice The append-only list of payments that the custodian owes on the external chain.
@@ -36,6 +36,10 @@ abstract contract LendPayouts is LendDeposits {
         _recordBlock(_getExistingPayout(outputId), outputId, blockHash);
     }
 
+    /// @notice Records which share of a release or seizure each output of `versions` pays, so that a share is credited once
+    /// whichever versions a reorg exchanges. The custodian calls it before it signs. Anyone may, because the txids are computed.
+    function registerPayments(PaymentVersion[] calldata versions) external delegatesToModule {} // solhint-disable-line no-empty-blocks
+
     function getPayoutCount() external view returns (uint256) {
         return _payoutOutputIds.length;
     }
@@ -43,28 +47,21 @@ abstract contract LendPayouts is LendDeposits {
     /// @notice Up to `maxCount` payouts from `startIndex` on, in the order of their creation.
     function listPayouts(uint256 startIndex, uint256 maxCount) external view returns (PayoutView[] memory payouts) {
         payouts = new PayoutView[](Math.min(maxCount, Math.saturatingSub(_payoutOutputIds.length, startIndex)));
+        uint256 expiredReorgHeight;
         for (uint256 index; index < payouts.length; ++index) {
-            payouts[index] = getPayout(_payoutOutputIds[startIndex + index]);
+            (payouts[index], expiredReorgHeight) = _buildPayoutView(_payoutOutputIds[startIndex + index], expiredReorgHeight);
         }
     }
 
-    function getPayout(bytes32 outputId) public view returns (PayoutView memory result) {
-        Payout storage payout = _getExistingPayout(outputId);
-        result.deposit = getDeposit(outputId);
-        result.status = _getPayoutStatus(outputId, payout);
-        result.localHeight = payout.localHeight;
-        result.payeeScript = payout.payeeScript;
-        result.surplusValue = payout.surplusValue;
-        result.payeeValue = _getPayeeValue(outputId, payout);
-        if (result.surplusValue != 0) {
-            result.surplusScript = getDepositScript(result.deposit.account, payout.surplusKeyVersion);
-        }
+    function getPayout(bytes32 outputId) external view returns (PayoutView memory result) {
+        (result, ) = _buildPayoutView(outputId, 0);
     }
 
     /// @dev The caller has checked that the deposit is spendable and has no payout, and has removed it
     /// from its position.
     function _createPayout(bytes32 outputId, DepositState state, bytes memory payeeScript, uint64 surplusValue) internal {
         require(_HELPER.isStandardScript(payeeScript), InvalidPayeeScript(payeeScript.length));
+        _assignShare(outputId);
         Payout storage payout = _payouts[outputId];
         payout.surplusKeyVersion = getKeyVersion();
         payout.surplusValue = surplusValue;
@@ -79,6 +76,28 @@ abstract contract LendPayouts is LendDeposits {
     function _recordBlock(Payout storage payout, bytes32 outputId, bytes32 blockHash) private {
         payout.externalBlockHash = blockHash;
         emit PayoutRefreshed(outputId, blockHash);
+    }
+
+    /// @dev `expiredReorgHeight` and the second result cache `findLastExpiredReorg`, and are 0 until a payout needs it.
+    function _buildPayoutView(
+        bytes32 outputId,
+        uint256 expiredReorgHeight
+    ) private view returns (PayoutView memory result, uint256) {
+        Payout storage payout = _getExistingPayout(outputId);
+        result.deposit = getDeposit(outputId);
+        result.status = _getPayoutStatus(outputId, payout);
+        result.localHeight = payout.localHeight;
+        result.payeeScript = payout.payeeScript;
+        result.surplusValue = payout.surplusValue;
+        result.payeeValue = _getPayeeValue(outputId, payout);
+        if (result.surplusValue != 0) {
+            result.surplusScript = getDepositScript(result.deposit.account, payout.surplusKeyVersion);
+        }
+        if (result.status == PayoutStatus.UNPAYABLE) {
+            if (expiredReorgHeight == 0) expiredReorgHeight = _HELPER.findLastExpiredReorg();
+            if (payout.localHeight < expiredReorgHeight) result.status = PayoutStatus.UNPROVEN;
+        }
+        return (result, expiredReorgHeight);
     }
 
     function _getPayeeValue(bytes32 outputId, Payout storage payout) private view returns (uint64) {

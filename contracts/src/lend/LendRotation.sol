@@ -45,6 +45,8 @@ abstract contract LendRotation is LendPayouts {
         emit DepositMigrated(account, outputId, txid, feeValue);
         _payouts[outputId].migrationFee = feeValue;
         _createPayout(outputId, DepositState.MIGRATED, script, 0);
+        bytes32 shareId = _shareIds[outputId];
+        if (shareId != 0) (_shareIds[successorId], _creditedOutputIds[shareId]) = (shareId, successorId);
     }
 
     function isKeyRetired(uint8 keyVersion) external view returns (bool) {

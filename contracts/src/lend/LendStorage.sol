@@ -26,7 +26,7 @@ abstract contract LendStorage {
         uint64 cumulativeRate;
     }
 
-    /// @dev One slot that is written once and never deleted, so an output is credited once.
+    /// @dev One slot whose values never change, so an output is credited once.
     struct Deposit {
         address account;
         /// The bytes of the txid that the output id omits.
@@ -92,4 +92,9 @@ abstract contract LendStorage {
 
     /// @dev A ring buffer, indexed by the number of the interval.
     PriceRange[PRICE_RANGE_COUNT] internal _priceRanges;
+    /// @dev The share of a payout, the payee's or the surplus, that an output of a registered payment or its successor
+    /// pays; otherwise 0. At most one output of a share is unspent at any pin.
+    mapping(bytes32 outputId => bytes32 shareId) internal _shareIds;
+    /// @dev The output that holds the single credit of a share; 0 before the first claim.
+    mapping(bytes32 shareId => bytes32 outputId) internal _creditedOutputIds;
 }

@@ -12,8 +12,10 @@ uint256 constant SATOSHIS_PER_COIN = 1e8;
 uint256 constant BPS_SCALE = 10_000;
 /// @dev The intervals of 10 minutes that one hour can overlap.
 uint256 constant PRICE_RANGE_COUNT = 7;
-/// @dev The smallest output that external nodes relay, 546 satoshis, plus the smallest fee of a payment that they relay.
-uint64 constant MIN_RELEASE_VALUE = 546 + 175;
+/// @dev The smallest output that external nodes relay.
+uint64 constant MIN_OUTPUT_VALUE = 546;
+/// @dev It adds the smallest fee of a payment that they relay.
+uint64 constant MIN_RELEASE_VALUE = MIN_OUTPUT_VALUE + 175;
 
 struct RiskParameters {
     /// Borrowing and releasing keep the debt within this share of the collateral's market value.
@@ -34,6 +36,7 @@ enum DepositState {
     /// The last recorded recheck found the output spent, orphaned or not deep enough.
     IMPAIRED,
     /// Another deposit replaced it in a full position. It counts as zero until it is reinstated.
+    /// If the output of a conflicting payment replaced it, it returns by a claim instead.
     EVICTED,
     RELEASED,
     SEIZED,
@@ -72,7 +75,18 @@ enum PayoutStatus {
     /// The output is spent at the pin.
     PAID,
     /// A reorg removed the output. The payout becomes payable again if the output returns.
-    UNPAYABLE
+    UNPAYABLE,
+    /// A reorg removed the output's block, and its fork point has left the spent window. The output is either
+    /// orphaned, or was mined again and spent. In the second case, `provePayout` makes the payout PAID.
+    UNPROVEN
+}
+
+/// @dev One of the conflicting transactions that pay the payout of `outputId` with different fees.
+struct PaymentVersion {
+    bytes32 outputId;
+    uint64 firstOutputValue;
+    /// 0 for a transaction with one output.
+    uint64 secondOutputValue;
 }
 
 /// @dev An instruction to spend exactly the output of `deposit`. The external fee is deducted from

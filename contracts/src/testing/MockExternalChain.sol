@@ -47,6 +47,7 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
     uint64 private _pinMovedAt;
     uint64 private _superfinalHeight;
     uint32 private _spentWindow;
+    uint64 private _pinCaughtUpAt;
 
     error OutputNotUnspent(bytes32 outputId);
     error InvalidReorgDepth(uint32 depth, uint32 pinHeight);
@@ -105,6 +106,11 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
 
     function setSpentWindow(uint32 blockCount) external {
         _spentWindow = blockCount;
+    }
+
+    /// @notice Sets the result of `getPinCaughtUpAt` for every `maxAge`.
+    function setPinCaughtUpAt(uint64 timestamp) external {
+        _pinCaughtUpAt = timestamp;
     }
 
     function getOutput(bytes32 txid, uint32 vout) public view returns (Output memory output) {
@@ -172,6 +178,14 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
     /// @dev Each block counts as one unit of work.
     function getPin() public view returns (Pin memory) {
         return Pin(_getPinHeight(), _blockHashes[_getPinHeight()], _blockHashes.length, _pinMovedAt, uint64(_reorgs.length));
+    }
+
+    function getPinCaughtUpAt(uint64) external view returns (uint64) {
+        return _pinCaughtUpAt;
+    }
+
+    function getSpentWindow() external view returns (uint32) {
+        return _spentWindow;
     }
 
     function getHeader(uint32 height) external view returns (bytes32 blockHash, bytes memory header) {

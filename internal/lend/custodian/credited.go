@@ -51,10 +51,48 @@ func (s *state) recordCreditableOutputs(id external.OutputID, payment *wire.MsgT
 	}
 }
 
+// isCreditable reports whether a payment of p may have an output that can be claimed.
+func (p *payout) isCreditable() bool {
+	return p.MigrationFee == 0 && (p.SurplusValue >= minOutputValue || txscript.IsPayToWitnessScriptHash(p.PayeeScript))
+}
+
+// needsRegistration is false for a credited payment, which is only sent again.
+func (p *payout) needsRegistration() bool { return p.isCreditable() && p.creditSearch.outputs == nil }
+
+// registerPayment must precede the signature of payment, because any signed version may be mined. Its transaction
+// also registers the next payments of the other payouts that are due.
+func (c *custodian) registerPayment(ctx context.Context, s session, p *payout, payment *wire.MsgTx) error {
+	if !p.needsRegistration() || p.registeredTxid == payment.TxHash() {
+		return nil
+	}
+	payouts, payments := []*payout{p}, []*wire.MsgTx{payment}
+	for _, other := range c.state.Payouts {
+		last := other.attemptsByURL[s.url]
+		if len(payments) == lend.PayoutPageLength {
+			break
+		} else if other == p || other.recordedView == nil || !other.needsRegistration() || last.NextHeight > c.state.Cursor.Height {
+			continue
+		}
+		terms, err := c.completeTerms(other.PayoutOrder, *other.recordedView)
+		if err != nil {
+			continue // The attempt of that payout reports the error.
+		}
+		if next, _, err := terms.buildPayment(c.Fees, last.SendCount); err == nil && next.TxHash() != other.registeredTxid {
+			payouts, payments = append(payouts, other), append(payments, next)
+		}
+	}
+	if err := s.lend.RegisterPayments(ctx, payments...); err != nil {
+		return fmt.Errorf("register its payment: %w", err)
+	}
+	for index, registered := range payouts {
+		registered.registeredTxid = payments[index].TxHash()
+	}
+	return nil
+}
+
 // selectPayment returns the payment of p that has a credited output, or else that of terms.buildPayment.
 func (c *custodian) selectPayment(ctx context.Context, s session, p *payout, terms paymentTerms, sendCount int) (*wire.MsgTx, int64, error) {
-	isCreditable := terms.MigrationFee == 0 && (terms.SurplusValue >= minOutputValue || txscript.IsPayToWitnessScriptHash(terms.PayeeScript))
-	if isCreditable && p.creditSearch.tip != s.tip {
+	if p.isCreditable() && p.creditSearch.tip != s.tip {
 		if err := c.updateCreditSearch(ctx, s, p, terms); err != nil {
 			return nil, 0, fmt.Errorf("search for a credited payment: %w", err)
 		}

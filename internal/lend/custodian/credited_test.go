@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // replacePayment returns the second payment of the only open payout, which has twice the first fee.
@@ -154,19 +156,58 @@ func TestPaymentWaitsUntilTheMigrationOfItsInputIsSent(t *testing.T) {
 	}
 }
 
+// countCredits counts the DepositCredited events of all accounts.
+func (f *fixture) countCredits() int {
+	logs, err := f.FilterLogs(f.t.Context(), ethereum.FilterQuery{
+		FromBlock: common.Big0, ToBlock: f.Chain.Head().Load().Header().Number,
+		Topics: [][]common.Hash{{contracts.NewDolmenLend().GetABI().Events[contracts.DolmenLendDepositCreditedEventName].ID}},
+	})
+	require.NoError(f.t, err)
+	return len(logs)
+}
+
 func TestSurplusIsCreditedOnceIfANewBranchHasAReplacedPayment(t *testing.T) {
 	f := newFixture(t)
 	_, outpoint := f.creditDeposit()
 	f.liquidateDeposit(outpoint)
-	payments := f.runRounds()
+	replaced := f.runRounds()[0]
 	f.MineBlocks(resendBlocks)
-	fork, creditCount := f.Pin, 0
-	for index, payment := range append(payments, f.runRounds()...) {
-		f.MineBranch(fork, lend.MinConfirmations+index, payment)
-		f.runRounds()
-		if _, err := f.borrower.GetDeposit(t.Context(), externaltest.GetOutpoint(payment, 1)); err == nil {
-			creditCount++
-		}
+	fork, replacement := f.Pin, f.runRounds()[0]
+	f.MineBlocks(lend.MinConfirmations, replacement)
+	f.runRounds()
+	expectedCount := f.countCredits()
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(externaltest.GetOutpoint(replacement, 1)), payeeScript))
+
+	f.MineBranch(fork, lend.MinConfirmations+1, replaced)
+	f.runRounds()
+	require.Equal(t, expectedCount, f.countCredits())
+	f.AnchorHead()
+	payments := f.runRounds()
+	require.Len(t, payments, 1)
+	require.Equal(t, lend.BuildPayment(externaltest.GetOutpoint(replaced, 1), wire.NewTxOut(0.15*coin-firstFee, payeeScript)).TxHash(), payments[0].TxHash())
+}
+
+func TestPaymentsToAnUnregisteredAddressAreCreditedOnceAfterALossOfState(t *testing.T) {
+	f := newFixture(t)
+	for range 2 {
+		_, outpoint := f.creditDeposit()
+		f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), f.scheme.BuildOutputScript(f.operator.Address())))
 	}
-	knownbug.ExpectFailure(t, "actual  : 2", func(t testing.TB) { require.Equal(t, 1, creditCount) })
+	f.AnchorHead()
+	fork := f.Pin
+	for _, feeRate := range []int64{2, 5} {
+		f.reorganizeChain(fork)
+		f.config.Fees.MinFeeRate = feeRate
+		f.replaceDisk()
+		payments := f.runRounds()
+		f.MineBlocks(lend.MinConfirmations, payments...)
+		for _, payment := range payments {
+			f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, externaltest.GetOutpoint(payment, 0)))
+		}
+		require.Equal(t, 4, f.countCredits())
+		position, err := f.operator.GetPosition(t.Context(), f.operator.Address())
+		require.NoError(t, err)
+		require.Len(t, position.Deposits, 2)
+		require.EqualValues(t, 2*(coin-feeRate*paymentVirtualBytes), position.Collateral)
+	}
 }

@@ -47,6 +47,8 @@ type payout struct {
 	// sendHeights holds the external height at which each txid was last sent.
 	sendHeights  map[chainhash.Hash]external.Height
 	creditSearch creditSearch
+	// registeredTxid is the last payment that this process registered with the contract.
+	registeredTxid chainhash.Hash
 }
 
 // attempts paces the work on an open payout.
@@ -216,6 +218,9 @@ func (c *custodian) sendPayment(ctx context.Context, s session, p *payout, sendC
 	txid := transaction.TxHash()
 	if height, isSent := p.sendHeights[txid]; isSent && c.state.Cursor.Height < height+resendBlocks {
 		return nil // Another node's round has just sent it.
+	}
+	if err := c.registerPayment(ctx, s, p, transaction); err != nil {
+		return err
 	}
 	if err := c.signPayment(ctx, s, p, terms, transaction); err != nil {
 		return err

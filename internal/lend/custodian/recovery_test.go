@@ -189,7 +189,7 @@ func TestMovedPayoutIsProvenPaidAfterTheCustodianMissedTheSpentWindow(t *testing
 	require.NoError(t, err)
 	_, err = f.operator.ProvePayout(t.Context(), external.NewOutputID(outpoint), fork.Ref.Height, otherBlock, 0)
 	require.True(t, lend.IsRevert(err, "InvalidMerkleProof"), err)
-	f.requirePayoutStatus(lend.PayoutUnpayable, outpoint)
+	f.requirePayoutStatus(lend.PayoutUnproven, outpoint)
 	require.Empty(t, append(f.runRounds(), f.runRounds()...))
 	f.requirePayoutStatus(lend.PayoutPaid, outpoint)
 }

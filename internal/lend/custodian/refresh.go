@@ -22,7 +22,7 @@ const (
 )
 
 // refreshPayouts records in the contract the block to which a reorg has moved the output of a
-// payout. Without that, a paid payout reads UNPAYABLE once its spend has left the spent window. It
+// payout. Without that, a paid payout reads UNPROVEN once its spend has left the spent window. It
 // returns the last failure.
 func (c *custodian) refreshPayouts(ctx context.Context, s session) (lastErr error) {
 	if err := c.readReorgs(ctx, s); err != nil {

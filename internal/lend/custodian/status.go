@@ -146,7 +146,7 @@ func (c *custodian) countPayouts(s session, verifiedCount int) {
 	c.status.openPayoutCount, c.status.overduePayoutCount = 0, 0
 	waitHeights := make(map[external.OutputID]external.Height)
 	countPayout := func(id external.OutputID, localHeight uint64, reported lend.PayoutStatus) {
-		if _, isPaid := c.state.PaymentHeights[id]; isPaid || reported == lend.PayoutPaid || reported == lend.PayoutUnpayable {
+		if _, isPaid := c.state.PaymentHeights[id]; isPaid || reported == lend.PayoutPaid || reported.HasOrphanedBlock() {
 			return
 		}
 		// A payout that no anchor covers waits from the round that first listed it.

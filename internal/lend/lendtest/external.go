@@ -5,15 +5,24 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 // MineBranch pins the last of blockCount new blocks on parent. The first of them holds transactions.
+// None is older than the local block that pins them.
 func (n *Node) MineBranch(parent *externaltest.Block, blockCount int, transactions ...*wire.MsgTx) {
 	n.t.Helper()
-	n.Pin = n.External.MineEmptyBlocks(n.External.MineBlock(parent, transactions...), blockCount-1)
+	now := time.Unix(int64((n.GetHeadPayload().Timestamp + executiontest.BlockInterval).Seconds()), 0)
+	first := n.External.MineCustomBlock(parent, func(block *wire.MsgBlock) {
+		block.Transactions = append(block.Transactions, transactions...)
+		if block.Header.Timestamp.Before(now) {
+			block.Header.Timestamp = now
+		}
+	})
+	n.Pin = n.External.MineEmptyBlocks(first, blockCount-1)
 	n.ExecuteBlock(n.Pin)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -63,6 +64,14 @@ func (n *Node) GetVerifiedReceipt(_ context.Context, transactionHash common.Hash
 	block, err := n.Chain.GetBlock(location.Height)
 	require.NoError(n.t, err)
 	return block.Receipts[location.Index], nil
+}
+
+// BlockReceipts implements lend.Node for a block that is selected by height.
+func (n *Node) BlockReceipts(_ context.Context, selector rpc.BlockNumberOrHash) ([]*types.Receipt, error) {
+	height, _ := selector.Number()
+	block, err := n.Chain.GetBlock(protocol.Height(height))
+	require.NoError(n.t, err)
+	return block.Receipts, n.checkRetained(uint64(height))
 }
 
 // GetHeaders is client.Client.GetHeaders.

@@ -37,7 +37,7 @@ type processor struct {
 }
 
 func (p *processor) newEnvironment(rules *protocol.Rules, header *types.Header, view external.View) environment {
-	return environment{rules: rules, chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view}
+	return environment{rules: rules, chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view, spentWindow: p.network.External.SpentWindow}
 }
 
 // newHeader returns the header fields that payload determines by itself.

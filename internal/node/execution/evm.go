@@ -50,6 +50,7 @@ type environment struct {
 	jumpDests   vm.JumpDestCache
 	header      *types.Header
 	view        external.View
+	spentWindow uint32
 }
 
 // machine is an EVM with the precompile, on one overlay.
@@ -95,6 +96,9 @@ func (e environment) newMachine(ctx context.Context, overlay *state.Overlay) *ma
 	m.queries = precompile.Install(m.EVM, e.view, system.NewRecords(overlay))
 	if e.rules.RejectsPrecompileValue {
 		m.queries.RejectValue()
+	}
+	if e.rules.RecordsPinStalls {
+		m.queries.EnableVersion3Methods(e.spentWindow)
 	}
 	if m.meter != nil {
 		m.meter.Attach(m.EVM, m.queries.Precompiles)

@@ -49,8 +49,8 @@ func (p *meteredPrecompile) Run(input []byte) ([]byte, error) {
 			m.evm.Cancel() // addComputation then unwinds the run.
 		}
 	}
-	if _, isQuery := p.PrecompiledContract.(*precompile.Contract); isQuery {
-		work = m.rates.Query + m.rates.QueryItem*int64(precompile.CountItems(input))
+	if queries, isQuery := p.PrecompiledContract.(*precompile.Contract); isQuery {
+		work = m.rates.Query + m.rates.QueryItem*int64(queries.CountItems(input))
 	}
 	m.replacedGas += int64(gas)
 	m.addComputation(work)

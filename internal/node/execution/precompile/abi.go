@@ -20,6 +20,8 @@ const (
 	cachedSlotGas = params.WarmStorageReadCostEIP2929
 	// reorgGas pays for nine slots that may be cold.
 	reorgGas = 9 * lookupGas
+	// stallSearchGas pays for the count of stalls, and a binary search among 2^17.
+	stallSearchGas = 18 * lookupGas
 )
 
 const (
@@ -64,6 +66,12 @@ var methodsBySelector = indexMethods([]*method{
 	{"getSuperfinalHeight()", staticTuple, 0, cachedSlotGas, (*Contract).getSuperfinalHeight},
 })
 
+// version3MethodsBySelector has the methods that Contract.EnableVersion3Methods adds.
+var version3MethodsBySelector = indexMethods([]*method{
+	{"getPinCaughtUpAt(uint64)", staticTuple, abiword.Size, stallSearchGas, (*Contract).getPinCaughtUpAt},
+	{"getSpentWindow()", staticTuple, 0, 0, (*Contract).getSpentWindow},
+})
+
 var errorSelector = computeSelector("Error(string)")
 
 func computeSelector(signature string) [selectorBytes]byte {
@@ -86,11 +94,14 @@ type query struct {
 }
 
 // parseQuery accepts only the canonical layout, so that gas bounds the input's length. It takes constant time.
-func parseQuery(input []byte) (query, bool) {
+func (c *Contract) parseQuery(input []byte) (query, bool) {
 	if len(input) < selectorBytes {
 		return query{}, false
 	}
 	method, arguments := methodsBySelector[[selectorBytes]byte(input)], input[selectorBytes:]
+	if method == nil && c.hasVersion3Methods {
+		method = version3MethodsBySelector[[selectorBytes]byte(input)]
+	}
 	if method == nil {
 		return query{}, false
 	}

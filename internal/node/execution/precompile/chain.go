@@ -22,6 +22,18 @@ func (c *Contract) getPin([]byte) ([]byte, error) {
 	), nil
 }
 
+func (c *Contract) getPinCaughtUpAt(argument []byte) ([]byte, error) {
+	maxAge, isValid := parseUint[uint64](argument)
+	if !isValid {
+		return nil, errMalformedInput
+	}
+	return c.encodeTuple(abiword.FromUint(c.records.GetPinCaughtUpAt(maxAge))), nil
+}
+
+func (c *Contract) getSpentWindow([]byte) ([]byte, error) {
+	return c.encodeTuple(abiword.FromUint(c.spentWindow)), nil
+}
+
 // getHeader returns
 //
 //	| block hash | offset = 64 | length = 80 | header, 80 | zero, 16 |

@@ -53,6 +53,9 @@ type Contract struct {
 	// hasValue is set from the transfer of a call until its revert. See RejectValue.
 	hasValue bool
 
+	hasVersion3Methods bool
+	spentWindow        uint32
+
 	// Scratch buffers, reused between calls.
 	digestPrefix [9]byte
 	staticResult []byte
@@ -75,6 +78,11 @@ func Install(evm *vm.EVM, view external.View, records system.Records) *Contract 
 	return contract
 }
 
+// EnableVersion3Methods adds getPinCaughtUpAt and getSpentWindow. Below rules version 3, their selectors are malformed input.
+func (c *Contract) EnableVersion3Methods(spentWindow uint32) {
+	c.hasVersion3Methods, c.spentWindow = true, spentWindow
+}
+
 // warmingStateDB extends EIP-2929 to the precompile: core.ApplyMessage warms only the standard ones.
 type warmingStateDB struct{ vm.StateDB }
 
@@ -87,8 +95,8 @@ func (s warmingStateDB) Prepare(rules params.Rules, sender, coinbase common.Addr
 func (*Contract) Name() string { return "EXTERNAL_CHAIN" }
 
 // RequiredGas implements vm.PrecompiledContract.
-func (*Contract) RequiredGas(input []byte) uint64 {
-	query, isValid := parseQuery(input)
+func (c *Contract) RequiredGas(input []byte) uint64 {
+	query, isValid := c.parseQuery(input)
 	if !isValid {
 		return baseGas
 	}
@@ -96,8 +104,8 @@ func (*Contract) RequiredGas(input []byte) uint64 {
 }
 
 // CountItems returns the number of lookups that input asks for, or 0 if it is malformed.
-func CountItems(input []byte) int {
-	if query, isValid := parseQuery(input); isValid {
+func (c *Contract) CountItems(input []byte) int {
+	if query, isValid := c.parseQuery(input); isValid {
 		return query.itemCount
 	}
 	return 0
@@ -105,7 +113,7 @@ func CountItems(input []byte) int {
 
 // Run implements vm.PrecompiledContract. The result is valid until the next call, which also replaces the EVM's return data.
 func (c *Contract) Run(input []byte) ([]byte, error) {
-	query, isValid := parseQuery(input)
+	query, isValid := c.parseQuery(input)
 	if !isValid {
 		// This is not a query: the result is the same in every view, and the gas does not pay for hashing the input.
 		return errMalformedInput.encodeABI(), vm.ErrExecutionReverted

@@ -57,7 +57,7 @@ func (s fixtureState) GetState(address common.Address, slot common.Hash) (value 
 }
 
 func newFixture() *fixture {
-	chain := externaltest.NewChain(1024)
+	chain := externaltest.NewChain(spentWindow)
 	tip := chain.MineEmptyBlocks(chain.Genesis, 100)
 	payment := chain.NewPayment(tip, externaltest.NewOutput(1000), externaltest.NewOutput(1<<32+7), wire.NewTxOut(0, []byte{txscript.OP_RETURN}))
 	tip = chain.MineBlock(tip, payment)
@@ -80,6 +80,7 @@ func newFixture() *fixture {
 	for slot := range int64(300) {
 		f.storedIDs[common.BigToHash(big.NewInt(slot))] = common.Hash(external.NewOutputID(f.outpoints[int(slot)%len(f.outpoints)]))
 	}
+	f.records.RecordStall(pinMovedAt, pinMovedAt)
 	f.records.SetPinMovedAt(pinMovedAt)
 	f.records.AppendReorg(system.Reorg{
 		LocalHeight: 9, OldPinHash: [32]byte{1}, OldPinHeight: 20, NewPinHash: [32]byte{2}, NewPinHeight: 21,
@@ -89,6 +90,12 @@ func newFixture() *fixture {
 }
 
 func (f *fixture) newContract() *precompile.Contract {
+	contract := f.newVersion2Contract()
+	contract.EnableVersion3Methods(spentWindow)
+	return contract
+}
+
+func (f *fixture) newVersion2Contract() *precompile.Contract {
 	evm := vm.NewEVM(vm.BlockContext{BlockNumber: new(big.Int), Random: new(common.Hash)}, fixtureState{storage: f.storedIDs}, params.MergedTestChainConfig, vm.Config{})
 	return precompile.Install(evm, f.view, f.records)
 }
@@ -97,6 +104,7 @@ func (f *fixture) newContract() *precompile.Contract {
 func (f *fixture) listInputs(outpoints []wire.OutPoint) [][]byte {
 	inputs := [][]byte{
 		binding.PackGetPin(), binding.PackGetSuperfinalHeight(), binding.PackGetReorg(0), binding.PackGetReorg(1),
+		binding.PackGetSpentWindow(), binding.PackGetPinCaughtUpAt(pinMovedAt - 1), binding.PackGetPinCaughtUpAt(pinMovedAt),
 		binding.PackGetHeader(0), binding.PackGetHeader(uint32(f.view.Pin().Height)), binding.PackGetHeader(uint32(f.view.Pin().Height) + 1),
 	}
 	for _, hash := range f.blockHashes {
@@ -146,6 +154,19 @@ func TestEveryMethodMatchesCompiledABI(t *testing.T) {
 	require.Len(t, isCalled, len(binding.GetABI().Methods))
 }
 
+func TestVersion3MethodsAreMalformedInputUnderEarlierRules(t *testing.T) {
+	contract := newFixture().newVersion2Contract()
+	expected, _ := contract.Run(nil)
+	for _, input := range [][]byte{binding.PackGetSpentWindow(), binding.PackGetPinCaughtUpAt(0)} {
+		output, err := contract.Run(input)
+		require.ErrorIs(t, err, vm.ErrExecutionReverted)
+		require.Equal(t, expected, output)
+		require.EqualValues(t, 100, contract.RequiredGas(input))
+		require.Zero(t, contract.CountItems(input))
+		require.Zero(t, contract.TakeSummary())
+	}
+}
+
 func TestMutatedInputMatchesReference(t *testing.T) {
 	f := newFixture()
 	contract, inputs := f.newContract(), f.listInputs(f.outpoints[:2])
@@ -192,6 +213,8 @@ func TestGasSchedule(t *testing.T) {
 		{binding.PackGetHeader(0), 500},
 		{binding.PackIsOnPinnedChain([32]byte{}), 500},
 		{binding.PackGetReorg(0), 3700},
+		{binding.PackGetSpentWindow(), 100},
+		{binding.PackGetPinCaughtUpAt(0), 7300},
 		{binding.PackSumStoredSpendable(storingAccount, common.Hash{}, 255, common.Big0), 637_600},
 		{binding.PackGetOutputBatch(make([]byte, 10*36)), 4100},
 		{binding.PackGetOutputByIdBatch(make([][32]byte, 1000)), 400_100},

@@ -14,7 +14,10 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 )
 
-const pinMovedAt = 1_700_000_123
+const (
+	pinMovedAt  = 1_700_000_123
+	spentWindow = 1024
+)
 
 // reference answers one call with go-ethereum's reflective codec and the compiled ABI.
 type reference struct {
@@ -69,6 +72,13 @@ func (r *reference) computeResults(method string, arguments []any) []any {
 		return []any{contracts.IExternalChainPin{
 			Height: uint32(pin.Height), BlockHash: common.HexToHash(pin.Hash.String()), Work: pin.Work, MovedAt: pinMovedAt, ReorgCount: 1,
 		}}
+	case "getPinCaughtUpAt":
+		if arguments[0].(uint64) < pinMovedAt {
+			return []any{uint64(pinMovedAt)}
+		}
+		return []any{uint64(0)}
+	case "getSpentWindow":
+		return []any{uint32(spentWindow)}
 	case "getHeader":
 		header, found := r.view.GetHeader(external.Height(arguments[0].(uint32)))
 		if !found {

@@ -23,13 +23,15 @@ var Address = common.HexToAddress("0x0B7C")
 
 // A storage key is
 //
-//	| kind, 1 | zero, 22 | reorg index, 8 big-endian | word index, 1 |
+//	| kind, 1 | zero, 22 | record index, 8 big-endian | word index, 1 |
 //
 // The keys of package anchor are Keccak-256 hashes, so they cannot collide with these.
 const (
 	keyPinMovedAt byte = iota
 	keyReorgCount
 	keyReorgWord
+	keyStallCount
+	keyStall
 )
 
 // reorgWordCount is the length of a Reorg in the ABI, which is also its layout in storage.
@@ -88,7 +90,7 @@ func (r Records) CountReorgs() uint64 {
 
 // GetReorg returns the reorg at index, which is below CountReorgs.
 func (r Records) GetReorg(index uint64) Reorg {
-	loadWord := func(wordIndex byte) common.Hash { return r.Load(deriveReorgKey(index, wordIndex)) }
+	loadWord := func(wordIndex byte) common.Hash { return r.Load(deriveRecordKey(keyReorgWord, index, wordIndex)) }
 	return Reorg{
 		LocalHeight:  protocol.Height(abiword.ToUint64(loadWord(0))),
 		OldPinHash:   external.FromDisplayOrder(loadWord(1)),
@@ -106,14 +108,14 @@ func (r Records) GetReorg(index uint64) Reorg {
 func (r Records) AppendReorg(reorg Reorg) uint64 {
 	index, encoding := r.CountReorgs(), reorg.EncodeABI()
 	for wordIndex := range reorgWordCount {
-		r.Store(deriveReorgKey(index, byte(wordIndex)), common.Hash(encoding[wordIndex*abiword.Size:]))
+		r.Store(deriveRecordKey(keyReorgWord, index, byte(wordIndex)), common.Hash(encoding[wordIndex*abiword.Size:]))
 	}
 	r.Store(common.Hash{keyReorgCount}, abiword.FromUint(index+1))
 	return index
 }
 
-func deriveReorgKey(index uint64, wordIndex byte) common.Hash {
-	key := common.Hash{0: keyReorgWord, 31: wordIndex}
+func deriveRecordKey(kind byte, index uint64, wordIndex byte) common.Hash {
+	key := common.Hash{0: kind, 31: wordIndex}
 	binary.BigEndian.PutUint64(key[23:], index)
 	return key
 }

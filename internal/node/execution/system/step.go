@@ -57,6 +57,14 @@ func ApplyPayload(network *protocol.Network, stateDB vm.StateDB, view external.V
 		anchor.ArchiveBlockHash(records, oldestHeight, hash)
 	}
 	if payload.Pin.Hash != parentPin.Hash {
+		// The time before the first move is no stall, because a network can start long after its genesis time.
+		if payload.GetActiveRules().RecordsPinStalls && parentPin.Hash != network.External.Pin().Hash {
+			header, found := view.GetHeader(payload.Pin.Height)
+			if !found {
+				return nil, fmt.Errorf("the view lacks the header of its pin %s", payload.Pin.BlockRef)
+			}
+			records.RecordStall(payload.Timestamp.Seconds(), uint64(header.Timestamp.Unix()))
+		}
 		records.SetPinMovedAt(payload.Timestamp.Seconds())
 	}
 	if payload.Pin.ReorgCount != parentPin.ReorgCount {

@@ -67,6 +67,9 @@ func (m *Model) SetPin(pin *Block) {
 // GetPinnedHash returns the hash of the pin's ancestor at height.
 func (m *Model) GetPinnedHash(height uint32) common.Hash { return m.chain[height].Hash }
 
+// GetPinHeaderTime returns the HeaderTime of the pin.
+func (m *Model) GetPinHeaderTime() uint64 { return m.chain[len(m.chain)-1].HeaderTime }
+
 // FindOutput returns the output at outpoint, or nil if no loaded block creates it.
 func (m *Model) FindOutput(outpoint pinapi.Outpoint) *Output {
 	known := m.transactions[outpoint.Txid]

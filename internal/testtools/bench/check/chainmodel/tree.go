@@ -33,6 +33,8 @@ type Block struct {
 	Work *big.Int
 	// Parent is nil for the genesis block.
 	Parent *Block
+	// HeaderTime is in Unix seconds.
+	HeaderTime uint64
 }
 
 // GetAncestor returns the block at height on the chain of b, or b if it is lower.
@@ -104,6 +106,6 @@ func (t *Tree) addHeader(header wire.BlockHeader, height uint32) {
 	if parent != nil {
 		work.Add(work, parent.Work)
 	}
-	t.blocks[hash] = &Block{pinapi.ExternalBlock{Height: height, Hash: hash}, work, parent}
+	t.blocks[hash] = &Block{pinapi.ExternalBlock{Height: height, Hash: hash}, work, parent, uint64(header.Timestamp.Unix())}
 	t.maxHeight = max(t.maxHeight, height)
 }

@@ -45,6 +45,7 @@ var (
 		function{"claimDeposit(address,uint8,bytes32,uint32)", decodeClaimDeposit},
 		function{"liquidate(bytes32,uint256,bytes)", decodeLiquidate},
 		function{"refreshPayout(bytes32)", decodeRefreshPayout},
+		function{"registerPayments((bytes32,uint64,uint64)[])", decodeRegisterPayments},
 		function{"repay(address,uint256)", decodeRepay},
 		function{"requestRelease(bytes32,bytes)", decodeRequestRelease},
 		function{"setPrice(uint256)", decodeSetPrice},

@@ -93,3 +93,16 @@ func (m *Model) checkPinAge() error {
 	}
 	return nil
 }
+
+// checkPinRecovery is checkPinAge, and also fails until graceSeconds after a stale pin has caught up.
+func (m *Model) checkPinRecovery(graceSeconds uint64) error {
+	switch err := m.checkPinAge(); {
+	case err != nil || m.stallEndedAt == 0:
+		return err
+	case m.caughtUpAt == 0:
+		return errors.New("PinCatchingUp")
+	case m.now < m.caughtUpAt+graceSeconds:
+		return errors.New("LiquidationGracePeriod")
+	}
+	return nil
+}

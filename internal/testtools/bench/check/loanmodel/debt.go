@@ -37,7 +37,7 @@ func decodeBorrow(arguments *decoder) *Call {
 }
 
 func (m *Model) borrowTokens(account common.Address, amount uint256.Int) error {
-	if err := m.checkPinAge(); err != nil {
+	if err := m.checkPinRecovery(0); err != nil {
 		return err
 	}
 	collateral := m.recheckCollateral(account)

@@ -7,6 +7,8 @@ import (
 	"github.com/holiman/uint256"
 )
 
+const gracePeriodDivisor = 5
+
 func decodeLiquidate(arguments *decoder) *Call {
 	id, maxRepayment, payeeScript := arguments.readWord(), arguments.readAmount(), arguments.readArray(1)
 	return &Call{execute: func(m *Model, sender common.Address) error {
@@ -18,7 +20,7 @@ func (m *Model) seizeDeposit(liquidator common.Address, id common.Hash, maxRepay
 	if err := m.checkPriceAge(); err != nil {
 		return err
 	}
-	if err := m.checkPinAge(); err != nil {
+	if err := m.checkPinRecovery(uint64(m.book.Parameters.MaxPinAge) / gracePeriodDivisor); err != nil {
 		return err
 	}
 	account := m.owners[id]

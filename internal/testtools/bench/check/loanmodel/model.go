@@ -45,6 +45,11 @@ type Model struct {
 	payoutOutputs map[common.Hash]*chainmodel.Output
 	watchlists    map[common.Address][]*chainmodel.Output
 
+	// stallEndedAt is the last move of a stale pin other than the genesis pin. caughtUpAt is the first move from then on
+	// to a header of that time or later, and 0 before it.
+	stallEndedAt, caughtUpAt uint64
+	hasLeftGenesisPin        bool
+
 	// outcome and undoLog belong to the current call.
 	outcome Outcome
 	undoLog []func()
@@ -92,9 +97,16 @@ func (m *Model) GetOwner(id common.Hash) (account common.Address, isCredited boo
 // StartBlock sets the time of the following calls.
 func (m *Model) StartBlock(timestamp uint64, hasPinMoved bool) {
 	m.now = timestamp
-	if hasPinMoved {
-		m.pinMovedAt = timestamp
+	if !hasPinMoved {
+		return
 	}
+	if m.hasLeftGenesisPin && m.checkPinAge() != nil {
+		m.stallEndedAt, m.caughtUpAt = timestamp, 0
+	}
+	if m.caughtUpAt < m.stallEndedAt && m.external.GetPinHeaderTime() >= m.stallEndedAt {
+		m.caughtUpAt = timestamp
+	}
+	m.pinMovedAt, m.hasLeftGenesisPin = timestamp, true
 }
 
 // Prefetch starts the calldata queries of call in the background. The pin must not change until

@@ -46,7 +46,7 @@ func decodeRequestRelease(arguments *decoder) *Call {
 }
 
 func (m *Model) releaseDeposit(account common.Address, id common.Hash, payeeScript []byte) error {
-	if err := m.checkPinAge(); err != nil {
+	if err := m.checkPinRecovery(0); err != nil {
 		return err
 	}
 	collateral, output := m.recheckCollateral(account), m.evicted[id]
@@ -109,6 +109,22 @@ func decodeRefreshPayout(arguments *decoder) *Call {
 			return errors.New("OutputNotObservable")
 		}
 		m.emitEvent(m.book.Lend, eventPayoutRefreshed, id, m.external.GetPinnedHash(answer.Height))
+		return nil
+	}}
+}
+
+func decodeRegisterPayments(arguments *decoder) *Call {
+	const versionBytes = 3 * wordBytes
+	versions := decoder{data: arguments.readArray(versionBytes)}
+	ids := make([]common.Hash, len(versions.data)/versionBytes)
+	for index := range ids {
+		ids[index], _, _ = versions.readWord(), versions.readUint(64), versions.readUint(64)
+	}
+	arguments.isMalformed = arguments.isMalformed || versions.isMalformed
+	return &Call{execute: func(m *Model, _ common.Address) error {
+		if slices.ContainsFunc(ids, func(id common.Hash) bool { return m.payoutOutputs[id] == nil }) {
+			return errors.New("InvalidParameter")
+		}
 		return nil
 	}}
 }

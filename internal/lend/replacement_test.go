@@ -1,0 +1,96 @@
+package lend_test
+
+import (
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/external"
+)
+
+// seizeCollateral borrows up to the limit, and has the only spendable deposit seized with a surplus.
+func (f *fixture) seizeCollateral(id external.OutputID) {
+	f.setPrice(50_000)
+	f.requireSuccess(f.borrower.Borrow(f.t.Context(), f.getPosition().DebtLimit))
+	f.setPrice(42_000)
+	f.requireSuccess(f.liquidateDeposit(id))
+}
+
+// registerPayment returns the unmined payment of the payout of id with fee.
+func (f *fixture) registerPayment(id external.OutputID, fee int64) payment {
+	payout, err := f.operator.GetPayout(f.t.Context(), id)
+	require.NoError(f.t, err)
+	transaction := lend.BuildPayment(lend.GetOutpoint(payout.Deposit), wire.NewTxOut(int64(payout.PayeeValue)-fee, payout.PayeeScript))
+	if payout.SurplusValue > 0 {
+		transaction.AddTxOut(wire.NewTxOut(int64(payout.SurplusValue), payout.SurplusScript))
+	}
+	require.NoError(f.t, f.thirdParty.RegisterPayments(f.t.Context(), transaction))
+	return payment{transaction, f.Pin}
+}
+
+// creditSurplus returns two versions of the payment of a liquidation. The surplus of the first is credited.
+func (f *fixture) creditSurplus() (first, second payment) {
+	id := f.creditDeposits(coin).getID(0)
+	f.seizeCollateral(id)
+	first, second = f.registerPayment(id, 700), f.registerPayment(id, 350)
+	f.MineBlocks(lend.MinConfirmations, first.MsgTx)
+	requireOneEvent(f.t, f.requireSuccess(f.claimDeposit(f.thirdParty, first.getOutpoint(1))), binding.UnpackDepositCreditedEvent)
+	return first, second
+}
+
+func (f *fixture) requireReplacement(keyVersion uint8, outpoint wire.OutPoint, replacedID external.OutputID) {
+	f.t.Helper()
+	receipt := f.requireSuccess(f.thirdParty.ClaimDeposit(f.t.Context(), f.borrower.Address(), keyVersion, outpoint))
+	require.Empty(f.t, listEvents(receipt, binding.UnpackDepositCreditedEvent))
+	require.EqualValues(f.t, replacedID, requireOneEvent(f.t, receipt, binding.UnpackDepositReplacedEvent).ReplacedOutputId)
+	f.requireRevert("AlreadyCredited")(f.thirdParty.ClaimDeposit(f.t.Context(), f.borrower.Address(), keyVersion, outpoint))
+}
+
+func TestCreditFollowsThePinnedVersionOfAPayment(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	first, second := f.creditSurplus()
+	f.requireRevert("OutputNotFound")(f.claimDeposit(f.borrower, second.getOutpoint(1)))
+	f.reorganizeChain(first.parent, second.MsgTx)
+	f.requireRevert("ScriptMismatch")(f.thirdParty.ClaimDeposit(ctx, f.thirdParty.Address(), 0, second.getOutpoint(1)))
+	f.requireReplacement(0, second.getOutpoint(1), first.getID(1))
+	require.Len(t, f.getPosition().Deposits, 1)
+	require.EqualValues(t, 0.125*coin, f.getPosition().Collateral)
+
+	f.seizeCollateral(second.getID(1))
+	expected := f.requirePayout(lend.PayoutPending, second.getID(1))
+	secondChild := f.registerPayment(second.getID(1), 350)
+	f.MineBlocks(lend.MinConfirmations, secondChild.MsgTx)
+	f.requireSuccess(f.claimDeposit(f.borrower, secondChild.getOutpoint(1)))
+
+	f.reorganizeChain(first.parent, first.MsgTx)
+	f.requireRevert("ClaimRequired")(f.borrower.ReinstateDeposit(ctx, first.getID(1)))
+	f.requireRevert("ClaimRequired")(f.borrower.RequestRelease(ctx, first.getID(1), payeeScript))
+	f.requireRevert("ClaimRequired")(f.operator.MigrateDeposit(ctx, first.getID(1), migrationFee))
+	f.requireReplacement(0, first.getOutpoint(1), second.getID(1))
+	copied := f.requirePayout(lend.PayoutPending, first.getID(1))
+	require.Equal(t, []uint64{expected.PayeeValue, expected.SurplusValue}, []uint64{copied.PayeeValue, copied.SurplusValue})
+	require.Zero(t, f.getPosition().Collateral)
+
+	firstChild := f.registerPayment(first.getID(1), 350)
+	f.MineBlocks(lend.MinConfirmations, firstChild.MsgTx)
+	f.requireReplacement(0, firstChild.getOutpoint(1), secondChild.getID(1))
+}
+
+func TestOtherVersionOfAPaymentReplacesTheSuccessorOfAMigration(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.creditSurplus()
+	f.addKey()
+	migration := f.migrateDeposit(first, 1)
+	f.requireRevert("InvalidParameter")(nil, f.thirdParty.RegisterPayments(t.Context(), migration.MsgTx))
+	f.requireSuccess(f.operator.SetKeyRetired(t.Context(), 0, true))
+	f.reorganizeChain(first.parent, second.MsgTx)
+	f.requireReplacement(0, second.getOutpoint(1), migration.getID(0))
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), second.getID(1), payeeScript))
+	f.reorganizeChain(first.parent, first.MsgTx, migration.MsgTx)
+	f.requireReplacement(1, migration.getOutpoint(0), second.getID(1))
+	f.requireState(lend.DepositReleased, migration.getOutpoint(0))
+	require.EqualValues(t, 0.125*coin-migrationFee, f.requirePayout(lend.PayoutPending, migration.getID(0)).PayeeValue)
+	require.Empty(t, f.getPosition().Deposits)
+}
