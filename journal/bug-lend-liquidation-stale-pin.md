@@ -10,6 +10,6 @@
 
 **Elsewhere.** A pause already stops both.
 
-**Cost.** Availability: no liquidation during a stall, so a falling price can leave bad debt. When the pin moves again, claims and liquidations resume together.
+**Cost.** Availability: no liquidation during a stall, so a falling price can leave bad debt. Liquidations [resume after claims](bug-lend-pin-age-during-catch-up.md).
 
 **Tests.** `TestStalePinRefusesLiquidations`.

@@ -8,11 +8,12 @@
 
 **Fix.** `lend payouts`, `wait-payout` and `keys` check each `UNPAYABLE` against their own scan of the external chain, from the lowest fork point since the payout's creation. If the pinned chain has the spend, they report `paid`.
 
-**Still open.** The contract's own view, and those commands without an external peer. After the spent window, the precompile gives the same answers for an output that was mined again and spent as for one that never returned: both are `ABSENT`, and the recorded block is orphaned.
-Only the Merkle roots in the headers differ, and reading those needs a branch from outside, which is `provePayout`. So no view can be right in both cases, unless validators keep an index of all txids.
+**The contract's view.** After the spent window, the precompile gives the same answers for an output that was mined again and spent as for one that never returned: both are `ABSENT`, and the recorded block is orphaned.
+Only the Merkle roots in the headers differ, and reading those needs a branch from outside, which is `provePayout`. So no view can tell them apart, unless validators keep an index of all txids.
+Version 3 reports the new status `UNPROVEN` for both, and `UNPAYABLE` only while the spent window covers every block above the fork points. The precompile's `getSpentWindow` supplies that bound.
 
 **Elsewhere.** `reconcile` scans the external chain and is right. No payment depends on this status.
 
-**Cost.** The commands scan blocks whenever a payout reads `UNPAYABLE`.
+**Cost.** The commands scan blocks whenever a payout reads `UNPAYABLE` or `UNPROVEN`. An output that never returns also reads `UNPROVEN` after the spent window. A page with such a payout reads the reorgs of that window once.
 
-**Tests.** `TestScanTellsAMovedAndPaidPayoutFromAnOrphanedOne`, and for the view `TestMovedPayoutReadsPaidAfterTheSpentWindowWithoutAProof`, which is expected to fail.
+**Tests.** `TestScanTellsAMovedAndPaidPayoutFromAnOrphanedOne`, and for the view `TestMovedAndPaidPayoutNeverReadsUnpayable`.

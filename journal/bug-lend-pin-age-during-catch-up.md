@@ -1,14 +1,20 @@
-# A pin that catches up counts as fresh (open)
+# A pin that caught up counted as fresh
 
 **Found by.** An independent model tester (lending), as a lead from reading the code.
 
-**Symptom.** After an outage the pin advances 32 blocks at a time. From its first step the contract permits loans and liquidations, although a borrower's new deposit may still be above the pin.
+**Symptom.** After an outage the pin advances in several moves. From the first one the contract permitted loans and liquidations, although a borrower's new deposit could still be above the pin.
 
-**Cause.** The age of the pin counts from its last move.
+**Cause.** The age of the pin counts from its last move, and the contract could not see that a stall had preceded it.
 
-**Fix.** None. The contract cannot see the validators' tips, so its only other evidence is the time in the pin's header. Miners may set that hours off, and on a simulated chain it is unrelated to the clock,
-so a bound on it would stop all lending for honest blocks. That was considered, and not built.
+**Fix.** Rules version 3 records each time between two moves, and when the pin then reached a header that is not older than the second move. `getPinCaughtUpAt(maxAge)` reads that.
+The state keeps only the stalls that are longer than every later one, so it serves any `maxAge` without a protocol threshold. Loans and releases wait until the pin has caught up.
+Liquidations wait a further fifth of `maxPinAge`, because a pinned deposit still needs a claim.
 
-**Extent.** Each step is on the best chain, so no orphaned deposit counts. A borrower whose deposit is still above the pin can be liquidated until the pin reaches it.
+**Rejected.** A permanent bound on the header's age. The pin is `pin_lag` blocks old and miners' clocks differ, so it would stop a deployment with a small `maxPinAge` although nothing stalls.
+A grace period alone, which a long catch-up outlasts.
 
-**Test.** `TestPinThatCatchesUpIsStale`, which is expected to fail.
+**Limits.** A header time ahead of the clock ends the catch-up early, and leaves only the grace period. The time before the first move from the genesis pin is no stall.
+
+**Cost.** 7,300 gas for the query in each loan, release and liquidation, and a few system slots at each move. After a stall, loans resume about 4 external blocks later, and liquidations about 7.
+
+**Tests.** `TestBorrowerClaimsADepositOfAnOutageBeforeLiquidationsResume` and `TestStackOfStallsAnswersForEveryMaxAge`.

@@ -6,6 +6,9 @@
 
 **Cause.** Retired keys can certify any block, so the client accepts their receipt only if parent hashes link its block to the epoch's end. A header commits to no earlier block but its parent.
 
-**No fix was tried.** Without the check, retired keys could forge receipts. A short proof needs a commitment to earlier blocks, or a certificate of the current validators for an old one. Both change the protocol.
+**Partial fix.** Each attempt started again, so one that exceeded its timeout never succeeded. The check now descends from the epoch's end, and the verifier keeps every 1,000th hash. A retry continues at any node, and a later resend needs one page
+(`TestResendOfAnEarlierEpochContinuesAnInterruptedDownload`).
+
+**Still open.** The first check downloads every header. Without the check, retired keys could forge receipts. A short proof needs a commitment to earlier blocks, or a certificate of the current validators for an old one. Both change the protocol.
 
 **Test.** `TestResendOfAnEarlierEpochDoesNotDownloadEveryLaterHeader` is expected to fail.

@@ -16,10 +16,18 @@ and for such a payee for those of every fee of its policy.
 
 **Rejected.** Keeping only the mined txid in the state file, which may be lost. One fixed fee for every surplus, which stops liquidations whenever external fees exceed it.
 
-**Still open.** A payment that was replaced with a higher fee has two signed versions. If the new branch of a deep reorg holds the other one, its surplus is credited as a new deposit, as after any depositor's
-double spend of that depth. The two credits never count together. No custodian can revoke a signature, and the contract cannot see a transaction's inputs.
-An unregistered payee's credit without a payout is also missed if the state file is lost and the first fee has changed.
+**Second cause.** A payment that was replaced with a higher fee has two signed versions, and the new branch can hold the other one. A custodian without its state could also sign a new version for an unregistered payee.
+The contract credited that output as a new deposit. If the first credit had been seized, the liquidator was never paid, and the borrower kept the value.
 
-**Cost.** The benchmark's checker now counts the queries of the further recorded views. Two local transactions in a round for each 64 payments with a surplus or a P2WSH payee. After a deep reorg, a few more for each, and about a dozen for an unregistered payee. The fee of a repeated payment no longer rises; a release of its surplus pays for both.
+**Second fix.** The custodian calls `registerPayments` before it signs. The contract computes the txid from the payout and the output values, so the call needs no role, and maps each output to a share of the payout.
+A share has one credit, which a claim moves to the pinned version, together with a copy of its payout. Successors of migrations and payments of copied payouts inherit the share.
+A node cannot make the custodian skip the call by reporting an old contract: `CallRecorder` now proves a revert without data if most of the gas is left.
 
-**Tests.** `TestCreditedSurplusKeepsItsTxidAfterAReorg`, `TestCreditedPaymentToADepositAddressKeepsItsTxidAfterAReorg`, and `TestSurplusIsCreditedOnceIfANewBranchHasAReplacedPayment`, which is expected to fail.
+**Rejected for the second cause.** Refusing the second claim, which strands real coins. Recognizing a payment at its claim by value and script, which a decoy output defeats. Requiring the raw transaction, which changes `claimDeposit`.
+Versions that were signed before the upgrade to contract version 3 are not registered.
+
+**Cost.** One more local transaction for each 64 creditable payments, at each fee, and two storage reads in a claim. The operator's setters moved to `LendModule` for code size, which adds a DELEGATECALL to each.
+The benchmark's checker now counts the queries of the further recorded views. Two local transactions in a round for each 64 payments with a surplus or a P2WSH payee. After a deep reorg, a few more for each, and about a dozen for an unregistered payee. The fee of a repeated payment no longer rises; a release of its surplus pays for both.
+
+**Tests.** `TestCreditedSurplusKeepsItsTxidAfterAReorg`, `TestCreditedPaymentToADepositAddressKeepsItsTxidAfterAReorg`, `TestSurplusIsCreditedOnceIfANewBranchHasAReplacedPayment`,
+`TestPaymentsToAnUnregisteredAddressAreCreditedOnceAfterALossOfState`, `TestCreditFollowsThePinnedVersionOfAPayment` and `TestOtherVersionOfAPaymentReplacesTheSuccessorOfAMigration`.
