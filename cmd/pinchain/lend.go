@@ -75,8 +75,8 @@ func markLongRunning(verb *cobra.Command) *cobra.Command {
 // lendAction runs a verb with its positional arguments.
 type lendAction func(ctx context.Context, args []string) error
 
-// verbsOfNewestKey need a deployment record with every custodian key.
-var verbsOfNewestKey = []string{"address", "find", "keys", "reconcile", "retire-custodian-key", "migrate"}
+// verbsOfNewestKey need a deployment record with every custodian key. The key commands check that with verified receipts.
+var verbsOfNewestKey = []string{"address", "find", "keys", "reconcile"}
 
 // newVerb returns a subcommand that connects to the node and loads the deployment before action.
 func (s *lendSession) newVerb(usage, summary string, action lendAction) *cobra.Command {

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
@@ -98,4 +99,57 @@ func TestFirstNodeCannotPreventAPrice(t *testing.T) {
 	require.NoError(t, err)
 	unknownKey := lyingNode{lendFixture: f, viewName: "getKeyVersion", word: common.Hash{31: 9}}
 	require.NoError(t, unknownKey.executeBesideHonestNodes("price 11 --contract "+deployment.Lend.Hex()))
+}
+
+// executeBesideOneHonestNode runs a command with liar as the first of two nodes. Its estimates arrive first.
+func (f *lendFixture) executeBesideOneHonestNode(liar lend.Node, commandLine string) error {
+	honest := serializedNode{f, new(sync.Mutex)}
+	defer func() { _, _ = honest.PendingNonceAt(f.t.Context(), common.Address{}) }() // waits for a running request
+	group := lend.NewNodeGroup(serializedNode{liar, honest.mutex}, slowEstimator{honest})
+	return lyingNode{lendFixture: f}.executeAtNode(groupConnection{NodeGroup: group}, commandLine)
+}
+
+type slowEstimator struct{ lend.Node }
+
+func (n slowEstimator) EstimateGas(ctx context.Context, message ethereum.CallMsg) (uint64, error) {
+	time.Sleep(20 * time.Millisecond)
+	return n.Node.EstimateGas(ctx, message)
+}
+
+// falseEstimator answers every estimate with 0 gas and refusal, which may be nil.
+type falseEstimator struct {
+	lend.Node
+	refusal error
+}
+
+func (n falseEstimator) EstimateGas(context.Context, ethereum.CallMsg) (uint64, error) {
+	return 0, n.refusal
+}
+
+func TestOneLiarOfTwoNodesCannotDecideTheEndOfAClaim(t *testing.T) {
+	f := newLendFixture(t)
+	output := f.payDepositAddress(2)
+	require.Error(t, f.executeBesideOneHonestNode(falseEstimator{f, &lend.RevertError{}}, "claim --wait --timeout 500ms "+output))
+	f.MineBlocks(lend.MinConfirmations)
+	f.requireOutput("claim "+output, "DepositCredited")
+	require.NoError(t, f.executeBesideOneHonestNode(falseEstimator{f, &lend.RevertError{Name: "OutputNotFound"}}, "claim --wait --timeout 20s "+output))
+}
+
+func TestOneLiarOfTwoNodesCannotHideAMissingAllowance(t *testing.T) {
+	f := newLendFixture(t)
+	deposit := f.creditDeposit()
+	f.requireOutput("borrow 33333", "Borrowed")
+	f.requireOutput("price 35000", "PriceUpdated")
+	require.NoError(t, f.executeBesideOneHonestNode(falseEstimator{Node: f}, "liquidate "+deposit.String()+" "+lendPayeeAddress))
+}
+
+func TestFirstNodeCannotHideAKeyRotation(t *testing.T) {
+	f := newLendFixture(t)
+	f.addUnrecordedKey()
+	liar := lyingNode{lendFixture: f, viewName: "getKeyVersion"}
+	for _, commandLine := range []string{"address", "migrate"} {
+		require.ErrorIs(t, liar.executeBesideHonestNodes(commandLine), lend.ErrRecordOutdated)
+		require.ErrorIs(t, f.executeBesideOneHonestNode(liar, commandLine), lend.ErrRecordOutdated)
+	}
+	require.ErrorIs(t, liar.executeCommand("migrate"), lend.ErrRecordOutdated)
 }

@@ -198,14 +198,19 @@ func TestOutputBelowTheMinimumIsReleasedIfItCanBePaid(t *testing.T) {
 	require.ErrorContains(t, err, "the deposit is released")
 }
 
+// addUnrecordedKey adds a key that the deployment record lacks.
+func (f *lendFixture) addUnrecordedKey() {
+	record, err := os.ReadFile(f.directory.LendPath())
+	require.NoError(f.t, err)
+	f.addKey()
+	require.NoError(f.t, os.WriteFile(f.directory.LendPath(), record, 0o600))
+}
+
 func TestRecordWithoutTheNewestKeyServesAllButNewAddresses(t *testing.T) {
 	f := newLendFixture(t)
-	record, err := os.ReadFile(f.directory.LendPath())
-	require.NoError(t, err)
-	f.addKey()
-	require.NoError(t, os.WriteFile(f.directory.LendPath(), record, 0o600))
+	f.addUnrecordedKey()
 	f.requireOutput("price 49000", "PriceUpdated")
-	_, err = f.runCommand("address")
+	_, err := f.runCommand("address")
 	require.ErrorContains(t, err, "custodian key that the deployment record lacks")
 }
 

@@ -189,7 +189,7 @@ func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*type
 		return nil, err
 	}
 	if s.contract == "" {
-		if err := s.client.Deployment.CheckCurrent(ctx, s.node); errors.Is(err, lend.ErrRecordOutdated) {
+		if err := s.client.VerifyDeployment(ctx); errors.Is(err, lend.ErrRecordOutdated) {
 			return nil, s.completeRecord(ctx, key, err)
 		} else if err != nil {
 			return nil, err

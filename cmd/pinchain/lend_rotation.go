@@ -34,6 +34,9 @@ func parseKeyVersion(text string, deployment lend.Deployment) (uint8, error) {
 }
 
 func (s *lendSession) retireKey(ctx context.Context, args []string) (*types.Receipt, error) {
+	if err := s.client.VerifyDeployment(ctx); err != nil {
+		return nil, err
+	}
 	keyVersion, versionErr := parseKeyVersion(args[0], s.client.Deployment)
 	schemes, schemesErr := s.client.ListDepositSchemes()
 	if err := errors.Join(versionErr, schemesErr); err != nil {
@@ -59,6 +62,9 @@ func (s *lendSession) retireKey(ctx context.Context, args []string) (*types.Rece
 func (s *lendSession) migrateDeposits(ctx context.Context, args []string) error {
 	feeRate, flagErr := s.command.Flags().GetUint16("fee-rate")
 	if err := errors.Join(flagErr, s.reader.CheckCurrentVersion(ctx), s.openClient(ctx)); err != nil {
+		return err
+	}
+	if err := s.client.VerifyDeployment(ctx); err != nil {
 		return err
 	}
 	deposits, err := s.selectMigrations(ctx, args)

@@ -54,10 +54,17 @@ func (s *lendSession) pollProgress(ctx context.Context, getProgress func() (stri
 func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (receipt *types.Receipt, err error) {
 	err = s.pollProgress(ctx, func() (progress string, err error) {
 		receipt, err = s.client.ClaimDeposit(ctx, account, keyVersion, outpoint)
+		// err can join the refusals of several nodes, so the one that a receipt can prove comes first.
+		if lend.IsRevert(err, "AlreadyCredited") {
+			if deposit, readErr := s.client.NewVerifiedReader().GetDeposit(ctx, outpoint); readErr == nil && deposit.Account == account {
+				s.printLine("The output is already credited to %s.", account)
+				return "", nil
+			}
+		}
 		if lend.IsRevert(err, "OutputNotFound") {
 			return "the pin has not reached the output", nil
 		}
-		if revert, _ := errors.AsType[*lend.RevertError](err); lend.IsRevert(err, "InsufficientConfirmations") {
+		if revert := lend.FindRevert(err, "InsufficientConfirmations"); revert != nil {
 			return revert.Reason, nil
 		}
 		if lend.IsRevert(err, "StalePin") {
@@ -65,12 +72,6 @@ func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Add
 		}
 		return "", err
 	})
-	if lend.IsRevert(err, "AlreadyCredited") {
-		if deposit, readErr := s.client.NewVerifiedReader().GetDeposit(ctx, outpoint); readErr == nil && deposit.Account == account {
-			s.printLine("The output is already credited to %s.", account)
-			return nil, nil
-		}
-	}
 	return receipt, err
 }
 

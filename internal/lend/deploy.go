@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/big"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
@@ -171,9 +172,17 @@ func Deploy(ctx context.Context, node Node, operatorKey *ecdsa.PrivateKey, param
 	return deployment, nil
 }
 
-// FetchDeployment asks node to describe the deployment at contract. The answer is not verified.
+// FetchDeployment asks node to describe the deployment at contract. It returns the most frequent answer, which is not verified.
 func FetchDeployment(ctx context.Context, node Node, contract common.Address) (Deployment, error) {
-	return QueryAnyNode(ctx, node, func(ctx context.Context, node Node) (Deployment, error) { return readDeployment(ctx, node, contract) })
+	answers, err := pollNodes(ctx, node, func(ctx context.Context, node Node) (Deployment, error) { return readDeployment(ctx, node, contract) })
+	if err != nil {
+		return Deployment{}, err
+	}
+	countByText := make(map[string]int)
+	for _, answer := range answers {
+		countByText[fmt.Sprint(answer)]++
+	}
+	return slices.MaxFunc(answers, func(a, b Deployment) int { return countByText[fmt.Sprint(a)] - countByText[fmt.Sprint(b)] }), nil
 }
 
 func readDeployment(ctx context.Context, node Node, contract common.Address) (Deployment, error) {
@@ -200,9 +209,20 @@ var ErrRecordOutdated = errors.New("the contract has a custodian key that the de
 
 // CheckCurrent returns an error unless node reports the token and the custodian keys of d. Without
 // it, a record from another chain or from before a key rotation yields wrong deposit addresses.
+// Only more nodes than may lie outweigh the report of a newer key.
 func (d Deployment) CheckCurrent(ctx context.Context, node Node) error {
-	_, err := QueryAnyNode(ctx, node, func(ctx context.Context, node Node) (struct{}, error) { return struct{}{}, d.checkAtNode(ctx, node) })
-	return err
+	p := runPoll(ctx, node, false, func(ctx context.Context, node Node) (struct{}, error) { return struct{}{}, d.checkAtNode(ctx, node) })
+	for _, refusal := range p.refusals {
+		if !p.hasHonestResult() && !p.hasHonestRefusal() && errors.Is(refusal, ErrRecordOutdated) {
+			return refusal
+		}
+	}
+	return p.getError()
+}
+
+// VerifyDeployment is Deployment.CheckCurrent with verified receipts.
+func (c *Client) VerifyDeployment(ctx context.Context) error {
+	return c.Deployment.checkAtNode(ctx, c.NewVerifiedReader().node)
 }
 
 func (d Deployment) checkAtNode(ctx context.Context, node Node) error {

@@ -31,6 +31,25 @@ func IsRevert(err error, names ...string) bool {
 	return slices.ContainsFunc(names, func(name string) bool { return errors.Is(err, &RevertError{Name: name}) })
 }
 
+// FindRevert returns the *RevertError with name among those that err wraps, or nil.
+func FindRevert(err error, name string) *RevertError {
+	for ; err != nil; err = errors.Unwrap(err) {
+		switch current := err.(type) { //nolint:errorlint // errors.As returns only the first of several reverts.
+		case *RevertError:
+			if current.Name == name {
+				return current
+			}
+		case interface{ Unwrap() []error }:
+			for _, joined := range current.Unwrap() {
+				if revert := FindRevert(joined, name); revert != nil {
+					return revert
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // Is reports whether target is a *RevertError with the same name.
 func (e *RevertError) Is(target error) bool {
 	other, isRevert := target.(*RevertError)

@@ -116,6 +116,14 @@ func (s *sender) executeMessage(ctx context.Context, message ethereum.CallMsg, q
 	// A success contradicts the receipt, so it outweighs no revert.
 	p := runPoll(ctx, s.node, false, func(ctx context.Context, node Node) (struct{}, error) {
 		_, err := node.CallContract(ctx, message, receipt.BlockNumber)
+		if isOutOfGas(convertRevert(err)) {
+			// The gas may come from a liar's estimate, and then hides the contract's refusal.
+			unlimited := message
+			unlimited.Gas = 0
+			if _, refusal := node.CallContract(ctx, unlimited, receipt.BlockNumber); refusal != nil {
+				err = refusal
+			}
+		}
 		return struct{}{}, convertRevert(err)
 	})
 	if len(p.refusals) > 0 || len(p.results) == 0 {

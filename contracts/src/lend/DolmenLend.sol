@@ -14,7 +14,7 @@ import {DepositState, DepositView, MIN_RELEASE_VALUE, PositionView, RiskParamete
 contract DolmenLend is LendRotation, UUPSUpgradeable {
     using SafeERC20 for IERC20;
 
-    /// @dev After a stale pin, borrowers have `maxPinAge` divided by this to claim deposits: by default 3 external block intervals.
+    /// @dev After a stale pin, borrowers have `maxPinAge` divided by this to claim deposits: by default 3 block intervals.
     uint256 private constant GRACE_PERIOD_DIVISOR = 5;
 
     // In these events `collateral` and `debt` describe the position after the operation.

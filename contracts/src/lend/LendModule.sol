@@ -15,11 +15,11 @@ contract LendModule is LendBase {
     /// @dev The time for which the bound on a price change holds, however many updates it has.
     uint256 private constant PRICE_PERIOD = 1 hours;
 
-    function initialize(address operator, IERC20 token, bytes calldata custodianKey, RiskParameters calldata parameters) external {
+    function initialize(address operator, IERC20 token, bytes calldata publicKey, RiskParameters calldata parameters) external {
         require(operator != address(0), InvalidParameter("operator"));
         require(address(token).code.length != 0, InvalidParameter("token"));
         _token = token;
-        addCustodianKey(custodianKey);
+        addCustodianKey(publicKey);
         setParameters(parameters);
     }
 

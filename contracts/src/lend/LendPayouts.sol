@@ -38,7 +38,8 @@ abstract contract LendPayouts is LendDeposits {
 
     /// @notice Records which share of a release or seizure each output of `versions` pays, so that a share is credited once
     /// whichever versions a reorg exchanges. The custodian calls it before it signs. Anyone may, because the txids are computed.
-    function registerPayments(PaymentVersion[] calldata versions) external delegatesToModule {} // solhint-disable-line no-empty-blocks
+    // solhint-disable-next-line no-empty-blocks
+    function registerPayments(PaymentVersion[] calldata versions) external delegatesToModule {}
 
     function getPayoutCount() external view returns (uint256) {
         return _payoutOutputIds.length;
