@@ -2,6 +2,7 @@ package loanmodel
 
 import (
 	"math/big"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -27,7 +28,8 @@ func FuzzDecodeCall(f *testing.F) {
 	f.Fuzz(func(t *testing.T, addressByte byte, input []byte) {
 		if call, _ := DecodeCall(book, types.NewTx(&types.LegacyTx{To: &common.Address{addressByte}, Data: input})); call != nil {
 			outcome := New(book, 1, 0, &chainmodel.Model{}).Execute(sender, call)
-			require.Equal(t, outcome.Revert == nil, len(outcome.Logs) > 0)
+			hasEvents := !strings.HasPrefix(call.Signature, "registerPayments(")
+			require.Equal(t, outcome.Revert == nil && hasEvents, len(outcome.Logs) > 0)
 		}
 	})
 }
