@@ -58,6 +58,9 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A transaction behind a nonce gap locked its sender out](bug-higher-nonce-reserves-balance.md)
 - [After a partition at a boundary, blocks waited for a backoff of minutes](bug-history-backoff-delays-blocks.md)
 - [History below a gap was not copied](bug-history-below-a-gap.md)
+- [`lend claim --wait` succeeded without a credit](bug-lend-claim-false-success.md)
+- [One lying node of two failed every liquidation](bug-lend-liar-hides-allowance.md)
+- [One lying node hid a key rotation](bug-lend-liar-hides-rotation.md)
 - [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
 - [After a change of all validators by the runbook, none held the old blocks](bug-history-lost-after-turnover.md)
 - [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
@@ -77,7 +80,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`pinchain lend` failed with its first node](bug-lend-no-failover.md)
 - [A new custodian key stopped every holder of the old record](bug-lend-outdated-record.md)
 - [A paid payout reads UNPAYABLE](bug-lend-paid-reads-unpayable.md)
-- [A pin that catches up counts as fresh (open)](bug-lend-pin-age-during-catch-up.md)
+- [A pin that caught up counted as fresh](bug-lend-pin-age-during-catch-up.md)
 - [A command reported the receipt of an earlier one](bug-lend-previous-receipt.md)
 - [The price fell by a factor of 8 in a minute](bug-lend-price-bound.md)
 - [A node chose the deposit that a release paid out](bug-lend-release-wrong-deposit.md)

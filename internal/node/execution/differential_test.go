@@ -112,6 +112,9 @@ func (r *referenceChain) executeBlock(t *rapid.T, header *types.Header, payload 
 	if rules.RejectsPrecompileValue {
 		queries.RejectValue()
 	}
+	if rules.RecordsPinStalls {
+		queries.EnableVersion3Methods(r.config.Network.External.SpentWindow)
+	}
 	core.ProcessParentBlockHash(header.ParentHash, evm, nil)
 
 	block, body := &execution.Block{Payload: payload.PayloadHeader}, &types.Body{Withdrawals: types.Withdrawals{}}
