@@ -47,10 +47,10 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A flood of calls starved the reads of new connections](bug-first-read-starves.md)
 - [Old timestamps or a fast clock stopped a follower](bug-follower-block-age.md)
 - [A follower's latest block fell at the start of an epoch](bug-follower-height-falls.md)
+- [A follower with a slow clock refused a transaction on the state of a lagging upstream](bug-follower-refuses-on-old-state.md)
 - [A few megabytes of transactions made a follower refuse all requests](bug-follower-relay-burst.md)
 - [A follower ignored its healthy upstream validators](bug-follower-upstreams.md)
 - [The fourth Byzantine leader in a row could censor](bug-fourth-leader-censors.md)
-- [A follower with a slow clock refused a transaction on the state of a lagging upstream](bug-follower-refuses-on-old-state.md)
 - [A node served old state after a pause in which both clocks stopped](bug-frozen-clocks-keep-lease.md)
 - [Full blocks did not count as full with a low gas limit or a long interval](bug-full-blocks-not-recognized.md)
 - [A genesis time in the future throttled the chain](bug-future-genesis-time.md)
@@ -58,16 +58,13 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A transaction behind a nonce gap locked its sender out](bug-higher-nonce-reserves-balance.md)
 - [After a partition at a boundary, blocks waited for a backoff of minutes](bug-history-backoff-delays-blocks.md)
 - [History below a gap was not copied](bug-history-below-a-gap.md)
-- [`lend claim --wait` succeeded without a credit](bug-lend-claim-false-success.md)
-- [One lying node of two failed every liquidation](bug-lend-liar-hides-allowance.md)
-- [One lying node hid a key rotation](bug-lend-liar-hides-rotation.md)
-- [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
 - [After a change of all validators by the runbook, none held the old blocks](bug-history-lost-after-turnover.md)
 - [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
+- [`lend claim --wait` succeeded without a credit](bug-lend-claim-false-success.md)
 - [`lend configure` signed parameters from one node](bug-lend-configure-node-values.md)
 - [An eviction hid collateral from liquidators](bug-lend-eviction-hides-collateral.md)
 - [One false quote stopped the custodian, and one liar of two nodes stopped every command](bug-lend-false-quote.md)
@@ -75,6 +72,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [One lying node defeated commands beside honest nodes](bug-lend-first-node-defeats-command.md)
 - [`lend` commands hung beside one dead node of two](bug-lend-hangs-beside-dead-node.md)
 - [No command repaired the record after an interrupted `add-custodian-key`](bug-lend-interrupted-add-key.md)
+- [One lying node of two failed every liquidation](bug-lend-liar-hides-allowance.md)
+- [One lying node hid a key rotation](bug-lend-liar-hides-rotation.md)
 - [A borrower was liquidated while claims were refused](bug-lend-liquidation-stale-pin.md)
 - [A second rotation made the loan book unreadable](bug-lend-loan-book-gas.md)
 - [`pinchain lend` failed with its first node](bug-lend-no-failover.md)
@@ -91,6 +90,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A witness version 1 address was paid as version 0](bug-lend-witness-version.md)
 - [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
+- [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
 - [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)
 - [A database without its marker file opened as a new one](bug-missing-database-file.md)
@@ -98,12 +98,12 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The custodian reported `no gas` only at a balance of 0](bug-no-gas-needs-zero.md)
 - [No superfinality proof was valid once the genesis pin was orphaned](bug-no-proof-after-genesis-pin-reorg.md)
 - [A node under nohup exited silently at SIGHUP](bug-nohup-hangup.md)
+- [Unconnected validators flooded each other with offers](bug-offers-flood-unconnected-validators.md)
 - [`MultiClient` moved a sender with an old backlog to a second node](bug-old-backlog-moves.md)
 - [One wallet with a higher tip limited all others to a fifth of the capacity](bug-one-wallet-outbids-all.md)
 - [The runbook retired the only unpruned validator before its successor had the history](bug-only-unpruned-validator-retired.md)
 - [A pruning validator waited for ever for an orphaned branch](bug-orphaned-branch-never-complete.md)
 - [A validator waited for an orphaned genesis pin](bug-orphaned-genesis-pin-blocks-consensus.md)
-- [Replay stalled after a reorg that forked far below the genesis pin](bug-reorg-far-below-genesis-pin.md)
 - [Calls at orphaned pins failed for good](bug-orphaned-views-lost.md)
 - [A node refused a light load as an overload during an outage](bug-outage-refusals-after-congestion.md)
 - [A custodian without its state missed old payments](bug-partial-payout-list.md)
@@ -115,6 +115,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
 - [A new account after a restart stopped all payouts on pruned nodes](bug-registration-stops-payouts.md)
 - [A validator that was removed while it lagged reported `lagging` for ever](bug-removed-validator-stays-lagging.md)
+- [Replay stalled after a reorg that forked far below the genesis pin](bug-reorg-far-below-genesis-pin.md)
 - [A repaired validator stayed `syncing` for minutes](bug-repaired-validator-stays-syncing.md)
 - [Restarts during an epoch's end halted the network for good](bug-repetitions-inflate-height.md)
 - [One equivocator, one replaced disk and a partition forked the chain](bug-replaced-disk-votes-twice.md)

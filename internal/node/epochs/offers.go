@@ -38,20 +38,28 @@ func (s *Service) offerEnds(ctx context.Context) {
 	openSince := make([]atomic.Pointer[time.Time], len(addresses))
 	for concurrency.Sleep(ctx, offerInterval) {
 		connected := append(s.config.Mesh.ListConnectedPeers(), s.config.Self)
-		for index, address := range addresses {
-			if slices.Contains(connected, quorum.ValidatorIndex(index)) || rand.IntN(len(connected)) >= offersPerInterval {
-				continue
-			}
+		for _, index := range selectOfferTargets(len(addresses), connected, s.config.Network.ValidatorSet.WeakQuorum()) {
 			if since := openSince[index].Load(); since == nil || time.Since(*since) >= offerOverlapDelay {
 				startTime := new(time.Now())
 				openSince[index].Store(startTime)
 				exchanges.Go(func() {
 					defer openSince[index].CompareAndSwap(startTime, nil)
-					s.runExchange(ctx, address)
+					s.runExchange(ctx, addresses[index])
 				})
 			}
 		}
 	}
+}
+
+// selectOfferTargets returns the indexes of the addresses for one interval. It assumes at least minSenderCount senders,
+// because no validator is connected at the start of an epoch, and their offers must not displace the handshakes of the mesh.
+func selectOfferTargets(addressCount int, connected []quorum.ValidatorIndex, minSenderCount int) (indexes []int) {
+	for index := range addressCount {
+		if !slices.Contains(connected, quorum.ValidatorIndex(index)) && rand.IntN(max(len(connected), minSenderCount)) < offersPerInterval {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // WaitForDiscovery delays the consensus of a node whose disk may lack the end of its epoch. If another node supplies

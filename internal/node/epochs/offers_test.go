@@ -16,6 +16,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // newRestoredValidator returns the only genesis validator on a disk from before the change that added a second, which runs.
@@ -152,4 +153,13 @@ func (c *firstWriteConn) Write(data []byte) (int, error) {
 	}
 	c.hasWritten = true
 	return c.Conn.Write(data)
+}
+
+func TestUnconnectedValidatorOffersToASample(t *testing.T) {
+	const validatorCount, intervalCount = 150, 100
+	offerCount := 0
+	for range intervalCount {
+		offerCount += len(selectOfferTargets(validatorCount, []quorum.ValidatorIndex{0}, validatorCount/3))
+	}
+	require.InDelta(t, 3*offersPerInterval*intervalCount, offerCount, 2*intervalCount)
 }
