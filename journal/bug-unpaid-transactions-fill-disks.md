@@ -16,7 +16,9 @@ An authorization invalidates the entries of a sender that is not yet delegated, 
 Once the authorization is executed, the signer's nonce advances and it counts as delegated.
 
 Anyone can cause restrictions on purpose, and a restriction of only the skipped sender would bound nothing, because accounts are free. But nothing can drain the sender of a payload's first entry.
-So the leader starts its arrival share with the restricted entry with the highest tip that is valid on the state after the parent. `TestSkippedEntriesOfOneSenderDoNotRestrictAnother` and `TestExemptEntryCannotBeDrained` cover that.
+So the leader starts its arrival share with the oldest restricted entry that is valid on the state after the parent, unless another entry of the share goes first.
+The first version ignored that order, and an independent model tester (transaction pool) took the whole share with one sender (`TestExemptEntryDoesNotPrecedeOlderEntriesOfTheArrivalShare`).
+`TestSkippedEntriesOfOneSenderDoNotRestrictAnother` and `TestExemptEntryCannotBeDrained` cover the exemption.
 
 **Open.** That entry has no deadline, so a lying leader can omit it (`TestLeaderThatOmitsARestrictedEntryMissesTheDeadline`). An honest one also omits it while it has not executed the parent, which no voter can check.
 Taking an overdue entry on an unknown state would let a wallet store 128 KiB unpaid in each block, ten times the limiter's rate.

@@ -13,6 +13,7 @@ Found by two independent model testers (execution, review). A backlog whose tips
 
 **Rejected variants of many entry nodes.** Each could still delay the voters' variant by one block. A variant that is rejected for its sender's balance now restarts the waits of those that cost at least as much, since they would have been rejected too.
 The leader times every relayed variant, and takes the cheapest overdue one. Either that uses the nonce, or all their waits restart. Restarting every wait would have let a leader censor a transaction with an unaffordable variant of it.
+In the first version, an independent model tester (transaction pool) crashed all honest validators with a proposal of nonce 2^64-1, because the lookup of variants added 1 to it. It no longer does (`TestSkippedEntryWithTheHighestNonceLeavesItsSenderPooled`).
 
 **Open.** Entry nodes that give each witness other variants of many transactions make the leader recover the sender of each ([measurement](witnesses.md)). `TestVariantsForEachWitnessCostTheLeaderFewRecoveries` shows it. Rejected on paper:
 

@@ -13,14 +13,14 @@ import (
 // the estimates, so the leader counts the executed work: what exceeds the share is a debt, which later shares repay.
 
 // prependArrivalShare returns the order in which a proposal takes ranked. The share yields to an overdue entry, for whose
-// wait lower tips are no excuse. It starts with exempt, unless that is nil.
+// wait lower tips are no excuse. It starts with exempt, unless that is nil or another entry goes first.
 func (m *Machine) prependArrivalShare(ranked []rankedEntry, exempt *entry, expected *forecast) []rankedEntry {
 	if hasOverdueEntry(ranked) || m.isSharePaused(expected.height) {
 		return ranked
 	}
 	interval := m.config.BlockInterval
 	share := listOldest(ranked, interval)
-	if exempt != nil && exempt.account != nil {
+	if exempt != nil && exempt.account != nil && (len(share) == 0 || compareRanks(rank{sequence: exempt.getTurnSequence()}, share[0].rank) < 0) {
 		share = slices.Insert(share, 0, rankedEntry{entry: exempt, duration: m.estimateDuration(&exempt.offer), isPromoted: true})
 	}
 	return append(takeDuration(share, interval/arrivalShareDivisor-expected.shareDebt), ranked...)
@@ -39,6 +39,9 @@ func (m *Machine) isSharePaused(height protocol.Height) bool {
 	return m.displacingHeight != 0 && height > m.displacingHeight && height < m.displacingHeight+arrivalShareDivisor
 }
 
+// getTurnSequence counts the age of e from its sender's last executed transaction at most.
+func (e *entry) getTurnSequence() uint64 { return max(e.sequence, e.account.turnSequence) }
+
 func hasOverdueEntry(ranked []rankedEntry) bool {
 	return slices.ContainsFunc(ranked, func(next rankedEntry) bool { return next.entry.isOverdue() })
 }
@@ -56,7 +59,7 @@ func listOldest(ranked []rankedEntry, capacity time.Duration) (oldest []rankedEn
 		if totalDuration += next.duration; next.rank.isInFirstRound() && (totalDuration > capacity || e.hasLackedRoom) {
 			oldest = append(oldest, rankedEntry{e, arrival, next.duration, true})
 		} else if !next.rank.isInFirstRound() && e.nonce == e.account.nonce {
-			if arrival = (rank{arrival.tip, 0, max(e.sequence, e.account.turnSequence)}); long.entry == nil || compareRanks(arrival, long.rank) < 0 {
+			if arrival = (rank{arrival.tip, 0, e.getTurnSequence()}); long.entry == nil || compareRanks(arrival, long.rank) < 0 {
 				long = rankedEntry{e, arrival, next.duration, totalDuration-next.duration >= capacity || e.hasLackedRoom}
 			}
 		}

@@ -81,6 +81,11 @@ func (a *account) findNonce(nonce uint64) int {
 	return sort.Search(len(a.entries), func(index int) bool { return a.entries[index].nonce >= nonce })
 }
 
+// findHigherNonce returns the index of the first entry above nonce, which may be math.MaxUint64.
+func (a *account) findHigherNonce(nonce uint64) int {
+	return sort.Search(len(a.entries), func(index int) bool { return a.entries[index].nonce > nonce })
+}
+
 // table indexes the entries.
 type table struct {
 	entryByHash map[common.Hash]*entry
@@ -119,7 +124,7 @@ func (t *table) findEncoding(raw []byte) *entry {
 // listVariants returns the entries of sender with nonce. A change of the table invalidates the result.
 func (t *table) listVariants(sender common.Address, nonce uint64) []*entry {
 	if a := t.accountByAddress[sender]; a != nil {
-		return a.entries[a.findNonce(nonce):a.findNonce(nonce+1)]
+		return a.entries[a.findNonce(nonce):a.findHigherNonce(nonce)]
 	}
 	return nil
 }
@@ -149,7 +154,7 @@ func (t *table) addEntry(e *entry, sender senderState, charged *quota, now time.
 	e.setQuota(charged)
 	t.byTipCap.ReplaceOrInsert(e)
 	t.byArrival.ReplaceOrInsert(e)
-	a.entries = slices.Insert(a.entries, a.findNonce(e.nonce+1), e)
+	a.entries = slices.Insert(a.entries, a.findHigherNonce(e.nonce), e)
 	t.entryByHash[e.Hash()], t.entryByFingerprint[maphash.Bytes(t.seed, e.Raw)] = e, e
 }
 

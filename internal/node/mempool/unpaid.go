@@ -49,7 +49,7 @@ func (l *unpaidLimiter) addBlock(parent, block *execution.Block) {
 	l.restrictedUntil = min(l.restrictedUntil+protocol.Timestamp(1000*byteCount/unpaidBytesPerSecond), block.Payload.Timestamp+maxRestrictionMilliseconds)
 }
 
-// findExemptEntry returns the restricted entry with the best rank that is valid on the state after parent, if that is known.
+// findExemptEntry returns the oldest restricted entry that is valid on the state after parent, if that is known.
 // No transaction can invalidate it at the start of a payload. It runs without the mutex.
 func (m *Machine) findExemptEntry(head *chainHead, parent *protocol.SealedPayload) *entry {
 	restricted := m.listRestrictedEntries(head)
@@ -85,12 +85,12 @@ func (m *Machine) listRestrictedEntries(head *chainHead) (restricted []rankedEnt
 		if !a.isDelegated {
 			continue
 		}
-		for e, tip := range a.iterateExecutable(a.nonce, unrestricted, (*entry).getSelectionPriority) {
+		for e := range a.iterateExecutable(a.nonce, unrestricted, (*entry).getSelectionPriority) {
 			if m.isOrdered(e) {
 				continue
 			}
 			if e.byteCount > restrictedSenderBytes {
-				restricted = append(restricted, rankedEntry{entry: e, rank: rank{tip: tip, sequence: max(e.sequence, a.turnSequence)}})
+				restricted = append(restricted, rankedEntry{entry: e, rank: rank{sequence: e.getTurnSequence()}})
 			}
 			break
 		}

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"math"
 	"math/big"
 	"slices"
 	"testing"
@@ -186,4 +187,25 @@ func TestLeaderThatOmitsARestrictedEntryMissesTheDeadline(t *testing.T) {
 	knownbug.ExpectFailure(t, "inclusion wait", func(t testing.TB) {
 		require.Greater(t, node.pool.GetInclusionWait(), inclusionDeadline, "inclusion wait")
 	})
+}
+
+func TestExemptEntryDoesNotPrecedeOlderEntriesOfTheArrivalShare(t *testing.T) {
+	node := newRestrictedNode(t)
+	node.pool.capacity.limits.TransactionCount = 100
+	for nonce := range uint64(100) {
+		node.forwardTransactions(1, node.signTransfer(0, nonce, raiseFees(50)))
+	}
+	oldest := node.signTransfer(2, 0)
+	node.forwardTransactions(1, oldest, node.signTransfer(1, 2, setDataBytes(restrictedSenderBytes)))
+	require.Equal(t, oldest, node.selectTransactions(node.GetHeadPayload())[0])
+}
+
+func TestSkippedEntryWithTheHighestNonceLeavesItsSenderPooled(t *testing.T) {
+	node := newTestNode(t)
+	pooled, highest := node.signTransfer(0, 0), node.signTransfer(0, math.MaxUint64)
+	node.submitTransaction(pooled)
+	node.requireRefusal(highest, core.ErrNonceMax)
+	node.forwardTransactions(1, highest)
+	require.Len(t, node.commitPayload(node.finalizeChild(node.GetHeadPayload(), highest)).Skipped, 1)
+	require.Equal(t, [][]byte{pooled}, node.selectTransactions(node.GetHeadPayload()))
 }
