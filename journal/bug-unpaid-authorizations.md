@@ -9,6 +9,9 @@
 **Fix.** Only the leader recovers authorities, for the entries that it has selected, and without the pool's mutex. It then selects again with the result.
 It ignores entries that an earlier authorization invalidates, and stops at as many authorizations as one block can execute. An overdue entry is selected without its authorities, so the deadline needs no excuse.
 
+Another independent model tester (transaction pool) showed that a selected entry need not pay: drained delegated senders used up each proposal's recoveries.
+So an authorization counts as 1 KiB in the [restriction of such senders](bug-unpaid-transactions-fill-disks.md) (`TestSkippedAuthorizationsRestrictThoseOfDelegatedSenders`). The few proposals between two restrictions can still be delayed.
+
 Rejected on paper:
 
 - Recovery within the selection. One proposal could hold the mutex for 2 s.

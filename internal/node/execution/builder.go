@@ -151,6 +151,7 @@ func (b *blockBuilder) skipTransaction(raw []byte, transaction *Transaction, rea
 	skipped := SkippedTransaction{Hash: crypto.Keccak256Hash(raw), Reason: reason, IsDeferred: isDeferral(reason), ByteCount: len(raw)}
 	if transaction != nil {
 		skipped.Sender, skipped.Nonce, skipped.Cost = transaction.Sender, transaction.Nonce(), transaction.Cost()
+		skipped.AuthorizationCount = len(transaction.SetCodeAuthorizations())
 	}
 	b.block.Skipped = append(b.block.Skipped, skipped)
 }

@@ -130,7 +130,7 @@ func (r *referenceChain) executeBlock(t *rapid.T, header *types.Header, payload 
 		if err != nil {
 			r.stateDB.RevertToSnapshot(stateSnapshot)
 			gasPool.Set(gasSnapshot)
-			block.Skipped = append(block.Skipped, execution.SkippedTransaction{Hash: transaction.Hash(), Sender: transaction.Sender, Nonce: transaction.Nonce(), Cost: transaction.Cost(), Reason: err, ByteCount: int(transaction.Size()), IsDeferred: errors.Is(err, core.ErrNonceTooHigh) || errors.Is(err, core.ErrFeeCapTooLow) || errors.Is(err, core.ErrGasLimitReached)})
+			block.Skipped = append(block.Skipped, execution.SkippedTransaction{Hash: transaction.Hash(), Sender: transaction.Sender, Nonce: transaction.Nonce(), Cost: transaction.Cost(), AuthorizationCount: len(transaction.SetCodeAuthorizations()), Reason: err, ByteCount: int(transaction.Size()), IsDeferred: errors.Is(err, core.ErrNonceTooHigh) || errors.Is(err, core.ErrFeeCapTooLow) || errors.Is(err, core.ErrGasLimitReached)})
 			continue
 		}
 		if work := uint64(works[len(block.Receipts)].Total); work > result.UsedGas {

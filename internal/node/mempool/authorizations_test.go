@@ -56,3 +56,20 @@ func TestProposalRecoversOnlyTheAuthoritiesThatOneBlockCanExecute(t *testing.T) 
 	require.Equal(t, 3, node.countRecoveredTransactions(transactions...))
 	require.Equal(t, append(transactions[:3], transfer), selected)
 }
+
+func TestSkippedAuthorizationsRestrictThoseOfDelegatedSenders(t *testing.T) {
+	node := newTestNode(t, addDrainContract)
+	node.DelegateAccount(node.Accounts[1], drainAddress)
+	signAuthorizations := func(nonce uint64) []byte {
+		return node.SignTransaction(node.Accounts[1], &types.SetCodeTx{
+			ChainID: uint256.NewInt(node.Network.ChainID), Nonce: nonce, Gas: params.MaxTxGas, AuthList: make([]types.SetCodeAuthorization, 140),
+			GasFeeCap: uint256.NewInt(executiontest.GasFeeCap),
+		})
+	}
+	node.advanceTime(0)
+	node.ExecuteBlock(nil, slices.Repeat([][]byte{signAuthorizations(3)}, 10)...)
+	raw := signAuthorizations(2)
+	require.Less(t, len(raw), restrictedSenderBytes)
+	node.forwardTransactions(1, node.signAccountCall(1, 0), raw)
+	require.Zero(t, node.commitProposal(), "unpaid bytes")
+}

@@ -127,7 +127,7 @@ func (a *account) iterateExecutable(nonce uint64, head *chainHead, getPriority f
 			if best == nil {
 				return
 			}
-			if byteCount += best.byteCount; byteCount > restrictedSenderBytes && a.isDelegated && head.restrictsDelegated {
+			if byteCount += best.getChargedBytes(); byteCount > restrictedSenderBytes && a.isDelegated && head.restrictsDelegated {
 				return
 			}
 			balance.Sub(&balance, &best.cost)
@@ -138,7 +138,7 @@ func (a *account) iterateExecutable(nonce uint64, head *chainHead, getPriority f
 	}
 }
 
-// forecastSpending returns the balance after the ordered entries of a below nonce, and their size. Of several
+// forecastSpending returns the balance after the ordered entries of a below nonce, and their charged bytes. Of several
 // variants it counts the one that was ordered last.
 func (a *account) forecastSpending(nonce uint64) (balance uint256.Int, byteCount int) {
 	balance = a.balance
@@ -150,7 +150,7 @@ func (a *account) forecastSpending(nonce uint64) (balance uint256.Int, byteCount
 			}
 		}
 		deductCost(&balance, &ordered.cost)
-		byteCount += ordered.byteCount
+		byteCount += ordered.getChargedBytes()
 	}
 	return balance, byteCount
 }

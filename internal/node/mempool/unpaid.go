@@ -16,7 +16,18 @@ const (
 	maxRestrictionMilliseconds = 30_000
 	// restrictedSenderBytes cost about as much gas in logs as it costs to drain and fund a sender.
 	restrictedSenderBytes = 4 << 10
+	// authorizationBytes stands for the recovery of one authority. A restricted sender gets three.
+	authorizationBytes = 1 << 10
 )
+
+// computeChargedBytes returns the size of an entry as unpaidLimiter counts it.
+func computeChargedBytes(byteCount, authorizationCount int) int {
+	return byteCount + authorizationCount*authorizationBytes
+}
+
+func (e *entry) getChargedBytes() int {
+	return computeChargedBytes(e.byteCount, len(e.SetCodeAuthorizations()))
+}
 
 // unpaidLimiter bounds the stored bytes of entries that become invalid between their selection and their execution. Any
 // transaction can change the balance and nonce of a sender with EIP-7702 code, so no forecast covers such a sender. During a
@@ -43,7 +54,7 @@ func (l *unpaidLimiter) addBlock(parent, block *execution.Block) {
 	byteCount := 0
 	for _, skipped := range block.Skipped {
 		if isSenderStateError(skipped.Reason) {
-			byteCount += skipped.ByteCount
+			byteCount += computeChargedBytes(skipped.ByteCount, skipped.AuthorizationCount)
 		}
 	}
 	l.restrictedUntil = min(l.restrictedUntil+protocol.Timestamp(1000*byteCount/unpaidBytesPerSecond), block.Payload.Timestamp+maxRestrictionMilliseconds)
@@ -89,7 +100,7 @@ func (m *Machine) listRestrictedEntries(head *chainHead) (restricted []rankedEnt
 			if m.isOrdered(e) {
 				continue
 			}
-			if e.byteCount > restrictedSenderBytes {
+			if e.getChargedBytes() > restrictedSenderBytes {
 				restricted = append(restricted, rankedEntry{entry: e, rank: rank{sequence: e.getTurnSequence()}})
 			}
 			break

@@ -46,10 +46,11 @@ type SkippedTransaction struct {
 	IsDeferred bool
 	// ByteCount is the length of the entry.
 	ByteCount int
-	// Sender, Nonce and Cost are zero unless execution has decoded the entry. Cost is the balance that it requires.
-	Sender common.Address
-	Nonce  uint64
-	Cost   *big.Int
+	// The remaining fields are zero unless execution has decoded the entry. Cost is the balance that it requires.
+	Sender             common.Address
+	Nonce              uint64
+	Cost               *big.Int
+	AuthorizationCount int
 }
 
 // Height returns the block number.
