@@ -54,16 +54,28 @@ func encodeRevert(ctx context.Context, revert *execution.RevertError) error {
 // and then keep a buffer of that size for each core.
 func newRevertReply(revert *execution.RevertError) *rpcError {
 	reply := &rpcError{code: pinapi.CodeReverted, message: revert.Error(), data: hexutil.Bytes(revert.Data)}
-	encoding := fmt.Appendf(make([]byte, 0, revertByteJSONBytes*len(revert.Data)), `{"code":%d,"message":"`, reply.code)
+	const separator, suffix = `","data":"0x`, `"}`
+	prefix := fmt.Sprintf(`{"code":%d,"message":"`, reply.code)
+	// The budget counts the length of a reply, so it must have no spare capacity.
+	byteCount := len(prefix) + len(separator) + hex.EncodedLen(len(revert.Data)) + len(suffix)
 	for _, character := range reply.message {
-		if character < ' ' || character == '"' || character == '\\' {
-			encoding = hex.AppendEncode(append(encoding, `\u00`...), []byte{byte(character)})
-		} else {
-			encoding = utf8.AppendRune(encoding, character)
-		}
+		var escaped [len(`\u0000`)]byte
+		byteCount += len(appendEscapedRune(escaped[:0], character))
 	}
-	reply.encoding = append(hex.AppendEncode(append(encoding, `","data":"0x`...), revert.Data), `"}`...)
+	encoding := append(make([]byte, 0, byteCount), prefix...)
+	for _, character := range reply.message {
+		encoding = appendEscapedRune(encoding, character)
+	}
+	reply.encoding = append(hex.AppendEncode(append(encoding, separator...), revert.Data), suffix...)
 	return reply
+}
+
+// appendEscapedRune appends character to a JSON string.
+func appendEscapedRune(encoding []byte, character rune) []byte {
+	if character < ' ' || character == '"' || character == '\\' {
+		return hex.AppendEncode(append(encoding, `\u00`...), []byte{byte(character)})
+	}
+	return utf8.AppendRune(encoding, character)
 }
 
 // encodeValue is json.Marshal, which would scan an encoded value again, and copy a hex string three times.

@@ -64,6 +64,7 @@ func TestRevertEncodingEqualsThatOfTheStandardLibrary(t *testing.T) {
 		expected := mustSucceed(json.Marshal(map[string]any{"code": pinapi.CodeReverted, "message": revert.Error(), "data": hexutil.Bytes(revert.Data)}))(t)
 		encoding := newRevertReply(revert).encoding
 		require.True(t, utf8.Valid(encoding))
+		require.Len(t, encoding, cap(encoding))
 		require.JSONEq(t, string(expected), string(encoding))
 	}
 }
