@@ -30,7 +30,7 @@ type externalChain struct {
 func openExternalChain(config Config, scratch node.Config, network *protocol.Network) (*externalChain, error) {
 	observerConfig := scratch.BuildObserverConfig(network, config.Logger)
 	observerConfig.Name, observerConfig.ReplayDirectory = observerName, config.Node.GetExternalDirectory()
-	observerConfig.Archive, observerConfig.RetainsPinnedBodies = false, false // The scratch store is never replayed.
+	observerConfig.Archive, observerConfig.RetainsPinnedBodies, observerConfig.KeepsUndoLog = false, false, false // The scratch store is never replayed.
 	observerConfig.FetchFromValidators = func(context.Context, chainhash.Hash) ([]byte, error) {
 		return nil, errkind.Unavailablef("a replay connects to no validator")
 	}

@@ -42,7 +42,7 @@ func (b *orphanBackfill) countMissingBranches() uint64 {
 
 func (b *orphanBackfill) run(ctx context.Context) error {
 	for concurrency.Sleep(ctx, pollInterval) {
-		if err := b.pruneForkBodies(); err != nil {
+		if err := errors.Join(b.pruneForkBodies(), b.pruneUndoLog()); err != nil {
 			return err
 		}
 		if b.config.Readiness.CheckCurrent() != nil {
@@ -86,6 +86,21 @@ func (b *orphanBackfill) dropPrunedReorgs() {
 	limit := b.getPruneLimit()
 	b.incomplete = slices.DeleteFunc(b.incomplete, func(reorg system.Reorg) bool { return reorg.LocalHeight <= limit })
 	b.completeCount.Store(b.listedCount - uint64(len(b.incomplete)))
+}
+
+// pruneUndoLog does nothing while the first retained block is in a gap.
+func (b *orphanBackfill) pruneUndoLog() error {
+	limit := b.getPruneLimit()
+	if limit == 0 {
+		return nil
+	}
+	first, err := b.config.Chain.GetHeader(limit + 1)
+	if errors.Is(err, errkind.ErrUnavailable) {
+		return nil
+	} else if err == nil {
+		b.config.Observer.SetFirstRetainedPin(first.Payload.Pin.Height)
+	}
+	return err
 }
 
 // pruneForkBodies does nothing while an executed reorg is not yet listed.

@@ -9,7 +9,9 @@ import (
 )
 
 func TestDeepReorgOnAPruningNodeNeedsNoBodyBelowItsFork(t *testing.T) {
-	requestCount := newHarness(t, 1).countFirstBlockRequestsInDeepReorg()
+	h := newHarness(t, 1)
+	h.nextConfig.KeepsUndoLog = true
+	requestCount := h.countFirstBlockRequestsInDeepReorg(h.base.Ref.Height + 50)
 	knownbug.ExpectFailure(t, "requests for block 1", func(t testing.TB) {
 		require.Zero(t, requestCount, "requests for block 1")
 	})

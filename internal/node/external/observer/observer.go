@@ -67,6 +67,8 @@ type Config struct {
 	// depth can orphan a pinned body, which a replay then needs and external peers no longer serve.
 	// The index then also keeps the undo log for those blocks.
 	RetainsPinnedBodies bool
+	// KeepsUndoLog keeps that log also without RetainsPinnedBodies, down to the height of SetFirstRetainedPin.
+	KeepsUndoLog bool
 	// Archive disables the pruning of bodies.
 	Archive bool
 	Logger  *slog.Logger
@@ -160,7 +162,7 @@ func (o *Observer) loadStores() error {
 		Headers:     o.Headers(),
 		Logger:      o.config.Logger,
 	}
-	if o.config.RetainsPinnedBodies {
+	if o.config.RetainsPinnedBodies || o.config.KeepsUndoLog {
 		indexConfig.MinUndoHeight = &o.config.GenesisPin.Height
 	}
 	if o.index, err = outputindex.Open(indexConfig); err != nil {

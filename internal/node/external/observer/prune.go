@@ -26,6 +26,9 @@ func (o *Observer) findRequiredHorizon(pin *headertree.Node) *headertree.Node {
 	return o.findWindowStart(pin, pin.Height())
 }
 
+// SetFirstRetainedPin takes the pin height of the first local block that is not pruned. A reorg that forks below it may rebuild the index.
+func (o *Observer) SetFirstRetainedPin(height external.Height) { o.index.SetMinUndoHeight(height) }
+
 // PruneForkBodies deletes the old bodies of forks that were never pinned. orphanedHeights must hold
 // every height at which a reorg removed a block from the pinned chain, up to the finalized pin at
 // pinHeight. Heights identify those blocks even if a snapshot skipped the headers of their pins.

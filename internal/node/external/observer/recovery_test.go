@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
@@ -31,8 +32,9 @@ func (h *harness) executePastUndoData() *externaltest.Block {
 }
 
 // countFirstBlockRequestsInDeepReorg starts the observer, and replaces a pinned chain whose fork is below the floor of the index.
-func (h *harness) countFirstBlockRequestsInDeepReorg() int {
+func (h *harness) countFirstBlockRequestsInDeepReorg(firstRetainedPin external.Height) int {
 	h.startObserver()
+	h.SetFirstRetainedPin(firstRetainedPin)
 	h.executePastUndoData()
 	first := h.base.Ancestor(1)
 	h.waitUntil("block 1 is pruned", func() bool { return !h.holdsBody(first) })
@@ -46,7 +48,13 @@ func (h *harness) countFirstBlockRequestsInDeepReorg() int {
 func TestDeepReorgNeedsNoBodyBelowItsFork(t *testing.T) {
 	h := newHarness(t, 1)
 	h.nextConfig.RetainsPinnedBodies = true
-	require.Zero(t, h.countFirstBlockRequestsInDeepReorg())
+	require.Zero(t, h.countFirstBlockRequestsInDeepReorg(0))
+}
+
+func TestDeepReorgWithinTheRetainedBlocksNeedsNoBodyBelowItsFork(t *testing.T) {
+	h := newHarness(t, 1)
+	h.nextConfig.KeepsUndoLog = true
+	require.Zero(t, h.countFirstBlockRequestsInDeepReorg(h.base.Ref.Height))
 }
 
 func TestDeepReorgWithoutItsUndoFilesRebuildsTheIndex(t *testing.T) {

@@ -68,7 +68,7 @@ type Config struct {
 	// Headers holds the header of every block that was connected before Open.
 	Headers *headertree.Tree
 	Logger  *slog.Logger
-	// MinUndoHeight is the lowest fork that the undo log must serve. Nil disables the log, which grows without bound.
+	// MinUndoHeight is the lowest fork that the undo log must serve. Nil disables the log, which grows until SetMinUndoHeight raises this.
 	MinUndoHeight *external.Height
 }
 
@@ -80,6 +80,8 @@ type Index struct {
 	cache  *unspentCache
 	// undoStore is store, or nil if that has no undo files.
 	undoStore *shardstore.Store
+	// minUndoHeight is the argument of SetMinUndoHeight, or 0.
+	minUndoHeight atomic.Uint32
 	// state is replaced under mutex and read without it. It is nil after Close.
 	state atomic.Pointer[state]
 	// retainedHeight is nil before RetainViews. orphanedDeltas is the cache of GetHistoricalView.

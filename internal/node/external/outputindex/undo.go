@@ -41,6 +41,9 @@ func (c catalog) getUndoLog() *undoLog {
 	return c.generations[0].undo
 }
 
+// SetMinUndoHeight lets the next flush delete the undo files that only a fork below height needs.
+func (x *Index) SetMinUndoHeight(height external.Height) { x.minUndoHeight.Store(uint32(height)) }
+
 // advanceFloors returns previous with the floors that executedPin permits. It starts the undo log
 // before a compaction can delete a version that a fork at Config.MinUndoHeight needs.
 func (x *Index) advanceFloors(previous catalog, executedPin *headertree.Node, oldestViewHeight external.Height) catalog {
@@ -55,18 +58,32 @@ func (x *Index) advanceFloors(previous catalog, executedPin *headertree.Node, ol
 	return next.editGenerations(func(edited *generation) {
 		if x.undoStore == nil || x.config.MinUndoHeight == nil || len(next.generations) > 1 {
 			edited.undo = nil
-		} else if edited.undo == nil && !isWindowRetained(edited.floor.Height(), *x.config.MinUndoHeight, x.config.SpentWindow) {
+			return
+		}
+		minHeight, window := max(*x.config.MinUndoHeight, external.Height(x.minUndoHeight.Load())), external.Height(x.config.SpentWindow)
+		switch isNeeded := !isWindowRetained(edited.floor.Height(), minHeight, x.config.SpentWindow); {
+		case !isNeeded && edited.hold == nil:
+			edited.undo = nil
+		case isNeeded && edited.undo == nil:
 			edited.undo = &undoLog{FirstFloorHeight: previous.generations[0].floor.Height()}
+		case isNeeded && minHeight > edited.undo.FirstFloorHeight+window:
+			edited.undo = &undoLog{FirstFloorHeight: minHeight - window, FileCount: edited.undo.FileCount}
 		}
 	})
 }
 
-// removeUnusedUndoFiles deletes the files of an earlier undo log. committed is durable.
+// removeUnusedUndoFiles deletes the files of an earlier undo log, or those that precede the current one. committed is durable.
 func (x *Index) removeUnusedUndoFiles(committed catalog) error {
-	if log := committed.getUndoLog(); x.undoStore == nil || log != nil && log.FileCount > 0 {
+	switch log := committed.getUndoLog(); {
+	case x.undoStore == nil:
+		return nil
+	case log == nil || log.FileCount == 0:
+		return x.undoStore.RemoveUndoFiles()
+	case x.minUndoHeight.Load() > 0:
+		return x.undoStore.TrimUndoFiles(log.FileCount, log.FirstFloorHeight)
+	default:
 		return nil
 	}
-	return x.undoStore.RemoveUndoFiles()
 }
 
 // compactBase runs count compactions for previous, and returns the catalog that describes their result.

@@ -94,6 +94,30 @@ func TestLoweredFloorServesBothChainsAndRisesAgain(t *testing.T) {
 	require.False(t, h.index.HasBlock(h.getNode(newTip.Ancestor(40))))
 }
 
+func TestTrimmedUndoLogStaysBoundedAndServesItsLowestFork(t *testing.T) {
+	const retainedCount = 30
+	h := newHarness(t)
+	h.enableUndoLog(0)
+	var fileCounts []int
+	tip := h.minePayments(h.chain.Genesis, retainedCount)
+	for range 9 {
+		tip = h.minePayments(tip, 10)
+		h.index.SetMinUndoHeight(tip.Ref.Height - retainedCount)
+		h.executeChain(tip)
+		names, err := h.fileSystem.List("index/undo")
+		require.NoError(t, err)
+		fileCounts = append(fileCounts, len(names))
+	}
+	require.LessOrEqual(t, fileCounts[8], fileCounts[0]*3/2, "file counts %v", fileCounts)
+
+	h.openIndex(h.fileSystem)
+	h.setExecutedPin(tip)
+	fork := tip.Ancestor(tip.Ref.Height - retainedCount)
+	require.Nil(t, h.index.FindRestorableFork(h.getNode(h.chain.MineBlock(fork.Ancestor(fork.Ref.Height-1)))))
+	require.Equal(t, fork.Ref.Height, h.lowerFloor(h.chain.MineEmptyBlocks(fork, retainedCount+1)))
+	h.requireAnswers(fork, tip)
+}
+
 func TestCrashAtAnyWriteKeepsTheUndoLogComplete(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +20,7 @@ import (
 
 const (
 	undoDirectoryName = "undo"
+	undoNameFormat    = "%010d.undo"
 	undoFooterBytes   = 16
 	undoBufferBytes   = 1 << 16
 )
@@ -40,7 +42,7 @@ func (h UndoHeader) encodeFooter(recordCount int) (footer []byte) {
 }
 
 func (d *directory) getUndoPath(number uint32) string {
-	return d.FileSystem.PathJoin(d.getPath(undoDirectoryName), fmt.Sprintf("%010d.undo", number))
+	return d.FileSystem.PathJoin(d.getPath(undoDirectoryName), fmt.Sprintf(undoNameFormat, number))
 }
 
 // CompactWithUndo is Compact that also replaces the metadata. The deleted versions for which
@@ -121,6 +123,32 @@ func decodeUndoFile(number uint32, content []byte) (UndoHeader, []recordstore.Ve
 		encoded.decodeVersion(&versions[index])
 	}
 	return header, versions, nil
+}
+
+// TrimUndoFiles deletes the oldest files, as long as a later one of the first fileCount has a FloorHeight
+// up to floorHeight. A reader that descends to floorHeight stops at that one.
+func (s *Store) TrimUndoFiles(fileCount uint32, floorHeight external.Height) error {
+	// A missing or unreadable file matters only to a deep reorg, which reports it.
+	names, _ := s.directory.FileSystem.List(s.directory.getPath(undoDirectoryName))
+	slices.Sort(names)
+	var olderPaths []string
+	for _, name := range names {
+		var number uint32
+		if _, err := fmt.Sscanf(name, undoNameFormat, &number); err != nil || number >= fileCount {
+			continue
+		}
+		header, _, readErr := s.ReadUndoFile(number)
+		if header.FloorHeight > floorHeight {
+			break
+		}
+		for ; readErr == nil && len(olderPaths) > 0; olderPaths = olderPaths[1:] {
+			if err := s.directory.FileSystem.Remove(olderPaths[0]); err != nil {
+				return err
+			}
+		}
+		olderPaths = append(olderPaths, s.directory.getUndoPath(number))
+	}
+	return nil
 }
 
 // RemoveUndoFiles deletes all undo files.
