@@ -51,6 +51,12 @@ type search struct {
 	freshHeight protocol.Height
 	// buildHeight is 0 in the first poll, which finds the snapshots that others have requested.
 	buildHeight protocol.Height
+	// refusedSince is the time from which every poll has shown that too few validators build the snapshot, or zero.
+	refusedSince time.Time
+}
+
+func (c *search) hasFailed() bool {
+	return time.Since(c.startTime) > searchTimeout || !c.refusedSince.IsZero() && time.Since(c.refusedSince) > builderTimeout
 }
 
 // newSearch returns a search for a recent snapshot at or above minHeight.
@@ -81,7 +87,7 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*selectedSnapshot, error) 
 			hasChunks, s.hasInstalledChunks = false, false
 		}
 		s.selector.observeReplay(time.Now(), s.measureReplay(!isPreloaded.Load()))
-		if !s.selector.prefersSnapshot(manifestDuration) || !s.maySkipBlocks(ctx) {
+		if !s.selector.prefersSnapshot(manifestDuration) || !s.maySkipBlocks(ctx) || !s.snapshotRetry.isDue() && !s.isReplayImpossible() {
 			s.reporter.reportStatus(s.selector.status, s.selector.replayDuration, s.selector.isBehind())
 			continue
 		}
@@ -136,6 +142,12 @@ func (s *Syncer) advanceSearch(ctx context.Context, current *search, reportSigna
 		return s.fetchManifest(ctx, *result.certified)
 	}
 	isRefused := current.buildHeight > 0 && result.builderCount < threshold
+	// A poll can time out behind the chunks of a download, so a missing reply is no refusal.
+	if !isRefused || !asksAllBuilders || result.builderCount+result.failureCount >= threshold {
+		current.refusedSince = time.Time{}
+	} else if current.refusedSince.IsZero() {
+		current.refusedSince = time.Now()
+	}
 	if isRefused && asksAllBuilders {
 		current.freshHeight = 0 // This node may have used its quota.
 	}
@@ -154,11 +166,11 @@ func (s *Syncer) advanceSearch(ctx context.Context, current *search, reportSigna
 	return nil, errkind.Unavailablef("%d validators hold the requested snapshot, and %d have signed one", result.builderCount, result.signatureCount)
 }
 
-// completeSearch returns errkind.ErrUnavailable after searchTimeout.
+// completeSearch returns errkind.ErrUnavailable after searchTimeout, or once the validators have refused for builderTimeout.
 func (s *Syncer) completeSearch(ctx context.Context, current search) (*selectedSnapshot, error) {
 	for {
 		selected, err := s.advanceSearch(ctx, &current, func(progress) {})
-		if !errors.Is(err, errkind.ErrUnavailable) || time.Since(current.startTime) > searchTimeout || !concurrency.Sleep(ctx, manifestPollInterval) {
+		if !errors.Is(err, errkind.ErrUnavailable) || current.hasFailed() || !concurrency.Sleep(ctx, manifestPollInterval) {
 			return selected, err
 		}
 	}
@@ -183,6 +195,8 @@ type pollResult struct {
 	// builderCount is the number of validators that hold the requested height, and signatureCount
 	// the most signatures on one acceptable snapshot. Neither is verified.
 	builderCount, signatureCount int
+	// failureCount is the number of connected validators without a valid reply.
+	failureCount int
 }
 
 func (s *Syncer) pollOffers(ctx context.Context, current search) (result pollResult) {
@@ -196,6 +210,9 @@ func (s *Syncer) pollOffers(ctx context.Context, current search) (result pollRes
 		return offerRequest{Part: current.part}
 	}
 	for peer, offers := range pollPeers[[]offer](ctx, s, s.offerService, getRequest) {
+		if offers == nil { // An empty list decodes to a non-nil slice.
+			result.failureCount++
+		}
 		if slices.ContainsFunc(offers, func(held offer) bool { return held.ID.Height == current.buildHeight }) {
 			result.builderCount++
 		}

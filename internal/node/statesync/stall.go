@@ -102,8 +102,12 @@ func (s *Syncer) needsSkippedPayload() bool {
 
 // isNextPayloadPruned reports whether replay, as the only route, needs a payload that no peer holds.
 func (s *Syncer) isNextPayloadPruned() bool {
+	return s.config.Route == RouteReplay && s.isReplayImpossible()
+}
+
+func (s *Syncer) isReplayImpossible() bool {
 	next := s.getExecutedHeight() + 1
-	return s.config.Route == RouteReplay && !s.isPayloadStored(next) && next <= s.lastPoll.Load().PruneLimit
+	return !s.isPayloadStored(next) && next <= s.lastPoll.Load().PruneLimit
 }
 
 // pollPeerPruneLimit updates lastPoll, and returns the height up to which every connected validator claims to

@@ -103,6 +103,8 @@ type Syncer struct {
 	needsAllBuilders atomic.Bool
 	// hasInstalledChunks is set from an installation until config.Directory is deleted.
 	hasInstalledChunks bool
+	// snapshotRetry lets replay continue after a failed download, because each attempt stops it.
+	snapshotRetry backoff
 
 	offerService, chunkService, pruneLimitService *p2p.Service
 	historyFetcher                                *peerfetch.Fetcher
@@ -154,7 +156,9 @@ func (s *Syncer) alternateRoutes(ctx context.Context) error {
 			return ctx.Err()
 		case errors.Is(err, errkind.ErrUnavailable):
 			s.hasSnapshotFailed.Store(true)
-			s.config.Logger.Warn("snapshot download failed; selecting a route again", "height", selected.Height, "error", err)
+			s.snapshotRetry.interval = max(s.snapshotRetry.interval, builderTimeout)
+			s.snapshotRetry.recordFailure()
+			s.config.Logger.Warn("snapshot download failed; selecting a route again", "height", selected.Height, "retry_in", s.snapshotRetry.interval, "error", err)
 		case err != nil:
 			return fmt.Errorf("install the snapshot of block %d: %w", selected.Height, err)
 		}

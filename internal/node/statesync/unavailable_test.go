@@ -1,11 +1,14 @@
 package statesync
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -49,4 +52,25 @@ func TestSnapshotFailsOnlyAfterEveryValidatorWasAskedToBuildIt(t *testing.T) {
 		require.Equal(t, hasFailed, h.joiner.hasSnapshotFailed.Load())
 		current.buildHeight = snapshotInterval
 	}
+}
+
+func TestReplayResumesIfTheValidatorsServeAnIndexButRefuseTheState(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(snapshotInterval)
+	for _, syncer := range h.servers {
+		syncer.server.buildLimiters[len(h.servers)][stateData].SetBurst(0)
+	}
+	executePayloads := h.joiner.config.ExecutePayloads
+	h.joiner.config.ExecutePayloads = func(ctx context.Context) error {
+		// The replay outlasts the next selection of a route.
+		if !concurrency.Sleep(ctx, 3*pollInterval) {
+			return ctx.Err()
+		}
+		return executePayloads(ctx)
+	}
+	h.joiner.config.Route, h.joiner.selector.route = RouteSnapshot, RouteSnapshot
+	h.startSyncers(append(h.servers, h.joiner)...)
+	require.Eventually(t, func() bool { return h.joiner.config.Readiness.CheckCurrent() == nil }, searchTimeout, 20*time.Millisecond)
+	require.NotZero(t, h.importedCount.Load())
 }
