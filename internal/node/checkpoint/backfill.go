@@ -114,18 +114,24 @@ func (t *Tracker) coverBlocks(ctx context.Context) (failure error) {
 }
 
 // backfillCertificates gives every retained span a certificate, so that no proof depends on another disk.
+// It does not wait for execution, because the peers may prune the certificates before a replay reaches their blocks.
 func (t *Tracker) backfillCertificates(ctx context.Context) error {
-	warning := rate.Sometimes{Interval: backfillWarnInterval}
-	for interval := time.Duration(0); concurrency.Sleep(ctx, interval); {
-		certifiedHeight := t.certified.Load().Height
-		if err := t.scanSpans(ctx, certifiedHeight); err != nil {
+	var (
+		warning    = rate.Sometimes{Interval: backfillWarnInterval}
+		retryTime  time.Time
+		failedSpan gaps.Range
+	)
+	for interval := time.Duration(0); concurrency.Sleep(ctx, interval); interval = backfillInterval {
+		networkHeight := max(t.certified.Load().Height, t.config.Readiness.GetHeights().Network)
+		if err := t.scanSpans(ctx, networkHeight); err != nil {
 			return err
 		}
-		if interval = backfillInterval; certifiedHeight == 0 {
-			continue // The retained heights are not known yet.
+		// At height 0 the retained heights are not known yet.
+		if networkHeight == 0 || getSpan(networkHeight) == failedSpan && time.Now().Before(retryTime) {
+			continue
 		}
 		if err := t.coverBlocks(ctx); errors.Is(err, errkind.ErrUnavailable) {
-			interval = backfillRetryInterval
+			retryTime, failedSpan = time.Now().Add(backfillRetryInterval), getSpan(networkHeight)
 			warning.Do(func() { t.config.Logger.Warn("cannot restore the certificates of some old blocks yet", "error", err) })
 		} else if err != nil {
 			return err
@@ -148,16 +154,18 @@ func (t *Tracker) syncCertificates(ctx context.Context) error {
 	}
 }
 
-// scanSpans searches the retained spans up to that of the last stored certificate, each once in a run.
-func (t *Tracker) scanSpans(ctx context.Context, certifiedHeight protocol.Height) error {
+// scanSpans searches the retained spans up to that of the last stored certificate, and all below that of networkHeight, each once in a run.
+func (t *Tracker) scanSpans(ctx context.Context, networkHeight protocol.Height) error {
 	next := t.coverage.Load()
-	if retainedCount := protocol.Height(t.config.RetainedBlocks); retainedCount > 0 && certifiedHeight > retainedCount {
-		pruned := gaps.Range{First: 1, Last: getSpan(certifiedHeight - retainedCount).Last}
+	if retainedCount := protocol.Height(t.config.RetainedBlocks); retainedCount > 0 && networkHeight > retainedCount {
+		pruned := gaps.Range{First: 1, Last: getSpan(networkHeight - retainedCount).Last}
 		next = coverage{max(next.scannedHeight, pruned.Last), next.uncovered.RemoveRange(pruned), next.tails}
 	}
 	for ctx.Err() == nil {
 		nearest, err := t.store.FindAtOrAbove(next.scannedHeight + 1)
 		if errors.Is(err, errkind.ErrUnavailable) {
+			empty := gaps.Range{First: next.scannedHeight + 1, Last: getSpan(networkHeight).First - 1}
+			next = coverage{max(next.scannedHeight, empty.Last), next.uncovered.AddRange(empty), next.tails}
 			break
 		}
 		if err != nil {
@@ -192,7 +200,10 @@ func (t *Tracker) coverSpans(ctx context.Context, isWithinGap bool) (failure err
 			if stored := (gaps.Set{getSpan(last)}).RemoveSet(missing); (len(stored) == 0) != isWithinGap {
 				continue
 			}
-			certified, err := t.ObtainCertificate(ctx, getSpan(last))
+			certified, err := t.store.FindAtOrAbove(getSpan(last).First) // Execution may have reached one since the scan.
+			if err != nil || certified.Height > last {
+				certified, err = t.ObtainCertificate(ctx, getSpan(last))
+			}
 			if ctx.Err() != nil {
 				return nil
 			}

@@ -31,9 +31,23 @@ func TestCertificatesBelowALostRangeAreCopied(t *testing.T) {
 	executeOnAll(t, validators[3:], lastHeight)
 
 	require.Eventually(t, func() bool { return joiner.ListUnprovableBlocks()[0].First == certifiedHeight+1 }, time.Minute, time.Millisecond)
-	for _, height := range []protocol.Height{7, certifiedHeight} {
-		stored, err := joiner.store.FindAtOrAbove(height)
+	for _, heights := range []gaps.Range{getSpan(1), {First: certifiedHeight, Last: certifiedHeight}} {
+		stored, err := joiner.store.FindAtOrAbove(heights.First)
 		require.NoError(t, err)
-		require.Equal(t, height, stored.Height)
+		require.LessOrEqual(t, stored.Height, heights.Last)
 	}
+}
+
+func TestCertificatesAreStoredBeforeAReplayReachesTheirBlocks(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	cluster.Start()
+	for _, height := range []protocol.Height{7, SpanBlocks + 1} {
+		executeOnAll(t, validators[:3], height)
+	}
+	replaying := validators[3]
+	require.Eventually(t, func() bool {
+		stored, err := replaying.store.FindAtOrAbove(1)
+		return err == nil && stored.Height <= SpanBlocks
+	}, time.Minute, time.Millisecond)
+	require.Zero(t, replaying.Certified().Load().Height)
 }

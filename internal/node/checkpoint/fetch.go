@@ -25,6 +25,9 @@ const (
 // few certificates for the blocks that it caught up on, so it fetches nearer ones on demand.
 func (t *Tracker) FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error) {
 	nearest, err := t.store.FindAtOrAbove(height)
+	for err == nil && t.isRetiredForgery(nearest.Checkpoint) { // It was stored before its block.
+		nearest, err = t.store.FindAtOrAbove(nearest.Height + 1)
+	}
 	if err != nil || nearest.Height-height <= maxCertificateDistance {
 		return nearest, err
 	}
@@ -64,9 +67,9 @@ func (t *Tracker) FetchHighestCertificate(ctx context.Context, heights gaps.Rang
 	return highest, err
 }
 
-// storeOldCertificate compares certified with this node's block, unless that is not backfilled yet.
+// storeOldCertificate compares certified with this node's block, unless that is not backfilled or executed yet.
 func (t *Tracker) storeOldCertificate(certified protocol.CertifiedCheckpoint) error {
-	if err := checkOwnResult(certified.Checkpoint, t.getBlockHash); err != nil && !errors.Is(err, gaps.ErrMissing) {
+	if err := checkOwnResult(certified.Checkpoint, t.getBlockHash); err != nil && !errors.Is(err, errkind.ErrUnavailable) {
 		return err
 	}
 	return t.store.Put(certified)
@@ -79,13 +82,18 @@ func (t *Tracker) fetchCertificate(ctx context.Context, fetcher *peerfetch.Fetch
 		if fetched, err = decodeCertificate(t.config.Network.Epochs, reply, heights); err != nil {
 			return err
 		}
-		// Retired keys may sign anything, so their certificate cannot prove this node's result wrong.
-		if fetched.Height < t.config.Network.GetFirstHeight() && errors.Is(checkOwnResult(fetched.Checkpoint, t.getBlockHash), errkind.ErrCorrupt) {
+		if t.isRetiredForgery(fetched.Checkpoint) {
 			return errkind.Invalidf("the certificate of an earlier epoch does not match block %d", fetched.Height)
 		}
 		return nil
 	})
 	return fetched, err
+}
+
+// isRetiredForgery reports whether checkpoint is of an earlier epoch, and differs from this node's block.
+// Retired keys may sign anything, so their certificate cannot prove this node's result wrong.
+func (t *Tracker) isRetiredForgery(checkpoint protocol.Checkpoint) bool {
+	return checkpoint.Height < t.config.Network.GetFirstHeight() && errors.Is(checkOwnResult(checkpoint, t.getBlockHash), errkind.ErrCorrupt)
 }
 
 // decodeCertificate accepts only a valid certificate for one of heights.
