@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/node/epochs"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/shardstore"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
@@ -43,6 +44,8 @@ func (r storeRepairer) repairStore(ctx context.Context, cause error) error {
 			cause, r.config.DataDirectory, r.config.DerivedDirectory)
 	case errors.Is(cause, checkpoint.ErrStoreCorrupt):
 		storeKind, repair = checkpoint.ErrStoreCorrupt, r.salvageCertificates
+	case errors.Is(cause, shardstore.ErrTableCorrupt):
+		storeKind, repair = shardstore.ErrTableCorrupt, r.quarantineIndex
 	}
 	if r.isRepaired[storeKind] {
 		return fmt.Errorf("%w; the damage recurred after a repair, so check the disk", cause)
@@ -76,7 +79,12 @@ func (r storeRepairer) salvageCertificates(ctx context.Context, network *protoco
 	return checkpoint.SalvageStore(ctx, vfs.Default, r.config.GetCheckpointDirectory(), network, r.logger)
 }
 
-// quarantineDerivedData moves the chain first, because execution cannot continue on a new index.
+// quarantineIndex keeps the chain, whose blocks may be the last copy.
+func (r storeRepairer) quarantineIndex(context.Context, *protocol.Network) (string, error) {
+	return durablefs.QuarantineDirectory(vfs.Default, r.config.getIndexDirectory())
+}
+
+// quarantineDerivedData also moves the index, which may have caused a wrong result and has no views at old pins.
 func (r storeRepairer) quarantineDerivedData(context.Context, *protocol.Network) (string, error) {
 	damagedDirectory, err := durablefs.QuarantineDirectory(vfs.Default, r.config.getChainDirectory())
 	if err == nil {

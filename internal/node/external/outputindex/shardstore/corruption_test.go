@@ -44,6 +44,7 @@ func requireNoWrongAnswer(t *testing.T, store *Store, expected model) {
 	}
 	_, err := scanRange(t, store.current, recordstore.NewPrefixRange(nil))
 	require.ErrorIs(t, err, errkind.ErrCorrupt)
+	require.ErrorIs(t, err, ErrTableCorrupt)
 }
 
 func TestFlippedBitInAnyByteOfARecordIsNeverAnAnswer(t *testing.T) {

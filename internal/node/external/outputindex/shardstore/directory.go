@@ -15,6 +15,9 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
+// ErrTableCorrupt accompanies errkind.ErrCorrupt from a read of a table, which then returns no record.
+var ErrTableCorrupt = errors.New("output index")
+
 // The entries of Config.Directory, apart from tables.
 const (
 	manifestName          = "MANIFEST"
@@ -107,6 +110,6 @@ func (d *directory) recoverFault(previousPanicOnFault bool, err *error) {
 		*err = errkind.Corruptf("a table in %s is truncated or unreadable: memory fault at address %#x", d.Directory, fault.Addr())
 	}
 	if *err != nil && errors.Is(*err, errkind.ErrCorrupt) {
-		*err = errors.Join(*err, d.createCorruptionMarker())
+		*err = errors.Join(fmt.Errorf("%w: %w", ErrTableCorrupt, *err), d.createCorruptionMarker())
 	}
 }
