@@ -12,7 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// pruneLimitKey holds the RLP of the limit of the last PrunePayloads that deleted a payload.
+// pruneLimitKey holds the RLP of the limit of the last PrunePayloads that deleted a payload, or of RaisePruneLimit.
 const pruneLimitKey = "P"
 
 // ListGaps returns the heights below the last payload that the log lacks.
@@ -73,6 +73,14 @@ func (l *Log) PrunePayloads(limit protocol.Height) error {
 		return err
 	}
 	return l.gapTracker.CommitGap(batch, pruned, pebble.NoSync)
+}
+
+// RaisePruneLimit durably records that the missing payloads up to limit are pruned or lost on every validator.
+func (l *Log) RaisePruneLimit(limit protocol.Height) error {
+	if stored, err := l.ReadPruneLimit(); err != nil || limit <= stored {
+		return err
+	}
+	return l.db.Set([]byte(pruneLimitKey), protocol.MustEncodeRLP(limit), pebble.Sync)
 }
 
 // ReadPruneLimit returns the height up to which payloads were last pruned, also in an earlier run, or 0.

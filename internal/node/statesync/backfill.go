@@ -75,6 +75,11 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 		case retry.isDue():
 			retry.recordFailure()
 			s.config.Logger.Warn("no validator served the missing history", "pruned_by_all_up_to", s.pollPeerPruneLimit(ctx), "retry_in", retry.interval, "error", err)
+			// Otherwise all nodes could forget at once that these blocks are not merely skipped.
+			poll := s.lastPoll.Load()
+			if err := s.config.Payloads.RaisePruneLimit(s.listLostBlocks(poll.gapReport).LimitHeights(poll.offlinePruneLimit).GetHighest().Last); err != nil {
+				return err
+			}
 		}
 	}
 	return ctx.Err()

@@ -52,6 +52,10 @@ func TestBackfillCopiesTheBlocksBelowLostRangesBeforeItIsCurrent(t *testing.T) {
 	require.Equal(t, lost, h.joiner.config.Chain.ListGaps())
 	require.Equal(t, lost, h.joiner.config.Payloads.ListGaps())
 	require.EqualValues(t, 21, h.joiner.GetStatus().FirstRetainedHeight)
+	require.Eventually(t, func() bool {
+		limit, err := h.joiner.config.Payloads.ReadPruneLimit()
+		return err == nil && limit == 20
+	}, time.Minute, 20*time.Millisecond, "the loss is recorded for later epochs and runs")
 }
 
 func TestValidatorThatLostTheLastCopyOfAColdFileBecomesCurrent(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -145,6 +146,7 @@ func (h *harness) openStores(chain *execution.Chain) Config {
 	opened, err := observer.Open(observer.Config{
 		Params: network.ExternalParams, SpentWindow: network.External.SpentWindow, GenesisPin: network.External.Pin(),
 		Directory: t.TempDir(), IndexDirectory: t.TempDir(), Logger: logger,
+		FetchFromValidators: func(context.Context, chainhash.Hash) ([]byte, error) { return nil, errkind.ErrUnavailable },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })

@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -14,6 +15,10 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
+// exhaustiveAttemptCount is the number of consecutive failures, with every validator connected, after which a branch
+// counts as lost. Each attempt asks up to 8 validators, and the next one starts with others.
+const exhaustiveAttemptCount = 40
+
 // orphanBackfill fetches the external blocks that the recorded reorgs removed from the pinned chain, and those
 // that a later reorg may remove. A replay needs them, the external network forgets them, and a node that
 // installed a snapshot has none below its pin. It also lets the observer prune the bodies of all other forks.
@@ -21,7 +26,11 @@ type orphanBackfill struct {
 	config Config
 	// getPruneLimit is Syncer.getPruneLimit.
 	getPruneLimit func() protocol.Height
-	retry         backoff
+	// countOtherValidators is Syncer.countOtherValidators.
+	countOtherValidators func() int
+	retry                backoff
+	// failureCounts is keyed by the local height of a reorg. The requests for a lost branch continue.
+	failureCounts map[protocol.Height]int
 	// incomplete has those of the first listedCount reorgs whose bodies may be missing.
 	incomplete    []system.Reorg
 	listedCount   uint64
@@ -30,7 +39,7 @@ type orphanBackfill struct {
 	orphanedHeights map[external.Height]bool
 }
 
-// countMissingBranches counts the pinned chain as one branch, unless no source has its next body.
+// countMissingBranches counts the pinned chain as one branch, unless no source has its next body. It omits lost branches.
 func (b *orphanBackfill) countMissingBranches() uint64 {
 	completeCount := b.completeCount.Load()
 	pin := b.config.Chain.Head().Load().Payload.Pin
@@ -54,9 +63,13 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		}
 		b.retry.observePeers(b.config.Mesh)
 		b.dropPrunedReorgs()
+		isFullyConnected := len(b.config.Mesh.ListConnectedPeers()) == b.countOtherValidators()
+		if !isFullyConnected {
+			maps.DeleteFunc(b.failureCounts, func(_ protocol.Height, count int) bool { return count < exhaustiveAttemptCount })
+		}
 		if head.Payload.Pin.ReorgCount > b.listedCount {
 			b.retry.resetInterval()
-		} else if len(b.incomplete) == 0 || !b.retry.isDue() {
+		} else if len(b.incomplete) == 0 || !b.retry.isDue() && !slices.ContainsFunc(b.incomplete, b.isLossUnconfirmed) {
 			continue
 		}
 		if err := b.listReorgs(head); err != nil && !errors.Is(err, execution.ErrStatePruned) {
@@ -66,14 +79,17 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		for _, reorg := range slices.Backward(b.incomplete) { // A branch can fork from one that a later reorg removed.
 			if err := b.config.Observer.StoreOrphanedBranch(ctx, reorg.OldPinHeight, reorg.OldPinHash, reorg.ForkHash, head.Payload.Pin.Hash); errors.Is(err, errkind.ErrUnavailable) {
 				incomplete = append(incomplete, reorg)
+				if isFullyConnected {
+					b.failureCounts[reorg.LocalHeight]++
+				}
 			} else if err != nil {
 				return err
 			}
 		}
 		slices.Reverse(incomplete)
 		b.incomplete = incomplete
-		b.completeCount.Store(b.listedCount - uint64(len(incomplete)))
-		if len(incomplete) > 0 && ctx.Err() == nil {
+		b.publishCompleteCount()
+		if len(incomplete) > 0 && b.retry.isDue() && ctx.Err() == nil {
 			b.retry.recordFailure()
 			b.config.Logger.Warn("no validator served the bodies of some orphaned pins", "branches", len(incomplete), "retry_in", b.retry.interval)
 		}
@@ -85,7 +101,22 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 func (b *orphanBackfill) dropPrunedReorgs() {
 	limit := b.getPruneLimit()
 	b.incomplete = slices.DeleteFunc(b.incomplete, func(reorg system.Reorg) bool { return reorg.LocalHeight <= limit })
-	b.completeCount.Store(b.listedCount - uint64(len(b.incomplete)))
+	b.publishCompleteCount()
+}
+
+func (b *orphanBackfill) isLossUnconfirmed(reorg system.Reorg) bool {
+	count := b.failureCounts[reorg.LocalHeight]
+	return count > 0 && count < exhaustiveAttemptCount
+}
+
+func (b *orphanBackfill) publishCompleteCount() {
+	count := b.listedCount
+	for _, reorg := range b.incomplete {
+		if b.failureCounts[reorg.LocalHeight] < exhaustiveAttemptCount {
+			count--
+		}
+	}
+	b.completeCount.Store(count)
 }
 
 // pruneUndoLog does nothing while the first retained block is in a gap.

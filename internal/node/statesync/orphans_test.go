@@ -41,3 +41,12 @@ func TestBranchOfPrunedBlocksIsNotMissing(t *testing.T) {
 	h.servers[0].config.RetainedBlocks = 1
 	completeOrphanBackfill(h, system.Reorg{LocalHeight: 1, OldPinHash: chainhash.Hash{1}}, len(h.servers))
 }
+
+func TestBranchThatNoValidatorHoldsStopsCountingAsMissing(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.servers[0].orphans.failureCounts[1] = exhaustiveAttemptCount - 2
+	h.cluster.Start()
+	require.Eventually(t, func() bool { return len(h.servers[0].config.Mesh.ListConnectedPeers()) == len(h.servers) }, waitTimeout, 20*time.Millisecond)
+	completeOrphanBackfill(h, system.Reorg{LocalHeight: 1, OldPinHeight: 1, OldPinHash: chainhash.Hash{1}}, len(h.servers))
+}

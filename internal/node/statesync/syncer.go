@@ -119,6 +119,7 @@ func New(config Config) *Syncer {
 	s := &Syncer{config: config, server: newServer(config), selector: routeSelector{route: config.Route}}
 	s.reporter.logger, s.orphans.config, s.orphans.getPruneLimit = config.Logger, config, s.getPruneLimit
 	s.guard.startHeight = config.Payloads.Last().Load().Height
+	s.orphans.countOtherValidators, s.orphans.failureCounts = s.countOtherValidators, make(map[protocol.Height]int)
 	s.orphans.orphanedHeights = make(map[external.Height]bool)
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{
