@@ -91,6 +91,10 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
 - [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
+- [History that no validator had blocked every network change](bug-lost-history-blocks-changes.md)
+- [Receipts lost their proofs during a long replay](bug-slow-replay-loses-proofs.md)
+- [One flipped bit in the output index took the last copy of receipts out of service](bug-index-damage-drops-chain.md)
+- [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
 - [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)
 - [A database without its marker file opened as a new one](bug-missing-database-file.md)

@@ -12,6 +12,9 @@ Two other designs were rejected. Keeping every spent record in the tables makes 
 
 **Cost.** 96 bytes of disk for each spent output, or 0.8 MB for a full block, and one synced file for each merge step. The catalog has two optional fields, and its format version is unchanged.
 
-**Still open.** A node that prunes keeps no undo files, because they grow without bound. It still rebuilds, as does a node whose log starts above the fork, after a snapshot or an upgrade. `TestDeepReorgOnAPruningNodeNeedsNoBodyBelowItsFork` is an expected failure.
+**Pruning nodes.** They keep the undo files down to the pin of their first retained block. `TestDeepReorgWithinTheRetainedBlocksNeedsNoBodyBelowItsFork` and `TestTrimmedUndoLogStaysBoundedAndServesItsLowestFork` cover that.
+On real processes, a pruning validator downloaded 1,386 bodies for a reorg of 1,380 blocks.
+
+**Still open.** A fork of any depth needs every spent record, which no bounded disk holds. So a pruning node still rebuilds for an older fork, as does a node whose log starts above the fork, after a snapshot or an upgrade. `TestDeepReorgOnAPruningNodeNeedsNoBodyBelowItsFork` is an expected failure.
 
 **Test.** `TestDeepReorgNeedsNoBodyBelowItsFork`, which failed without the log. `TestRepeatedDeepReorgsGiveSameAnswers` compares random reorgs with the naive view, and `TestCrashAtAnyWriteKeepsTheUndoLogComplete` crashes at each write. In the tester's scenario each validator now downloads 401 bodies, and the pin moves after 4 s.
