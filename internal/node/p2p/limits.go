@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,6 +15,10 @@ const (
 	// use less than a third of a core.
 	invalidMessagesPerSecond = 4
 	invalidMessageBurst      = 16
+	// For throttleDuration after a peer has exceeded that rate, its bulk link is read at throttledBytesPerSecond,
+	// because decrypting a dropped message costs CPU time too. A repaired peer's send queue still drains within seconds.
+	throttleDuration        = 2 * time.Second
+	throttledBytesPerSecond = 2 << 20
 	// An honest peer dials each lane about once a second at most, after a few faster attempts. Each link runs the
 	// OnConnect handlers.
 	inboundLinksPerSecond = 4
@@ -34,6 +39,8 @@ type peerLimits struct {
 	receivedBytes                 [laneCount]*rate.Limiter
 	invalidMessages, inboundLinks *rate.Limiter
 	warnings                      rate.Sometimes
+	throttledBytes                *rate.Limiter
+	throttledUntil                atomic.Pointer[time.Time]
 }
 
 func newPeerLimits() *peerLimits {
@@ -41,6 +48,7 @@ func newPeerLimits() *peerLimits {
 		invalidMessages: rate.NewLimiter(invalidMessagesPerSecond, invalidMessageBurst),
 		inboundLinks:    rate.NewLimiter(inboundLinksPerSecond, inboundLinkBurst),
 		warnings:        rate.Sometimes{Interval: peerWarningInterval},
+		throttledBytes:  rate.NewLimiter(throttledBytesPerSecond, throttledBytesPerSecond),
 	}
 	for lane, limit := range receiveLimits {
 		limits.receivedBytes[lane] = rate.NewLimiter(rate.Limit(limit.bytesPerSecond), limit.bytesPerSecond)
@@ -52,6 +60,17 @@ func newPeerLimits() *peerLimits {
 func (l *link) chargeFrame(header frameHeader) {
 	limiter := l.peer.limits.receivedBytes[l.lane]
 	l.waitForTokens(limiter, max(int(header.bodyBytes), receiveLimits[l.lane].minFrameBytes), limiter.Burst())
+	if l.lane == laneBulk {
+		l.waitWhileThrottled(int(header.bodyBytes))
+	}
+}
+
+// waitWhileThrottled takes byteCount tokens in parts, so that it returns soon after the throttling or the link ends.
+func (l *link) waitWhileThrottled(byteCount int) {
+	const partBytes = throttledBytesPerSecond / 10
+	for limits := l.peer.limits; byteCount > 0 && isBeforeDeadline(limits.throttledUntil.Load()); byteCount -= partBytes {
+		l.waitForTokens(limits.throttledBytes, min(byteCount, partBytes), partBytes)
+	}
 }
 
 // waitForTokens takes tokenCount tokens in parts of at most partSize. It returns early if the link ends.
@@ -74,12 +93,16 @@ func (c *Channel) ReportInvalid(from quorum.ValidatorIndex, cause error) {
 	})
 	if delay := peer.limits.invalidMessages.Reserve().Delay(); delay > 0 {
 		c.mutedUntil[from].Store(new(time.Now().Add(delay)))
+		peer.limits.throttledUntil.Store(new(time.Now().Add(throttleDuration)))
 	}
 }
 
 // isMuted reports whether ReportInvalid makes the channel drop the messages of from.
 func (c *Channel) isMuted(from quorum.ValidatorIndex) bool {
-	deadline := c.mutedUntil[from].Load()
+	return isBeforeDeadline(c.mutedUntil[from].Load())
+}
+
+func isBeforeDeadline(deadline *time.Time) bool {
 	return deadline != nil && time.Now().Before(*deadline)
 }
 

@@ -175,3 +175,24 @@ func TestLargeMessageMayFollowOneThatIsBeingHandled(t *testing.T) {
 		require.Equal(t, 2, handledCount)
 	})
 }
+
+func TestBulkLinkIsThrottledOnlyWhileItsPeerFloodsInvalidMessages(t *testing.T) {
+	const frameCount = 10
+	fixture := protocoltest.NewFixture(t, 2)
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newTestMesh(t, fixture)
+		channel := mesh.OpenChannel(ChannelConfig{ID: ChannelClock})
+		stream := bytes.Repeat(encodeFrames(t, newFrame(frameMessage, ChannelConsensusSync, 0, make([]byte, throttledBytesPerSecond))), frameCount)
+		measureBulkReadTime := func(invalidCount int) time.Duration {
+			for range invalidCount {
+				channel.ReportInvalid(1, errors.New("invalid message"))
+			}
+			startTime := time.Now()
+			require.ErrorIs(t, newTestLink(t, mesh, laneBulk, bytes.NewReader(stream), io.Discard).readFrames(), io.EOF)
+			return time.Since(startTime)
+		}
+		require.Zero(t, measureBulkReadTime(invalidMessageBurst))
+		require.InDelta(t, throttleDuration.Seconds(), measureBulkReadTime(1).Seconds(), 0.2)
+		require.Zero(t, measureBulkReadTime(0))
+	})
+}
