@@ -74,6 +74,25 @@ func TestFaultyLeadersBetweenResignationsAtMostQuadrupleTheTimeout(t *testing.T)
 	require.LessOrEqual(t, m.GetTimeout(), 4*m.GetBaseTimeout(), "timeout after three rounds")
 }
 
+func TestFastTermThatEndsByResignationUndoesADoublingThatFaultyLeadersExplain(t *testing.T) {
+	const maxFaulty = 5
+	for name, test := range map[string]struct {
+		failedCount                      int
+		finalizationTime, expectedFactor time.Duration
+	}{
+		"fast term":              {maxFaulty, 100 * time.Millisecond, 1},
+		"slow term":              {maxFaulty, 450 * time.Millisecond, 2},
+		"an honest leader fails": {maxFaulty + 1, 100 * time.Millisecond, 8},
+	} {
+		m := NewMonitor(DefaultSettings(), maxFaulty, 0)
+		endTerms(m, test.failedCount, consensus.CauseTimeout)
+		m.RecordFinalization(test.finalizationTime, 1)
+		endTerms(m, 1, consensus.CauseResigned)
+		endTerms(m, test.failedCount, consensus.CauseTimeout)
+		require.Equal(t, test.expectedFactor*m.GetBaseTimeout(), m.GetTimeout(), name)
+	}
+}
+
 func TestEachFailureThatFaultyLeadersCannotExplainDoublesTheTimeoutOnce(t *testing.T) {
 	const maxFaulty = 1
 	m := NewMonitor(DefaultSettings(), maxFaulty, 0)

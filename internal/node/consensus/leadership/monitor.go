@@ -63,6 +63,8 @@ type termRecord struct {
 	delay                                   time.Duration
 	hasProposed, hasNotarized, hasFinalized bool
 	firstNotarizedAt, firstFinalizedAt      time.Duration
+	// hasLongWait is set by a wait that prevents the decay of the deadlines.
+	hasLongWait bool
 	// backlogUntil is one timeout after the last RecordBacklog.
 	backlogUntil time.Duration
 	// leader is 0 until RecordLeader.
@@ -164,7 +166,12 @@ func (m *Monitor) StartTerm(now time.Duration) {
 		ended.hasFinalized && ended.progressAt-ended.firstFinalizedAt >= establishedTimeouts*m.GetBaseTimeout()+InclusionDeadline<<m.doublingCount:
 		m.stalledTermCount = 0
 		clear(m.failureCounts)
-	case (ended.cause != "" || ended.hasNotarized) && ended.cause != consensus.CauseResigned && ended.cause != consensus.CauseInvalid:
+	case ended.cause == consensus.CauseResigned:
+		// Such a term may be shorter than decayInterval, but refutes an overload that only f leaders have suggested.
+		if ended.hasFinalized && !ended.hasLongWait && len(m.failureCounts) <= m.maxFaulty {
+			m.doublingCount = max(m.doublingCount-1, 0)
+		}
+	case (ended.cause != "" || ended.hasNotarized) && ended.cause != consensus.CauseInvalid:
 		if ended.hasProposed && ended.cause == consensus.CauseTimeout {
 			m.stalledTermCount++
 		}
@@ -172,6 +179,7 @@ func (m *Monitor) StartTerm(now time.Duration) {
 		switch {
 		case m.countLeadersWithFailures(m.failureCounts[ended.leader]) > m.maxFaulty: // An honest leader has failed as often.
 			m.doublingCount = min(m.doublingCount+1, maxDoublings)
+		case m.failureCounts[ended.leader] > 1: // A repeated failure is no further sign of an overload.
 		case len(m.failureCounts) >= 4*earlyFailureCount:
 			m.doublingCount = max(m.doublingCount, 2)
 		case len(m.failureCounts) >= earlyFailureCount:
@@ -249,6 +257,6 @@ func (m *Monitor) recordProgress(now time.Duration) {
 
 func (m *Monitor) recordWait(now, wait, limit time.Duration) {
 	if wait >= limit*2/5 {
-		m.decayAt = now + decayInterval
+		m.decayAt, m.term.hasLongWait = now+decayInterval, true
 	}
 }
