@@ -97,14 +97,18 @@ func (p *prober) broadcastProbe() {
 // link was down or peers run an earlier release.
 func (p *prober) sendProbes(ctx context.Context) {
 	var (
-		probedHeight protocol.Height
-		probedAt     time.Time
+		certifiedHeight      protocol.Height
+		advancedAt, probedAt time.Time
 	)
 	for concurrency.Sleep(ctx, rejoinProbeInterval) {
-		height := p.config.Readiness.GetHeights().Certified
+		if height := p.config.Readiness.GetHeights().Certified; height > certifiedHeight {
+			certifiedHeight, advancedAt = height, time.Now()
+		}
+		// A node with a slow disk certifies blocks in batches that are seconds apart.
+		isAdvancing := time.Since(advancedAt) < readiness.MinLeaseDuration
 		needsRenewal := p.config.Readiness.IsLeaseExpiring() || p.config.Readiness.CheckCurrent() != nil
-		if time.Since(probedAt) >= probeInterval || p.config.Readiness.IsConfirmationAwaited() || height > probedHeight && needsRenewal {
-			probedHeight, probedAt = height, time.Now()
+		if time.Since(probedAt) >= probeInterval || p.config.Readiness.IsConfirmationAwaited() || isAdvancing && needsRenewal {
+			probedAt = time.Now()
 			p.broadcastProbe()
 		}
 	}

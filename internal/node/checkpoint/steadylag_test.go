@@ -13,8 +13,8 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
-// countRefusalsAtLag samples CheckCurrent at each block of a validator that certifies every block lag after its peers.
-func countRefusalsAtLag(t *testing.T, lag time.Duration) (refusalCount int) {
+// countRefusalsAtLag samples CheckCurrent at each block of a validator that certifies batchLength blocks at a time, the last one lag after its peers.
+func countRefusalsAtLag(t *testing.T, lag time.Duration, batchLength int) (refusalCount int) {
 	const blockInterval, warmUpBlockCount = 50 * time.Millisecond, 400
 	fixture := protocoltest.NewFixture(t, 4)
 	mesh := p2ptest.NewCluster(t, fixture).Meshes[0] // It is not started, so it drops every probe.
@@ -27,7 +27,9 @@ func countRefusalsAtLag(t *testing.T, lag time.Duration) (refusalCount int) {
 		for blockIndex := range 2 * warmUpBlockCount {
 			time.Sleep(blockInterval)
 			synctest.Wait()
-			monitor.RecordCertified(getHeight())
+			if blockIndex%batchLength == 0 {
+				monitor.RecordCertified(getHeight())
+			}
 			p.mutex.Lock()
 			probes := p.probes
 			p.mutex.Unlock()
@@ -47,6 +49,7 @@ func countRefusalsAtLag(t *testing.T, lag time.Duration) (refusalCount int) {
 // A slow disk causes a lag of up to six syncs.
 func TestValidatorWithASteadyLagBelowTheLeaseDurationKeepsAnswering(t *testing.T) {
 	for _, lag := range []time.Duration{2 * time.Second, 3 * time.Second, 4 * time.Second, 4500 * time.Millisecond} {
-		require.Zero(t, countRefusalsAtLag(t, lag), "refused samples at a lag of %s", lag)
+		require.Zero(t, countRefusalsAtLag(t, lag, 1), "refused samples at a lag of %s", lag)
 	}
+	require.Zero(t, countRefusalsAtLag(t, 2500*time.Millisecond, 40), "refused samples at a lag of 2.5 s to 4.5 s")
 }
