@@ -1,0 +1,30 @@
+# Sustained lies missed the bounds on latency
+
+**Found by** the developers, with `lying-leaders.toml`. No bound, timing or workload of a scenario was changed.
+
+| Window | Cause | Fix |
+|---|---|---|
+| `junk-steady`, `proposals-steady` | The same liars doubled the timeouts in each round, so their terms outlasted the onset. | [Failures count by leader](bug-resignations-keep-backoff.md). |
+| `costly`, and the missing evidence of `delaying` | The backlog was bounded in blocks, and outlasted the window. | [It is bounded in time](bug-costly-leader-stops-receipts.md). |
+| `votes-steady` | Validators dropped the liars' messages, but still read and decrypted them at up to 256 MiB/s from each. That and its garbage took 42% of an honest validator's CPU time, and honest leaders timed out. | For 2 s after a peer exceeds the rate of invalid messages, its bulk link is read at 2 MiB/s. |
+
+**Cost** of the last fix. The bulk messages of a repaired validator wait for some seconds behind its queued invalid ones. **Test.** `TestBulkLinkIsThrottledOnlyWhileItsPeerFloodsInvalidMessages`.
+
+## Every run
+
+The machine was a 32-core VM that other jobs shared, at a load average of 100 to 170. Build A precedes the fixes, B has the backlog meter and the count by leader, and C also the throttling and the halving at a resignation.
+
+| Build | Scenario | Validators, cores | Missed bounds, as p99 |
+|---|---|---|---|
+| A | `lying-leaders.toml` | 4, 6 | `costly` 10.5 s; no evidence of `delaying` |
+| B | Only its `costly` and `delaying` | 4, 6 | None |
+| B | Only its `junk` | 16, 6 | Infinite. Honest leaders timed out before the fault. |
+| B | Only its `proposals` | 16, 6 | 3.5 s |
+| B | Only its `votes` | 16, 6 | Infinite |
+| B | `lying-leaders.toml` | 16, 20 | `votes-steady` infinite, `proposals-steady` 3.0 s |
+| C | `lying-leaders.toml` | 16, 20 | `junk-steady` 4.8 s, `costly` 8.3 s. `votes-steady` had 350 ms, and `proposals-steady` 503 ms. |
+
+## What remains
+
+The key `terms` is a minimum that `pinbench` counts by polling, and only from its first handover on. So 16 validators get 10 to 15 terms of liars for `terms = 5`, and 15 to 20 for `terms = 10`, with 11 resignations between two rounds of five.
+The steady windows start 10 s after the fault, and a round of five timeouts exceeds their bound on any machine. They pass only if all rounds end before that, which depends on the free CPU time.
