@@ -31,7 +31,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`eth_getLogs` over cold history timed out at 2,000 blocks](bug-cold-log-scan-times-out.md)
 - [A conflicting anchor in a deep reorg was not recorded](bug-conflict-in-deep-reorg.md)
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
-- [A costly leader stops receipts for 10 to 17 s on slow machines (open)](bug-costly-leader-stops-receipts.md)
+- [A costly leader stopped receipts for 10 to 17 s on slow machines](bug-costly-leader-stops-receipts.md)
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
 - [One flipped bit in a log record's length lost up to 32 KiB of records](bug-damaged-chunk-length.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)
@@ -96,6 +96,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [One flipped bit in the output index took the last copy of receipts out of service](bug-index-damage-drops-chain.md)
 - [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
+- [Sustained lies missed the bounds on latency](bug-lying-leaders-miss-bounds.md)
 - [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)
 - [A database without its marker file opened as a new one](bug-missing-database-file.md)
 - [A validator that had moved to another address never became ready](bug-moved-validator-not-dialed.md)
@@ -126,7 +127,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Replacing every validator halted the network for good](bug-replaced-validators-halt.md)
 - [One reply of a lying node hung the custodian](bug-reply-exhausts-memory.md)
 - [A resend of an earlier epoch's transaction can time out (open)](bug-resend-downloads-headers.md)
-- [Faulty leaders between resignations stop blocks for 25 s (open)](bug-resignations-keep-backoff.md)
+- [Faulty leaders between resignations stopped blocks for 25 s](bug-resignations-keep-backoff.md)
 - [A new validator that restarted before its first vote could halt the network](bug-restart-forgets-completed-poll.md)
 - [A restart made a validator forget that its disk had been empty](bug-restart-forgets-data-loss.md)
 - [A restart disconnected the admitted joiners](bug-restart-forgets-joiners.md)
@@ -142,6 +143,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Payouts that a signer had not approved blocked all later ones](bug-signer-blocks-payouts.md)
 - [A snapshot onto an epoch's last payload could stop the node](bug-skip-to-last-payload-exits.md)
 - [Slow clocks stopped the pin](bug-slow-clock-stalls-pin.md)
+- [Slow disks replaced honest leaders, and silenced a single slow validator](bug-slow-disks-replace-leaders.md)
 - [A validator behind a link of 600 ms never closed its gap](bug-slow-link-never-rejoins.md)
 - [The pin needed minutes after a long split](bug-slow-pin-recovery.md)
 - [A slow disk sync made every block empty](bug-slow-sync-empties-blocks.md)

@@ -8,7 +8,7 @@
 
 **Fix.** For the same time, the channel now drops that peer's messages unhandled. So the checks stay at 4 a second, and no backlog forms. The scenario has its strict form again.
 
-**Cost.** A faulty peer's traffic is read at the limits of the link, like that of an unknown channel. Its valid messages on the same channel are lost for up to a fraction of a second after its last invalid one.
+**Cost.** A faulty peer's traffic is still read, at a rate that was [lowered later](bug-lying-leaders-miss-bounds.md). Its valid messages on the same channel are lost for up to a fraction of a second after its last invalid one.
 
 **Changed test.** `TestInvalidMessagesHaveABoundedRateAndLogText` measured the time to read a fixed number of invalid messages. It now counts the handled ones in the same 30 s.
 

@@ -11,7 +11,7 @@
 **The only slow disk.** Another tester (core) found the same constant lag with syncs of 150 ms. At 500 ms a second cause remained: a node got a lease only within 1 s of its peers, although it keeps one up to 3.5 s behind. It now also gets one after it has been that near for 5 s.
 At 300 ms the node then answers without a break.
 
-**Open.** At 500 ms it stays 4 s behind, and seldom answers. Single blocks queue behind a slow delivery, and cost the later ones another round of syncs. A build that queues finalized blocks only when no delivery is incomplete stayed 2 to 3 s behind, and answered in 21 of 30 samples instead of 4. It was not kept, because the planted-bug tests had not completed on it.
+**[Fixed later](bug-slow-disks-replace-leaders.md).** At 500 ms it stayed 4 s behind, and seldom answered. Single blocks queue behind a slow delivery, and cost the later ones another round of syncs. A build that queues finalized blocks only when no delivery is incomplete stayed 2 to 3 s behind, and answered in 21 of 30 samples instead of 4. It was not kept at first, because the planted-bug tests had not completed on it.
 
 **Elsewhere.** A full segment filled the receive queue while it was being verified, so the next one from that peer was dropped. One message may now always wait.
 
