@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -80,5 +81,13 @@ func hasCode(err error, code int) bool {
 func isTransportFailure(err error) bool {
 	_, isNetworkError := errors.AsType[net.Error](err)
 	_, isWebSocketClose := errors.AsType[*websocket.CloseError](err)
-	return isNetworkError || isWebSocketClose || errors.Is(err, errNoReply) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	return isNetworkError || isWebSocketClose || errors.Is(err, errNoReply) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, io.ErrClosedPipe) || errors.Is(err, websocket.ErrCloseSent) || isReconnection(err)
+}
+
+// isReconnection recognizes the unexported error with which go-ethereum's client ends its pending calls if a write,
+// and not a read, finds the connection broken.
+func isReconnection(err error) bool {
+	_, isNodeError := errors.AsType[rpc.Error](err)
+	return err != nil && !isNodeError && strings.Contains(err.Error(), "client reconnected")
 }

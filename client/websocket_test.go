@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -114,4 +115,26 @@ func TestCallEndsIfItsConnectionFailsBeforeItsWriteReturns(t *testing.T) {
 			require.Equal(t, index+1, dialCount)
 		}
 	})
+}
+
+func TestEveryCallOnAFailingWebSocketEndsWithARetryableError(t *testing.T) {
+	connection, err := dialRelay(t.Context(), net.Pipe, func(context.Context) (*websocket.Conn, error) {
+		return dialPipe(t, func(connection *websocket.Conn) { _, _, _ = connection.ReadMessage() }), nil
+	})
+	require.NoError(t, err)
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var callers sync.WaitGroup
+	deadline := time.Now().Add(time.Second)
+	for range 16 {
+		callers.Go(func() {
+			for time.Now().Before(deadline) && !t.Failed() {
+				err := connection.CallContext(ctx, nil, "eth_blockNumber")
+				assert.True(t, IsRetryable(err), "%v", err)
+			}
+		})
+	}
+	callers.Wait()
+	require.NoError(t, ctx.Err())
 }

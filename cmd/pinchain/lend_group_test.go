@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"io"
 	"math/big"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -63,12 +65,17 @@ func (n lyingNode) executeBesideHonestNodes(commandLine string) error {
 	return n.executeAtNode(groupConnection{NodeGroup: lend.NewNodeGroup(serializedNode{n, honest.mutex}, honest, honest, honest)}, commandLine)
 }
 
-func TestFirstNodeCannotHideAPayment(t *testing.T) {
-	const statusWordIndex = 9
-	f := newLendFixture(t)
+func (f *lendFixture) payRelease() wire.OutPoint {
 	deposit := f.creditDeposit()
 	f.requireOutput("release "+deposit.String()+" "+lendPayeeAddress, "DepositReleased")
 	f.MineBlocks(1, lend.BuildPayment(deposit, wire.NewTxOut(0, nil)))
+	return deposit
+}
+
+func TestFirstNodeCannotHideAPayment(t *testing.T) {
+	const statusWordIndex = 9
+	f := newLendFixture(t)
+	deposit := f.payRelease()
 	liar := lyingNode{lendFixture: f, viewName: "getPayout", wordIndex: statusWordIndex}
 	require.NoError(t, liar.executeBesideHonestNodes("wait-payout --timeout 20s "+deposit.String()))
 }
@@ -152,4 +159,20 @@ func TestFirstNodeCannotHideAKeyRotation(t *testing.T) {
 		require.ErrorIs(t, f.executeBesideOneHonestNode(liar, commandLine), lend.ErrRecordOutdated)
 	}
 	require.ErrorIs(t, liar.executeCommand("migrate"), lend.ErrRecordOutdated)
+}
+
+type unreachableNode struct{ lend.Node }
+
+func (unreachableNode) CallContract(context.Context, ethereum.CallMsg, *big.Int) ([]byte, error) {
+	return nil, io.EOF
+}
+
+func TestWaitForAPaymentEndsIfTooFewNodesAnswer(t *testing.T) {
+	f := newLendFixture(t)
+	deposit := f.payRelease()
+	synctest.Test(t, func(t *testing.T) {
+		connection := groupConnection{NodeGroup: lend.NewNodeGroup(f, unreachableNode{f})}
+		f.t = t
+		require.ErrorIs(t, lyingNode{lendFixture: f}.executeAtNode(connection, "wait-payout --timeout 5m "+deposit.String()), lend.ErrUnconfirmed)
+	})
 }

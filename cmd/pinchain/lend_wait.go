@@ -20,6 +20,8 @@ const (
 	lendPollInterval = 500 * time.Millisecond
 	// confirmationInterval bounds the rate of the transactions that a lying node can cause by reporting a payment.
 	confirmationInterval = 5 * time.Second
+	// unconfirmedPaymentTimeout bounds the wait for unreachable nodes, if all others report a payment.
+	unconfirmedPaymentTimeout = time.Minute
 )
 
 // isFlagSet reports whether the verb has the Boolean flag name, and it is set.
@@ -76,8 +78,8 @@ func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Add
 }
 
 // confirmPayment returns an empty progress text if a verified receipt shows the payout as paid. A command without
-// a key needs the answers of more nodes than may lie.
-func (s *lendSession) confirmPayment(ctx context.Context, id external.OutputID) (progress string, err error) {
+// a key needs the answers of more nodes than may lie. unpaidTime is the last time at which a node reported no payment.
+func (s *lendSession) confirmPayment(ctx context.Context, id external.OutputID, unpaidTime *time.Time) (progress string, err error) {
 	errUnpaid := errors.New("the payout is not paid")
 	checkPaid := func(ctx context.Context, reader *lend.Reader) (struct{}, error) {
 		payout, err := reader.GetPayout(ctx, id)
@@ -93,11 +95,17 @@ func (s *lendSession) confirmPayment(ctx context.Context, id external.OutputID) 
 		defer cancel()
 		_, err = lend.CollectAnswers(pollContext, s.reader, checkPaid)
 	}
-	if errors.Is(err, errUnpaid) || errors.Is(err, lend.ErrUnconfirmed) {
-		concurrency.Sleep(ctx, confirmationInterval)
-		return "one node reports the payment, which is not confirmed", nil
+	switch {
+	case errors.Is(err, errUnpaid):
+		*unpaidTime = time.Now()
+	case !errors.Is(err, lend.ErrUnconfirmed):
+		return "", err
+	case time.Since(*unpaidTime) > unconfirmedPaymentTimeout:
+		// The error omits the failures of the nodes, which would make it retryable.
+		return "", fmt.Errorf("the reported payment is not confirmed, because %w for %s: add an --rpc node", lend.ErrUnconfirmed, unconfirmedPaymentTimeout)
 	}
-	return "", err
+	concurrency.Sleep(ctx, confirmationInterval)
+	return "one node reports the payment, which is not confirmed", nil
 }
 
 // waitForPayment follows the payout of the argument OUTPUT until it is paid.
@@ -108,6 +116,7 @@ func (s *lendSession) waitForPayment(ctx context.Context, args []string) error {
 	}
 	spends := spendSearch{lendSession: s}
 	defer spends.close()
+	unpaidTime := time.Now()
 	err = s.pollProgress(ctx, func() (string, error) {
 		payout, err := s.reader.PollPayout(ctx, outpoint)
 		if s.client != nil && lend.IsRevert(err, "UnknownDeposit", "UnknownPayout") {
@@ -115,13 +124,15 @@ func (s *lendSession) waitForPayment(ctx context.Context, args []string) error {
 		} else if err != nil {
 			return "", err
 		}
+		if lend.PayoutStatus(payout.Status) == lend.PayoutPaid {
+			return s.confirmPayment(ctx, external.NewOutputID(outpoint), &unpaidTime)
+		}
+		unpaidTime = time.Now()
 		switch lend.PayoutStatus(payout.Status) {
 		case lend.PayoutPending:
 			return fmt.Sprintf("block %d is not superfinal", payout.LocalHeight), nil
 		case lend.PayoutPayable:
 			return "the payout is superfinal, and the pin has not reached the custodian's payment", nil
-		case lend.PayoutPaid:
-			return s.confirmPayment(ctx, external.NewOutputID(outpoint))
 		}
 		if err := spends.correctStatuses(ctx, &payout); err != nil {
 			return "a reorg has removed the output's block, and the search for its payment failed: " + err.Error(), nil

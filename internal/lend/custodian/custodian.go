@@ -14,11 +14,13 @@ package custodian
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"math/big"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -265,7 +267,7 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 	runTask := func(name string, timeout time.Duration, task func(context.Context, session) error) (succeeded bool) {
 		taskCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		err := task(taskCtx, s)
+		err := truncateError(task(taskCtx, s))
 		c.status.recordOutcome(name, err)
 		c.reportFailure(ctx, name+" at "+s.url, err)
 		return err == nil
@@ -316,6 +318,15 @@ func (c *custodian) scanChain(ctx context.Context) *headertree.Node {
 		c.status.externalHeight, c.status.tipTime = tip.Height(), time.Now()
 	}
 	return tip
+}
+
+// truncateError returns the start of the text of err as one line, because a node can choose that text. It returns nil for nil.
+func truncateError(err error) error {
+	const maxCharacterCount = 2000
+	if err == nil {
+		return nil
+	}
+	return errors.New(strings.ReplaceAll(fmt.Sprintf("%.*s", maxCharacterCount, err.Error()), "\n", "; "))
 }
 
 // reportFailure logs err, unless it is nil or ctx has ended.
