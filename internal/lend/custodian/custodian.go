@@ -14,7 +14,6 @@ package custodian
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -267,7 +266,10 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 	runTask := func(name string, timeout time.Duration, task func(context.Context, session) error) (succeeded bool) {
 		taskCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		err := truncateError(task(taskCtx, s))
+		err := task(taskCtx, s)
+		if err != nil {
+			err = truncatedError{err}
+		}
 		c.status.recordOutcome(name, err)
 		c.reportFailure(ctx, name+" at "+s.url, err)
 		return err == nil
@@ -320,13 +322,14 @@ func (c *custodian) scanChain(ctx context.Context) *headertree.Node {
 	return tip
 }
 
-// truncateError returns the start of the text of err as one line, because a node can choose that text. It returns nil for nil.
-func truncateError(err error) error {
+// truncatedError has the start of its cause's text as one line, because a node can choose that text.
+type truncatedError struct{ cause error }
+
+func (e truncatedError) Unwrap() error { return e.cause }
+
+func (e truncatedError) Error() string {
 	const maxCharacterCount = 2000
-	if err == nil {
-		return nil
-	}
-	return errors.New(strings.ReplaceAll(fmt.Sprintf("%.*s", maxCharacterCount, err.Error()), "\n", "; "))
+	return strings.ReplaceAll(fmt.Sprintf("%.*s", maxCharacterCount, e.cause.Error()), "\n", "; ")
 }
 
 // reportFailure logs err, unless it is nil or ctx has ended.

@@ -13,6 +13,10 @@ import (
 // CatchingUp is the result of GetPinCaughtUpAt until the pin has caught up.
 const CatchingUp = math.MaxUint64
 
+// pinDelaySeconds is the time in which validators download, attest and pin a new block. Without it, a pin would not
+// have caught up with the very blocks that ended its stall.
+const pinDelaySeconds = 10
+
 // stall is the time between two moves of the pin. All fields are in seconds.
 //
 // The storage has a stack of the stalls that are longer than every later one, which answers for every maxAge.
@@ -22,7 +26,7 @@ type stall struct {
 }
 
 // GetPinCaughtUpAt finds the last stall of over maxAge seconds. It returns the timestamp of the first move to a header
-// whose time is not before the end of that stall, CatchingUp before that move, and 0 if there is no such stall.
+// whose time is at most pinDelaySeconds before the end of that stall, CatchingUp before that move, and 0 without such a stall.
 func (r Records) GetPinCaughtUpAt(maxAge uint64) uint64 {
 	count := r.countLongerStalls(maxAge)
 	if count == 0 {
@@ -42,7 +46,7 @@ func (r Records) RecordStall(timestamp, headerTime uint64) {
 		if entry.caughtUpAt != CatchingUp {
 			return
 		}
-		if entry.endedAt <= headerTime {
+		if entry.endedAt <= headerTime+pinDelaySeconds {
 			entry.caughtUpAt = timestamp
 			r.setStall(count-1, entry)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestStackOfStallsAnswersForEveryMaxAge(t *testing.T) {
-	const maxDuration = 64
+	const maxDuration, pinDelaySeconds = 64, 10
 	records, random := system.Records{Storage: systemtest.MemoryStorage{}}, rand.New(rand.NewPCG(1, 1))
 	var endedAt, expected [maxDuration + 1]uint64
 	timestamp := uint64(1000)
@@ -25,7 +25,7 @@ func TestStackOfStallsAnswersForEveryMaxAge(t *testing.T) {
 			if duration > maxAge {
 				endedAt[maxAge], expected[maxAge] = timestamp, system.CatchingUp
 			}
-			if headerTime >= endedAt[maxAge] {
+			if headerTime+pinDelaySeconds >= endedAt[maxAge] {
 				expected[maxAge] = min(expected[maxAge], timestamp)
 			}
 			require.Equal(t, expected[maxAge], records.GetPinCaughtUpAt(maxAge), "maxAge %d at timestamp %d", maxAge, timestamp)

@@ -15,6 +15,8 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
 
+const pinDelaySeconds = 10
+
 // Outcome is the predicted result of a call.
 type Outcome struct {
 	// Revert names the contract's error. It is nil if the call succeeds.
@@ -46,7 +48,7 @@ type Model struct {
 	watchlists    map[common.Address][]*chainmodel.Output
 
 	// stallEndedAt is the last move of a stale pin other than the genesis pin. caughtUpAt is the first move from then on
-	// to a header of that time or later, and 0 before it.
+	// to a header that is at most pinDelaySeconds older, and 0 before it.
 	stallEndedAt, caughtUpAt uint64
 	hasLeftGenesisPin        bool
 
@@ -103,7 +105,7 @@ func (m *Model) StartBlock(timestamp uint64, hasPinMoved bool) {
 	if m.hasLeftGenesisPin && m.checkPinAge() != nil {
 		m.stallEndedAt, m.caughtUpAt = timestamp, 0
 	}
-	if m.caughtUpAt < m.stallEndedAt && m.external.GetPinHeaderTime() >= m.stallEndedAt {
+	if m.caughtUpAt < m.stallEndedAt && m.external.GetPinHeaderTime()+pinDelaySeconds >= m.stallEndedAt {
 		m.caughtUpAt = timestamp
 	}
 	m.pinMovedAt, m.hasLeftGenesisPin = timestamp, true
