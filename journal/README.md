@@ -33,6 +33,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
 - [A costly leader stopped receipts for 10 to 17 s on slow machines](bug-costly-leader-stops-receipts.md)
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
+- [One lying node filled the custodian's log](bug-custodian-log-flood.md)
 - [One flipped bit in a log record's length lost up to 32 KiB of records](bug-damaged-chunk-length.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)
 - [The dashboard and `pinchain status` showed wrong heights, badges and texts](bug-dashboard-wrong-values.md)
@@ -87,6 +88,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Retiring a key stranded a surplus](bug-lend-retire-strands-surplus.md)
 - [Small amounts that nothing returned](bug-lend-small-amounts.md)
 - [A node removed a borrower from the loan book during an upgrade](bug-lend-upgrade-omits-borrower.md)
+- [`lend wait-payout` never ended beside one dead node of two](bug-lend-wait-payout-never-ends.md)
 - [A witness version 1 address was paid as version 0](bug-lend-witness-version.md)
 - [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
@@ -181,3 +183,4 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Anyone could grow the anchor wallet without bound](bug-wallet-grows-without-bound.md)
 - [One wallet replaced honest leaders](bug-wallet-replaces-honest-leaders.md)
 - [HTTP 502 at a WebSocket handshake was final, and a handshake could not be canceled](bug-websocket-handshake.md)
+- [A reset WebSocket gave an error that was not retryable](bug-websocket-reconnection-error.md)
