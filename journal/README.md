@@ -29,6 +29,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [An accepted change stopped blocks until a validator had caught up](bug-boundary-waits-for-catch-up.md)
 - [A returning validator with little memory never caught up](bug-catch-up-with-little-memory.md)
 - [`eth_getLogs` over cold history timed out at 2,000 blocks](bug-cold-log-scan-times-out.md)
+- [The dashboard and a follower waited too long for confirmed reads](bug-confirmed-reads-wait-too-long.md)
 - [A conflicting anchor in a deep reorg was not recorded](bug-conflict-in-deep-reorg.md)
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
 - [A costly leader stopped receipts for 10 to 17 s on slow machines](bug-costly-leader-stops-receipts.md)
@@ -60,6 +61,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [After a partition at a boundary, blocks waited for a backoff of minutes](bug-history-backoff-delays-blocks.md)
 - [History below a gap was not copied](bug-history-below-a-gap.md)
 - [After a change of all validators by the runbook, none held the old blocks](bug-history-lost-after-turnover.md)
+- [One flipped bit in the output index took the last copy of receipts out of service](bug-index-damage-drops-chain.md)
 - [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
@@ -92,11 +94,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A witness version 1 address was paid as version 0](bug-lend-witness-version.md)
 - [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
-- [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
 - [History that no validator had blocked every network change](bug-lost-history-blocks-changes.md)
-- [Receipts lost their proofs during a long replay](bug-slow-replay-loses-proofs.md)
-- [One flipped bit in the output index took the last copy of receipts out of service](bug-index-damage-drops-chain.md)
-- [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
+- [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
 - [Sustained lies missed the bounds on latency](bug-lying-leaders-miss-bounds.md)
 - [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)
@@ -120,6 +119,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Disk replacements lost the bodies that a later reorg orphaned](bug-pinned-bodies-not-backfilled.md)
 - [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
+- [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
 - [A new account after a restart stopped all payouts on pruned nodes](bug-registration-stops-payouts.md)
 - [A validator that was removed while it lagged reported `lagging` for ever](bug-removed-validator-stays-lagging.md)
 - [Replay stalled after a reorg that forked far below the genesis pin](bug-reorg-far-below-genesis-pin.md)
@@ -148,6 +148,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Slow disks replaced honest leaders, and silenced a single slow validator](bug-slow-disks-replace-leaders.md)
 - [A validator behind a link of 600 ms never closed its gap](bug-slow-link-never-rejoins.md)
 - [The pin needed minutes after a long split](bug-slow-pin-recovery.md)
+- [Receipts lost their proofs during a long replay](bug-slow-replay-loses-proofs.md)
 - [A slow disk sync made every block empty](bug-slow-sync-empties-blocks.md)
 - [A snapshot abandoned receipts that only this node could derive](bug-snapshot-abandons-last-copy.md)
 - [Faulty validators could keep every fresh snapshot from being built](bug-snapshot-queue-starves.md)

@@ -144,7 +144,7 @@ func newTracker(config Config, state *certifiedState) *Tracker {
 	t.certificateFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, t.openService(p2p.ChannelCheckpointCertificate, t.serveCertificate))
 	latestService := t.openService(p2p.ChannelLatestCertificate, t.serveLatestCertificate)
 	t.latestFetcher = peerfetch.NewPoller(config.Mesh, latestService)
-	t.confirmationFetcher = peerfetch.New(config.Mesh, confirmationService{t.openService(p2p.ChannelConfirmedCertificate, t.serveConfirmedCertificate), latestService})
+	t.confirmationFetcher = peerfetch.NewPoller(config.Mesh, confirmationService{t.openService(p2p.ChannelConfirmedCertificate, t.serveConfirmedCertificate), latestService})
 	t.signatureService = t.openService(p2p.ChannelCheckpointSignature, t.serveVote)
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) {
 		if vote := t.latestOwnVote.Load(); vote != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // confirmationNetwork has four validators and a follower of the first. They run only their rounds, and their leases never expire.
@@ -40,7 +42,7 @@ var earlierReleaseHooks = p2p.Hooks{
 	},
 }
 
-func startConfirmationNetwork(t *testing.T, validatorHooks p2p.Hooks) *confirmationNetwork {
+func startConfirmationNetwork(t *testing.T, validatorHooks p2p.Hooks, furtherUpstreams ...int) *confirmationNetwork {
 	fixture, followerKeys := protocoltest.NewFixture(t, 4), protocol.DeriveValidatorKeys([32]byte{0xf0})
 	network, cluster := &confirmationNetwork{fixture: fixture}, p2ptest.NewCluster(t, fixture)
 	var running sync.WaitGroup
@@ -71,6 +73,9 @@ func startConfirmationNetwork(t *testing.T, validatorHooks p2p.Hooks) *confirmat
 	meshConfig := cluster.GetConfig(0)
 	meshConfig.Self, meshConfig.Identity, meshConfig.ListenAddress = p2p.GetFollowerSelf(fixture.Network), followerKeys.Identity, ""
 	meshConfig.PeerAddresses = []string{cluster.Addresses[0], "", "", ""}
+	for _, index := range furtherUpstreams {
+		meshConfig.PeerAddresses[index] = cluster.Addresses[index]
+	}
 	network.follower = startTracker(meshConfig, Config{})
 	running.Go(func() { network.follower.requestConfirmations(t.Context()) })
 	require.NoError(t, confirmRequest(t, network.follower, time.Minute))
@@ -135,4 +140,42 @@ func TestFollowerRejectsAConfirmedHeightWithoutACertificate(t *testing.T) {
 	network.validators[0].certified.Store(forged)
 	_, err := network.follower.fetchConfirmedHeight(t.Context())
 	require.Error(t, err)
+}
+
+func TestFollowerReturnsToAnUpstreamThatConfirmsSooner(t *testing.T) {
+	t.Parallel()
+	const lag = 400 * time.Millisecond
+	var (
+		isPaused       atomic.Bool
+		validatorCount int
+	)
+	network := startConfirmationNetwork(t, p2p.Hooks{WrapService: func(config *p2p.ServiceConfig) {
+		if config.ID != p2p.ChannelConfirmedCertificate {
+			return
+		}
+		serve, isLagging := config.Serve, validatorCount == 0
+		validatorCount++
+		config.Serve = func(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
+			if isLagging {
+				time.Sleep(lag)
+			} else if isPaused.Load() {
+				time.Sleep(4 * lag)
+			}
+			return serve(from, request)
+		}
+	}}, 1)
+	isRoundFast := func() bool {
+		startTime := time.Now()
+		_, err := network.follower.fetchConfirmedHeight(t.Context())
+		return err == nil && time.Since(startTime) < lag
+	}
+	for range 3 { // The follower then prefers the second upstream.
+		require.Eventually(t, isRoundFast, 30*time.Second, 50*time.Millisecond)
+	}
+	isPaused.Store(true)
+	for range 8 {
+		require.False(t, isRoundFast())
+	}
+	isPaused.Store(false)
+	require.Eventually(t, isRoundFast, 30*time.Second, 50*time.Millisecond)
 }

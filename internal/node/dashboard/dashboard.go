@@ -21,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/metrics"
+	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -93,7 +94,7 @@ func (s *server) getSharedOverview(ctx context.Context) ([]byte, error) {
 		// Other requests share the result, so the end of this one must not cancel it.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), overviewTimeout)
 		defer cancel()
-		s.overview, s.overviewError = encodeResult(s.buildOverview(ctx))
+		s.overview, s.overviewError = encodeResult(s.buildOverview(readiness.MarkStatusRead(ctx)))
 		s.overviewExpiry = time.Now().Add(overviewLifetime)
 	}
 	return s.overview, s.overviewError

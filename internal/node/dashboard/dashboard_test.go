@@ -22,6 +22,8 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/metrics"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -43,11 +45,22 @@ func (n *syncingNode) GetStatus() pinapi.NodeStatus {
 	return pinapi.NodeStatus{Syncing: true, Pin: pinapi.Pin{ExternalBlock: pinapi.ExternalBlock{Hash: external.ToDisplayOrder(*chaincfg.RegressionNetParams.GenesisHash)}}}
 }
 
+// handlerTransport passes on the context of a call, as the in-process connection of a node does.
+type handlerTransport struct{ http.Handler }
+
+func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response := httptest.NewRecorder()
+	h.ServeHTTP(response, request)
+	return response.Result(), nil
+}
+
 func newTestHandler(t *testing.T, node any) http.Handler {
 	network, methods := protocoltest.NewFixture(t, 1).Network, ethrpc.NewServer()
 	require.NoError(t, methods.RegisterName("pin", node))
 	require.NoError(t, methods.RegisterName("eth", node))
-	connection := client.NewClient(ethrpc.DialInProc(methods), nil)
+	transport, err := ethrpc.DialOptions(t.Context(), "http://localhost", ethrpc.WithHTTPClient(&http.Client{Transport: handlerTransport{methods}}))
+	require.NoError(t, err)
+	connection := client.NewClient(transport, nil)
 	t.Cleanup(connection.Close)
 	return NewHandler(Config{
 		Network: network, LendPath: filepath.Join(t.TempDir(), "lend.json"),
@@ -93,6 +106,23 @@ func (nodeWithoutBlocks) GetAnchors(_, _ uint64) []pinapi.Anchor { return []pina
 func TestOverviewNeedsNeitherRecentBlocksNorAValidatorIndex(t *testing.T) {
 	response := getPage(newTestHandler(t, nodeWithoutBlocks{}), "/api/overview")
 	require.Regexp(t, `"state":"disconnected".*"throughputError":"[^"]*pin_getBlockSummaries`, response.Body.String())
+}
+
+// laggingNode never gets the confirmation of a quorum.
+type laggingNode struct {
+	nodeWithoutBlocks
+	monitor *readiness.Monitor
+}
+
+func (n laggingNode) GetAnchors(ctx context.Context, _, _ uint64) ([]pinapi.Anchor, error) {
+	return []pinapi.Anchor{}, n.monitor.WaitForConfirmation(ctx, time.Now())
+}
+
+func TestOverviewNeedsNoConfirmation(t *testing.T) {
+	getHeight := func() protocol.Height { return 0 }
+	monitor := readiness.NewMonitor(readiness.Config{BlockInterval: time.Second, GetFinalizedHeight: getHeight, GetExecutedHeight: getHeight, Now: time.Now})
+	response := getPage(newTestHandler(t, laggingNode{monitor: monitor}), "/api/overview")
+	require.Equal(t, http.StatusOK, response.Code, response.Body.String())
 }
 
 func TestEveryReplyHasThePolicyAndAnExactContentType(t *testing.T) {

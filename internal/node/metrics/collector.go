@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/readiness"
 )
 
 // scrapeTimeout is below Prometheus's default of 10 s.
@@ -79,7 +80,7 @@ type reorgSummary struct {
 func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	ctx, cancel := context.WithTimeout(readiness.MarkStatusRead(context.Background()), scrapeTimeout)
 	defer cancel()
 	status, err := c.node.GetStatus(ctx)
 	readiness := 0

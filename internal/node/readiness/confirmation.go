@@ -27,11 +27,19 @@ type confirmations struct {
 	unreached []Report
 }
 
+type statusReadKey struct{}
+
+// MarkStatusRead returns a context for which WaitForConfirmation does not wait. Monitoring shows the node's own
+// view, and must answer promptly while the node lags.
+func MarkStatusRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, statusReadKey{}, true)
+}
+
 // WaitForConfirmation returns nil once the node has certified the heights that a quorum of validators showed after
 // arrivalTime, which is a time of Config.Now.
 func (m *Monitor) WaitForConfirmation(ctx context.Context, arrivalTime time.Time) error {
 	state := &m.confirmations
-	if state.confirmedTime.Load().After(arrivalTime) {
+	if state.confirmedTime.Load().After(arrivalTime) || ctx.Value(statusReadKey{}) != nil {
 		return nil
 	}
 	state.waiterCount.Add(1)
