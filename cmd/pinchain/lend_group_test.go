@@ -142,6 +142,33 @@ func TestOneLiarOfTwoNodesCannotDecideTheEndOfAClaim(t *testing.T) {
 	require.NoError(t, f.executeBesideOneHonestNode(falseEstimator{f, &lend.RevertError{Name: "OutputNotFound"}}, "claim --wait --timeout 20s "+output))
 }
 
+// miningSender calls mineBlocks between the quote and the execution of each transaction.
+type miningSender struct {
+	lend.Node
+	mineBlocks func()
+}
+
+func (n miningSender) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	n.mineBlocks()
+	return n.Node.SendTransactionVerified(ctx, transaction)
+}
+
+func TestClaimThatBecomesValidAfterAFalseEstimateSucceeds(t *testing.T) {
+	f := newLendFixture(t)
+	output := f.payDepositAddress(lend.MinConfirmations - 1)
+	liar := miningSender{falseEstimator{Node: f}, func() { f.MineBlocks(1) }}
+	require.NoError(t, f.executeBesideOneHonestNode(liar, "claim --wait --timeout 20s "+output))
+	f.requireOutput("position", "collateral: 1 coin")
+}
+
+func TestFalseEstimatesCauseOneFailedClaimPerInterval(t *testing.T) {
+	f := newLendFixture(t)
+	require.Error(t, f.executeBesideOneHonestNode(falseEstimator{Node: f}, "claim --wait --timeout 1500ms "+f.payDepositAddress(2)))
+	nonce, err := f.PendingNonceAt(t.Context(), f.Accounts[1].Address)
+	require.NoError(t, err)
+	require.LessOrEqual(t, nonce, uint64(1))
+}
+
 func TestOneLiarOfTwoNodesCannotHideAMissingAllowance(t *testing.T) {
 	f := newLendFixture(t)
 	deposit := f.creditDeposit()

@@ -18,7 +18,8 @@ import (
 
 const (
 	lendPollInterval = 500 * time.Millisecond
-	// confirmationInterval bounds the rate of the transactions that a lying node can cause by reporting a payment.
+	// confirmationInterval bounds the rate of the transactions that a lying node can cause by reporting a payment
+	// or by estimating a refused claim.
 	confirmationInterval = 5 * time.Second
 	// unconfirmedPaymentTimeout bounds the wait for unreachable nodes, if all others report a payment.
 	unconfirmedPaymentTimeout = time.Minute
@@ -54,14 +55,17 @@ func (s *lendSession) pollProgress(ctx context.Context, getProgress func() (stri
 
 // claimWhenConfirmed returns no receipt if someone else, such as the custodian, credits account first.
 func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (receipt *types.Receipt, err error) {
+	hasFailedTransaction := false
 	err = s.pollProgress(ctx, func() (progress string, err error) {
+		if hasFailedTransaction && !concurrency.Sleep(ctx, confirmationInterval) {
+			return "", fmt.Errorf("stopped waiting after a failed claim: %w", ctx.Err())
+		}
 		receipt, err = s.client.ClaimDeposit(ctx, account, keyVersion, outpoint)
+		_, hasFailedTransaction = errors.AsType[*lend.FailedTransactionError](err)
 		// err can join the refusals of several nodes, so the one that a receipt can prove comes first.
-		if lend.IsRevert(err, "AlreadyCredited") {
-			if deposit, readErr := s.client.NewVerifiedReader().GetDeposit(ctx, outpoint); readErr == nil && deposit.Account == account {
-				s.printLine("The output is already credited to %s.", account)
-				return "", nil
-			}
+		if lend.IsRevert(err, "AlreadyCredited") && s.isCreditProven(ctx, account, outpoint) {
+			s.printLine("The output is already credited to %s.", account)
+			return "", nil
 		}
 		if lend.IsRevert(err, "OutputNotFound") {
 			return "the pin has not reached the output", nil
@@ -77,12 +81,23 @@ func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Add
 	return receipt, err
 }
 
+// isCreditProven reports whether verified receipts show that outpoint is credited to account.
+func (s *lendSession) isCreditProven(ctx context.Context, account common.Address, outpoint wire.OutPoint) bool {
+	reader := s.client.NewVerifiedReader()
+	deposit, err := reader.GetDeposit(ctx, outpoint)
+	if err != nil || deposit.Account != account {
+		return false
+	}
+	hasLostCredit, err := reader.HasLostCredit(ctx, deposit)
+	return err == nil && !hasLostCredit
+}
+
 // confirmPayment returns an empty progress text if a verified receipt shows the payout as paid. A command without
 // a key needs the answers of more nodes than may lie. unpaidTime is the last time at which a node reported no payment.
 func (s *lendSession) confirmPayment(ctx context.Context, id external.OutputID, unpaidTime *time.Time) (progress string, err error) {
 	errUnpaid := errors.New("the payout is not paid")
 	checkPaid := func(ctx context.Context, reader *lend.Reader) (struct{}, error) {
-		payout, err := reader.GetPayout(ctx, id)
+		payout, err := reader.GetEffectivePayout(ctx, id)
 		if err == nil && lend.PayoutStatus(payout.Status) != lend.PayoutPaid {
 			err = errUnpaid
 		}

@@ -73,7 +73,7 @@ func (r *Reader) GetPayout(ctx context.Context, id external.OutputID) (contracts
 	return readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetPayout(id), lendBinding.UnpackGetPayout)
 }
 
-// PollPayout asks all nodes for the payout of outpoint, and returns the answer with the most frequent status. A tie
+// PollPayout asks all nodes for the effective payout of outpoint, and returns the answer with the most frequent status. A tie
 // favors PAID, so a node can neither hide a payment nor outvote the others; the result still needs a confirmation.
 func (r *Reader) PollPayout(ctx context.Context, outpoint wire.OutPoint) (contracts.PayoutView, error) {
 	deployment := r.Deployment
@@ -83,7 +83,7 @@ func (r *Reader) PollPayout(ctx context.Context, outpoint wire.OutPoint) (contra
 		if err != nil {
 			return contracts.PayoutView{}, err
 		}
-		view, err := reader.GetPayout(ctx, deposit.OutputId)
+		view, err := reader.GetEffectivePayout(ctx, deposit.OutputId)
 		view.Deposit = deposit
 		return view, err
 	})

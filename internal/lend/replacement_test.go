@@ -1,12 +1,16 @@
 package lend_test
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/lend/reconcile"
 	"github.com/pinchain/pinchain/internal/node/external"
 )
 
@@ -20,14 +24,7 @@ func (f *fixture) seizeCollateral(id external.OutputID) {
 
 // registerPayment returns the unmined payment of the payout of id with fee.
 func (f *fixture) registerPayment(id external.OutputID, fee int64) payment {
-	payout, err := f.operator.GetPayout(f.t.Context(), id)
-	require.NoError(f.t, err)
-	transaction := lend.BuildPayment(lend.GetOutpoint(payout.Deposit), wire.NewTxOut(int64(payout.PayeeValue)-fee, payout.PayeeScript))
-	if payout.SurplusValue > 0 {
-		transaction.AddTxOut(wire.NewTxOut(int64(payout.SurplusValue), payout.SurplusScript))
-	}
-	require.NoError(f.t, f.thirdParty.RegisterPayments(f.t.Context(), transaction))
-	return payment{transaction, f.Pin}
+	return payment{f.RegisterPayment(f.thirdParty, id, fee), f.Pin}
 }
 
 // creditSurplus returns two versions of the payment of a liquidation. The surplus of the first is credited.
@@ -93,4 +90,37 @@ func TestOtherVersionOfAPaymentReplacesTheSuccessorOfAMigration(t *testing.T) {
 	f.requireState(lend.DepositReleased, migration.getOutpoint(0))
 	require.EqualValues(t, 0.125*coin-migrationFee, f.requirePayout(lend.PayoutPending, migration.getID(0)).PayeeValue)
 	require.Empty(t, f.getPosition().Deposits)
+}
+
+func TestReplacedVersionIsReconciledAsUnclaimed(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.creditSurplus()
+	f.reorganizeChain(first.parent, second.MsgTx)
+	f.requireReplacement(0, second.getOutpoint(1), first.getID(1))
+	f.reorganizeChain(first.parent, first.MsgTx)
+	results, _ := f.reconcileBook()
+	require.Equal(t, reconcile.Unclaimed, results[first.getOutpoint(1)])
+}
+
+func TestSuccessorReplacesOnlyOtherVersions(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.creditSurplus()
+	f.addKey()
+	successorID := f.migrateDeposit(first, 1).getID(0)
+	for id, isReplaced := range map[external.OutputID]bool{first.getID(1): false, successorID: false, second.getID(1): true} {
+		credit, err := f.operator.GetCredit(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, contracts.GetCreditOutput{CreditedId: successorID, IsReplaced: isReplaced}, credit)
+	}
+}
+
+func TestOnlyAReceiptProvesThatAViewIsMissing(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployVersion2)
+	credit, err := f.operator.NewVerifiedReader().GetCredit(t.Context(), external.OutputID{1})
+	require.NoError(t, err)
+	require.Zero(t, credit)
+
+	liar := member{Node: f.Node, mutex: new(sync.Mutex), refusal: &lend.RevertError{}}
+	_, err = lend.NewClient(liar, f.deployment, f.Accounts[0].Key).NewVerifiedReader().GetCredit(t.Context(), external.OutputID{1})
+	require.Error(t, err)
 }

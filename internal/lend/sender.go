@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,20 @@ const (
 	// refusalTimeout bounds the wait for further nodes to confirm or disprove a refusal.
 	refusalTimeout = time.Minute
 )
+
+// errGasLimitTooLow marks a call that runs out of gas at the limit of its transaction, and succeeds without a limit.
+var errGasLimitTooLow = errors.New("the gas estimate was too low")
+
+// FailedTransactionError means that a verified receipt shows a failure. The transaction cost gas, and had no other effect.
+type FailedTransactionError struct {
+	receipt *types.Receipt
+	// isUnderestimated is set if a node reports errGasLimitTooLow.
+	isUnderestimated bool
+}
+
+func (e *FailedTransactionError) Error() string {
+	return fmt.Sprintf("transaction %s failed in block %d", e.receipt.TxHash, e.receipt.BlockNumber)
+}
 
 // Node is the part of *client.Client that this package uses.
 type Node interface {
@@ -69,6 +84,10 @@ func newSender(node Node, key *ecdsa.PrivateKey) *sender {
 // sendCall returns the verified receipt of a successful transaction, or an error.
 func (s *sender) sendCall(ctx context.Context, call Call) (*types.Receipt, error) {
 	receipt, _, err := s.sendCallAtNonce(ctx, call, nil)
+	if failure, hasFailed := errors.AsType[*FailedTransactionError](err); hasFailed && failure.isUnderestimated {
+		// While honest nodes refuse a call, only liars estimate it. The call succeeds by now, so a new quote has honest estimates.
+		receipt, _, err = s.sendCallAtNonce(ctx, call, nil)
+	}
 	return receipt, err
 }
 
@@ -111,21 +130,25 @@ func (s *sender) executeMessage(ctx context.Context, message ethereum.CallMsg, q
 		return receipt, nil
 	}
 	// A receipt has no revert data. Repeating the call on its block's state usually reproduces it.
-	failure := fmt.Errorf("transaction %s failed in block %d", receipt.TxHash, receipt.BlockNumber)
 	message.Gas = transaction.Gas()
 	// A success contradicts the receipt, so it outweighs no revert.
 	p := runPoll(ctx, s.node, false, func(ctx context.Context, node Node) (struct{}, error) {
+		if _, err := waitForHeight(ctx, node, receipt.BlockNumber.Uint64()); err != nil {
+			return struct{}{}, err
+		}
 		_, err := node.CallContract(ctx, message, receipt.BlockNumber)
 		if isOutOfGas(convertRevert(err)) {
 			// The gas may come from a liar's estimate, and then hides the contract's refusal.
 			unlimited := message
 			unlimited.Gas = 0
 			if _, refusal := node.CallContract(ctx, unlimited, receipt.BlockNumber); refusal != nil {
-				err = refusal
+				return struct{}{}, convertRevert(refusal)
 			}
+			return struct{}{}, fmt.Errorf("%w: %w", errGasLimitTooLow, convertRevert(err))
 		}
 		return struct{}{}, convertRevert(err)
 	})
+	failure := &FailedTransactionError{receipt, slices.ContainsFunc(p.refusals, func(err error) bool { return errors.Is(err, errGasLimitTooLow) })}
 	if len(p.refusals) > 0 || len(p.results) == 0 {
 		return nil, fmt.Errorf("%w: %w", failure, p.selectError())
 	}

@@ -29,7 +29,15 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 	}
 	isMatched := make(map[[32]byte]bool)
 	for _, payout := range liquidations {
-		if PayoutStatus(payout.Status) != PayoutPaid {
+		if status := PayoutStatus(payout.Status); status.HasOrphanedBlock() {
+			// A paid copy has created the surplus instead, and is checked for its own key.
+			if effective, err := r.GetEffectivePayout(ctx, payout.Deposit.OutputId); err != nil {
+				return 0, err
+			} else if effective.Deposit.OutputId == payout.Deposit.OutputId || PayoutStatus(effective.Status) != PayoutPaid {
+				count++
+			}
+			continue
+		} else if status != PayoutPaid {
 			count++
 			continue
 		} else if payout.SurplusValue < max(MinOutputValue, min(parameters.MinDepositValue, minReleaseValue)) {

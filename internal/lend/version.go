@@ -32,10 +32,11 @@ func (r *Reader) GetVersion(ctx context.Context) (uint8, error) {
 	return max(version, 1), err
 }
 
-// readAddedView reads a view that cannot revert. It returns fallback for version 1, which lacks the view.
+// readAddedView reads a view that cannot revert. It returns fallback for a version that lacks the view.
+// A verified reader needs a receipt for that too.
 func readAddedView[Result any](ctx context.Context, r *Reader, input []byte, unpack func([]byte) (Result, error), fallback Result) (Result, error) {
 	result, err := readContract(ctx, r.node, r.Deployment.Lend, input, unpack)
-	if IsRevert(err, "") {
+	if _, isVerified := r.node.(recordingNode); IsVerifiedRevert(err, "") || (!isVerified && IsRevert(err, "")) {
 		return fallback, nil
 	}
 	return result, err

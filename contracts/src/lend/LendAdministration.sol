@@ -26,7 +26,6 @@ abstract contract LendAdministration is LendBase, AccessControlUpgradeable, Paus
 
     address private immutable _MODULE = address(new LendModule());
 
-    event MaxPriceChangeUpdated(uint16 maxChangeBps);
     event PoolFunded(address indexed funder, uint256 amount);
     event PoolWithdrawn(address indexed recipient, uint256 amount);
 
@@ -59,11 +58,7 @@ abstract contract LendAdministration is LendBase, AccessControlUpgradeable, Paus
     function addCustodianKey(bytes calldata publicKey) external onlyRole(DEFAULT_ADMIN_ROLE) delegatesToModule {}
 
     /// @param maxChangeBps The largest difference of two prices, as a share of the higher. 100% is no bound.
-    function setMaxPriceChange(uint16 maxChangeBps) external onlyRole(DEFAULT_ADMIN_ROLE) {
-        require(maxChangeBps != 0 && maxChangeBps <= BPS_SCALE, InvalidParameter("maxChangeBps"));
-        _minPriceRatioBps = uint16(BPS_SCALE - maxChangeBps);
-        emit MaxPriceChangeUpdated(maxChangeBps);
-    }
+    function setMaxPriceChange(uint16 maxChangeBps) external onlyRole(DEFAULT_ADMIN_ROLE) delegatesToModule {}
 
     /// @notice The change from every price that applied during the last hour is bounded.
     /// @param price Base units of the loan token per coin.

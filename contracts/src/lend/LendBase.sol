@@ -10,6 +10,8 @@ import {RiskParameters} from "./LendTypes.sol";
 abstract contract LendBase is LendStorage {
     event ParametersUpdated(RiskParameters parameters);
     event CustodianKeyAdded(uint8 indexed keyVersion, bytes publicKey);
+    event KeyRetirementUpdated(uint8 indexed keyVersion, bool retired);
+    event MaxPriceChangeUpdated(uint16 maxChangeBps);
     event PriceUpdated(uint256 price);
 
     error InvalidParameter(string name);

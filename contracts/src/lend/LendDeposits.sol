@@ -85,6 +85,16 @@ abstract contract LendDeposits is LendAccounts {
             });
     }
 
+    /// @notice Tells which version of a registered payment has the credit. Every claimed version has a deposit record.
+    /// @return creditedId The output that has the credit of the share that `outputId` pays, or 0.
+    /// @return isReplaced Whether that output conflicts with `outputId`, so is neither it nor one of its successors.
+    function getCredit(bytes32 outputId) external view returns (bytes32 creditedId, bool isReplaced) {
+        creditedId = _creditedOutputIds[_shareIds[outputId]];
+        bytes32 ancestorId = creditedId;
+        while (ancestorId != 0 && ancestorId != outputId) ancestorId = _predecessorIds[ancestorId];
+        isReplaced = creditedId != 0 && ancestorId == 0;
+    }
+
     /// @notice The newest custodian key version, which new deposits should use.
     function getKeyVersion() public view returns (uint8) {
         return uint8(_custodianKeys.length - 1);

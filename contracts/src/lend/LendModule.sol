@@ -28,6 +28,18 @@ contract LendModule is LendBase {
         setParameters(parameters);
     }
 
+    function setKeyRetired(uint8 keyVersion, bool retired) external {
+        require(keyVersion < _custodianKeys.length - 1, InvalidParameter("keyVersion"));
+        _isKeyRetired[keyVersion] = retired;
+        emit KeyRetirementUpdated(keyVersion, retired);
+    }
+
+    function setMaxPriceChange(uint16 maxChangeBps) external {
+        require(maxChangeBps != 0 && maxChangeBps <= BPS_SCALE, InvalidParameter("maxChangeBps"));
+        _minPriceRatioBps = uint16(BPS_SCALE - maxChangeBps);
+        emit MaxPriceChangeUpdated(maxChangeBps);
+    }
+
     function setPrice(uint256 price) external {
         if (_price != 0) _recordReplacedPrice(_price);
         _setPrice(price);

@@ -9,18 +9,14 @@ import {DepositState} from "./LendTypes.sol";
 /// Its output, the successor, replaces the deposit at once. A successor spends its predecessor, so at
 /// most one output of a deposit is unspent at any pin, and `_isSpendable` accepts whichever it is.
 abstract contract LendRotation is LendPayouts {
-    event KeyRetirementUpdated(uint8 indexed keyVersion, bool retired);
     event DepositMigrated(address indexed account, bytes32 indexed outputId, bytes32 successorTxid, uint64 feeValue);
 
     error InvalidMigrationFee(uint64 feeValue, uint64 maxValue);
     error PositionLiquidatable(address account);
 
     /// @notice No output that pays an address of a retired key is credited. The newest key cannot be retired.
-    function setKeyRetired(uint8 keyVersion, bool retired) external onlyRole(DEFAULT_ADMIN_ROLE) {
-        require(keyVersion < getKeyVersion(), InvalidParameter("keyVersion"));
-        _isKeyRetired[keyVersion] = retired;
-        emit KeyRetirementUpdated(keyVersion, retired);
-    }
+    // solhint-disable-next-line no-empty-blocks
+    function setKeyRetired(uint8 keyVersion, bool retired) external onlyRole(DEFAULT_ADMIN_ROLE) delegatesToModule {}
 
     /// @notice Orders the custodian to move a deposit to its account's address for the newest key.
     /// @param feeValue The external fee. It is deducted from the deposit, and is at most a tenth of it.

@@ -141,16 +141,19 @@ func (c *custodian) findCreditedPayment(ctx context.Context, s session, terms pa
 	if err != nil {
 		return nil, err
 	}
-	if outputs, err := c.matchCredits(ctx, terms, credits...); outputs != nil || err != nil {
+	if outputs, err := c.matchCredits(ctx, s, terms, credits...); outputs != nil || err != nil {
 		return outputs, err
 	}
 	// No list has an evicted deposit, and the script of an unregistered payee does not tell its account.
 	for _, outpoint := range c.listCreditableOutputs(terms) {
 		deposit, err := s.lend.NewVerifiedReader().GetDeposit(ctx, outpoint)
-		if err == nil {
-			return c.matchCredits(ctx, terms, creditedOutput{deposit.OutputId, deposit.Value})
-		} else if !lend.IsVerifiedRevert(err, "UnknownDeposit") {
+		if lend.IsVerifiedRevert(err, "UnknownDeposit") {
+			continue
+		} else if err != nil {
 			return nil, err
+		}
+		if outputs, err := c.matchCredits(ctx, s, terms, creditedOutput{deposit.OutputId, deposit.Value}); outputs != nil || err != nil {
+			return outputs, err
 		}
 	}
 	return nil, nil
@@ -171,19 +174,38 @@ func (c *custodian) listCreditableOutputs(terms paymentTerms) []wire.OutPoint {
 	return outpoints
 }
 
-// matchCredits returns the outputs of the payment that creates one of credits, or nil. The payment is
-// rebuilt from terms, so a forged receipt can select only its fee and the key version of its surplus.
-func (c *custodian) matchCredits(ctx context.Context, terms paymentTerms, credits ...creditedOutput) ([]*wire.TxOut, error) {
-	maxFee := max(c.Fees.MaxFee, DefaultFeePolicy().MaxFee)
+// matchCredits returns the outputs of the payment that creates one of credits, or the output that has replaced it, or nil.
+func (c *custodian) matchCredits(ctx context.Context, s session, terms paymentTerms, credits ...creditedOutput) ([]*wire.TxOut, error) {
 	for _, credit := range credits {
-		for _, scheme := range c.schemes[terms.scheme.KeyVersion:] {
-			terms.surplusScript = scheme.BuildOutputScript(terms.Account)
-			if outputs := terms.rebuildOutputs(ctx, credit, maxFee); outputs != nil {
-				return outputs, nil
-			}
+		outputs := c.rebuildPayment(ctx, terms, credit)
+		if outputs == nil {
+			continue
+		}
+		replacement, err := s.lend.NewVerifiedReader().FindReplacement(ctx, credit.ID)
+		if err != nil {
+			return nil, err
+		} else if replacement != nil {
+			// A successor matches no payment. The list of payouts has the input of its migration, which does.
+			outputs = c.rebuildPayment(ctx, terms, creditedOutput{replacement.OutputId, replacement.Value})
+		}
+		if outputs != nil {
+			return outputs, nil
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// rebuildPayment returns the outputs of the payment that creates credit, or nil. The payment is
+// rebuilt from terms, so a forged receipt can select only its fee and the key version of its surplus.
+func (c *custodian) rebuildPayment(ctx context.Context, terms paymentTerms, credit creditedOutput) []*wire.TxOut {
+	maxFee := max(c.Fees.MaxFee, DefaultFeePolicy().MaxFee)
+	for _, scheme := range c.schemes[terms.scheme.KeyVersion:] {
+		terms.surplusScript = scheme.BuildOutputScript(terms.Account)
+		if outputs := terms.rebuildOutputs(ctx, credit, maxFee); outputs != nil {
+			return outputs
+		}
+	}
+	return nil
 }
 
 // listRecipientCredits returns, from verified receipts, the credits of the accounts that terms pays which a

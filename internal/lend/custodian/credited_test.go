@@ -211,3 +211,28 @@ func TestPaymentsToAnUnregisteredAddressAreCreditedOnceAfterALossOfState(t *test
 		require.EqualValues(t, 2*(coin-feeRate*paymentVirtualBytes), position.Collateral)
 	}
 }
+
+func TestVersionWithTheCreditIsSentAgainInsteadOfAReplacedOne(t *testing.T) {
+	t.Parallel()
+	for name, losesState := range map[string]bool{"with state": false, "no state": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, outpoint := f.creditDeposit()
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), f.scheme.BuildOutputScript(f.operator.Address())))
+			f.AnchorHead()
+			replaced := f.runRounds()[0]
+			f.MineBlocks(resendBlocks)
+			credited := f.runRounds()[0]
+			for _, payment := range []*wire.MsgTx{replaced, credited} {
+				fork := f.Pin
+				f.MineBlocks(lend.MinConfirmations, payment)
+				f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, externaltest.GetOutpoint(payment, 0)))
+				f.reorganizeChain(fork)
+			}
+			if f.restartCustodian(); losesState {
+				f.replaceDisk()
+			}
+			f.requirePayment(outpoint, credited.TxOut...)
+		})
+	}
+}

@@ -161,11 +161,19 @@ func (c comparison) compareOutput(ctx context.Context, outpoint wire.OutPoint, f
 	case lend.DepositState(deposit.State).HasPayout():
 		entry.Result, err = c.classifyPayout(ctx, deposit, found)
 	case found.spend == nil:
-		entry.Result = Held
+		entry.Result, err = c.classifyUnspentOutput(ctx, deposit)
 	default:
 		entry.Result = SpentWithoutPayout
 	}
 	return entry, err
+}
+
+func (c comparison) classifyUnspentOutput(ctx context.Context, deposit contracts.DepositView) (Result, error) {
+	hasLostCredit, err := c.Reader.HasLostCredit(ctx, deposit)
+	if hasLostCredit {
+		return Unclaimed, err
+	}
+	return Held, err
 }
 
 func (c comparison) classifyAbsentOutput(ctx context.Context, deposit contracts.DepositView) (Result, error) {
