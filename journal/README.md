@@ -68,6 +68,10 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
 - [`lend claim --wait` succeeded without a credit](bug-lend-claim-false-success.md)
+- [`lend claim --wait` reported a replaced version as credited](bug-lend-claim-replaced-version.md)
+- [An estimate of 0 gas failed `lend claim --wait`](bug-lend-zero-estimate.md)
+- [The custodian sent the replaced version of a payment again](bug-custodian-resends-replaced-version.md)
+- [A seizure whose copy was paid blocked `retire-custodian-key`](bug-lend-retire-copied-payout.md)
 - [`lend configure` signed parameters from one node](bug-lend-configure-node-values.md)
 - [An eviction hid collateral from liquidators](bug-lend-eviction-hides-collateral.md)
 - [One false quote stopped the custodian, and one liar of two nodes stopped every command](bug-lend-false-quote.md)
