@@ -23,8 +23,19 @@ The machine was a 32-core VM that other jobs shared, at a load average of 100 to
 | B | Only its `votes` | 16, 6 | Infinite |
 | B | `lying-leaders.toml` | 16, 20 | `votes-steady` infinite, `proposals-steady` 3.0 s |
 | C | `lying-leaders.toml` | 16, 20 | `junk-steady` 4.8 s, `costly` 8.3 s. `votes-steady` had 350 ms, and `proposals-steady` 503 ms. |
+| C | `failover.toml` at 500 tx/s | 16, 20 | `leading_junk` 6.5 s, `costly_payloads` 4.8 s. A change of leader just before `censored_entry` left it one lying leader of two. |
+| C | Only `padded_payloads` and `leading_junk` | 16, 20 | 5.7 s each. The measured sync time was not the cause: its excess was at most 10 ms. |
+
+One start of `failover.toml` failed on a directory with another dataset, and one of `hostile.toml` was canceled after 15 s. The remaining runs had their cores to themselves, and build D, which adds unrelated fixes to C.
+
+| Build | Scenario | Validators, cores | Result, and the p99 under costly leaders |
+|---|---|---|---|
+| D | `lying-leaders.toml` | 4, 6 | Passed, 1.7 s |
+| D | `lying-leaders.toml` | 16, 20 | Passed, 2.9 s |
+| D | `hostile.toml --cores 4` | 4, 20 | Passed, 1.4 s |
+| D | `failover.toml` at 500 tx/s | 16, 20 | Passed, 2.5 s. Its own rate of 3,000 tx/s was not run. |
 
 ## What remains
 
 The key `terms` is a minimum that `pinbench` counts by polling, and only from its first handover on. So 16 validators get 10 to 15 terms of liars for `terms = 5`, and 15 to 20 for `terms = 10`, with 11 resignations between two rounds of five.
-The steady windows start 10 s after the fault, and a round of five timeouts exceeds their bound on any machine. They pass only if all rounds end before that, which depends on the free CPU time.
+The steady windows start 10 s after the fault, and a round of five timeouts can exceed their bound on any machine. They pass only if the last round ends within about a second of that, which depends on the free CPU time.
