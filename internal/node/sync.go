@@ -6,6 +6,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/statesync"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
@@ -24,9 +25,32 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 		upstreamCount = len(slices.DeleteFunc(slices.Clone(v.config.listUpstreamAddresses(e.roster)), func(address string) bool { return address == "" }))
 	}
 	return statesync.New(statesync.Config{
-		UpstreamCount: upstreamCount, HasFormerValidators: len(epochs.ListFormerKeys(e.network)) > 0, RetentionFile: v.config.JoinDataDirectory("retention.json"),
+		HasFormerValidators: len(v.omitRefusedKeys(epochs.ListFormerKeys(e.network))) > 0, FormerValidators: v.listFormerValidators(e.network),
+		UpstreamCount: upstreamCount, RetentionFile: v.config.JoinDataDirectory("retention.json"),
 		Settings: settings, Network: e.network, Signer: e.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		Mesh: e.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: e.checkpoints, Readiness: v.readiness,
 		ExecutePayloads: v.executePayloads, ObserveOutputs: e.importedCoins.ObserveOutputs, Logger: v.getLogger("sync"),
 	})
+}
+
+// listFormerValidators returns statesync.Config.FormerValidators.
+func (v *validator) listFormerValidators(network *protocol.Network) (validators []statesync.FormerValidator) {
+	lastHeights, networks := make(map[string]protocol.Height), network.Epochs.List()
+	for index, earlier := range networks[:network.Epoch()] {
+		next := networks[index+1]
+		addresses, nextAddresses := v.locator.GetRoster(earlier).Addresses, v.locator.GetRoster(next).Addresses
+		for memberIndex, member := range earlier.Validators {
+			lastHeights[string(member.IdentityKey)] = next.GetFirstHeight() - 1
+			if memberIndex < len(addresses) && slices.Contains(nextAddresses, addresses[memberIndex]) {
+				delete(lastHeights, string(member.IdentityKey))
+			}
+		}
+	}
+	for _, key := range v.config.Follower.RefusedKeys {
+		delete(lastHeights, string(key))
+	}
+	for _, key := range epochs.ListFormerKeys(network) {
+		validators = append(validators, statesync.FormerValidator{IdentityKey: key, LastHeight: lastHeights[string(key)]})
+	}
+	return validators
 }

@@ -44,7 +44,8 @@ var errNotInDatabase = errors.New("the record is not in the database")
 // UnreadableError accompanies errkind.ErrUnavailable from a read of a missing or damaged file.
 type UnreadableError struct {
 	// Name is Config.Name.
-	Name    string
+	Name string
+	// Heights are consecutive unreadable records of one file.
 	Heights gaps.Range
 	// NeededHeight is the one of Heights that was read.
 	NeededHeight protocol.Height
@@ -76,11 +77,13 @@ type Store struct {
 	movedHeight atomic.Uint64
 	failureLog  rate.Sometimes
 	directories directoryCache
-	// unmovable has the heights of the files for which the database lacks a record outside the gaps.
+	// unmovable has the heights of the files for which a record outside the gaps is neither in the database nor in an older file.
 	unmovable gaps.Set
 	// hasNewRecords is set from RecordBackfill until MoveRecords has cleared unmovable.
 	hasNewRecords atomic.Bool
 
+	// scanMutex serializes verifyRecords and RecordBackfill.
+	scanMutex sync.Mutex
 	lossMutex sync.Mutex
 	loss      Loss
 	isChecked bool
@@ -88,6 +91,8 @@ type Store struct {
 
 // RecordBackfill follows the insertion of the old records at heights, which may have completed a file.
 func (s *Store) RecordBackfill(heights gaps.Range) {
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
 	s.updateLoss(func(loss *Loss) { loss.Heights = loss.Heights.RemoveRange(heights) })
 	s.hasNewRecords.Store(true)
 }
@@ -125,11 +130,17 @@ func (s *Store) ReadMovedRecord(height protocol.Height) (record []byte, found bo
 			s.config.Logger.Error("cannot read old history: check sync.cold_directory, or copy the file from a backup or another node",
 				"path", s.getPath(heights), "error", err)
 		})
-		if err := s.recordLoss(heights); err != nil {
+		unreadable := gaps.Range{First: height, Last: height}
+		if err := s.recordLoss(unreadable); err != nil {
 			return nil, false, err
 		}
+		for _, lost := range s.listRecordedLoss(heights) {
+			if lost.First <= height && height <= lost.Last {
+				unreadable = lost
+			}
+		}
 		// The text goes to clients and peers, so it names no path.
-		return nil, false, errkind.Unavailablef("%w", &UnreadableError{Name: s.config.Name, Heights: heights, NeededHeight: height})
+		return nil, false, errkind.Unavailablef("%w", &UnreadableError{Name: s.config.Name, Heights: unreadable, NeededHeight: height})
 	}
 	return record, true, nil
 }
@@ -139,13 +150,36 @@ func (s *Store) RegisterFiles(absent gaps.Set) (gaps.Set, error) {
 	missing := absent
 	for _, gap := range absent {
 		for heights := getFileHeights(gap.First); s.config.Directory != "" && heights.First <= gap.Last; heights = getFileHeights(heights.Last + 1) {
-			if _, err := s.config.FS.Stat(s.getPath(heights)); err == nil {
+			if s.hasFile(heights) {
 				missing = missing.RemoveRange(heights)
 				s.movedHeight.Store(uint64(heights.Last))
 			}
 		}
 	}
 	return missing, s.config.Database.Set([]byte(movedHeightKey), protocol.MustEncodeRLP(s.movedHeight.Load()), pebble.NoSync)
+}
+
+// FindLastRecord returns the highest readable record from minHeight on, in the consecutive files that start with that
+// of minHeight. Those exist if the database is older than Config.Directory.
+func (s *Store) FindLastRecord(minHeight protocol.Height) (record []byte, found bool) {
+	var lastHeight protocol.Height
+	for heights := getFileHeights(minHeight); s.hasFile(heights); heights = getFileHeights(heights.Last + 1) {
+		lastHeight = heights.Last
+	}
+	for height := lastHeight; height >= max(minHeight, 1); height-- {
+		if record, err := s.readRecord(height); err == nil {
+			return record, true
+		}
+	}
+	return nil, false
+}
+
+func (s *Store) hasFile(heights gaps.Range) bool {
+	if s.config.Directory == "" {
+		return false
+	}
+	_, err := s.config.FS.Stat(s.getPath(heights))
+	return err == nil
 }
 
 // MoveRecords moves the records of each file that ends at or below limit, and has no height in missing.

@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -99,6 +100,58 @@ func TestLossOfAPartlyRestoredFileIsKnownAfterARestart(t *testing.T) {
 	require.NoError(t, useStore(filesystem, func(s *Store) error {
 		require.NoError(t, s.CheckFiles())
 		require.Equal(t, gaps.Set{{First: 1, Last: 4}, {First: 11, Last: 99}, {First: 201, Last: FileBlocks}}, s.GetLoss().Heights)
+		return nil
+	}))
+}
+
+func TestOnlyTheDamagedRecordsOfAFileAreLostAndReplaced(t *testing.T) {
+	filesystem := vfs.NewMem()
+	require.NoError(t, useStore(filesystem, func(s *Store) error {
+		require.NoError(t, errors.Join(filesystem.MkdirAll(coldDirectory, 0o755), s.writeRecords(1, FileBlocks), s.MoveRecords(t.Context(), FileBlocks, nil), s.CheckFiles()))
+		content, err := filesystem.UnsafeGetFileDataBuffer(s.getPath(getFileHeights(1)))
+		require.NoError(t, err)
+		for _, height := range []protocol.Height{500, 920, 921} {
+			content[bytes.Index(content, getRecord(height))] ^= 4
+		}
+		damaged := gaps.Set{{First: 500, Last: 500}, {First: 920, Last: 921}}
+		var unreadable *UnreadableError
+		require.ErrorAs(t, s.checkRecord(t, 921), &unreadable)
+		require.Equal(t, damaged[1], unreadable.Heights)
+		require.Equal(t, damaged, s.GetLoss().Heights)
+		require.NoError(t, s.CheckFiles())
+		require.Equal(t, Loss{Heights: damaged, IsRestorable: true}, s.GetLoss())
+
+		for _, heights := range damaged {
+			require.NoError(t, s.writeRecords(heights.First, heights.Last))
+			s.RecordBackfill(heights)
+			require.NoError(t, s.MoveRecords(t.Context(), FileBlocks, nil))
+		}
+		require.Empty(t, s.GetLoss().Heights)
+		for height := protocol.Height(1); height <= FileBlocks; height++ {
+			record, _, err := s.ReadMovedRecord(height)
+			require.NoError(t, err)
+			require.Equal(t, getRecord(height), record)
+		}
+		return nil
+	}))
+}
+
+type permissionDeniedFS struct{ vfs.FS }
+
+func (permissionDeniedFS) Open(string, ...vfs.OpenOption) (vfs.File, error) {
+	return nil, fs.ErrPermission
+}
+
+func TestFileThatCannotBeOpenedMayBeIntact(t *testing.T) {
+	filesystem, heights := vfs.NewMem(), gaps.Set{getFileHeights(1)}
+	require.NoError(t, useStore(filesystem, func(s *Store) error {
+		require.NoError(t, errors.Join(filesystem.MkdirAll(coldDirectory, 0o755), s.writeRecords(1, FileBlocks), s.MoveRecords(t.Context(), FileBlocks, nil), s.CheckFiles()))
+		s.config.FS = permissionDeniedFS{filesystem}
+		require.ErrorIs(t, s.checkRecord(t, 1), errkind.ErrUnavailable)
+		require.Equal(t, Loss{Heights: heights, Inaccessible: heights, IsRestorable: true}, s.GetLoss())
+		s.config.FS = filesystem
+		require.NoError(t, s.CheckFiles())
+		require.Equal(t, Loss{IsRestorable: true}, s.GetLoss())
 		return nil
 	}))
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,9 @@ const (
 	workPeriod  = 5 * time.Millisecond
 	pauseFactor = 3
 )
+
+// errInaccessible accompanies a failure to open a file that may exist, such as a denied permission.
+var errInaccessible = errors.New("the file is inaccessible")
 
 // Neither constructor fails with these options.
 var (
@@ -65,7 +69,7 @@ func (s *Store) writeFile(ctx context.Context, heights gaps.Range) error {
 		return err
 	}
 	if err = errors.Join(s.writeEntries(ctx, file, heights), file.Sync(), file.Close()); err == nil {
-		_, err = s.readEntries(temporaryPath, heights)
+		_, err = s.readEntries(temporaryPath, gaps.Set{heights})
 	}
 	if err != nil {
 		return errors.Join(err, filesystem.Remove(temporaryPath))
@@ -80,6 +84,11 @@ func (s *Store) writeEntries(ctx context.Context, file io.Writer, heights gaps.R
 	archive, resumedAt := zip.NewWriter(file), time.Now()
 	for height := heights.First; height <= heights.Last; height++ {
 		record, found, err := kvstore.Get(s.config.Database, s.encodeKey(height))
+		if !found && err == nil {
+			// Backfill replaces only the damaged records of a file.
+			moved, readErr := s.readRecord(height)
+			record, found = moved, readErr == nil
+		}
 		if !found || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err(), errNotInDatabase)
 		}
@@ -98,18 +107,27 @@ func (s *Store) writeEntries(ctx context.Context, file io.Writer, heights gaps.R
 	return errors.Join(archive.SetComment(s.getComment()), archive.Close())
 }
 
-// readEntries verifies the records of heights, which are in the file at path, and returns the last.
-func (s *Store) readEntries(path string, heights gaps.Range) (record []byte, err error) {
+// readEntries verifies the records of heights, which are in the file at path. It returns those that fail, and the first error.
+func (s *Store) readEntries(path string, heights gaps.Set) (unreadable gaps.Set, err error) {
 	file, err := s.config.FS.Open(path)
-	if err != nil {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return heights, err
+	} else if err != nil {
+		return heights, fmt.Errorf("%w: %w", errInaccessible, err)
 	}
 	defer file.Close()
 	directory, err := s.parseDirectory(file)
-	for height := heights.First; height <= heights.Last && err == nil; height++ {
-		record, err = readEntry(directory.archive, height)
+	if err != nil {
+		return heights, err
 	}
-	return record, err
+	for _, member := range heights {
+		for height := member.First; height <= member.Last; height++ {
+			if _, entryErr := readEntry(directory.archive, height); entryErr != nil {
+				unreadable, err = unreadable.AddRange(gaps.Range{First: height, Last: height}), cmp.Or(err, entryErr)
+			}
+		}
+	}
+	return unreadable, err
 }
 
 func (s *Store) parseDirectory(file vfs.File) (*zipDirectory, error) {

@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
@@ -10,6 +11,8 @@ import (
 // Loss describes the moved records that cannot be read.
 type Loss struct {
 	Heights gaps.Set
+	// Inaccessible has the heights whose file could not be opened at the last attempt, but may be intact.
+	Inaccessible gaps.Set
 	// IsRestorable is false while Config.Directory does not exist. Fetched records would then fill the disk of the database.
 	IsRestorable bool
 }
@@ -31,16 +34,14 @@ func (s *Store) updateLoss(update func(*Loss)) {
 	update(&s.loss)
 }
 
-// CheckFiles finds the files that are missing, and those that have become readable again. It must not run beside MoveRecords.
+// CheckFiles finds the files that are missing, and the records that have become readable again. It must not run beside MoveRecords.
 func (s *Store) CheckFiles() error {
 	filesystem := s.config.FS
-	_, directoryErr := filesystem.Stat(s.config.Directory)
+	hasDirectory := s.hasDirectory()
 	var (
-		previous        gaps.Set
 		listedDirectory string
 		names           []string
 	)
-	s.updateLoss(func(loss *Loss) { previous = loss.Heights })
 	for heights := getFileHeights(1); uint64(heights.Last) <= s.movedHeight.Load(); heights = getFileHeights(heights.Last + 1) {
 		path := s.getPath(heights)
 		if directory := filesystem.PathDir(path); directory != listedDirectory {
@@ -48,32 +49,73 @@ func (s *Store) CheckFiles() error {
 			names, _ = filesystem.List(directory) // A directory that cannot be listed has no readable file.
 			slices.Sort(names)
 		}
-		if _, exists := slices.BinarySearch(names, filesystem.PathBase(path)); !exists {
-			if err := s.recordLoss(heights); err != nil {
-				return err
-			}
-		} else if previous.CheckStored(heights.First, heights.Last) != nil {
-			if _, err := s.readEntries(path, heights); err == nil {
-				s.updateLoss(func(loss *Loss) { loss.Heights = loss.Heights.RemoveRange(heights) })
-			}
+		suspected := gaps.Set{heights}
+		if _, exists := slices.BinarySearch(names, filesystem.PathBase(path)); exists {
+			suspected = s.listRecordedLoss(heights)
+		}
+		s.scanMutex.Lock()
+		err := s.verifyRecords(suspected)
+		s.scanMutex.Unlock()
+		if err != nil {
+			return err
 		}
 	}
 	s.updateLoss(func(loss *Loss) {
-		s.isChecked, loss.IsRestorable = true, s.config.Directory != "" && directoryErr == nil
+		s.isChecked, loss.IsRestorable = true, hasDirectory
 	})
 	return nil
 }
 
-// recordLoss adds those heights of an unreadable file that the database lacks. RecordBackfill maintains them afterwards.
-func (s *Store) recordLoss(heights gaps.Range) error {
-	var recorded, lost gaps.Set
-	if s.updateLoss(func(loss *Loss) { recorded = loss.Heights }); recorded.CheckStored(heights.First, heights.Last) != nil {
+func (s *Store) hasDirectory() bool {
+	_, err := s.config.FS.Stat(s.config.Directory)
+	return s.config.Directory != "" && err == nil
+}
+
+func (s *Store) listRecordedLoss(heights gaps.Range) (recorded gaps.Set) {
+	s.updateLoss(func(loss *Loss) { recorded = loss.Heights })
+	return gaps.Set{heights}.IntersectSet(recorded)
+}
+
+// recordLoss verifies the whole file of a record whose read has failed, unless that failure is already recorded.
+func (s *Store) recordLoss(failed gaps.Range) error {
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
+	if len(s.listRecordedLoss(failed)) > 0 {
 		return nil
 	}
+	return s.verifyRecords(gaps.Set{getFileHeights(failed.First)})
+}
+
+// verifyRecords reads heights, which are in one file. Afterwards the loss has exactly those of them that neither the file nor
+// the database supplies, because peers give up a record that every node reports as lost. The caller holds scanMutex.
+func (s *Store) verifyRecords(heights gaps.Set) error {
+	if len(heights) == 0 {
+		return nil
+	}
+	unreadable, readErr := s.readEntries(s.getPath(getFileHeights(heights[0].First)), heights)
+	var lost, inaccessible gaps.Set
+	for _, member := range unreadable {
+		absent, err := s.listAbsentRecords(member)
+		if err != nil {
+			return err
+		}
+		lost = lost.AddSet(absent)
+	}
+	if errors.Is(readErr, errInaccessible) || !s.hasDirectory() {
+		inaccessible = lost
+	}
+	s.updateLoss(func(loss *Loss) {
+		loss.Heights, loss.Inaccessible = loss.Heights.RemoveSet(heights).AddSet(lost), loss.Inaccessible.RemoveSet(heights).AddSet(inaccessible)
+	})
+	return nil
+}
+
+// listAbsentRecords returns those of heights that the database lacks.
+func (s *Store) listAbsentRecords(heights gaps.Range) (lost gaps.Set, _ error) {
 	for absent := heights; !absent.IsEmpty(); absent = (gaps.Range{First: absent.Last + 2, Last: heights.Last}) {
 		storedHeight, found, err := s.findRecord(absent.First)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if found {
 			absent.Last = min(absent.Last, storedHeight-1)
@@ -82,12 +124,12 @@ func (s *Store) recordLoss(heights gaps.Range) error {
 	}
 	for _, absent := range lost {
 		if isStored, err := s.hasUnmovableRecord(absent.Last); err != nil {
-			return err
-		} else if !isStored {
-			s.updateLoss(func(loss *Loss) { loss.Heights = loss.Heights.AddRange(absent) })
+			return nil, err
+		} else if isStored {
+			lost = lost.RemoveRange(absent)
 		}
 	}
-	return nil
+	return lost, nil
 }
 
 func (s *Store) hasUnmovableRecord(height protocol.Height) (bool, error) {

@@ -26,6 +26,8 @@ type Readiness struct {
 	endVoterCount, endQuorum int
 	// removesKey is set if the change lacks the identity key of a current validator, whose node may then be retired.
 	removesKey bool
+	// departingHolder is the name of such a validator that retains more blocks than every ready one, or "".
+	departingHolder string
 }
 
 // ProbeValidators makes the node admit the new validators of change as followers, and ask each validator for its
@@ -40,11 +42,12 @@ func (o *Operator) ProbeValidators(ctx context.Context, change *protocol.Network
 	if err != nil {
 		return readiness, err
 	}
-	readiness.removesKey = slices.ContainsFunc(o.Validators, func(current protocol.NamedValidator) bool {
+	isDeparting := func(current protocol.NamedValidator) bool {
 		return !slices.ContainsFunc(change.Validators, func(next protocol.NamedValidator) bool { return slices.Equal(next.IdentityKey, current.IdentityKey) })
-	})
+	}
+	readiness.removesKey = slices.ContainsFunc(o.Validators, isDeparting)
 	readiness.endVoterCount, readiness.endQuorum = o.countEndVoters(readiness), o.Network.ValidatorSet.Quorum()
-	if readiness.endVoterCount >= readiness.endQuorum {
+	if readiness.endVoterCount >= readiness.endQuorum && (!readiness.removesKey || readiness.hasHistoryHolder(0)) {
 		return readiness, nil
 	}
 	unchanged, err := o.ProposeChange(Edits{})
@@ -52,10 +55,16 @@ func (o *Operator) ProbeValidators(ctx context.Context, change *protocol.Network
 		return readiness, err
 	}
 	current, err := o.requestStates(ctx, unchanged)
-	if err == nil {
-		readiness.endVoterCount = o.countEndVoters(readiness, current)
+	if err != nil {
+		return readiness, err
 	}
-	return readiness, err
+	readiness.endVoterCount = o.countEndVoters(readiness, current)
+	for index, state := range current.validators {
+		if validator := unchanged.Validators[index]; state.Error == "" && isDeparting(validator) && !readiness.hasHistoryHolder(state.RetainedBlocks) {
+			readiness.departingHolder = validator.Name
+		}
+	}
+	return readiness, nil
 }
 
 // countEndVoters returns the number of validators of the current epoch that are current in one of probes. One that
@@ -121,7 +130,8 @@ func (r Readiness) CountReady() (count int) {
 }
 
 // CheckQuorum returns an error that wraps ErrNoQuorum unless a quorum of the new validators is ready, and a quorum
-// of the current ones can end their epoch. If a key leaves, some validator must also hold the blocks that any other one is fetching.
+// of the current ones can end their epoch. If a key leaves, some validator must also hold the blocks that any other one is fetching,
+// or may have to fetch once it has caught up.
 func (r Readiness) CheckQuorum() error {
 	validatorCount := len(r.change.Validators)
 	if count, expected := r.CountReady(), quorum.ComputeQuorum(validatorCount); count < expected {
@@ -130,6 +140,11 @@ func (r Readiness) CheckQuorum() error {
 	for index, state := range r.validators {
 		if r.removesKey && state.MissingBlockCount > 0 && !r.hasHistoryHolder(state.RetainedBlocks) {
 			return fmt.Errorf("%w: %s lacks %d blocks, and every ready validator retains fewer than it does", ErrNoQuorum, r.change.Validators[index].Name, state.MissingBlockCount)
+		}
+		// An unreachable validator has RetainedBlocks 0, so it counts as retaining all.
+		if r.departingHolder != "" && !r.hasHistoryHolder(state.RetainedBlocks) {
+			return fmt.Errorf("%w: %s is not ready, and every ready validator retains fewer blocks than %s, whose key leaves",
+				ErrNoQuorum, r.change.Validators[index].Name, r.departingHolder)
 		}
 	}
 	if r.endVoterCount < r.endQuorum {

@@ -78,6 +78,10 @@ func (a *authenticator) newTLSConfig(protocolNames []string, isExpected func(quo
 
 func (a *authenticator) findPeer(state tls.ConnectionState) (index quorum.ValidatorIndex, isKnown bool) {
 	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return a.findIndex(key)
+}
+
+func (a *authenticator) findIndex(key []byte) (index quorum.ValidatorIndex, isKnown bool) {
 	if index, isKnown = a.indexByKey[string(key)]; isKnown {
 		return index, true
 	}

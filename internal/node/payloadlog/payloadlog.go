@@ -89,6 +89,9 @@ func openWithOptions(directory, coldDirectory string, network *protocol.Network,
 	if err = cmp.Or(gapsErr, coldErr); err == nil {
 		last, err = log.readLast(network)
 	}
+	if err == nil && !options.ReadOnly {
+		last, err = log.recoverColdPayloads(last)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("read the payload log in %s: %w", directory, classifyLogError(err)), db.Close())
 	}

@@ -53,6 +53,23 @@ func SalvageLog(ctx context.Context, filesystem vfs.FS, directory, coldDirectory
 	}.ReplaceDatabase(ctx)
 }
 
+// recoverColdPayloads extends a new or restored log, which ends at last, over the cold files that continue it. They may
+// be the only copy, and replay derives their blocks again. It returns the new last payload.
+func (l *Log) recoverColdPayloads(last *protocol.SealedPayload) (*protocol.SealedPayload, error) {
+	encoding, found := l.cold.FindLastRecord(last.Height + 1)
+	if !found {
+		return last, nil
+	}
+	payload, err := protocol.DecodePayload(encoding)
+	if err != nil {
+		return nil, fmt.Errorf("decode the last payload in sync.cold_directory: %w", err)
+	}
+	if _, err := l.cold.RegisterFiles(gaps.Set{{First: last.Height + 1, Last: payload.Height}}); err != nil {
+		return nil, err
+	}
+	return payload, l.db.Set(encodeKey(payload.Height), encoding, pebble.Sync)
+}
+
 // listAbsentHeights returns the heights below the last payload of db that have no record in it.
 func listAbsentHeights(db *pebble.DB) (absent gaps.Set, err error) {
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{keyPrefix}})

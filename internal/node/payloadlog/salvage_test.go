@@ -14,20 +14,42 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
-func TestSalvageLeavesAGapOnlyForTheDamagedPayload(t *testing.T) {
-	const damagedHeight = coldstore.FileBlocks + 5
-	network, logger, filesystem := protocoltest.NewFixture(t, 1).Network, slog.New(slog.DiscardHandler), vfs.NewMem()
+// writeColdLog leaves a closed log with one cold file and 10 further payloads, and returns the payloads by height.
+func writeColdLog(t *testing.T, filesystem vfs.FS, network *protocol.Network) []*protocol.SealedPayload {
 	require.NoError(t, filesystem.MkdirAll("cold", 0o700))
-	log, err := Open(filesystem, "payloads", "cold", network, logger)
+	log, err := Open(filesystem, "payloads", "cold", network, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	payloads := []*protocol.SealedPayload{network.GenesisPayload()}
-	for index := range damagedHeight + 5 {
+	for index := range coldstore.FileBlocks + 10 {
 		payloads = append(payloads, payloads[index].NewChild(payloads[index].Timestamp+1).Seal())
 	}
 	require.NoError(t, appendRemaining(log, payloads, func(int) {}))
 	require.NoError(t, log.MovePayloads(t.Context(), coldstore.FileBlocks))
 	require.NoError(t, log.Close())
+	return payloads
+}
 
+func TestEmptyOrRestoredLogUsesTheColdFilesThatContinueIt(t *testing.T) {
+	network, logger, filesystem := protocoltest.NewFixture(t, 1).Network, slog.New(slog.DiscardHandler), vfs.NewMem()
+	payloads := writeColdLog(t, filesystem, network)
+	for directory, restoredCount := range map[string]int{"empty": 0, "restored": 100} {
+		log, err := Open(filesystem, directory, "", network, logger)
+		require.NoError(t, err)
+		require.NoError(t, log.Append(payloads[1:1+restoredCount]...))
+		require.NoError(t, log.Close())
+		for range 2 {
+			log, err = Open(filesystem, directory, "cold", network, logger)
+			require.NoError(t, err)
+			requireStoredPayloads(t, log, payloads[1:1+coldstore.FileBlocks])
+			require.NoError(t, log.Close())
+		}
+	}
+}
+
+func TestSalvageLeavesAGapOnlyForTheDamagedPayload(t *testing.T) {
+	const damagedHeight = coldstore.FileBlocks + 5
+	network, logger, filesystem := protocoltest.NewFixture(t, 1).Network, slog.New(slog.DiscardHandler), vfs.NewMem()
+	payloads := writeColdLog(t, filesystem, network)
 	names, err := filesystem.List("payloads")
 	require.NoError(t, err)
 	for _, name := range names {
@@ -42,12 +64,16 @@ func TestSalvageLeavesAGapOnlyForTheDamagedPayload(t *testing.T) {
 
 	_, err = SalvageLog(t.Context(), filesystem, "payloads", "cold", network, logger)
 	require.NoError(t, err)
-	log, err = Open(filesystem, "payloads", "cold", network, logger)
+	log, err := Open(filesystem, "payloads", "cold", network, logger)
 	require.NoError(t, err)
 	defer log.Close()
 	require.Equal(t, gaps.Set{{First: damagedHeight, Last: damagedHeight}}, log.ListGaps())
 	require.NoError(t, log.BackfillPayloads(payloads[damagedHeight:damagedHeight+1]))
-	for _, expected := range payloads[1:] {
+	requireStoredPayloads(t, log, payloads[1:])
+}
+
+func requireStoredPayloads(t *testing.T, log *Log, payloads []*protocol.SealedPayload) {
+	for _, expected := range payloads {
 		payload, err := log.GetPayload(expected.Height)
 		require.NoError(t, err)
 		require.Equal(t, expected.Hash, payload.Hash)

@@ -80,6 +80,10 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 			if err := s.config.Payloads.RaisePruneLimit(s.listLostBlocks(poll.gapReport).LimitHeights(poll.offlinePruneLimit).GetHighest().Last); err != nil {
 				return err
 			}
+			if len(poll.offlineHolderKeys) > 0 {
+				s.config.Logger.Warn("former validators may hold the missing history: start their nodes, or list the keys of destroyed ones in follower.refused_keys",
+					"identity_keys", poll.offlineHolderKeys)
+			}
 		}
 	}
 	return ctx.Err()
@@ -132,14 +136,13 @@ func (s *Syncer) listUnfetchedBlocks(missing gaps.Set, sourceCount int) gaps.Set
 	if poll.peerCount < sourceCount {
 		lost = lost.LimitHeights(poll.offlinePruneLimit)
 	}
-	payloads, blocks := s.listOwnGaps()
-	uncertifiable := poll.Certificates.LimitHeights(lost.GetHighest().Last).RemoveSet(payloads).RemoveSet(blocks)
+	uncertifiable := poll.Certificates.LimitHeights(lost.GetHighest().Last).RemoveSet(s.listUnreadableBlocks())
 	return missing.RemoveSet(lost).RemoveSet(uncertifiable).RemoveRange(gaps.Range{First: 1, Last: s.getPruneLimit()})
 }
 
-// listOwnGaps omits the records of a cold directory that is not mounted.
+// listOwnGaps omits the records of a cold directory that is not mounted, and of files that cannot be opened.
 func (s *Syncer) listOwnGaps() (payloads, blocks gaps.Set) {
-	return addRestorableLoss(s.config.Payloads.ListGaps(), s.config.Payloads.GetColdLoss()), addRestorableLoss(s.config.Chain.ListGaps(), s.config.Chain.GetColdLoss())
+	return addDefiniteLoss(s.config.Payloads.ListGaps(), s.config.Payloads.GetColdLoss()), addDefiniteLoss(s.config.Chain.ListGaps(), s.config.Chain.GetColdLoss())
 }
 
 // listNeededGaps returns what to backfill. Until the node is current, that is only what execution needs.
@@ -148,7 +151,8 @@ func (s *Syncer) listNeededGaps() (payloads, blocks gaps.Set) {
 	if s.config.Readiness.CheckCurrent() != nil {
 		unneeded.Last = s.getExecutedHeight()
 	}
-	payloads, blocks = s.listOwnGaps()
+	payloads = addRestorableLoss(s.config.Payloads.ListGaps(), s.config.Payloads.GetColdLoss())
+	blocks = addRestorableLoss(s.config.Chain.ListGaps(), s.config.Chain.GetColdLoss())
 	return payloads.RemoveRange(unneeded), blocks.RemoveRange(unneeded)
 }
 
@@ -236,8 +240,8 @@ func (s *Syncer) findVerifiablePayload(ctx context.Context, heights gaps.Range) 
 	return block.Height, header.MixDigest, nil
 }
 
-// findVerifiableBlock returns the highest block of heights whose hash is in its stored child, in the state, or in a
-// certificate of the current epoch. A certificate of an earlier epoch proves nothing, because retired keys may sign anything.
+// findVerifiableBlock returns the highest block of heights whose hash is in the state, in a certificate of the current epoch, or in
+// a chain of headers from a stored block. A certificate of an earlier epoch proves nothing, because retired keys may sign anything.
 func (s *Syncer) findVerifiableBlock(ctx context.Context, heights gaps.Range) (protocol.Checkpoint, error) {
 	if child, err := s.config.Chain.GetHeader(heights.Last + 1); err == nil {
 		return protocol.Checkpoint{Height: heights.Last, BlockHash: child.ParentHash}, nil
@@ -253,8 +257,38 @@ func (s *Syncer) findVerifiableBlock(ctx context.Context, heights gaps.Range) (p
 			block = certified.Checkpoint
 		}
 	}
+	if block.Height < heights.Last {
+		if linked, err := s.fetchAncestorHash(ctx, heights.Last); !errors.Is(err, errkind.ErrUnavailable) {
+			return linked, err
+		}
+	}
 	if block.Height < heights.First {
 		return block, errkind.Unavailablef("neither the state nor a certificate of this epoch has the hash of a block from %d to %d", heights.First, heights.Last)
 	}
 	return block, nil
+}
+
+// fetchAncestorHash follows the headers from the next stored block down to height, whose child is in a gap.
+// A peer that has lost cold records still has their headers.
+func (s *Syncer) fetchAncestorHash(ctx context.Context, height protocol.Height) (protocol.Checkpoint, error) {
+	missing, isMissing := errors.AsType[*gaps.MissingError](s.config.Chain.ListGaps().CheckStored(height+1, height+1))
+	if !isMissing {
+		return protocol.Checkpoint{}, errkind.Unavailablef("block %d is in no gap", height+1)
+	}
+	cursor := &s.headerCursor
+	if cursor.Height < height || cursor.Height > missing.Gap.Last {
+		child, err := s.config.Chain.GetHeader(missing.Gap.Last + 1)
+		if err != nil {
+			return protocol.Checkpoint{}, err
+		}
+		*cursor = protocol.Checkpoint{Height: missing.Gap.Last, BlockHash: child.ParentHash}
+	}
+	for cursor.Height > height {
+		headers, err := s.fetchHeaders(ctx, gaps.Range{First: height + 1, Last: cursor.Height}, cursor.BlockHash)
+		if err != nil {
+			return protocol.Checkpoint{}, err
+		}
+		*cursor = protocol.Checkpoint{Height: cursor.Height - protocol.Height(len(headers)), BlockHash: headers[len(headers)-1].ParentHash}
+	}
+	return *cursor, nil
 }

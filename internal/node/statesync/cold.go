@@ -54,7 +54,13 @@ func addRestorableLoss(missing gaps.Set, loss coldstore.Loss) gaps.Set {
 	return missing
 }
 
-// restorePayloads fetches the payloads of an unreadable cold file into the log, from where
+// addDefiniteLoss is addRestorableLoss without the records that may be intact.
+func addDefiniteLoss(missing gaps.Set, loss coldstore.Loss) gaps.Set {
+	loss.Heights = loss.Heights.RemoveSet(loss.Inaccessible)
+	return addRestorableLoss(missing, loss)
+}
+
+// restorePayloads fetches the unreadable payloads of a cold file into the log, from where
 // moveOldHistory writes the file again. The hash chain starts at the next readable payload.
 func (s *Syncer) restorePayloads(ctx context.Context, heights gaps.Range) error {
 	for !heights.IsEmpty() {

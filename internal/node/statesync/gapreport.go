@@ -7,9 +7,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -18,8 +20,8 @@ import (
 const (
 	// maxReportedGaps bounds each set of a gapReport. The omitted heights count as stored.
 	maxReportedGaps = 64
-	// maxGapReportBytes fits three such sets, whose ranges take at most 19 bytes each, and the retentions.
-	maxGapReportBytes = 3*20*maxReportedGaps + 9*quorum.MaxValidators
+	// maxGapReportBytes fits four such sets, whose ranges take at most 19 bytes each, and the retentions.
+	maxGapReportBytes = 4*20*maxReportedGaps + 9*(quorum.MaxValidators+p2p.MaxGuests)
 )
 
 // gapReport is the reply to a pruneLimitRequest with IsForGaps, in RLP.
@@ -27,11 +29,12 @@ type gapReport struct {
 	// PruneLimit is the reply without IsForGaps. The sender may hold lower blocks.
 	PruneLimit protocol.Height
 	// The heights for which the sender lacks, or does not retain, each kind of data.
-	Payloads, Blocks, Certificates gaps.Set
-	// Retentions is indexed by validator.
+	Payloads, Blocks, Headers, Certificates gaps.Set
+	// Retentions is indexed by validator. Those of Config.FormerValidators follow.
 	Retentions []retention
 }
 
+// gapReports has the indexes of gapReport.Retentions.
 type gapReports map[quorum.ValidatorIndex]gapReport
 
 func (r *gapReport) getRetention(validator quorum.ValidatorIndex) retention {
@@ -46,14 +49,14 @@ func (r *gapReport) DecodeRLP(stream *rlp.Stream) error {
 	if kind, _, _ := stream.Kind(); kind != rlp.List {
 		err := stream.Decode(&r.PruneLimit)
 		pruned := gaps.Set(nil).AddRange(gaps.Range{First: 1, Last: min(r.PruneLimit, math.MaxInt64)})
-		r.Payloads, r.Blocks, r.Certificates = pruned, pruned, pruned
+		r.Payloads, r.Blocks, r.Headers, r.Certificates = pruned, pruned, pruned, pruned
 		return err
 	}
 	type fields gapReport
 	if err := stream.Decode((*fields)(r)); err != nil {
 		return err
 	}
-	return errors.Join(checkReportedGaps(r.Payloads), checkReportedGaps(r.Blocks), checkReportedGaps(r.Certificates))
+	return errors.Join(checkReportedGaps(r.Payloads), checkReportedGaps(r.Blocks), checkReportedGaps(r.Headers), checkReportedGaps(r.Certificates))
 }
 
 func checkReportedGaps(set gaps.Set) error {
@@ -68,18 +71,27 @@ func checkReportedGaps(set gaps.Set) error {
 }
 
 func (s *Syncer) buildGapReport(pruneLimit protocol.Height) gapReport {
-	unretained := gaps.Range{First: 1, Last: s.getPruneLimit()}
+	unretained := gaps.Set(nil).AddRange(gaps.Range{First: 1, Last: s.getPruneLimit()})
+	if s.config.Signer == nil {
+		// The node of a replaced key receives no further blocks.
+		unretained = unretained.AddRange(gaps.Range{First: s.getExecutedHeight() + 1, Last: math.MaxInt64})
+	}
 	buildSet := func(missing gaps.Set) gaps.Set {
-		missing = missing.AddRange(unretained)
+		missing = missing.AddSet(unretained)
 		return missing[:min(len(missing), maxReportedGaps)]
 	}
 	payloads, blocks := s.listOwnGaps()
-	return gapReport{pruneLimit, buildSet(payloads), buildSet(blocks), buildSet(s.config.Checkpoints.ListUnprovableBlocks()), s.listRetentions()}
+	return gapReport{
+		pruneLimit, buildSet(payloads), buildSet(blocks), buildSet(s.config.Chain.ListGaps()), buildSet(s.config.Checkpoints.ListUnprovableBlocks()), s.listRetentions(),
+	}
 }
 
-// fetchGapReports returns a report for each connected validator, which is empty for one that fails.
+// fetchGapReports returns a report for each connected validator, which is empty for one that fails, and for
+// each former validator that replies.
 func (s *Syncer) fetchGapReports(ctx context.Context) gapReports {
-	return maps.Collect(pollPeers[gapReport](ctx, s, s.pruneLimitService, func(quorum.ValidatorIndex) any { return pruneLimitRequest{IsForGaps: true} }))
+	reports := maps.Collect(pollPeers[gapReport](ctx, s, s.pruneLimitService, func(quorum.ValidatorIndex) any { return pruneLimitRequest{IsForGaps: true} }))
+	maps.Copy(reports, s.fetchFormerReports(ctx))
+	return reports
 }
 
 // findResumeHeight returns the highest height below failed.Last that precedes failed or a gap of one of reports.
@@ -95,26 +107,46 @@ func findResumeHeight(failed gaps.Range, reports gapReports) protocol.Height {
 
 // gapPoll combines the reports of the connected validators.
 type gapPoll struct {
-	// gapReport has the lowest prune limit, and the heights that none of them can supply or expects to obtain.
+	// gapReport has the lowest prune limit, and the heights that none of them, and no former validator, can supply or expects to obtain.
 	gapReport
 	peerCount int
 	// offlinePruneLimit is the result of findOfflinePruneLimit.
 	offlinePruneLimit protocol.Height
 	// confirmedPruneLimit is the highest height that f+1 prune limits reach.
 	confirmedPruneLimit protocol.Height
+	// offlineHolderKeys has the former validators without a report that may hold blocks which this node lacks.
+	offlineHolderKeys []hexutil.Bytes
 }
 
-func (s *Syncer) combineGapReports(reports gapReports) gapPoll {
+// intersectGaps keeps the heights that other lacks too.
+func (r *gapReport) intersectGaps(other gapReport) {
+	r.Payloads, r.Blocks = r.Payloads.IntersectSet(other.Payloads), r.Blocks.IntersectSet(other.Blocks)
+	r.Headers, r.Certificates = r.Headers.IntersectSet(other.Headers), r.Certificates.IntersectSet(other.Certificates)
+}
+
+func (s *Syncer) combineGapReports(allReports gapReports) gapPoll {
+	reports := maps.Clone(allReports)
+	maps.DeleteFunc(reports, func(index quorum.ValidatorIndex, _ gapReport) bool { return index >= s.getFormerIndex(0) })
 	if len(reports) == 0 {
 		return gapPoll{}
 	}
 	all := gaps.Set{{First: 1, Last: math.MaxInt64}}
-	poll := gapPoll{gapReport: gapReport{Payloads: all, Blocks: all, Certificates: all}, peerCount: len(reports), offlinePruneLimit: s.findOfflinePruneLimit(reports)}
+	poll := gapPoll{gapReport: gapReport{Payloads: all, Blocks: all, Headers: all, Certificates: all}, peerCount: len(reports), offlinePruneLimit: s.findOfflinePruneLimit(reports)}
 	var limits []protocol.Height
 	for _, report := range reports {
 		limits = append(limits, report.PruneLimit)
-		poll.Payloads, poll.Blocks = poll.Payloads.IntersectSet(report.Payloads), poll.Blocks.IntersectSet(report.Blocks)
-		poll.Certificates = poll.Certificates.IntersectSet(report.Certificates)
+		poll.intersectGaps(report)
+	}
+	for offset, former := range s.config.FormerValidators {
+		if report, hasReport := allReports[s.getFormerIndex(offset)]; hasReport {
+			poll.intersectGaps(report)
+		} else if retained := s.estimateRetainedBlocks(offset, reports); !retained.IsEmpty() {
+			missing := all.RemoveRange(retained)
+			poll.intersectGaps(gapReport{Payloads: missing, Blocks: missing, Headers: missing, Certificates: missing})
+			if s.listIncompleteBlocks().CheckStored(retained.First, retained.Last) != nil {
+				poll.offlineHolderKeys = append(poll.offlineHolderKeys, former.IdentityKey)
+			}
+		}
 	}
 	slices.Sort(limits)
 	if index := len(limits) - s.config.Network.ValidatorSet.WeakQuorum(); index >= 0 {
@@ -136,6 +168,9 @@ func (s *Syncer) listUnverifiableBlocks(shared gapReport) (unverifiable gaps.Set
 	// A block whose child has a stored header is verifiable.
 	for _, headerless := range s.config.Chain.ListGaps() {
 		for _, lost := range s.listLostBlocks(shared).IntersectSet(gaps.Set{headerless}) {
+			if shared.Headers.CheckStored(lost.First, headerless.Last) == nil {
+				continue // fetchAncestorHash passes lost.
+			}
 			// After a failed read the blocks stay needed, so the backfill repeats the read and returns its error.
 			if recorded, err := s.config.Chain.FindRecordedBlock(lost.First - 1); err == nil {
 				unrecorded := uncertified.LimitHeights(lost.First - 1).RemoveRange(gaps.Range{First: 1, Last: max(recorded.Height, headerless.First-1)})

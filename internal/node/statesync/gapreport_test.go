@@ -1,16 +1,19 @@
 package statesync
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -93,7 +96,7 @@ func TestMissingBlocksCountUntilEverySourceHasLostThem(t *testing.T) {
 	h.deleteSourceRanges(gaps.Set{{First: 1, Last: 20}})
 	buildReport := func(pruneLimit, first, last protocol.Height) gapReport {
 		missing := gaps.Set{{First: first, Last: last}}
-		return gapReport{pruneLimit, missing, missing, missing, nil}
+		return gapReport{pruneLimit, missing, missing, missing, missing, nil}
 	}
 	s, pruned, skipped, holder := h.servers[0], buildReport(25, 1, 25), buildReport(0, 1, 20), buildReport(20, 11, 20)
 	for name, test := range map[string]struct {
@@ -124,15 +127,54 @@ func TestGapReportDecodesAPruneLimitAndRefusesInvalidSets(t *testing.T) {
 	pruned := gaps.Set{{First: 1, Last: 300}}
 	report, err := decodeMessage[gapReport](protocol.MustEncodeRLP(protocol.Height(300)))
 	require.NoError(t, err)
-	require.Equal(t, gapReport{300, pruned, pruned, pruned, nil}, report)
+	require.Equal(t, gapReport{300, pruned, pruned, pruned, pruned, nil}, report)
 
 	var largest gaps.Set
 	for index := range protocol.Height(maxReportedGaps) {
 		largest = append(largest, gaps.Range{First: 1<<62 + 2*index, Last: 1<<62 + 2*index})
 	}
-	require.LessOrEqual(t, len(protocol.MustEncodeRLP(gapReport{1 << 62, largest, largest, largest, slices.Repeat([]retention{fullRetention}, quorum.MaxValidators)})), maxGapReportBytes)
+	require.LessOrEqual(t, len(protocol.MustEncodeRLP(gapReport{1 << 62, largest, largest, largest, largest, slices.Repeat([]retention{fullRetention}, quorum.MaxValidators+p2p.MaxGuests)})), maxGapReportBytes)
 	for _, invalid := range []gaps.Set{{{Last: 1}}, {{First: 2, Last: 1}}, {pruned[0], pruned[0]}, {{First: 1, Last: 1 << 63}}, largest.AddSet(pruned)} {
 		_, err := decodeMessage[gapReport](protocol.MustEncodeRLP(gapReport{Blocks: invalid}))
 		require.ErrorIs(t, err, errkind.ErrInvalid)
+	}
+}
+
+// certificatelessTracker is the Checkpoints of a node whose missing blocks are in an earlier epoch.
+type certificatelessTracker struct{ Checkpoints }
+
+func (certificatelessTracker) FetchHighestCertificate(context.Context, gaps.Range) (protocol.CertifiedCheckpoint, error) {
+	return protocol.CertifiedCheckpoint{}, errkind.ErrUnavailable
+}
+
+func TestHeadersOfLostBlocksVerifyTheBlocksThatTheStateDoesNotRecord(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1, func(genesis *protocol.Genesis) { genesis.InitialRulesVersion = 0 })
+	for range params.HistoryServeWindow + 30 {
+		payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin).Seal()
+		h.source.ExecutePayload(payload)
+		if payload.Height <= 20 {
+			_, err := h.joiner.config.Chain.Execute(t.Context(), payload)
+			require.NoError(t, err)
+		}
+	}
+	h.source.Reopen() // This empties the block cache.
+	s := h.servers[0]
+	s.config.Chain = h.source.Chain
+	require.NoError(t, s.config.Chain.PruneBlocks(20)) // Only the joiner keeps these headers.
+	s.config.Checkpoints = certificatelessTracker{s.config.Checkpoints}
+	lost := gaps.Set{{First: 15, Last: 20}}
+	shared := gapReport{Blocks: lost, Certificates: gaps.Set{{First: 1, Last: 20}}}
+	require.Empty(t, s.listUnverifiableBlocks(shared))
+	shared.Headers = lost
+	require.Equal(t, gaps.Set{{First: 1, Last: 14}}, s.listUnverifiableBlocks(shared))
+
+	h.cluster.Start()
+	for _, height := range []protocol.Height{14, 5, 10} {
+		block, err := s.findVerifiableBlock(t.Context(), gaps.Range{First: 1, Last: height})
+		require.NoError(t, err)
+		expected, err := h.joiner.config.Chain.GetHeader(height)
+		require.NoError(t, err)
+		require.Equal(t, protocol.Checkpoint{Height: height, BlockHash: expected.Hash()}, block)
 	}
 }

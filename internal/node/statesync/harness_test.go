@@ -99,7 +99,7 @@ func (fakeTracker) ListUnprovableBlocks() gaps.Set { return nil }
 
 func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Genesis)) *harness {
 	h := &harness{t: t, source: executiontest.NewHarness(t, edits...)}
-	h.pin, h.cluster = h.source.External.MineBlock(h.source.External.Genesis), p2ptest.NewCluster(t, h.source.Fixture)
+	h.pin = h.source.External.MineBlock(h.source.External.Genesis)
 	shared := h.openStores(h.source.Chain)
 	require.NoError(t, shared.Observer.ImportIndex(h.pin.Ref.Hash, func(importer *outputindex.Importer) error {
 		require.NoError(t, concurrency.RunParallel(t.Context(), stateSection, downloadWorkerCount, func(_ context.Context, section int) error {
@@ -111,6 +111,12 @@ func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Gen
 		}))
 		return importer.Commit()
 	}))
+	replica := executiontest.NewHarness(t, edits...)
+	replica.Config.Views = h.source.External
+	replica.Reopen()
+	joinerConfig := h.openStores(replica.Chain)
+	// Cleanups run in reverse order, so the meshes stop serving requests before the stores close.
+	h.cluster = p2ptest.NewCluster(t, h.source.Fixture)
 	newSyncer := func(index int, config Config) *Syncer {
 		config.Mesh, config.Signer = h.cluster.Meshes[index], h.source.Signers[index]
 		config.RetentionFile = filepath.Join(t.TempDir(), "retention.json")
@@ -119,10 +125,7 @@ func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Gen
 	for index := range executiontest.ValidatorCount - 1 {
 		h.servers = append(h.servers, newSyncer(index, shared))
 	}
-	replica := executiontest.NewHarness(t, edits...)
-	replica.Config.Views = h.source.External
-	replica.Reopen()
-	h.joiner = newSyncer(len(h.servers), h.openStores(replica.Chain))
+	h.joiner = newSyncer(len(h.servers), joinerConfig)
 	return h
 }
 

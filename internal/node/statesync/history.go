@@ -130,6 +130,15 @@ func (s *server) readHistoryItem(kind itemKind, height protocol.Height) ([]byte,
 
 // fetchHeader returns the header of block.
 func (s *Syncer) fetchHeader(ctx context.Context, block protocol.Checkpoint) (*types.Header, error) {
+	headers, err := s.fetchHeaders(ctx, gaps.Range{First: block.Height, Last: block.Height}, block.BlockHash)
+	if err != nil {
+		return nil, err
+	}
+	return headers[0], nil
+}
+
+// fetchHeaders is fetchPayloads for headers.
+func (s *Syncer) fetchHeaders(ctx context.Context, heights gaps.Range, lastHash common.Hash) ([]*types.Header, error) {
 	decodeHeader := func(encoding []byte, _ protocol.Height, hash common.Hash) (*types.Header, common.Hash, error) {
 		header, err := execution.DecodeHeader(encoding, hash)
 		if err != nil {
@@ -137,11 +146,7 @@ func (s *Syncer) fetchHeader(ctx context.Context, block protocol.Checkpoint) (*t
 		}
 		return header, header.ParentHash, nil
 	}
-	headers, err := fetchAncestors(ctx, s, historyRequest{kindHeader, gaps.Range{First: block.Height, Last: block.Height}}, block.BlockHash, decodeHeader)
-	if err != nil {
-		return nil, err
-	}
-	return headers[0], nil
+	return fetchAncestors(ctx, s, historyRequest{kindHeader, heights}, lastHash, decodeHeader)
 }
 
 // fetchPayloads returns the highest payloads of heights in descending order. The first has lastHash.

@@ -24,7 +24,7 @@ const fullRetention retention = math.MaxUint64
 // peerRetentions holds what each validator stated on its last connection, so that one that prunes is not
 // taken for the holder of old blocks while it is offline. The setting changes only with a restart.
 type peerRetentions struct {
-	// Both are indexed by validator.
+	// Both have the indexes of gapReport.Retentions.
 	known   watch.Value[[]retention]
 	isStale []atomic.Bool
 }
@@ -37,12 +37,23 @@ func (s *Syncer) loadPeerRetentions() {
 		byKey = nil
 	}
 	var known []retention
-	for _, validator := range s.config.Network.Validators {
-		known = append(known, byKey[validator.IdentityKey.String()])
+	for _, key := range s.listRetentionKeys() {
+		known = append(known, byKey[key])
 	}
 	s.retentions.known.Store(known)
 	s.retentions.isStale = make([]atomic.Bool, len(known))
 	s.config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) { s.retentions.isStale[peer].Store(true) })
+}
+
+// listRetentionKeys returns the identity key for each index of gapReport.Retentions.
+func (s *Syncer) listRetentionKeys() (keys []string) {
+	for _, validator := range s.config.Network.Validators {
+		keys = append(keys, validator.IdentityKey.String())
+	}
+	for _, former := range s.config.FormerValidators {
+		keys = append(keys, former.IdentityKey.String())
+	}
+	return keys
 }
 
 // listRetentions returns gapReport.Retentions.
@@ -76,8 +87,8 @@ func (s *Syncer) trackPeerRetentions(ctx context.Context) error {
 
 func (s *Syncer) savePeerRetentions(known []retention) {
 	byKey := make(map[string]retention)
-	for index, validator := range s.config.Network.Validators {
-		byKey[validator.IdentityKey.String()] = known[index]
+	for index, key := range s.listRetentionKeys() {
+		byKey[key] = known[index]
 	}
 	if err := configfile.WriteJSON(s.config.RetentionFile, byKey, 0o644); err != nil {
 		s.config.Logger.Warn("cannot save the retention of the validators", "error", err)
@@ -86,25 +97,32 @@ func (s *Syncer) savePeerRetentions(known []retention) {
 }
 
 // findOfflinePruneLimit returns the height up to which no other validator without a report retains a block.
-// f+1 validators must know such a retention, and the longest one counts.
 func (s *Syncer) findOfflinePruneLimit(reports gapReports) protocol.Height {
 	limit := protocol.Height(math.MaxInt64)
-	networkHeight, set := s.config.Readiness.GetHeights().Network, s.config.Network.ValidatorSet
-	for offline := range quorum.ValidatorIndex(set.Size()) {
-		var statements []retention
+	for offline := range quorum.ValidatorIndex(s.config.Network.ValidatorSet.Size()) {
 		if _, hasReport := reports[offline]; hasReport || s.config.Signer != nil && offline == s.config.Signer.Index() {
 			continue
-		} else if s.config.Signer != nil {
-			statements = append(statements, s.retentions.known.Load()[offline])
 		}
-		for _, report := range reports {
-			statements = append(statements, report.getRetention(offline))
-		}
-		statements = slices.DeleteFunc(statements, func(stated retention) bool { return stated == 0 })
-		if len(statements) < set.WeakQuorum() {
-			return 0
-		}
-		limit = min(limit, networkHeight-min(networkHeight, protocol.Height(slices.Max(statements))))
+		stated, _ := s.findStatedPruneLimit(offline, reports)
+		limit = min(limit, stated)
 	}
 	return limit
+}
+
+// findStatedPruneLimit returns the height up to which the node at index offline of gapReport.Retentions retains no block.
+// f+1 validators must know its retention, and the longest one counts.
+func (s *Syncer) findStatedPruneLimit(offline quorum.ValidatorIndex, reports gapReports) (limit protocol.Height, isKnown bool) {
+	var statements []retention
+	if s.config.Signer != nil {
+		statements = append(statements, s.retentions.known.Load()[offline])
+	}
+	for _, report := range reports {
+		statements = append(statements, report.getRetention(offline))
+	}
+	statements = slices.DeleteFunc(statements, func(stated retention) bool { return stated == 0 })
+	if len(statements) < s.config.Network.ValidatorSet.WeakQuorum() {
+		return 0, false
+	}
+	networkHeight := s.config.Readiness.GetHeights().Network
+	return networkHeight - min(networkHeight, protocol.Height(slices.Max(statements))), true
 }

@@ -85,9 +85,13 @@ func (r *reporter) reportStatus(status pinapi.SyncStatus, timeLeft time.Duration
 	}
 }
 
-func (s *Syncer) listIncompleteBlocks() (missing gaps.Set) {
+func (s *Syncer) listIncompleteBlocks() gaps.Set {
+	return s.listUnreadableBlocks().AddSet(s.config.Checkpoints.ListUnprovableBlocks())
+}
+
+func (s *Syncer) listUnreadableBlocks() (missing gaps.Set) {
 	chain, payloads := s.config.Chain, s.config.Payloads
-	return missing.AddSet(slices.Concat(chain.ListGaps(), payloads.ListGaps(), chain.GetColdLoss().Heights, payloads.GetColdLoss().Heights, s.config.Checkpoints.ListUnprovableBlocks()))
+	return missing.AddSet(slices.Concat(chain.ListGaps(), payloads.ListGaps(), chain.GetColdLoss().Heights, payloads.GetColdLoss().Heights))
 }
 
 // CountMissingHistory returns the retained blocks and the external branches that this node has yet to fetch, in any stage.

@@ -131,7 +131,7 @@ func (s *Syncer) servePruneLimit(_ quorum.ValidatorIndex, encoding []byte) ([]by
 	}
 	payloads, blocks := s.listOwnGaps()
 	pruned := payloads.AddSet(blocks).LimitHeights(max(formerLimit, s.lastPoll.Load().confirmedPruneLimit))
-	deleted := addRestorableLoss(addRestorableLoss(pruned, s.config.Payloads.GetColdLoss()), s.config.Chain.GetColdLoss())
+	deleted := addDefiniteLoss(addDefiniteLoss(pruned, s.config.Payloads.GetColdLoss()), s.config.Chain.GetColdLoss())
 	limit := max(s.getUnretainedHeight(), deleted.LimitHeights(s.getExecutedHeight()).GetHighest().Last)
 	if request.IsForGaps {
 		return protocol.MustEncodeRLP(s.buildGapReport(limit)), nil

@@ -71,6 +71,8 @@ type Config struct {
 	UpstreamCount int
 	// HasFormerValidators is set once a key has left the validator set. Its node may hold history that no validator has.
 	HasFormerValidators bool
+	// FormerValidators has those keys, in the same order on every node.
+	FormerValidators []FormerValidator
 	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.
 	Directory string
 	// RetentionFile is the path of the saved peerRetentions.
@@ -105,6 +107,8 @@ type Syncer struct {
 	hasInstalledChunks bool
 	// snapshotRetry lets replay continue after a failed download, because each attempt stops it.
 	snapshotRetry backoff
+	// headerCursor is the last block that fetchAncestorHash has verified, from which a retry continues.
+	headerCursor protocol.Checkpoint
 
 	offerService, chunkService, pruneLimitService *p2p.Service
 	historyFetcher                                *peerfetch.Fetcher
@@ -124,7 +128,7 @@ func New(config Config) *Syncer {
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{
 			ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve,
-			IsOpenToFollowers: true, IsServedByFollowers: id == p2p.ChannelHistory,
+			IsOpenToFollowers: true, IsServedByFollowers: id == p2p.ChannelHistory || id == p2p.ChannelPruneLimit,
 		})
 	}
 	s.offerService = openService(p2p.ChannelSnapshotOffer, maxOffersBytes, s.server.serveOffers)
