@@ -7,6 +7,6 @@
 | All validators had stopped pruning and replaced their disks. From the next epoch on, all showed `backfilling`. | They knew only in memory that their missing blocks were pruned, and all forgot it at once. | A node stores that height once every validator has confirmed it. |
 | A network had lost an orphaned branch on `171c36d`. No validator became ready for rules version 3. | Only a pruning node gave up a branch. | A branch is not counted after 40 consecutive failures with every validator connected. The requests continue. |
 
-**Cost.** A lost branch counts again for 40 s after each start and change, or for as long as a validator is then offline. One that only an offline removed node holds, after a forced change, is not shown.
+**Cost.** A lost branch counts for 40 s, until the node [saves the verdict](bug-lost-branch-blocks-replacement.md). One that only an offline removed node holds, after a forced change, is not shown.
 
 **Tests.** `TestBackfillCopiesTheBlocksBelowLostRangesBeforeItIsCurrent` and `TestBranchThatNoValidatorHoldsStopsCountingAsMissing`.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/coldstore"
@@ -21,6 +22,9 @@ import (
 
 // maxRetryInterval bounds the doubling pause after a request for history that no validator answered.
 const maxRetryInterval = 5 * time.Minute
+
+// lossPollInterval is the period at which a node that has given up blocks polls the validators during that pause.
+const lossPollInterval = 5 * time.Second
 
 // backoff schedules the retries of a fetch. Its zero value is due.
 type backoff struct {
@@ -53,6 +57,7 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 		return err
 	}
 	var retry backoff
+	lossPoll := rate.Sometimes{Interval: lossPollInterval}
 	for concurrency.Sleep(ctx, pollInterval) {
 		if s.config.Readiness.CheckCurrent() == nil {
 			if err := s.pruneHistory(); err != nil {
@@ -60,6 +65,13 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 			}
 		}
 		retry.observePeers(s.config.Mesh)
+		if !retry.isDue() {
+			lossPoll.Do(func() {
+				if s.pollRestoredBlocks(ctx) {
+					retry.retryTime = time.Time{}
+				}
+			})
+		}
 		// A new validator may wait for hours to be admitted, which must not lengthen its retry interval.
 		// For a gap that blocks execution, the backoff applies only to the warning.
 		if retry.peerCount == 0 || (!retry.isDue() && !s.needsSkippedPayload()) {
@@ -87,6 +99,16 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// pollRestoredBlocks renews lastPoll if it has lost blocks, and reports whether a peer may hold one of them again.
+func (s *Syncer) pollRestoredBlocks(ctx context.Context) bool {
+	lost := s.listLostBlocks(s.lastPoll.Load().gapReport)
+	if len(lost) == 0 {
+		return false
+	}
+	s.pollPeerPruneLimit(ctx)
+	return len(lost.RemoveSet(s.listLostBlocks(s.lastPoll.Load().gapReport))) > 0
 }
 
 // backfillPreviousEpoch does not wait for the first poll if this node entered the epoch without the last payloads of

@@ -178,3 +178,17 @@ func TestHeadersOfLostBlocksVerifyTheBlocksThatTheStateDoesNotRecord(t *testing.
 		require.Equal(t, protocol.Checkpoint{Height: height, BlockHash: expected.Hash()}, block)
 	}
 }
+
+func TestPollDuringTheBackoffFindsBlocksThatAPeerHoldsAgain(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(20)
+	h.copyPayloads(20)
+	h.deleteSourceRanges(gaps.Set{{First: 1, Last: 10}})
+	h.cluster.Start()
+	s := h.servers[0]
+	s.lastPoll.Store(gapPoll{gapReport: gapReport{Payloads: s.config.Payloads.ListGaps()}, peerCount: len(h.servers)})
+	require.True(t, s.pollRestoredBlocks(t.Context()))
+	blockCount, _ := s.CountMissingHistory()
+	require.EqualValues(t, 10, blockCount)
+}

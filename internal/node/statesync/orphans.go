@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -31,6 +33,8 @@ type orphanBackfill struct {
 	retry                backoff
 	// failureCounts is keyed by the local height of a reorg. The requests for a lost branch continue.
 	failureCounts map[protocol.Height]int
+	// savedLostHeights is the content of Config.LostBranchFile.
+	savedLostHeights []protocol.Height
 	// incomplete has those of the first listedCount reorgs whose bodies may be missing.
 	incomplete    []system.Reorg
 	listedCount   uint64
@@ -88,6 +92,7 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		}
 		slices.Reverse(incomplete)
 		b.incomplete = incomplete
+		b.saveLostBranches()
 		b.publishCompleteCount()
 		if len(incomplete) > 0 && b.retry.isDue() && ctx.Err() == nil {
 			b.retry.recordFailure()
@@ -102,6 +107,34 @@ func (b *orphanBackfill) dropPrunedReorgs() {
 	limit := b.getPruneLimit()
 	b.incomplete = slices.DeleteFunc(b.incomplete, func(reorg system.Reorg) bool { return reorg.LocalHeight <= limit })
 	b.publishCompleteCount()
+}
+
+// loadLostBranches restores the verdicts of earlier runs and epochs, which cannot be repeated while a validator is offline.
+func (b *orphanBackfill) loadLostBranches() {
+	if err := configfile.ReadJSON(b.config.LostBranchFile, &b.savedLostHeights); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		b.config.Logger.Warn("ignoring the saved list of lost branches", "error", err)
+		b.savedLostHeights = nil
+	}
+	for _, height := range b.savedLostHeights {
+		b.failureCounts[height] = exhaustiveAttemptCount
+	}
+}
+
+func (b *orphanBackfill) saveLostBranches() {
+	var heights []protocol.Height
+	for _, reorg := range b.incomplete {
+		if b.failureCounts[reorg.LocalHeight] >= exhaustiveAttemptCount {
+			heights = append(heights, reorg.LocalHeight)
+		}
+	}
+	if slices.Equal(heights, b.savedLostHeights) {
+		return
+	}
+	if err := configfile.WriteJSON(b.config.LostBranchFile, heights, 0o644); err != nil {
+		b.config.Logger.Warn("cannot save the list of lost branches", "error", err)
+		return
+	}
+	b.savedLostHeights = heights
 }
 
 func (b *orphanBackfill) isLossUnconfirmed(reorg system.Reorg) bool {

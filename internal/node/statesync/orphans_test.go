@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 )
 
 // completeOrphanBackfill runs that of a current validator with one incomplete reorg, whose retry is not due, until it is complete.
@@ -49,4 +50,8 @@ func TestBranchThatNoValidatorHoldsStopsCountingAsMissing(t *testing.T) {
 	h.cluster.Start()
 	require.Eventually(t, func() bool { return len(h.servers[0].config.Mesh.ListConnectedPeers()) == len(h.servers) }, waitTimeout, 20*time.Millisecond)
 	completeOrphanBackfill(h, system.Reorg{LocalHeight: 1, OldPinHeight: 1, OldPinHash: chainhash.Hash{1}}, len(h.servers))
+
+	restarted := h.servers[0].config
+	restarted.Mesh = p2ptest.NewCluster(t, h.source.Fixture).Meshes[0]
+	require.Equal(t, exhaustiveAttemptCount, New(restarted).orphans.failureCounts[1])
 }

@@ -73,6 +73,8 @@ type Config struct {
 	HasFormerValidators bool
 	// FormerValidators has those keys, in the same order on every node.
 	FormerValidators []FormerValidator
+	// LostBranchFile holds the local heights of the reorgs whose branches no validator has.
+	LostBranchFile string
 	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.
 	Directory string
 	// RetentionFile is the path of the saved peerRetentions.
@@ -137,6 +139,7 @@ func New(config Config) *Syncer {
 	history := openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory)
 	s.historyFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, history)
 	s.loadPeerRetentions()
+	s.orphans.loadLostBranches()
 	return s
 }
 
