@@ -47,9 +47,13 @@ func (t *Tracker) ListUnprovableBlocks() gaps.Set {
 	unscanned := gaps.Range{First: current.scannedHeight + 1, Last: getSpan(t.certified.Load().Height).First - 1}
 	unprovable := current.uncovered.AddRange(unscanned)
 	for _, stored := range t.listRangesBelowGaps() {
-		tail, isKnown := current.tails[stored.Last]
-		if !isKnown {
-			tail = gaps.Range{First: stored.Last, Last: stored.Last}
+		// The published tail shrinks only once its certificate is durable, but omits the blocks that were backfilled since.
+		if published, isKnown := current.tails[stored.Last]; isKnown {
+			unprovable = unprovable.AddRange(published)
+		}
+		tail, err := t.findTail(stored)
+		if err != nil {
+			tail = stored // coverTails repeats the read, and returns its error.
 		}
 		unprovable = unprovable.AddRange(tail)
 	}

@@ -23,6 +23,7 @@ func TestCertificatesBelowALostRangeAreCopied(t *testing.T) {
 	// Only the joiner holds the blocks below lost, so none can be signed again.
 	joiner := validators[3]
 	joiner.missing.Store(gaps.Set{lost})
+	require.Equal(t, gaps.Set{{First: 1, Last: lost.First - 1}}, joiner.ListUnprovableBlocks(), "no certificate is copied yet")
 	for _, v := range validators[:3] {
 		v.missing.Store(gaps.Set{{First: certifiedHeight + 1, Last: lost.Last}})
 	}
