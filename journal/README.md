@@ -99,6 +99,12 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
 - [History that no validator had blocked every network change](bug-lost-history-blocks-changes.md)
+- [One flipped bit in a cold file made all nodes give up its intact records](bug-cold-damage-hides-intact-records.md)
+- [A successor called history lost that the replaced validator held](bug-former-holder-history-called-lost.md)
+- [A validator called history lost that was in its own cold directory](bug-surviving-cold-files-ignored.md)
+- [A network whose validators were all restored by the runbook did not resume](bug-restore-of-all-validators-halts.md)
+- [A node kept calling blocks lost after a peer had restored them](bug-restored-history-stays-lost.md)
+- [With a lost orphaned branch, one restart prevented the replacement of a dead validator](bug-lost-branch-blocks-replacement.md)
 - [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
 - [Sustained lies missed the bounds on latency](bug-lying-leaders-miss-bounds.md)

@@ -9,7 +9,7 @@
 | `pinchain network` asked for a holder only if a validator reported missing blocks, which an unreachable one does not. | It also probes the departing validators. If one retains more than every ready one, each validator that may retain more must be ready. |
 | Only validators reported gaps, so backfill never resumed below a former validator's gap. | Former validators that are connected report theirs. |
 | Everything that the current validators had pruned counted as lost. | Validators keep and pass on the retention of former keys. An offline one counts as holding the blocks that it retains, up to the end of its last epoch. |
-| Until the next search for certificates, only the last block below a gap counted as unprovable, so the stage could be `current` before its certificate was copied. The new test showed that under load. | The status reads the last certificate below each gap from the store. |
+| Until the next search for certificates, only the last block below a gap counted as unprovable, so the stage could be `current` before its certificate was copied. That is the likely cause of one failure of the new test under load. | The status reads the last certificate below each gap from the store. |
 
 A key whose address another key took over does not count while it is offline. Otherwise each replacement of a leaked key would leave a holder that never returns.
 Neither does a key whose retention fewer than f+1 validators know, because every pruning network that had removed a validator before its upgrade would wait for it.
