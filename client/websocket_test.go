@@ -90,6 +90,11 @@ func (c lateWriteConn) Write(data []byte) (int, error) {
 }
 
 func TestCallEndsIfItsConnectionFailsBeforeItsWriteReturns(t *testing.T) {
+	t.Run("single call", func(t *testing.T) { checkFailureDuringWrite(t, false) })
+	t.Run("concurrent call", func(t *testing.T) { checkFailureDuringWrite(t, true) })
+}
+
+func checkFailureDuringWrite(t *testing.T, hasConcurrentCall bool) {
 	synctest.Test(t, func(t *testing.T) {
 		isDelayed, release, dialCount := new(atomic.Bool), make(chan struct{}), 0
 		connection, err := dialRelay(t.Context(), func() (net.Conn, net.Conn) {
@@ -97,7 +102,11 @@ func TestCallEndsIfItsConnectionFailsBeforeItsWriteReturns(t *testing.T) {
 			return lateWriteConn{clientEnd, isDelayed, release}, relayEnd
 		}, func(context.Context) (*websocket.Conn, error) {
 			dialCount++
+			readsConcurrentCall := hasConcurrentCall && dialCount == 1
 			return dialPipe(t, func(connection *websocket.Conn) {
+				if readsConcurrentCall {
+					_, _, _ = connection.ReadMessage()
+				}
 				_, request, _ := connection.ReadMessage()
 				assert.Contains(t, string(request), "eth_blockNumber")
 			}), nil
@@ -106,6 +115,15 @@ func TestCallEndsIfItsConnectionFailsBeforeItsWriteReturns(t *testing.T) {
 		defer connection.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
+		if hasConcurrentCall {
+			result := make(chan error, 1)
+			go func() { result <- connection.CallContext(ctx, nil, "eth_chainId") }()
+			synctest.Wait()
+			defer func() {
+				assert.True(t, IsRetryable(<-result))
+				assert.NoError(t, ctx.Err())
+			}()
+		}
 		isDelayed.Store(true)
 		time.AfterFunc(5*time.Second, func() { close(release) })
 		for index := range 2 {

@@ -82,6 +82,10 @@ var verbsOfNewestKey = []string{"address", "find", "keys", "reconcile"}
 func (s *lendSession) newVerb(usage, summary string, action lendAction) *cobra.Command {
 	return s.newConnectedVerb(usage, summary, func(ctx context.Context, args []string) error {
 		err := s.loadDeployment(ctx)
+		// A transaction verifies the deployment itself, and the other queries use no key.
+		if errors.Is(err, lend.ErrDeploymentDisputed) && !slices.Contains(verbsOfNewestKey, s.command.Name()) {
+			err = nil
+		}
 		if err != nil && (!errors.Is(err, lend.ErrRecordOutdated) || slices.Contains(verbsOfNewestKey, s.command.Name())) {
 			return err
 		}

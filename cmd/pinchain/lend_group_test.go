@@ -188,6 +188,33 @@ func TestFirstNodeCannotHideAKeyRotation(t *testing.T) {
 	require.ErrorIs(t, liar.executeCommand("migrate"), lend.ErrRecordOutdated)
 }
 
+type slowCaller struct {
+	lend.Node
+	delay time.Duration
+}
+
+func (n slowCaller) CallContract(ctx context.Context, message ethereum.CallMsg, number *big.Int) ([]byte, error) {
+	time.Sleep(n.delay)
+	return n.Node.CallContract(ctx, message, number)
+}
+
+func TestFastestNodeCannotChooseTheCustodianKey(t *testing.T) {
+	const keyWordIndex = 2
+	f := newLendFixture(t)
+	expected, err := lend.LoadDeployment(f.directory.LendPath())
+	require.NoError(t, err)
+	liar := lyingNode{lendFixture: f, viewName: "getCustodianKey", wordIndex: keyWordIndex}
+	require.ErrorIs(t, f.executeBesideOneHonestNode(liar, "address --contract "+expected.Lend.Hex()), lend.ErrDeploymentDisputed)
+	require.NoError(t, f.executeBesideOneHonestNode(liar, "pause --contract "+expected.Lend.Hex()))
+
+	honest := serializedNode{f, new(sync.Mutex)}
+	slow := slowCaller{honest, 300 * time.Millisecond}
+	group := lend.NewNodeGroup(slowCaller{honest, 10 * time.Millisecond}, slow, slow, serializedNode{liar, honest.mutex})
+	actual, err := lend.FetchDeployment(t.Context(), group, expected.Lend)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
 type unreachableNode struct{ lend.Node }
 
 func (unreachableNode) CallContract(context.Context, ethereum.CallMsg, *big.Int) ([]byte, error) {

@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/big"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
@@ -172,17 +171,25 @@ func Deploy(ctx context.Context, node Node, operatorKey *ecdsa.PrivateKey, param
 	return deployment, nil
 }
 
-// FetchDeployment asks node to describe the deployment at contract. It returns the most frequent answer, which is not verified.
+// ErrDeploymentDisputed means that the nodes describe a deployment differently, and that liars could have given each answer.
+var ErrDeploymentDisputed = errors.New("the nodes disagree on the contract's token or custodian keys: add an --rpc node, or use the operator's deployment record")
+
+// FetchDeployment asks node to describe the deployment at contract, until more nodes agree than may lie. It returns the
+// most frequent answer, which is not verified, also with ErrDeploymentDisputed.
 func FetchDeployment(ctx context.Context, node Node, contract common.Address) (Deployment, error) {
-	answers, err := pollNodes(ctx, node, func(ctx context.Context, node Node) (Deployment, error) { return readDeployment(ctx, node, contract) })
-	if err != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p := newNodePoll(node, func(ctx context.Context, node Node) (Deployment, error) { return readDeployment(ctx, node, contract) })
+	p.isEqual = func(a, b Deployment) bool { return reflect.DeepEqual(a, b) }
+	p.waitForReplies(ctx, false)
+	if err := p.getError(); err != nil {
 		return Deployment{}, err
 	}
-	countByText := make(map[string]int)
-	for _, answer := range answers {
-		countByText[fmt.Sprint(answer)]++
+	deployment, count := p.findMostConfirmedResult()
+	if !p.hasHonestResult() && count < len(p.results) {
+		return deployment, ErrDeploymentDisputed
 	}
-	return slices.MaxFunc(answers, func(a, b Deployment) int { return countByText[fmt.Sprint(a)] - countByText[fmt.Sprint(b)] }), nil
+	return deployment, nil
 }
 
 func readDeployment(ctx context.Context, node Node, contract common.Address) (Deployment, error) {

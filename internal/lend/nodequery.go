@@ -40,6 +40,8 @@ type nodePoll[Result any] struct {
 	replies      chan nodeReply[Result]
 	firstIndex   int
 	requestCount int
+	// isEqual, if set, makes only equal results confirm each other.
+	isEqual func(a, b Result) bool
 
 	results []Result
 	// A refusal is an answer, such as a revert. A failure means that the node could not answer.
@@ -82,8 +84,20 @@ func (p *nodePoll[Result]) isComplete() bool {
 	return len(p.results)+len(p.refusals)+len(p.failures) == len(p.group.members)
 }
 
+// findMostConfirmedResult also returns the number of nodes that gave the result.
+func (p *nodePoll[Result]) findMostConfirmedResult() (selected Result, maxCount int) {
+	for _, result := range p.results {
+		confirming := slices.DeleteFunc(slices.Clone(p.results), func(other Result) bool { return p.isEqual != nil && !p.isEqual(result, other) })
+		if len(confirming) > maxCount {
+			selected, maxCount = result, len(confirming)
+		}
+	}
+	return selected, maxCount
+}
+
 func (p *nodePoll[Result]) hasHonestResult() bool {
-	return len(p.results) > p.group.countToleratedLiars()
+	_, count := p.findMostConfirmedResult()
+	return count > p.group.countToleratedLiars()
 }
 
 func (p *nodePoll[Result]) hasHonestRefusal() bool {

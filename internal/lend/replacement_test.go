@@ -124,3 +124,30 @@ func TestOnlyAReceiptProvesThatAViewIsMissing(t *testing.T) {
 	_, err = lend.NewClient(liar, f.deployment, f.Accounts[0].Key).NewVerifiedReader().GetCredit(t.Context(), external.OutputID{1})
 	require.Error(t, err)
 }
+
+func TestClaimOfAMigratedVersionRestoresItsUnminedSuccessor(t *testing.T) {
+	for name, isReleased := range map[string]bool{"credited replacement": false, "released replacement": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			first, second := f.creditSurplus()
+			f.addKey()
+			migration := f.migrateDeposit(first, 1)
+			f.requireRevert("AlreadyCredited")(f.claimDeposit(f.thirdParty, first.getOutpoint(1)))
+			f.reorganizeChain(first.parent, second.MsgTx)
+			f.requireReplacement(0, second.getOutpoint(1), migration.getID(0))
+			expectedState, expectedCollateral := lend.DepositCredited, uint64(0.125*coin-migrationFee)
+			if isReleased {
+				f.requireSuccess(f.borrower.RequestRelease(t.Context(), second.getID(1), payeeScript))
+				expectedState, expectedCollateral = lend.DepositReleased, 0
+			}
+			f.reorganizeChain(first.parent, first.MsgTx)
+			f.requireReplacement(0, first.getOutpoint(1), second.getID(1))
+			f.requireState(expectedState, migration.getOutpoint(0))
+			require.Equal(t, expectedCollateral, f.getPosition().Collateral)
+
+			f.MineBlocks(lend.MinConfirmations, migration.MsgTx)
+			f.requireRevert("AlreadyCredited")(f.thirdParty.ClaimDeposit(t.Context(), f.borrower.Address(), 1, migration.getOutpoint(0)))
+			require.Equal(t, expectedCollateral, f.getPosition().Collateral)
+		})
+	}
+}

@@ -47,7 +47,7 @@ abstract contract LendDeposits is LendAccounts {
         (bytes32 outputId, uint64 value, bytes32 replacedId) = _recordClaim(account, keyVersion, txid, vout, minValue);
         if (replacedId != 0) {
             _creditedOutputIds[_shareIds[outputId]] = outputId;
-            emit DepositReplaced(account, outputId, replacedId, txid, vout, value);
+            emit DepositReplaced(account, outputId, replacedId, _getTxid(outputId), uint32(uint256(outputId)), value);
             (DepositState state, uint256 index) = _locateDeposit(replacedId);
             if (state > DepositState.EVICTED) return _copyPayout(account, replacedId, outputId);
             if (state != DepositState.EVICTED) _evictDeposit(account, index);
@@ -114,6 +114,7 @@ abstract contract LendDeposits is LendAccounts {
 
     /// @dev Records a claimable output of at least `minValue` as a deposit that is in no position.
     /// `replacedId` is the conflicting output that has the credit of its share, or 0.
+    /// For a migrated output, `outputId` and `value` are those of its last successor, which takes the credit.
     function _recordClaim(
         address account,
         uint8 keyVersion,
@@ -126,13 +127,16 @@ abstract contract LendDeposits is LendAccounts {
         require(output.status != IExternalChain.Status.ABSENT, OutputNotFound(txid, vout));
         (outputId, value) = (output.outputId, output.value);
         bytes32 shareId = _shareIds[outputId];
-        if (shareId != 0 && _creditedOutputIds[shareId] != outputId && _payouts[outputId].depositState == DepositState.NONE) {
+        bytes32 lastId = outputId;
+        while (_successorIds[lastId] != 0) lastId = _successorIds[lastId];
+        if (shareId != 0 && _creditedOutputIds[shareId] != lastId && _payouts[lastId].depositState == DepositState.NONE) {
             replacedId = _creditedOutputIds[shareId];
             // An output that was itself replaced is recorded again, with the same values.
             delete _deposits[outputId].account;
         }
         _recordDeposit(outputId, txid, account, SafeCast.toUint56(value), keyVersion);
         _requireClaimable(output, account, keyVersion, minValue, replacedId != 0);
+        (outputId, value) = (lastId, _deposits[lastId].value);
     }
 
     /// @dev Makes `outputId` the credited output of its share, if it has one. Only a claim takes that from another output.

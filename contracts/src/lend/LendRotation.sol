@@ -42,7 +42,9 @@ abstract contract LendRotation is LendPayouts {
         _payouts[outputId].migrationFee = feeValue;
         _createPayout(outputId, DepositState.MIGRATED, script, 0);
         bytes32 shareId = _shareIds[outputId];
-        if (shareId != 0) (_shareIds[successorId], _creditedOutputIds[shareId]) = (shareId, successorId);
+        if (shareId == 0) return;
+        _successorIds[outputId] = successorId;
+        (_shareIds[successorId], _creditedOutputIds[shareId]) = (shareId, successorId);
     }
 
     function isKeyRetired(uint8 keyVersion) external view returns (bool) {

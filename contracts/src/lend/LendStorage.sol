@@ -97,4 +97,6 @@ abstract contract LendStorage {
     mapping(bytes32 outputId => bytes32 shareId) internal _shareIds;
     /// @dev The output that holds the single credit of a share; 0 before the first claim.
     mapping(bytes32 shareId => bytes32 outputId) internal _creditedOutputIds;
+    /// @dev The inverse of `_predecessorIds`, only for the outputs of a share.
+    mapping(bytes32 outputId => bytes32) internal _successorIds;
 }
