@@ -68,6 +68,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
 - [`lend claim --wait` succeeded without a credit](bug-lend-claim-false-success.md)
+- [The fastest node chose the address of `lend address --contract`](bug-lend-fastest-node-chooses-address.md)
+- [No call restored a migrated version of a payment](bug-lend-migrated-version-unclaimable.md)
 - [`lend claim --wait` reported a replaced version as credited](bug-lend-claim-replaced-version.md)
 - [An estimate of 0 gas failed `lend claim --wait`](bug-lend-zero-estimate.md)
 - [The custodian sent the replaced version of a payment again](bug-custodian-resends-replaced-version.md)
