@@ -10,6 +10,9 @@ By calculation, each of 150 validators would then get 745 handshakes a second, a
 **Fix.** The divisor is at least f+1, which bounds that at 30 a second. This changes nothing for 4 validators, whose 56 or more connections a second were too many only for the proxy.
 A copy of the proxy that keeps Python's global lock while it looks for the dialer let the same change pass.
 
+**Still open.** With the original proxy, one script passed 1 of 5 runs, and the other none of 4, of which two were stopped early. Each also failed on a quiet machine. Starting at most one offer to an address in 0.5 s did not help, and was not kept.
+We have not shown that the offers alone cause this.
+
 **Cost.** If fewer than f+1 current validators run, a restored one gets proportionally fewer offers. It still asks eight addresses itself.
 
 **Test.** `TestUnconnectedValidatorOffersToASample`. No run with many validators has shown the flood.
