@@ -28,13 +28,16 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The programs needed a processor with ADX](bug-binary-needs-adx.md)
 - [An accepted change stopped blocks until a validator had caught up](bug-boundary-waits-for-catch-up.md)
 - [A returning validator with little memory never caught up](bug-catch-up-with-little-memory.md)
+- [One flipped bit in a cold file made all nodes give up its intact records](bug-cold-damage-hides-intact-records.md)
 - [`eth_getLogs` over cold history timed out at 2,000 blocks](bug-cold-log-scan-times-out.md)
 - [The dashboard and a follower waited too long for confirmed reads](bug-confirmed-reads-wait-too-long.md)
 - [A conflicting anchor in a deep reorg was not recorded](bug-conflict-in-deep-reorg.md)
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
+- [Open: a leader's costly payloads sometimes cause refusals](bug-costly-leader-causes-refusals.md)
 - [A costly leader stopped receipts for 10 to 17 s on slow machines](bug-costly-leader-stops-receipts.md)
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
 - [One lying node filled the custodian's log](bug-custodian-log-flood.md)
+- [The custodian sent the replaced version of a payment again](bug-custodian-resends-replaced-version.md)
 - [One flipped bit in a log record's length lost up to 32 KiB of records](bug-damaged-chunk-length.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)
 - [The dashboard and `pinchain status` showed wrong heights, badges and texts](bug-dashboard-wrong-values.md)
@@ -52,6 +55,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A follower with a slow clock refused a transaction on the state of a lagging upstream](bug-follower-refuses-on-old-state.md)
 - [A few megabytes of transactions made a follower refuse all requests](bug-follower-relay-burst.md)
 - [A follower ignored its healthy upstream validators](bug-follower-upstreams.md)
+- [A successor called history lost that the replaced validator held](bug-former-holder-history-called-lost.md)
 - [The fourth Byzantine leader in a row could censor](bug-fourth-leader-censors.md)
 - [A node served old state after a pause in which both clocks stopped](bug-frozen-clocks-keep-lease.md)
 - [Full blocks did not count as full with a low gas limit or a long interval](bug-full-blocks-not-recognized.md)
@@ -68,15 +72,11 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
 - [`lend claim --wait` succeeded without a credit](bug-lend-claim-false-success.md)
-- [The fastest node chose the address of `lend address --contract`](bug-lend-fastest-node-chooses-address.md)
-- [No call restored a migrated version of a payment](bug-lend-migrated-version-unclaimable.md)
 - [`lend claim --wait` reported a replaced version as credited](bug-lend-claim-replaced-version.md)
-- [An estimate of 0 gas failed `lend claim --wait`](bug-lend-zero-estimate.md)
-- [The custodian sent the replaced version of a payment again](bug-custodian-resends-replaced-version.md)
-- [A seizure whose copy was paid blocked `retire-custodian-key`](bug-lend-retire-copied-payout.md)
 - [`lend configure` signed parameters from one node](bug-lend-configure-node-values.md)
 - [An eviction hid collateral from liquidators](bug-lend-eviction-hides-collateral.md)
 - [One false quote stopped the custodian, and one liar of two nodes stopped every command](bug-lend-false-quote.md)
+- [The fastest node chose the address of `lend address --contract`](bug-lend-fastest-node-chooses-address.md)
 - [`lend find TXID` omitted an old output above index 255](bug-lend-find-high-index.md)
 - [One lying node defeated commands beside honest nodes](bug-lend-first-node-defeats-command.md)
 - [`lend` commands hung beside one dead node of two](bug-lend-hangs-beside-dead-node.md)
@@ -85,6 +85,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [One lying node hid a key rotation](bug-lend-liar-hides-rotation.md)
 - [A borrower was liquidated while claims were refused](bug-lend-liquidation-stale-pin.md)
 - [A second rotation made the loan book unreadable](bug-lend-loan-book-gas.md)
+- [No call restored a migrated version of a payment](bug-lend-migrated-version-unclaimable.md)
 - [`pinchain lend` failed with its first node](bug-lend-no-failover.md)
 - [A new custodian key stopped every holder of the old record](bug-lend-outdated-record.md)
 - [A paid payout reads UNPAYABLE](bug-lend-paid-reads-unpayable.md)
@@ -92,21 +93,18 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A command reported the receipt of an earlier one](bug-lend-previous-receipt.md)
 - [The price fell by a factor of 8 in a minute](bug-lend-price-bound.md)
 - [A node chose the deposit that a release paid out](bug-lend-release-wrong-deposit.md)
+- [A seizure whose copy was paid blocked `retire-custodian-key`](bug-lend-retire-copied-payout.md)
 - [Retiring a key stranded a surplus below the minimum deposit](bug-lend-retire-small-surplus.md)
 - [Retiring a key stranded a surplus](bug-lend-retire-strands-surplus.md)
 - [Small amounts that nothing returned](bug-lend-small-amounts.md)
 - [A node removed a borrower from the loan book during an upgrade](bug-lend-upgrade-omits-borrower.md)
 - [`lend wait-payout` never ended beside one dead node of two](bug-lend-wait-payout-never-ends.md)
 - [A witness version 1 address was paid as version 0](bug-lend-witness-version.md)
+- [An estimate of 0 gas failed `lend claim --wait`](bug-lend-zero-estimate.md)
 - [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
-- [History that no validator had blocked every network change](bug-lost-history-blocks-changes.md)
-- [One flipped bit in a cold file made all nodes give up its intact records](bug-cold-damage-hides-intact-records.md)
-- [A successor called history lost that the replaced validator held](bug-former-holder-history-called-lost.md)
-- [A validator called history lost that was in its own cold directory](bug-surviving-cold-files-ignored.md)
-- [A network whose validators were all restored by the runbook did not resume](bug-restore-of-all-validators-halts.md)
-- [A node kept calling blocks lost after a peer had restored them](bug-restored-history-stays-lost.md)
 - [With a lost orphaned branch, one restart prevented the replacement of a dead validator](bug-lost-branch-blocks-replacement.md)
+- [History that no validator had blocked every network change](bug-lost-history-blocks-changes.md)
 - [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
 - [Sustained lies missed the bounds on latency](bug-lying-leaders-miss-bounds.md)
@@ -146,6 +144,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A restart made a validator forget that its disk had been empty](bug-restart-forgets-data-loss.md)
 - [A restart disconnected the admitted joiners](bug-restart-forgets-joiners.md)
 - [A node that restarted in a long split refused all requests](bug-restart-in-long-split.md)
+- [A network whose validators were all restored by the runbook did not resume](bug-restore-of-all-validators-halts.md)
+- [A node kept calling blocks lost after a peer had restored them](bug-restored-history-stays-lost.md)
 - [A restored genesis validator ran epoch 0 again](bug-restored-quorum-second-history.md)
 - [Resubmitting one executed transaction took all cores of a node](bug-resubmission-flood.md)
 - [A resumed devnet could not reach a validator whose key had been replaced](bug-resumed-devnet-loses-replaced-validator.md)
@@ -173,6 +173,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A transaction whose work was below its gas failed as out of gas](bug-surcharge-depends-on-order.md)
 - [A surplus was credited twice after a deep reorg](bug-surplus-credited-twice.md)
 - [One lying node sent a surplus to a retired key](bug-surplus-to-retired-key.md)
+- [A validator called history lost that was in its own cold directory](bug-surviving-cold-files-ignored.md)
 - [A node that reported a timeout at once kept a sender for ever](bug-timeout-reply-captures-sender.md)
 - [A syncing node suggested a tip](bug-tip-while-syncing.md)
 - [A trace ran for minutes](bug-trace-ignores-timeout.md)

@@ -14,3 +14,18 @@ In the first pair the VM waited 3.0 and 1.0 s for its host's CPUs, in the others
 
 The ranges overlap in every row, so these runs show no cost. They are too short to reach block 8,191, from which rules version 3 stores one more slot in each block.
 Costs in disk space and availability are in the file of each bug.
+
+## At 1c5a0d1
+
+The same method. The VM waited 0.4 to 1.8 s for its host's CPUs, and 4.5 s in the second run of `1c5a0d1`.
+
+| Load | Commit | p50, ms | p99, ms | Cores for each validator |
+|---|---|---|---|---|
+| 3,000 tx/s with queries | `171c36d` | 107, 100, 102 | 174, 154, 157 | 1.57, 1.41, 1.38 |
+| | `1c5a0d1` | 103, 101, 98 | 160, 156, 156 | 1.45, 1.43, 1.29 |
+| 7,000 tx/s with queries | `171c36d` | 169, 153, 164 | 304, 248, 274 | 2.79, 2.68, 2.72 |
+| | `1c5a0d1` | 167, 159, 157 | 269, 249, 252 | 2.76, 2.68, 2.59 |
+| 12,000 tx/s with few queries | `171c36d` | 171, 172, 177 | 260, 261, 271 | 2.65, 2.75, 2.57 |
+| | `1c5a0d1` | 189, 192, 173 | 300, 309, 265 | 2.92, 2.92, 2.65 |
+
+At 12,000 tx/s the median p99 rose by 15%, and the CPU time by 10%, although the ranges overlap. The other loads show no cost.
