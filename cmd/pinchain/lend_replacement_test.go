@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -61,10 +62,13 @@ func TestPaymentOfOneCopySettlesASeizure(t *testing.T) {
 			f.requireOutput("claim "+second.TxID()+":0", "DepositSeized")
 			f.addKey()
 			versions := []*wire.MsgTx{first, second}
+			f.MineBranch(fork, int(f.Pin.Ref.Height-fork.Ref.Height)+1)
+			f.requireUnpaidPayoutCount(2) // the release, and one of the copies
 			f.reorganizeChain(fork, versions[paidIndex])
 			orphanedOutput := versions[1-paidIndex].TxID() + ":0"
 			_, err := f.runCommand("wait-payout --timeout 200ms " + orphanedOutput)
 			require.Error(t, err)
+			f.requireUnpaidPayoutCount(1)
 
 			payment := f.registerPayment(externaltest.GetOutpoint(versions[paidIndex], 0), 350)
 			f.MineBlocks(lend.MinConfirmations, payment)
@@ -73,8 +77,28 @@ func TestPaymentOfOneCopySettlesASeizure(t *testing.T) {
 			f.requireOutput("claim --key-version 0 "+payment.TxID()+":1", "DepositCredited")
 			f.requireOutput("retire-custodian-key 0", "KeyRetirementUpdated")
 			f.requireOutput("wait-payout --timeout 20s "+orphanedOutput, "is paid")
+			f.requireUnpaidPayoutCount(0)
 		})
 	}
+}
+
+// requireUnpaidPayoutCount checks the row of key version 0 in the output of `lend keys`.
+func (f *lendFixture) requireUnpaidPayoutCount(expected int) {
+	f.t.Helper()
+	require.Regexp(f.t, fmt.Sprintf(`PUBLIC KEY 0 \w+ \d+ \S+ coin %d `, expected), f.requireOutput("keys", "UNPAID PAYOUTS"))
+}
+
+func TestMigrationOfAReplacedVersionIsNoUnpaidPayout(t *testing.T) {
+	f := newLendFixture(t)
+	first, second, fork := f.creditFirstVersion()
+	f.addKey()
+	f.requireOutput("migrate "+first.TxID()+":0", "DepositMigrated")
+	f.reorganizeChain(fork, second)
+	f.requireUnpaidPayoutCount(1)
+	f.requireOutput("claim --key-version 0 "+second.TxID()+":0", "DepositReplaced")
+	f.requireUnpaidPayoutCount(0)
+	f.reorganizeChain(fork, first)
+	f.requireUnpaidPayoutCount(1)
 }
 
 // claimRefuser answers the estimate of every call of a contract with AlreadyCredited. It lets views be recorded.

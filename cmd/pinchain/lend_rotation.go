@@ -107,7 +107,7 @@ func (s *lendSession) selectMigrations(ctx context.Context, args []string) (depo
 
 // printKeys shows what still needs each key: the deposits in positions, and the payouts that are not paid.
 func (s *lendSession) printKeys(ctx context.Context, _ []string) error {
-	depositCounts, payoutCounts, values := make(map[uint8]int), make(map[uint8]int), make(map[uint8]uint64)
+	depositCounts, values := make(map[uint8]int), make(map[uint8]uint64)
 	if err := s.visitPositions(ctx, func(position lend.Position) {
 		for _, deposit := range position.Deposits {
 			depositCounts[deposit.KeyVersion]++
@@ -120,10 +120,9 @@ func (s *lendSession) printKeys(ctx context.Context, _ []string) error {
 	if err != nil {
 		return err
 	}
-	for _, payout := range payouts {
-		if lend.PayoutStatus(payout.Status) != lend.PayoutPaid {
-			payoutCounts[payout.Deposit.KeyVersion]++
-		}
+	payoutCounts, err := s.reader.CountUnpaidPayouts(ctx, payouts)
+	if err != nil {
+		return err
 	}
 	table := newTable(s.command)
 	fmt.Fprintln(table, "VERSION\tRETIRED\tDEPOSITS\tVALUE\tUNPAID PAYOUTS\tPUBLIC KEY")

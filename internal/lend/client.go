@@ -116,24 +116,26 @@ func (c *Client) Liquidate(ctx context.Context, id external.OutputID, maxRepayme
 	return c.sendWithAllowance(ctx, maxRepayment, lendBinding.PackLiquidate(id, maxRepayment, payeeScript))
 }
 
-// RegisterPayments tells the contract the txids of payments of releases and seizures, so that it credits only one version
-// of each. It does nothing if a verified receipt shows a contract below version 3.
-func (c *Client) RegisterPayments(ctx context.Context, payments ...*wire.MsgTx) error {
-	versions := make([]contracts.PaymentVersion, len(payments))
-	for index, payment := range payments {
-		versions[index] = contracts.PaymentVersion{OutputId: external.NewOutputID(payment.TxIn[0].PreviousOutPoint), FirstOutputValue: uint64(payment.TxOut[0].Value)}
-		if len(payment.TxOut) > 1 {
-			versions[index].SecondOutputValue = uint64(payment.TxOut[1].Value)
-		}
+// GetPaymentVersion returns the values that determine the txid of payment, which has an input and an output.
+func GetPaymentVersion(payment *wire.MsgTx) contracts.PaymentVersion {
+	version := contracts.PaymentVersion{OutputId: external.NewOutputID(payment.TxIn[0].PreviousOutPoint), FirstOutputValue: uint64(payment.TxOut[0].Value)}
+	if len(payment.TxOut) > 1 {
+		version.SecondOutputValue = uint64(payment.TxOut[1].Value)
 	}
+	return version
+}
+
+// RegisterPayments tells the contract the txids of payments of releases and seizures, so that it credits only one version
+// of each. It returns false and no error if a verified receipt shows a contract below PaymentRegistrationVersion.
+func (c *Client) RegisterPayments(ctx context.Context, versions ...contracts.PaymentVersion) (isRegistered bool, _ error) {
 	_, err := c.sendToLend(ctx, lendBinding.PackRegisterPayments(versions))
 	if IsRevert(err, "") {
 		// An empty list writes nothing, so this static call fails only if the function is missing.
 		if _, _, probeErr := c.sender.recordCall(ctx, c.Deployment.Lend, lendBinding.PackRegisterPayments(nil)); IsVerifiedRevert(probeErr, "") {
-			return nil
+			return false, nil
 		}
 	}
-	return err
+	return err == nil, err
 }
 
 // RefreshPayout records the external block that contains a payout's output after a reorg.

@@ -73,6 +73,15 @@ func (r *Reader) GetPayout(ctx context.Context, id external.OutputID) (contracts
 	return readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetPayout(id), lendBinding.UnpackGetPayout)
 }
 
+// GetPayoutCount returns the length of the list of payouts.
+func (r *Reader) GetPayoutCount(ctx context.Context) (uint64, error) {
+	count, err := readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetPayoutCount(), lendBinding.UnpackGetPayoutCount)
+	if err != nil {
+		return 0, err
+	}
+	return count.Uint64(), nil
+}
+
 // PollPayout asks all nodes for the effective payout of outpoint, and returns the answer with the most frequent status. A tie
 // favors PAID, so a node can neither hide a payment nor outvote the others; the result still needs a confirmation.
 func (r *Reader) PollPayout(ctx context.Context, outpoint wire.OutPoint) (contracts.PayoutView, error) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/node/external"
 )
@@ -58,4 +60,51 @@ func (r *Reader) GetEffectivePayout(ctx context.Context, id external.OutputID) (
 		}
 	})
 	return payout, errors.Join(err, listErr)
+}
+
+// CountUnpaidPayouts counts, by key version, those of payouts that may still need a payment. Copies count once, and the
+// payouts of an orphaned version not at all while another version has taken over.
+func (r *Reader) CountUnpaidPayouts(ctx context.Context, payouts []*contracts.PayoutView) (map[uint8]int, error) {
+	isOrphaned := func(payout *contracts.PayoutView) bool { return PayoutStatus(payout.Status).HasOrphanedBlock() }
+	isMigration := func(payout *contracts.PayoutView) bool { return DepositState(payout.Deposit.State) == DepositMigrated }
+	hasOrphanedPayout := make(map[common.Address]bool)
+	for _, payout := range payouts {
+		if isOrphaned(payout) {
+			hasOrphanedPayout[payout.Deposit.Account] = true
+		}
+	}
+	credits, hasPinnedCopy := make([]contracts.GetCreditOutput, len(payouts)), make(map[external.OutputID]bool)
+	for index, payout := range payouts {
+		if !hasOrphanedPayout[payout.Deposit.Account] {
+			continue
+		}
+		credit, err := r.GetCredit(ctx, payout.Deposit.OutputId)
+		if err != nil {
+			return nil, err
+		}
+		if credits[index] = credit; !isOrphaned(payout) && !isMigration(payout) {
+			hasPinnedCopy[credit.CreditedId] = true
+		}
+	}
+	type copyKey struct {
+		creditedID external.OutputID
+		keyVersion uint8
+	}
+	counts, isCounted := make(map[uint8]int), make(map[copyKey]bool)
+	for index, payout := range payouts {
+		key, isUnpaid := copyKey{credits[index].CreditedId, payout.Deposit.KeyVersion}, PayoutStatus(payout.Status) != PayoutPaid
+		switch {
+		case !isOrphaned(payout) || key.creditedID == external.OutputID{}:
+		case hasPinnedCopy[key.creditedID]:
+			isUnpaid = false
+		case isMigration(payout):
+			isUnpaid = !credits[index].IsReplaced
+		default:
+			isUnpaid, isCounted[key] = !isCounted[key], true
+		}
+		if isUnpaid {
+			counts[key.keyVersion]++
+		}
+	}
+	return counts, nil
 }

@@ -80,7 +80,8 @@ func TestOtherVersionOfAPaymentReplacesTheSuccessorOfAMigration(t *testing.T) {
 	first, second := f.creditSurplus()
 	f.addKey()
 	migration := f.migrateDeposit(first, 1)
-	f.requireRevert("InvalidParameter")(nil, f.thirdParty.RegisterPayments(t.Context(), migration.MsgTx))
+	_, err := f.thirdParty.RegisterPayments(t.Context(), lend.GetPaymentVersion(migration.MsgTx))
+	f.requireRevert("InvalidParameter")(nil, err)
 	f.requireSuccess(f.operator.SetKeyRetired(t.Context(), 0, true))
 	f.reorganizeChain(first.parent, second.MsgTx)
 	f.requireReplacement(0, second.getOutpoint(1), migration.getID(0))
@@ -148,6 +149,38 @@ func TestClaimOfAMigratedVersionRestoresItsUnminedSuccessor(t *testing.T) {
 			f.MineBlocks(lend.MinConfirmations, migration.MsgTx)
 			f.requireRevert("AlreadyCredited")(f.thirdParty.ClaimDeposit(t.Context(), f.borrower.Address(), 1, migration.getOutpoint(0)))
 			require.Equal(t, expectedCollateral, f.getPosition().Collateral)
+		})
+	}
+}
+
+func TestRegistrationLinksACreditOfVersion2(t *testing.T) {
+	for name, isChildFirst := range map[string]bool{"parent first": false, "child first": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newVersionFixture(t, lendtest.DeployVersion2)
+			first, second := f.creditSurplus()
+			f.addKey()
+			migration := f.migrateDeposit(first, 1)
+			f.MineBlocks(1, migration.MsgTx)
+			f.seizeCollateral(migration.getID(0))
+			firstChild := f.registerPayment(migration.getID(0), 350)
+			f.MineBlocks(lend.MinConfirmations, firstChild.MsgTx)
+			f.requireSuccess(f.thirdParty.ClaimDeposit(t.Context(), f.borrower.Address(), 1, firstChild.getOutpoint(1)))
+
+			f.requireSuccess(f.operator.UpgradeContract(t.Context()))
+			payments := []payment{second, first, firstChild, first}
+			if isChildFirst {
+				payments = []payment{firstChild, first, second, firstChild}
+			}
+			for _, signed := range payments {
+				_, err := f.thirdParty.RegisterPayments(t.Context(), lend.GetPaymentVersion(signed.MsgTx))
+				require.NoError(t, err)
+			}
+			f.reorganizeChain(first.parent, second.MsgTx)
+			f.requireReplacement(0, second.getOutpoint(1), migration.getID(0))
+			f.requireState(lend.DepositSeized, second.getOutpoint(1))
+			secondChild := f.registerPayment(second.getID(1), 350)
+			f.MineBlocks(lend.MinConfirmations, secondChild.MsgTx)
+			f.requireReplacement(1, secondChild.getOutpoint(1), firstChild.getID(1))
 		})
 	}
 }

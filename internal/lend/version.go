@@ -10,6 +10,8 @@ import (
 const (
 	// ContractVersion is the version of the contract that is compiled into this program. Release 0.1.0 deployed version 1.
 	ContractVersion = 3
+	// PaymentRegistrationVersion added registerPayments.
+	PaymentRegistrationVersion = 3
 	// accountListVersion added the list of accounts, key rotation and the bound on a price change.
 	accountListVersion = 2
 	// replaceParametersVersion added replaceParameters and releaseSmallOutput.

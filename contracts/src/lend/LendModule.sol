@@ -104,11 +104,27 @@ contract LendModule is LendBase {
         bytes32 txid = PaymentEncoding.computeTxid(_getTxid(inputId), uint32(uint256(inputId)), lastVout + 1, outputs);
         // The payouts of conflicting outputs are copies of one payout, so they have the same shares.
         bytes32 parentId = _shareIds[inputId] == 0 ? inputId : _shareIds[inputId];
+        if (_earlierCreditIds[parentId] != 0) parentId = _earlierCreditIds[parentId];
         for (uint256 vout; vout <= lastVout; ++vout) {
             bytes32 outputId = bytes32(bytes28(txid)) | bytes32(vout);
-            if (_deposits[outputId].account != address(0)) continue;
-            _shareIds[outputId] = keccak256(abi.encode(parentId, hasSurplus && vout == lastVout));
+            bytes32 shareId = keccak256(abi.encode(parentId, hasSurplus && vout == lastVout));
+            if (_deposits[outputId].account == address(0)) _shareIds[outputId] = shareId;
+            else if (_creditedOutputIds[shareId] == 0) _linkEarlierCredit(outputId, shareId);
         }
+    }
+
+    /// @dev Gives the credit of `shareId` to an output that was claimed before its registration, or to its last successor.
+    /// A second such output stays an independent deposit, because a loan may already depend on it.
+    function _linkEarlierCredit(bytes32 outputId, bytes32 shareId) private {
+        while (_payouts[outputId].depositState == DepositState.MIGRATED) {
+            Payout storage migration = _payouts[outputId];
+            uint256 value = _deposits[outputId].value - migration.migrationFee;
+            bytes memory output = PaymentEncoding.encodeOutput(value, migration.payeeScript);
+            bytes32 successorId = bytes28(PaymentEncoding.computeTxid(_getTxid(outputId), uint32(uint256(outputId)), 1, output));
+            (_shareIds[outputId], _successorIds[outputId]) = (shareId, successorId);
+            outputId = successorId;
+        }
+        (_shareIds[outputId], _creditedOutputIds[shareId], _earlierCreditIds[shareId]) = (shareId, outputId, outputId);
     }
 
     function _setPrice(uint256 price) private {

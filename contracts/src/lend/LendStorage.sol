@@ -99,4 +99,7 @@ abstract contract LendStorage {
     mapping(bytes32 shareId => bytes32 outputId) internal _creditedOutputIds;
     /// @dev The inverse of `_predecessorIds`, only for the outputs of a share.
     mapping(bytes32 outputId => bytes32) internal _successorIds;
+    /// @dev The output that had the credit of a share before its registration, or 0. The payments of its payout
+    /// may already have shares, which are derived from its id.
+    mapping(bytes32 shareId => bytes32 outputId) internal _earlierCreditIds;
 }

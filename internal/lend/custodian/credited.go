@@ -56,19 +56,19 @@ func (p *payout) isCreditable() bool {
 	return p.MigrationFee == 0 && (p.SurplusValue >= minOutputValue || txscript.IsPayToWitnessScriptHash(p.PayeeScript))
 }
 
-// needsRegistration is false for a credited payment, which is only sent again.
+// needsRegistration reports whether the next fee gives a new creditable version. A credited payment is only sent again.
 func (p *payout) needsRegistration() bool { return p.isCreditable() && p.creditSearch.outputs == nil }
 
 // registerPayment must precede the signature of payment, because any signed version may be mined. Its transaction
 // also registers the next payments of the other payouts that are due.
 func (c *custodian) registerPayment(ctx context.Context, s session, p *payout, payment *wire.MsgTx) error {
-	if !p.needsRegistration() || p.registeredTxid == payment.TxHash() {
+	if !p.isCreditable() || p.registeredVersion == lend.GetPaymentVersion(payment) {
 		return nil
 	}
-	payouts, payments := []*payout{p}, []*wire.MsgTx{payment}
+	payouts, versions := []*payout{p}, []contracts.PaymentVersion{lend.GetPaymentVersion(payment)}
 	for _, other := range c.state.Payouts {
 		last := other.attemptsByURL[s.url]
-		if len(payments) == lend.PayoutPageLength {
+		if len(versions) == lend.PayoutPageLength {
 			break
 		} else if other == p || other.recordedView == nil || !other.needsRegistration() || last.NextHeight > c.state.Cursor.Height {
 			continue
@@ -77,15 +77,18 @@ func (c *custodian) registerPayment(ctx context.Context, s session, p *payout, p
 		if err != nil {
 			continue // The attempt of that payout reports the error.
 		}
-		if next, _, err := terms.buildPayment(c.Fees, last.SendCount); err == nil && next.TxHash() != other.registeredTxid {
-			payouts, payments = append(payouts, other), append(payments, next)
+		if next, _, err := terms.buildPayment(c.Fees, last.SendCount); err == nil && lend.GetPaymentVersion(next) != other.registeredVersion {
+			payouts, versions = append(payouts, other), append(versions, lend.GetPaymentVersion(next))
 		}
 	}
-	if err := s.lend.RegisterPayments(ctx, payments...); err != nil {
+	isRegistered, err := s.lend.RegisterPayments(ctx, versions...)
+	if err != nil {
 		return fmt.Errorf("register its payment: %w", err)
 	}
 	for index, registered := range payouts {
-		registered.registeredTxid = payments[index].TxHash()
+		if registered.registeredVersion = versions[index]; !isRegistered {
+			c.state.queueVersion(versions[index])
+		}
 	}
 	return nil
 }
@@ -166,16 +169,24 @@ func (c *custodian) listCreditableOutputs(terms paymentTerms) []wire.OutPoint {
 	if _, isRegistered := c.registry.ownerByScript[string(terms.PayeeScript)]; isRegistered || !txscript.IsPayToWitnessScriptHash(terms.PayeeScript) {
 		return outpoints
 	}
-	for sendCount := range maxFeeDoublings {
-		if payment, _, err := terms.buildPayment(c.Fees, sendCount); err == nil {
-			outpoints = appendCreditableOutputs(outpoints, payment)
-		}
+	for _, payment := range terms.listPayments(c.Fees) {
+		outpoints = appendCreditableOutputs(outpoints, payment)
 	}
 	return outpoints
 }
 
+// listPayments returns the payment of t for each attempt of policy.
+func (t paymentTerms) listPayments(policy FeePolicy) (payments []*wire.MsgTx) {
+	for sendCount := range maxFeeDoublings {
+		if payment, _, err := t.buildPayment(policy, sendCount); err == nil {
+			payments = append(payments, payment)
+		}
+	}
+	return payments
+}
+
 // matchCredits returns the outputs of the payment that creates one of credits, or the output that has replaced it, or nil.
-func (c *custodian) matchCredits(ctx context.Context, s session, terms paymentTerms, credits ...creditedOutput) ([]*wire.TxOut, error) {
+func (c *custodian) matchCredits(ctx context.Context, s session, terms paymentTerms, credits ...creditedOutput) (selected []*wire.TxOut, _ error) {
 	for _, credit := range credits {
 		outputs := c.rebuildPayment(ctx, terms, credit)
 		if outputs == nil {
@@ -185,14 +196,45 @@ func (c *custodian) matchCredits(ctx context.Context, s session, terms paymentTe
 		if err != nil {
 			return nil, err
 		} else if replacement != nil {
+			// A version that has a payout needs no claim when it returns, so only a credit of its own payment shows that.
+			if hasCredit, err := c.hasCreditedPayment(ctx, s, credit.ID); err != nil {
+				return nil, err
+			} else if hasCredit {
+				return outputs, nil
+			}
 			// A successor matches no payment. The list of payouts has the input of its migration, which does.
 			outputs = c.rebuildPayment(ctx, terms, creditedOutput{replacement.OutputId, replacement.Value})
 		}
-		if outputs != nil {
-			return outputs, nil
+		if selected == nil {
+			selected = outputs
 		}
 	}
-	return nil, ctx.Err()
+	return selected, ctx.Err()
+}
+
+// hasCreditedPayment reports whether findCreditedPayment finds a payment for the payout of id, or of its last successor.
+func (c *custodian) hasCreditedPayment(ctx context.Context, s session, id external.OutputID) (bool, error) {
+	index := slices.IndexFunc(c.state.Payouts, func(p *payout) bool { return p.OutputID == id })
+	if index < 0 {
+		return false, nil
+	}
+	p := c.state.Payouts[index]
+	if p.recordedView == nil {
+		if err := c.recordViews(ctx, s, index); err != nil {
+			return false, err
+		}
+	}
+	if p.MigrationFee > 0 && external.NewOutputID(lend.GetOutpoint(p.recordedView.Deposit)) == id {
+		return c.hasCreditedPayment(ctx, s, external.NewOutputID(lend.GetSuccessor(*p.recordedView)))
+	}
+	var outputs []*wire.TxOut
+	// The attempt of p reports an error of completeTerms.
+	if terms, err := c.completeTerms(p.PayoutOrder, *p.recordedView); err == nil && p.isCreditable() {
+		if outputs, err = c.findCreditedPayment(ctx, s, terms); err != nil {
+			return false, err
+		}
+	}
+	return outputs != nil, nil
 }
 
 // rebuildPayment returns the outputs of the payment that creates credit, or nil. The payment is

@@ -236,3 +236,32 @@ func TestVersionWithTheCreditIsSentAgainInsteadOfAReplacedOne(t *testing.T) {
 		})
 	}
 }
+
+func TestVersionWhoseDescendantHasTheCreditIsSentAgain(t *testing.T) {
+	t.Parallel()
+	for name, lastIndex := range map[string]int{"original": 0, "copy": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, outpoint := f.creditDeposit()
+			script := f.scheme.BuildOutputScript(f.borrower.Address())
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), script))
+			f.AnchorHead()
+			fork := f.Pin
+			versions := []*wire.MsgTx{f.RegisterPayment(f.operator, external.NewOutputID(outpoint), firstFee), f.RegisterPayment(f.operator, external.NewOutputID(outpoint), 2*firstFee)}
+			creditLastPayment := func(payments ...*wire.MsgTx) {
+				f.reorganizeChain(fork)
+				f.MineBlocks(lend.MinConfirmations, payments...)
+				f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.borrower.Address(), 0, externaltest.GetOutpoint(payments[len(payments)-1], 0)))
+			}
+			creditLastPayment(versions[0])
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(externaltest.GetOutpoint(versions[0], 0)), script))
+			creditLastPayment(versions[1])
+			for _, version := range []*wire.MsgTx{versions[1-lastIndex], versions[lastIndex]} {
+				creditLastPayment(version, f.RegisterPayment(f.operator, external.NewOutputID(externaltest.GetOutpoint(version, 0)), firstFee))
+			}
+			f.reorganizeChain(fork)
+			f.AnchorHead()
+			f.requirePayment(outpoint, versions[lastIndex].TxOut...)
+		})
+	}
+}

@@ -112,6 +112,8 @@ type custodian struct {
 	watchedOutputs map[external.OutputID]bool
 	// searchedBlockCounts holds the progress of provePayout.
 	searchedBlockCounts map[external.OutputID]external.Height
+	// failedFetchHeights holds the scanned height at which no peer delivered the block with the payment of a payout.
+	failedFetchHeights map[external.OutputID]external.Height
 	// trustedCheckpoint is the last argument of TrustCheckpoint.
 	trustedCheckpoint []byte
 	// hasUnsavedFees means that a payment was sent since the last save.
@@ -186,8 +188,8 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	c := &custodian{
 		Config: config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
 		searchedBlockCounts: make(map[external.OutputID]external.Height), depositByOutpoint: make(map[wire.OutPoint]*deposit),
-		verifiedReorgs: make(map[uint64]contracts.IExternalChainReorg),
-		status:         status{failures: make(map[string]taskFailure), tipTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
+		verifiedReorgs: make(map[uint64]contracts.IExternalChainReorg), failedFetchHeights: make(map[external.OutputID]external.Height),
+		status: status{failures: make(map[string]taskFailure), tipTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
 	}
 	for _, url := range c.RPCURLs {
 		c.progressByURL[url] = &nodeProgress{
@@ -303,7 +305,10 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 	runTask("read the contract", taskTimeout, c.readContractStatus)
 	runTask("list positions", taskTimeout, c.sweepPositions)
 	runTask("audit positions", taskTimeout, c.auditPositions)
-	runTask("claim deposits", taskTimeout, c.claimDeposits)
+	// The claim of an unregistered version would be a second credit.
+	if runTask("register payments", taskTimeout, c.registerQueuedVersions) {
+		runTask("claim deposits", taskTimeout, c.claimDeposits)
+	}
 }
 
 // scanChain returns the scanned tip, or nil if the scan could not start.

@@ -47,8 +47,8 @@ type payout struct {
 	// sendHeights holds the external height at which each txid was last sent.
 	sendHeights  map[chainhash.Hash]external.Height
 	creditSearch creditSearch
-	// registeredTxid is the last payment that this process registered with the contract.
-	registeredTxid chainhash.Hash
+	// registeredVersion is the last payment that this process registered with the contract, or queued until its upgrade.
+	registeredVersion contracts.PaymentVersion
 }
 
 // attempts paces the work on an open payout.
@@ -69,7 +69,7 @@ func (c *custodian) recordPayments(height external.Height, transaction *btcutil.
 	for _, input := range transaction.MsgTx().TxIn {
 		if id := external.NewOutputID(input.PreviousOutPoint); c.watchedOutputs[id] {
 			c.state.PaymentHeights[id] = height
-			c.state.recordCreditableOutputs(id, transaction.MsgTx())
+			c.state.recordMinedPayment(id, transaction.MsgTx())
 			c.Logger.Info("payment is mined", "output", input.PreviousOutPoint, "txid", transaction.Hash().String(), "external_height", height)
 		}
 	}

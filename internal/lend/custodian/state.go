@@ -12,6 +12,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/follower"
@@ -50,15 +51,26 @@ type state struct {
 	PaymentHeights map[external.OutputID]external.Height
 	// CreditableOutputs holds, for each payout, the P2WSH outputs of its signed and its mined payments. No reorg removes one.
 	CreditableOutputs map[external.OutputID][]wire.OutPoint
+	// UnregisteredVersions holds, for each payout, the payments that may have been signed without a registration. The last is registered first.
+	UnregisteredVersions map[external.OutputID][]contracts.PaymentVersion
+	// EarlierPayoutCounts holds, by the hash of each RPC URL, the number of payouts when that node first reported a
+	// contract that registers payments.
+	EarlierPayoutCounts map[common.Hash]uint64
+	// QueuedPayoutCount is the length of the prefix of Payouts for which every fee of the policy was added to UnregisteredVersions.
+	QueuedPayoutCount uint64
+}
+
+func newState() *state {
+	return &state{
+		PaymentHeights: make(map[external.OutputID]external.Height), CreditableOutputs: make(map[external.OutputID][]wire.OutPoint),
+		UnregisteredVersions: make(map[external.OutputID][]contracts.PaymentVersion), EarlierPayoutCounts: make(map[common.Hash]uint64),
+	}
 }
 
 // loadState returns the state at the genesis pin if the file is missing or damaged.
 func loadState(config Config) (*state, error) {
-	initial := &state{
-		GenesisHash: config.Network.GenesisHash, Contract: config.Deployment.Lend,
-		Cursor: follower.NewCursor(config.Network.External.Pin()), PaymentHeights: make(map[external.OutputID]external.Height),
-		CreditableOutputs: make(map[external.OutputID][]wire.OutPoint),
-	}
+	initial := newState()
+	initial.GenesisHash, initial.Contract, initial.Cursor = config.Network.GenesisHash, config.Deployment.Lend, follower.NewCursor(config.Network.External.Pin())
 	path := filepath.Join(config.Directory, stateFileName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -86,7 +98,7 @@ func decodeState(content []byte) (*state, error) {
 	if content[0] < 1 || content[0] > stateFormatVersion {
 		return nil, fmt.Errorf("format version is %d, expected 1..%d", content[0], stateFormatVersion)
 	}
-	decoded := &state{PaymentHeights: make(map[external.OutputID]external.Height), CreditableOutputs: make(map[external.OutputID][]wire.OutPoint)}
+	decoded := newState()
 	return decoded, gob.NewDecoder(bytes.NewReader(content[1:checksumOffset])).Decode(decoded)
 }
 

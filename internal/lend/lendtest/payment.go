@@ -17,6 +17,7 @@ func (n *Node) RegisterPayment(registrar *lend.Client, id external.OutputID, fee
 	if payout.SurplusValue > 0 {
 		transaction.AddTxOut(wire.NewTxOut(int64(payout.SurplusValue), payout.SurplusScript))
 	}
-	require.NoError(n.t, registrar.RegisterPayments(n.t.Context(), transaction))
+	_, err = registrar.RegisterPayments(n.t.Context(), lend.GetPaymentVersion(transaction))
+	require.NoError(n.t, err)
 	return transaction
 }
