@@ -51,6 +51,6 @@ func (f *Filter) locateKey(key common.Hash) (word *uint64, mask uint64) {
 // ComputeOutputID returns the first 28 bytes of the txid, then vout big-endian.
 func ComputeOutputID(outpoint pinapi.Outpoint) common.Hash {
 	id := outpoint.Txid
-	binary.BigEndian.PutUint32(id[28:], outpoint.Vout)
+	binary.BigEndian.PutUint32(id[txidPrefixBytes:], outpoint.Vout)
 	return id
 }

@@ -78,6 +78,7 @@ func filterBlock(body *wire.MsgBlock, filter *Filter) blockContent {
 			}
 		}
 		txid, kept := common.Hash(external.ToDisplayOrder(message.TxHash())), &transaction{isCoinbase: index == 0}
+		kept.txidSuffix = [4]byte(txid[txidPrefixBytes:])
 		for vout, output := range message.TxOut {
 			if filter.hasOutpoint(pinapi.Outpoint{Txid: txid, Vout: uint32(vout)}) {
 				kept.addOutput(uint32(vout), output)

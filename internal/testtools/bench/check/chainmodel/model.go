@@ -8,6 +8,9 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 )
 
+// txidPrefixBytes is the part of a txid that an output ID contains.
+const txidPrefixBytes = 28
+
 // Status has the values of IExternalChain.Status.
 type Status uint8
 
@@ -30,6 +33,8 @@ type Answer struct {
 
 type transaction struct {
 	isCoinbase bool
+	// txidSuffix has the bytes of the txid that an output ID omits.
+	txidSuffix [4]byte
 	// blocks has the blocks that contain the transaction, on all branches.
 	blocks []*Block
 	// outputs has the outputs that pass the filter, by ascending vout.
@@ -44,6 +49,12 @@ type Output struct {
 	isUnspendable  bool
 	value          uint64
 	scriptHash     common.Hash
+}
+
+// GetOutpoint returns the outpoint of o, whose output ID is id.
+func (o *Output) GetOutpoint(id common.Hash) pinapi.Outpoint {
+	copy(id[txidPrefixBytes:], o.transaction.txidSuffix[:])
+	return pinapi.Outpoint{Txid: id, Vout: o.vout}
 }
 
 // Model answers queries at the pin that SetPin selected.

@@ -32,6 +32,7 @@ var (
 	eventDepositEvicted     = newEvent("DepositEvicted(address,bytes32)", 2)
 	eventDepositImpaired    = newEvent("DepositImpaired(address,bytes32)", 2)
 	eventDepositReleased    = newEvent("DepositReleased(address,bytes32,uint64,uint256)", 2)
+	eventDepositReplaced    = newEvent("DepositReplaced(address,bytes32,bytes32,bytes32,uint32,uint64)", 3)
 	eventDepositRestored    = newEvent("DepositRestored(address,bytes32)", 2)
 	eventDepositSeized      = newEvent("DepositSeized(address,bytes32,address,uint256,uint64,uint256)", 3)
 	eventPayoutRefreshed    = newEvent("PayoutRefreshed(bytes32,bytes32)", 1)
@@ -56,19 +57,24 @@ func (e event) buildLog(contract common.Address, words []common.Hash) record.Log
 	return log
 }
 
-// Credit is a DepositCredited event.
+// Credit is a DepositCredited or DepositReplaced event.
 type Credit struct {
 	Outpoint pinapi.Outpoint
 	Value    uint64
+	// ReplacedID is the output that loses the credit, or zero.
+	ReplacedID common.Hash
 }
 
 // ParseCredit returns false if log is another event. It ignores the log's address.
 func ParseCredit(log record.Log) (Credit, bool) {
-	if len(log.Topics) == 0 || log.Topics[0] != eventDepositCredited.topic {
+	var replacedID common.Hash
+	if len(log.Topics) == 4 && log.Topics[0] == eventDepositReplaced.topic {
+		replacedID = log.Topics[3]
+	} else if len(log.Topics) == 0 || log.Topics[0] != eventDepositCredited.topic {
 		return Credit{}, false
 	}
 	fields := decoder{data: log.Data}
-	return Credit{fields.readOutpoint(), fields.readUint(64)}, true
+	return Credit{fields.readOutpoint(), fields.readUint(64), replacedID}, true
 }
 
 func encodeAddress(address common.Address) common.Hash { return common.BytesToHash(address[:]) }

@@ -35,11 +35,12 @@ func (m *Model) claimDeposit(sender, account common.Address, keyVersion uint64, 
 		return err
 	}
 	claimed := deposit{id: chainmodel.ComputeOutputID(outpoint), output: m.external.FindOutput(outpoint)}
-	answer := m.queryOutput(claimed.output)
+	answer, replacedID := m.queryOutput(claimed.output), m.findReplacedID(claimed.id)
+	isReplacement := replacedID != common.Hash{}
 	switch {
 	case answer.Status == chainmodel.StatusAbsent:
 		return errors.New("OutputNotFound")
-	case m.owners[claimed.id] != common.Address{}:
+	case m.owners[claimed.id] != common.Address{} && !isReplacement:
 		return errors.New("AlreadyCredited")
 	case keyVersion != 0:
 		return errors.New("UnknownKeyVersion")
@@ -47,10 +48,24 @@ func (m *Model) claimDeposit(sender, account common.Address, keyVersion uint64, 
 		return errors.New("ScriptMismatch")
 	case answer.Status != chainmodel.StatusUnspent:
 		return errors.New("OutputSpent")
-	case answer.Value < m.book.Parameters.MinDepositValue:
+	case answer.Value < m.book.Parameters.MinDepositValue && !isReplacement:
 		return errors.New("DepositTooSmall")
 	case !IsSpendable(answer):
 		return errors.New("InsufficientConfirmations")
+	}
+	setEntry(m, m.owners, claimed.id, account)
+	if paid, isRegistered := m.shares[claimed.id]; isRegistered {
+		setEntry(m, m.creditedIDs, paid, claimed.id)
+	}
+	if isReplacement {
+		setEntry(m, m.evicted, claimed.id, nil)
+		m.emitEvent(m.book.Lend, eventDepositReplaced, encodeAddress(account), claimed.id, replacedID, outpoint.Txid, encodeUint(uint64(outpoint.Vout)), encodeUint(answer.Value))
+		if replaced := m.payouts[replacedID]; replaced != nil {
+			return m.copyPayout(account, *replaced, claimed, answer.Value)
+		}
+		if index := slices.IndexFunc(m.positions[account].deposits, func(held deposit) bool { return held.id == replacedID }); index >= 0 {
+			m.evictDeposit(account, index)
+		}
 	}
 	if len(m.positions[account].deposits) == maxPositionDeposits && (sender != account || !m.evictSmallerDeposit(account, answer.Value)) {
 		return errors.New("PositionFull")
@@ -58,8 +73,9 @@ func (m *Model) claimDeposit(sender, account common.Address, keyVersion uint64, 
 	current := m.positions[account]
 	current.deposits = append(current.deposits, claimed)
 	setEntry(m, m.positions, account, current)
-	setEntry(m, m.owners, claimed.id, account)
-	m.emitEvent(m.book.Lend, eventDepositCredited, encodeAddress(account), claimed.id, outpoint.Txid, encodeUint(uint64(outpoint.Vout)), encodeUint(answer.Value))
+	if !isReplacement {
+		m.emitEvent(m.book.Lend, eventDepositCredited, encodeAddress(account), claimed.id, outpoint.Txid, encodeUint(uint64(outpoint.Vout)), encodeUint(answer.Value))
+	}
 	return nil
 }
 
@@ -71,10 +87,15 @@ func (m *Model) evictSmallerDeposit(account common.Address, value uint64) bool {
 	if m.getCollateralValue(smallest) >= value {
 		return false
 	}
-	m.emitEvent(m.book.Lend, eventDepositEvicted, encodeAddress(account), smallest.id)
-	setEntry(m, m.evicted, smallest.id, smallest.output)
-	m.removeDeposit(account, slices.Index(deposits, smallest))
+	m.evictDeposit(account, slices.Index(deposits, smallest))
 	return true
+}
+
+func (m *Model) evictDeposit(account common.Address, index int) {
+	held := m.positions[account].deposits[index]
+	m.emitEvent(m.book.Lend, eventDepositEvicted, encodeAddress(account), held.id)
+	setEntry(m, m.evicted, held.id, held.output)
+	m.removeDeposit(account, index)
 }
 
 // BuildDepositScript returns the output script of the deposits of account.

@@ -43,7 +43,7 @@ func (m *Model) seizeDeposit(liquidator common.Address, id common.Hash, maxRepay
 	collateral -= value
 	m.emitEvent(m.book.Lend, eventDepositSeized,
 		encodeAddress(account), id, encodeAddress(liquidator), encodeAmount(repayment), encodeUint(collateral), encodeAmount(debt))
-	if err := m.createPayout(deposits[index].output, Payout{id, payeeScript, payeeValue, value - payeeValue}); err != nil {
+	if err := m.createPayout(orderedPayout{Payout: Payout{id, payeeScript, payeeValue, value - payeeValue}, output: deposits[index].output, isSeized: true, originalID: id}); err != nil {
 		return err
 	}
 	m.reportBadDebt(account, collateral)

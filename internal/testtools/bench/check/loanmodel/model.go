@@ -43,9 +43,12 @@ type Model struct {
 	// owners has the account of every output ID that was ever credited.
 	owners map[common.Hash]common.Address
 	// evicted has the deposits that have left a position without a payout.
-	evicted       map[common.Hash]*chainmodel.Output
-	payoutOutputs map[common.Hash]*chainmodel.Output
-	watchlists    map[common.Address][]*chainmodel.Output
+	evicted    map[common.Hash]*chainmodel.Output
+	payouts    map[common.Hash]*orderedPayout
+	watchlists map[common.Address][]*chainmodel.Output
+	// shares has the outputs of registered payments, and creditedIDs the output that has the credit of each share.
+	shares      map[common.Hash]share
+	creditedIDs map[share]common.Hash
 
 	// stallEndedAt is the last move of a stale pin other than the genesis pin. caughtUpAt is the first move from then on
 	// to a header that is at most pinDelaySeconds older, and 0 before it.
@@ -62,13 +65,15 @@ func New(book *record.LoanBook, chainID, genesisTime uint64, external *chainmode
 	m := &Model{
 		book: book, chainID: chainID, external: external,
 		pinMovedAt: genesisTime, price: *uint256.MustFromBig(book.Price), priceUpdatedAt: genesisTime,
-		balances:      map[common.Address]uint256.Int{book.Lend: *uint256.MustFromBig(book.PoolBalance)},
-		allowances:    make(map[common.Address]uint256.Int),
-		positions:     make(map[common.Address]position),
-		owners:        make(map[common.Hash]common.Address),
-		evicted:       make(map[common.Hash]*chainmodel.Output),
-		payoutOutputs: make(map[common.Hash]*chainmodel.Output),
-		watchlists:    make(map[common.Address][]*chainmodel.Output),
+		balances:    map[common.Address]uint256.Int{book.Lend: *uint256.MustFromBig(book.PoolBalance)},
+		allowances:  make(map[common.Address]uint256.Int),
+		positions:   make(map[common.Address]position),
+		owners:      make(map[common.Hash]common.Address),
+		evicted:     make(map[common.Hash]*chainmodel.Output),
+		payouts:     make(map[common.Hash]*orderedPayout),
+		shares:      make(map[common.Hash]share),
+		creditedIDs: make(map[share]common.Hash),
+		watchlists:  make(map[common.Address][]*chainmodel.Output),
 	}
 	for _, account := range book.Accounts {
 		m.balances[account.Address] = *uint256.NewInt(account.TokenBalance)

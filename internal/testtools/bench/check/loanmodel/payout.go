@@ -31,6 +31,15 @@ type Payout struct {
 	PayeeValue, SurplusValue uint64
 }
 
+// orderedPayout is a release or a seizure.
+type orderedPayout struct {
+	Payout
+	output   *chainmodel.Output
+	isSeized bool
+	// originalID is OutputID, unless this is a copy for another version of a payment.
+	originalID common.Hash
+}
+
 // ParsePayout returns false if log is another event. It ignores the log's address.
 func ParsePayout(log record.Log) (Payout, bool) {
 	if len(log.Topics) != 2 || log.Topics[0] != eventPayoutCreated.topic {
@@ -61,6 +70,8 @@ func (m *Model) releaseDeposit(account common.Address, id common.Hash, payeeScri
 		return errors.New("UnexpectedDepositState")
 	case !IsSpendable(m.queryOutput(output)):
 		return errors.New("DepositNotSpendable")
+	case m.findReplacedID(id) != common.Hash{}:
+		return errors.New("ClaimRequired")
 	default:
 		setEntry(m, m.evicted, id, nil)
 	}
@@ -72,7 +83,7 @@ func (m *Model) releaseDeposit(account common.Address, id common.Hash, payeeScri
 		return errors.New("DebtLimitExceeded")
 	}
 	m.emitEvent(m.book.Lend, eventDepositReleased, encodeAddress(account), id, encodeUint(collateral), encodeAmount(debt))
-	if err := m.createPayout(output, Payout{id, payeeScript, m.external.GetAnswer(output).Value, 0}); err != nil {
+	if err := m.createPayout(orderedPayout{Payout: Payout{id, payeeScript, m.external.GetAnswer(output).Value, 0}, output: output, originalID: id}); err != nil {
 		return err
 	}
 	m.payoutCount++
@@ -80,13 +91,13 @@ func (m *Model) releaseDeposit(account common.Address, id common.Hash, payeeScri
 }
 
 // createPayout leaves payoutCount to the caller, because a revert does not undo it.
-func (m *Model) createPayout(output *chainmodel.Output, payout Payout) error {
+func (m *Model) createPayout(payout orderedPayout) error {
 	const scriptOffset = 4 * wordBytes
 	if !slices.Contains(payeeScriptClasses, txscript.GetScriptClass(payout.PayeeScript)) {
 		return errors.New("InvalidPayeeScript")
 	}
-	m.queryOutput(output) // The payout records the block that contains the output.
-	setEntry(m, m.payoutOutputs, payout.OutputID, output)
+	m.queryOutput(payout.output) // The payout records the block that contains the output.
+	setEntry(m, m.payouts, payout.OutputID, &payout)
 	words := []common.Hash{
 		payout.OutputID, encodeUint(m.payoutCount), encodeUint(scriptOffset), encodeUint(payout.PayeeValue), encodeUint(payout.SurplusValue),
 		encodeUint(uint64(len(payout.PayeeScript))),
@@ -101,30 +112,14 @@ func (m *Model) createPayout(output *chainmodel.Output, payout Payout) error {
 func decodeRefreshPayout(arguments *decoder) *Call {
 	id := arguments.readWord()
 	return &Call{execute: func(m *Model, _ common.Address) error {
-		if m.payoutOutputs[id] == nil {
+		if m.payouts[id] == nil {
 			return errors.New("UnknownPayout")
 		}
-		answer := m.queryOutput(m.payoutOutputs[id])
+		answer := m.queryOutput(m.payouts[id].output)
 		if answer.Status == chainmodel.StatusAbsent {
 			return errors.New("OutputNotObservable")
 		}
 		m.emitEvent(m.book.Lend, eventPayoutRefreshed, id, m.external.GetPinnedHash(answer.Height))
-		return nil
-	}}
-}
-
-func decodeRegisterPayments(arguments *decoder) *Call {
-	const versionBytes = 3 * wordBytes
-	versions := decoder{data: arguments.readArray(versionBytes)}
-	ids := make([]common.Hash, len(versions.data)/versionBytes)
-	for index := range ids {
-		ids[index], _, _ = versions.readWord(), versions.readUint(64), versions.readUint(64)
-	}
-	arguments.isMalformed = arguments.isMalformed || versions.isMalformed
-	return &Call{execute: func(m *Model, _ common.Address) error {
-		if slices.ContainsFunc(ids, func(id common.Hash) bool { return m.payoutOutputs[id] == nil }) {
-			return errors.New("InvalidParameter")
-		}
 		return nil
 	}}
 }
@@ -141,7 +136,7 @@ func (m *Model) CountViewQueries(input []byte) uint64 {
 	case bytes.HasPrefix(input, listPayoutsSelector):
 		startIndex, maxCount := arguments.readUint(64), arguments.readUint(64)
 		return queriesPerPayout * min(maxCount, m.payoutCount-min(m.payoutCount, startIndex))
-	case bytes.HasPrefix(input, getPayoutSelector) && m.payoutOutputs[arguments.readWord()] != nil:
+	case bytes.HasPrefix(input, getPayoutSelector) && m.payouts[arguments.readWord()] != nil:
 		return queriesPerPayout
 	case bytes.HasPrefix(input, getDepositSelector) && m.owners[arguments.readWord()] != common.Address{}:
 		return 1
