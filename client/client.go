@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -100,6 +101,26 @@ func (c *Client) Verifier() *Verifier { return c.verifier }
 func (c *Client) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
 	receipt, err := c.requestReceipt(ctx, transaction)
 	return receipt, markOutcomeUnknown(transaction, err)
+}
+
+// SendTransaction is that of ethclient, which contract bindings also call. Its error wraps ErrOutcomeUnknown.
+func (c *Client) SendTransaction(ctx context.Context, transaction *types.Transaction) error {
+	return markOutcomeUnknown(transaction, c.Client.SendTransaction(ctx, transaction))
+}
+
+// SendTransactionSync is that of ethclient, so its receipt is unverified. Its error wraps ErrOutcomeUnknown.
+func (c *Client) SendTransactionSync(ctx context.Context, transaction *types.Transaction, timeout *time.Duration) (*types.Receipt, error) {
+	receipt, err := c.Client.SendTransactionSync(ctx, transaction, timeout)
+	return receipt, markOutcomeUnknown(transaction, err)
+}
+
+// SendRawTransactionSync is SendTransactionSync for an encoded transaction. Only a malformed one has a final error.
+func (c *Client) SendRawTransactionSync(ctx context.Context, encoding []byte, timeout *time.Duration) (*types.Receipt, error) {
+	receipt, err := c.Client.SendRawTransactionSync(ctx, encoding, timeout)
+	if transaction := new(types.Transaction); err != nil && transaction.UnmarshalBinary(encoding) == nil {
+		err = markOutcomeUnknown(transaction, err)
+	}
+	return receipt, err
 }
 
 func (c *Client) requestReceipt(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {

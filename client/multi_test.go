@@ -264,7 +264,11 @@ func TestSendEndsWithAConfirmedErrorABadRouteOrClose(t *testing.T) {
 			_, err := network.client.SendTransactionVerified(t.Context(), network.transactions[0], options)
 			return err
 		}
-		require.EqualError(t, sendTransaction(nodeBehavior{err: errors.New("nonce too low")}, SendOptions{}),
+		startTime := time.Now()
+		err := sendTransaction(nodeBehavior{err: errors.New("nonce too low")}, SendOptions{})
+		require.Zero(t, time.Since(startTime), "the confirmation by further nodes waits for no timer")
+		require.True(t, hasCode(err, codeRefused) && !IsRetryable(err), err)
+		require.EqualError(t, err,
 			"nonce too low (outcome unknown: transaction "+network.transactions[0].Hash().Hex()+" with nonce 0 may execute unless another uses that nonce)")
 		counts, _ := network.takeRequestCounts()
 		require.ElementsMatch(t, []int{1, 1, 1}, counts)

@@ -128,6 +128,26 @@ func TestFalseTermsOfALyingNodeDoNotReachThePayment(t *testing.T) {
 	}
 }
 
+// A quorum that forges the receipt of recordViews controls the view.
+func TestForgedViewOfAnotherOutputOrKeyCausesNoPayment(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	f.requireRelease(outpoint, firstFee)
+	p := f.custodian.state.Payouts[0]
+	recorded := *p.recordedView
+	for expected, editDeposit := range map[string]func(*contracts.DepositView){
+		"for output ID":       func(deposit *contracts.DepositView) { deposit.Vout++ },
+		"needs key version 1": func(deposit *contracts.DepositView) { deposit.KeyVersion++ },
+	} {
+		p.recordedView = new(recorded)
+		editDeposit(&p.recordedView.Deposit)
+		f.MineBlocks(resendBlocks)
+		require.Empty(t, f.runRounds())
+		require.ErrorContains(t, f.custodian.status.failures["send payments"].lastErr, expected)
+	}
+}
+
 func TestSurplusGoesOnlyToTheBorrowersDepositAddress(t *testing.T) {
 	f := newFixture(t)
 	order := lend.PayoutOrder{Account: f.borrower.Address(), SurplusValue: coin}

@@ -194,6 +194,44 @@ func TestMovedPayoutIsProvenPaidAfterTheCustodianMissedTheSpentWindow(t *testing
 	f.requirePayoutStatus(lend.PayoutPaid, outpoint)
 }
 
+func TestCustodianProvesEveryPaidPayoutByItself(t *testing.T) {
+	t.Parallel()
+	reportPaid := lyingNode{editPayout: func(view *contracts.PayoutView) { view.Status = uint8(lend.PayoutPaid) }}
+	for name, resumeCustodian := range map[string]func(*fixture){
+		"pause":      func(*fixture) {},
+		"kill":       (*fixture).restartCustodian,
+		"restart":    (*fixture).restartWithState,
+		"lost state": (*fixture).replaceDisk,
+		"lying node": func(f *fixture) { f.useNodes(reportPaid, "liar", "honest") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			fork := f.Pin
+			deposit, outpoint := f.creditDeposit()
+			f.addKey()
+			f.restartWithState()
+			f.requireSuccess(f.operator.MigrateDeposit(t.Context(), external.NewOutputID(outpoint), firstFee))
+			f.AnchorHead()
+			migration := f.runRounds()[0]
+			f.MineBlocks(1, migration)
+			successor := externaltest.GetOutpoint(migration, 0)
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(successor), payeeScript))
+			f.AnchorHead()
+			payment := f.runRounds()[0]
+			// The second reorg orphans the block of the first proofs.
+			for range 2 {
+				f.MineBranch(fork, int(f.Pin.Ref.Height-fork.Ref.Height)+1, deposit, migration, payment)
+				f.MineBlocks(lendtest.SpentWindow + 1)
+				f.requirePayoutStatus(lend.PayoutUnproven, successor)
+				resumeCustodian(f)
+				require.Empty(t, f.runRounds())
+				f.requirePayoutStatus(lend.PayoutPaid, outpoint)
+				f.requirePayoutStatus(lend.PayoutPaid, successor)
+			}
+		})
+	}
+}
+
 func TestFeeOfAStuckPayoutKeepsRisingAcrossKills(t *testing.T) {
 	f := newFixture(t)
 	_, outpoint := f.releaseDeposit()

@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // signPayment returns a transfer of value with nonce 0, whose fees are feeFactor times the usual ones.
@@ -47,6 +48,27 @@ func TestNodeThatIsBehindDoesNotRefuseAFinalTransaction(t *testing.T) {
 	block := node.commitBlock(payment)
 	close(steps)
 	require.Equal(t, block.Hash(), mustSucceed(waitForReceipt())(t).BlockHash)
+}
+
+func TestRefusedTransactionNeverExecutes(t *testing.T) {
+	node, ctx := startNode(t), t.Context()
+	user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
+	payment := node.signPayment(user, common.Address{1}, 1, 1)
+	for method, err := range map[string]error{
+		"SendTransaction":         node.client.SendTransaction(ctx, payment),
+		"SendTransactionSync":     getError(node.client.SendTransactionSync(ctx, payment, nil)),
+		"SendRawTransactionSync":  getError(node.client.SendRawTransactionSync(ctx, mustSucceed(payment.MarshalBinary())(t), nil)),
+		"SendTransactionVerified": getError(node.client.SendTransactionVerified(ctx, payment)),
+	} {
+		requireCode(t, codeRefused, "insufficient funds", err)
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown, method)
+	}
+	node.commitBlock(node.signPayment(node.Accounts[0], crypto.PubkeyToAddress(user.Key.PublicKey), params.Ether, 1))
+	require.Nil(t, node.commitBlock().Transaction(payment.Hash()), "the node keeps no refused transaction")
+	block := node.commitBlock(payment)
+	knownbug.ExpectFailure(t, "executed after its refusal", func(t testing.TB) {
+		require.Nil(t, block.Transaction(payment.Hash()), "executed after its refusal")
+	})
 }
 
 func TestPrunedNodeReportsWhyItDroppedATransaction(t *testing.T) {
