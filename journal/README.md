@@ -36,6 +36,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Open: a leader's costly payloads sometimes cause refusals](bug-costly-leader-causes-refusals.md)
 - [A costly leader stopped receipts for 10 to 17 s on slow machines](bug-costly-leader-stops-receipts.md)
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
+- [After three deep reorgs the custodian sent a version that orphans a credit](bug-custodian-ignores-credited-descendant.md)
 - [One lying node filled the custodian's log](bug-custodian-log-flood.md)
 - [The custodian sent the replaced version of a payment again](bug-custodian-resends-replaced-version.md)
 - [One flipped bit in a log record's length lost up to 32 KiB of records](bug-damaged-chunk-length.md)
@@ -45,6 +46,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A deep reorg rebuilt the output index](bug-deep-reorg-rebuilds-index.md)
 - [A healthy leader timed out at 50,000 queries a block](bug-dense-window-leader-timeout.md)
 - [One flipped bit deleted all certificates](bug-discarded-certificates.md)
+- [A payment from before the upgrade was credited twice (partly open)](bug-earlier-payment-credited-twice.md)
 - [The checker reported forged receipts shortly before their lie began](bug-early-agreement-violations.md)
 - [`eth_estimateGas` was too low for a delegated sender](bug-estimate-for-delegated-sender.md)
 - [An honest validator on a replaced disk was reported as an equivocator](bug-false-equivocation.md)
@@ -81,6 +83,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [One lying node defeated commands beside honest nodes](bug-lend-first-node-defeats-command.md)
 - [`lend` commands hung beside one dead node of two](bug-lend-hangs-beside-dead-node.md)
 - [No command repaired the record after an interrupted `add-custodian-key`](bug-lend-interrupted-add-key.md)
+- [`lend keys` counted each copy of a payout](bug-lend-keys-counts-copies.md)
 - [One lying node of two failed every liquidation](bug-lend-liar-hides-allowance.md)
 - [One lying node hid a key rotation](bug-lend-liar-hides-rotation.md)
 - [A borrower was liquidated while claims were refused](bug-lend-liquidation-stale-pin.md)
@@ -130,6 +133,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
 - [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
+- [A refused transaction can still execute (open)](bug-refused-transaction-executes.md)
 - [A new account after a restart stopped all payouts on pruned nodes](bug-registration-stops-payouts.md)
 - [A validator that was removed while it lagged reported `lagging` for ever](bug-removed-validator-stays-lagging.md)
 - [Replay stalled after a reorg that forked far below the genesis pin](bug-reorg-far-below-genesis-pin.md)

@@ -24,7 +24,7 @@ A share has one credit, which a claim moves to the pinned version, together with
 A node cannot make the custodian skip the call by reporting an old contract: `CallRecorder` now proves a revert without data if most of the gas is left.
 
 **Rejected for the second cause.** Refusing the second claim, which strands real coins. Recognizing a payment at its claim by value and script, which a decoy output defeats. Requiring the raw transaction, which changes `claimDeposit`.
-Versions that were signed before the upgrade to contract version 3 are not registered.
+Versions that were signed before the upgrade to contract version 3 are [registered afterwards](bug-earlier-payment-credited-twice.md).
 
 **Cost.** One more local transaction for each 64 creditable payments, at each fee, and two storage reads in a claim. The operator's setters moved to `LendModule` for code size, which adds a DELEGATECALL to each.
 The benchmark's checker now counts the queries of the further recorded views. Two local transactions in a round for each 64 payments with a surplus or a P2WSH payee. After a deep reorg, a few more for each, and about a dozen for an unregistered payee. The fee of a repeated payment no longer rises; a release of its surplus pays for both.
