@@ -149,6 +149,9 @@ func (c *custodian) findCreditedPayment(ctx context.Context, s session, terms pa
 	}
 	// No list has an evicted deposit, and the script of an unregistered payee does not tell its account.
 	for _, outpoint := range c.listCreditableOutputs(terms) {
+		if slices.ContainsFunc(credits, func(credit creditedOutput) bool { return credit.ID == external.NewOutputID(outpoint) }) {
+			continue // A second match would double the search for each generation of payments.
+		}
 		deposit, err := s.lend.NewVerifiedReader().GetDeposit(ctx, outpoint)
 		if lend.IsVerifiedRevert(err, "UnknownDeposit") {
 			continue

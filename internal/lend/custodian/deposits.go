@@ -103,6 +103,7 @@ func (c *custodian) listDueDeposits(s session) []*deposit {
 	for _, d := range c.state.Deposits {
 		switch claimHeight := d.Height + lend.MinConfirmations - 1; {
 		case claimHeight+external.Height(c.Network.External.PinLag) > c.state.Cursor.Height || slices.Contains(d.refusingNodes, s.url):
+		case s.awaitsRegistration[d.Outpoint]:
 		case d.Height+rescanBlocks > c.state.Cursor.Height:
 			recent = append(recent, d)
 		default:

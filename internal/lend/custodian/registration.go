@@ -35,6 +35,7 @@ func (c *custodian) registerQueuedVersions(ctx context.Context, s session) error
 	if version, err := s.lend.GetVersion(ctx); err != nil || version < lend.PaymentRegistrationVersion {
 		return err
 	}
+	defer c.markUnregisteredOutputs(s)
 	if err := c.queuePolicyVersions(ctx, s); err != nil {
 		return err
 	}
@@ -68,6 +69,16 @@ func (c *custodian) registerQueuedVersions(ctx context.Context, s session) error
 		}
 	}
 	return nil
+}
+
+func (c *custodian) markUnregisteredOutputs(s session) {
+	for _, p := range c.state.Payouts {
+		if p.isCreditable() && len(c.state.UnregisteredVersions[p.OutputID]) > 0 {
+			for _, outpoint := range c.state.CreditableOutputs[p.OutputID] {
+				s.awaitsRegistration[outpoint] = true
+			}
+		}
+	}
 }
 
 // queuePolicyVersions queues the payment with each fee of the policy, once for each payout that may precede the upgrade.

@@ -82,6 +82,21 @@ func TestVersionsThatWereSignedBeforeTheUpgradeAreCreditedOnce(t *testing.T) {
 	}
 }
 
+func TestClaimWaitsForABacklogOfRegistrations(t *testing.T) {
+	f := newUpgradeFixture(t, firstFee, 777)
+	f.runRounds()
+	version := lend.GetPaymentVersion(f.unmined)
+	f.custodian.state.recordMinedPayment(version.OutputId, f.unmined)
+	for range lend.PayoutPageLength {
+		version.FirstOutputValue--
+		f.custodian.state.queueVersion(version)
+	}
+	f.exchangeVersions()
+	f.creditDeposit() // An unrelated deposit does not wait.
+	f.runRounds()
+	f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
+}
+
 func TestUnknownVersionThatIsClaimedBeforeTheCustodianSeesItIsCreditedOnce(t *testing.T) {
 	f := newUpgradeFixture(t, firstFee, 777)
 	f.useOlderStateFile()
