@@ -88,7 +88,9 @@ func (v *validator) getParts(e *epoch) Parts {
 		IsUnfitToLead: v.readiness.IsUnfitToLead, Changes: e.changes, Readiness: v.readiness,
 		ObserveLeaderChange: func() {
 			v.pool.ObserveLeaderChange()
-			v.metrics.ObserveLeadership(e.engine.GetLeadership())
+			current := e.engine.GetLeadership()
+			v.backlog.ObserveTerm(current.Term)
+			v.metrics.ObserveLeadership(current)
 		},
 	}
 }

@@ -60,9 +60,19 @@ func runScenario(t *testing.T, name string, validatorCount int, assignments ...s
 	t.Logf("pinbench %v\n%s", arguments, output)
 	var result report.Report
 	require.NoError(t, configfile.ReadJSON(reportPath, &result))
-	require.Empty(t, result.Failures)
+	require.Empty(t, result.Failures, "error_counts: %#v\nseconds with failed transactions: %v", result.ErrorCounts, listFailedSeconds(&result))
 	require.NoError(t, err)
 	require.NotEmpty(t, result.Faults)
+}
+
+// listFailedSeconds describes the seconds in which failed transactions were scheduled.
+func listFailedSeconds(result *report.Report) (descriptions []string) {
+	for index, second := range result.Timeline {
+		if second.FailedCount > 0 {
+			descriptions = append(descriptions, fmt.Sprintf("%ds: %d of %d;", index, second.FailedCount, second.TransactionCount))
+		}
+	}
+	return descriptions
 }
 
 func TestScenarioSplitKeepsBlocksComingAndThePinRecovers(t *testing.T) {

@@ -97,7 +97,7 @@ func (m *Machine) insertLocal(candidate *entry, sender senderState, now time.Tim
 			m.table.removeEntry(replaced, fmt.Errorf("%w by %s", ErrReplaced, candidate.Hash()))
 		}
 	}
-	candidate.wasAdmittedInCongestion = m.isCongested(now)
+	candidate.wasAdmittedInCongestion = m.isLimitedToThroughput(now, candidate.rank.tip)
 	m.table.addEntry(candidate, sender, &m.quotas.local, now)
 	if candidate.rank.tip != blockedTip {
 		m.backlog.addEntry(rankedEntry{entry: candidate, rank: candidate.rank, duration: m.estimateDuration(&candidate.offer)})

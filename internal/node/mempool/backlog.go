@@ -90,10 +90,8 @@ func (b *backlog) sumDurationAhead(candidate rank) time.Duration {
 func (m *Machine) checkBacklog(candidate rank) error {
 	arrivalLimit := maxQueueDelay / arrivalShareDivisor / time.Duration(m.countValidators())
 	limit := maxQueueDelay + m.getExtraInterval()
-	// Without blocks the recent throughput is zero, which says nothing about the load.
-	now := m.config.Now()
-	if isOutage := now.Sub(m.payloads.lastFinalizedAt) >= outageTime+m.getExtraInterval(); m.isCongested(now) && !isOutage {
-		limit = max(m.capacity.computeLocalThroughput(limit), arrivalLimit)
+	if m.isLimitedToThroughput(m.config.Now(), candidate.tip) {
+		limit = max(m.capacity.computeLocalThroughput(limit), m.computeOutbidShare(candidate.tip, limit), arrivalLimit)
 	}
 	if b := &m.backlog; b.total.all <= limit || (candidate.isInFirstRound() && b.total.firstRound <= arrivalLimit) || b.sumDurationAhead(candidate) <= limit {
 		return nil
@@ -102,6 +100,21 @@ func (m *Machine) checkBacklog(candidate rank) error {
 		m.lastRefusal = refusal{m.config.Now(), candidate.tip}
 	}
 	return errCongested
+}
+
+// isLimitedToThroughput reports whether a congestion applies to a candidate with tip. In and after an outage
+// the recent throughput is near zero, which says nothing about the load.
+func (m *Machine) isLimitedToThroughput(now time.Time, tip int64) bool {
+	hasBlocks := now.Sub(m.payloads.lastFinalizedAt) < outageTime+m.getExtraInterval()
+	return m.isCongested(now) && hasBlocks && (now.After(m.catchingUpUntil) || m.isRefusingTip(now, tip))
+}
+
+// computeOutbidShare returns one validator's share of the part of period that executed work with far less than tip uses.
+// A leader that follows the order gives that time to transactions with tip, whatever their recent throughput.
+func (m *Machine) computeOutbidShare(tip int64, period time.Duration) time.Duration {
+	lowestNearTip := max(tip/nearTipDivisor, min(tip, 1))
+	percent := min(m.capacity.computeUsedPercent(0)-m.capacity.computeUsedPercent(lowestNearTip), 100)
+	return period * time.Duration(percent) / time.Duration(100*m.countValidators())
 }
 
 // getExtraInterval returns the wait that a long block interval adds without any backlog.
@@ -133,11 +146,15 @@ type refusal struct {
 	tip  int64
 }
 
+func (m *Machine) isRefusingTip(now time.Time, tip int64) bool {
+	return tip <= m.lastRefusal.tip && now.Sub(m.lastRefusal.time) < maxQueueDelay
+}
+
 // checkBlocked judges a candidate behind a gap by its own offer, because another entry node may hold the missing
 // nonces. But while its tip is being refused, so probably was one of those, and it would wait for long.
 func (m *Machine) checkBlocked(candidate *entry, sender senderState) error {
 	own := m.rankOffer(&candidate.offer)
-	if own.tip <= m.lastRefusal.tip && m.config.Now().Sub(m.lastRefusal.time) < maxQueueDelay {
+	if m.isRefusingTip(m.config.Now(), own.tip) {
 		return errCongested
 	}
 	own.senderDuration *= time.Duration(candidate.nonce - sender.nonce + 1)

@@ -121,6 +121,7 @@ func (m *Machine) recordUsage(parent, block *execution.Block) {
 	}
 	if len(paid) > 0 {
 		m.capacity.addBlock(usage, paid)
+		m.recordSlowBlock(block.Height())
 	}
 }
 

@@ -140,6 +140,7 @@ type Machine struct {
 	overrunCount int
 	// judgedUntil is the time up to which the waits of entries are counted.
 	judgedUntil time.Time
+	slowBlocks  slowBlockHistory
 }
 
 // NewMachine returns an empty pool.

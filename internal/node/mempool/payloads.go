@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +15,8 @@ const maxTrackedPayloads = 32
 
 type trackedPayload struct {
 	*protocol.SealedPayload
-	// finalizedAt is zero for a proposal.
-	finalizedAt time.Time
+	// finalizedAt is zero for a proposal, and proposedAt for a payload that this node did not build or verify.
+	proposedAt, finalizedAt time.Time
 }
 
 // payloadTracker holds the payloads above the executed height.
@@ -38,7 +39,8 @@ func (m *Machine) ObservePayload(payload *protocol.SealedPayload) {
 		m.overrunCount++
 	}
 	if payload.Height > m.payloads.finalizedHeight {
-		m.trackPayload(payload)
+		tracked := m.trackPayload(payload)
+		tracked.proposedAt = cmp.Or(tracked.proposedAt, m.config.Now())
 		m.payloads.prunePayloads()
 	}
 }

@@ -64,6 +64,7 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address) {
 			m.table.markTimed(a)
 		}
 		s.rankAccount(a)
+		s.chargeSlowBlocks(a)
 		s.advanceSubmissionWaits(a)
 		s.advanceLateWaits(a)
 		if s.needsStateRead(a) {
@@ -71,6 +72,7 @@ func (m *Machine) sweepEntries(now time.Time) (staleSenders []common.Address) {
 		}
 	}
 	m.backlog = newBacklog(s.queued)
+	m.slowBlocks.markCharged()
 	m.updateWindow(now)
 	s.updateUsualLoad()
 	m.reportWait(now, s.longestWait)
@@ -123,7 +125,9 @@ func (s *sweep) rankAccount(a *account) {
 		if !s.isOrdered(e) {
 			e.rank = rankBlocked(e, a.nonce)
 		} else if e.nonce == nonce {
-			nonce++
+			if nonce++; e.submission != nil && e.wasDeferred {
+				s.detectOutage(e)
+			}
 		}
 	}
 	s.ranked = s.appendRanked(s.ranked[:0], a, nonce)
@@ -131,17 +135,31 @@ func (s *sweep) rankAccount(a *account) {
 		e := ranked.entry
 		if e.rank = ranked.rank; e.submission != nil && !s.isOrdered(e) {
 			s.queued = append(s.queued, ranked)
+			s.detectOutage(e)
 			s.detectCongestion(e)
 		}
 	}
 }
 
-// detectCongestion takes a queued submission. Blocks are also full after an outage, for about as long as it lasted.
+// detectOutage takes an executable submission that needs a proposal. While nothing with its tip is executed, neither waits nor
+// throughput measure the load. Blocks are then full for about as long as the outage lasted, so both periods suspend a congestion,
+// unless it already refuses that tip: the stalls of an overloaded network must not add to its backlog.
+func (s *sweep) detectOutage(e *entry) {
+	age := s.computeQueueTime(s.now, e)
+	if age < maxQueueDelay || (s.isCongested(s.now) && s.isRefusingTip(s.now, e.rank.tip)) {
+		return
+	}
+	if !s.capacity.hasExecutedSince(e.rank.tip, s.now.Add(-outageTime-s.getExtraInterval())) {
+		// The part of age that an earlier congestion explains is no outage.
+		duration := min(age, s.now.Sub(s.congestedAt.Add(-outageTime)), slowLeaderWait)
+		s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(duration))
+	}
+}
+
+// detectCongestion takes a queued submission.
 func (s *sweep) detectCongestion(e *entry) {
 	switch age, tip := s.computeQueueTime(s.now, e), e.rank.tip; {
 	case age < congestionWait || (tip <= s.highestWaitingTip && s.congestedAt.Equal(s.now)):
-	case age >= maxQueueDelay && !s.isCongested(s.now) && !s.capacity.hasExecutedSince(tip, s.now.Add(-outageTime)):
-		s.catchingUpUntil = selectLater(s.catchingUpUntil, s.now.Add(min(age, slowLeaderWait)))
 	case s.now.After(s.catchingUpUntil):
 		isFull := s.capacity.computeUnavailablePercent(tip, &e.offer) >= s.busyPercent || s.capacity.isOccupied(tip, &e.offer, s.end)
 		if isFull {

@@ -32,6 +32,8 @@ type pendingPayload struct {
 	height                      protocol.Height
 	hash                        common.Hash
 	hasTransactions, isExecuted bool
+	// term is the one in which this node first saw the payload.
+	term uint64
 	// finalizedAt is zero for a proposal.
 	finalizedAt time.Time
 }
@@ -54,6 +56,8 @@ type BacklogMeter struct {
 	localSpans, networkSpans []*timeSpan
 	networkHeight            protocol.Height
 	networkAdvancedAt        time.Time
+	// term is the current one. localTerm and networkTerm are those of the payloads that localSpans and networkSpans cover.
+	term, localTerm, networkTerm uint64
 }
 
 // NewBacklogMeter returns a meter that reads the monotonic clock getTime.
@@ -61,10 +65,24 @@ func NewBacklogMeter(blockInterval time.Duration, getTime func() time.Time) *Bac
 	return &BacklogMeter{blockInterval: blockInterval, getTime: getTime}
 }
 
+// ObserveTerm takes the current term. A slow block predicts nothing once execution has reached the payloads of another
+// term. Otherwise the costly blocks of a faulty leader would delay the votes for its successor, and end that term too.
+func (m *BacklogMeter) ObserveTerm(term uint64) {
+	if m == nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.term = term
+}
+
 // ObserveExecution is execution.Config.ObserveExecution.
 func (m *BacklogMeter) ObserveExecution(payload *protocol.SealedPayload) (recordEnd func(isComplete bool)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if pending := m.getSlot(payload.Height); pending.hash == payload.Hash && pending.term != m.localTerm {
+		m.localSpans, m.localTerm = nil, pending.term
+	}
 	span := &timeSpan{start: m.getTime()}
 	m.localSpans = append(m.pruneSpans(m.localSpans, span.start), span)
 	return func(isComplete bool) {
@@ -85,6 +103,9 @@ func (m *BacklogMeter) ObserveNetworkHeight(height protocol.Height) {
 		now := m.getTime()
 		m.networkSpans = append(m.pruneSpans(m.networkSpans, now), &timeSpan{now.Add(-m.measureNetworkWait(now)), now})
 		m.networkHeight, m.networkAdvancedAt = height, now
+		if executed := m.getSlot(height); executed.height == height && executed.term != m.networkTerm {
+			m.networkSpans, m.networkTerm = nil, executed.term
+		}
 	}
 }
 
@@ -109,7 +130,7 @@ func (m *BacklogMeter) recordPayload(payload *protocol.SealedPayload, isFinalize
 	}
 	pending := m.getSlot(payload.Height)
 	if pending.hash != payload.Hash {
-		*pending = pendingPayload{height: payload.Height, hash: payload.Hash, hasTransactions: len(payload.Transactions) > 0}
+		*pending = pendingPayload{height: payload.Height, hash: payload.Hash, hasTransactions: len(payload.Transactions) > 0, term: m.term}
 	}
 	if isFinalized {
 		pending.finalizedAt = m.getTime()

@@ -97,6 +97,22 @@ func TestVotersBoundTheExecutionTimeOfAFaultyLeadersBacklog(t *testing.T) {
 	}
 }
 
+// The successor may have executed the costly blocks earlier than this validator, so it proposes transactions at once.
+func TestCostlyBlocksOfAnEarlierTermDelayNoVoteOnceExecuted(t *testing.T) {
+	const costlyTime, ordinaryTime = time.Second, 2 * testBlockInterval
+	for term, expectsWithheldVotes := range []bool{true, false} {
+		h := newBacklogHarness(t, costlyTime, costlyTime)
+		costlyCount, _ := h.runLeader(costlyTime, true)
+		h.Backlog.ObserveTerm(uint64(term))
+		for h.peerNetwork.executedHeight < costlyCount {
+			h.runLeader(testBlockInterval, false)
+		}
+		h.localExecution.blockTime, h.peerNetwork.blockTime = ordinaryTime, ordinaryTime
+		_, withheldCount := h.runLeader(spanLifetime, true)
+		require.Equal(t, expectsWithheldVotes, withheldCount > 0, "%d votes withheld in term %d", withheldCount, term)
+	}
+}
+
 func TestHonestLeaderKeepsASlowNetworkBusyWithoutLosingVotes(t *testing.T) {
 	const blockTime, duration = 500 * time.Millisecond, 20 * time.Second
 	filledCount, withheldCount := newBacklogHarness(t, blockTime, blockTime).runLeader(duration, false)

@@ -117,6 +117,7 @@ func (o *Outcomes) addSample(sample *load.Sample) {
 // Second describes the transactions that were scheduled in one second.
 type Second struct {
 	TransactionCount int    `json:"tx_count"`
+	FailedCount      int    `json:"failed_count"`
 	P50Ms            Figure `json:"p50_ms"`
 	P99Ms            Figure `json:"p99_ms"`
 }
@@ -198,7 +199,12 @@ func (in *Input) computeTimeline() []Second {
 	}
 	timeline := make([]Second, len(latencies))
 	for second, values := range latencies {
-		timeline[second] = Second{len(values), computePercentile(values, 50), computePercentile(values, 99)}
+		timeline[second] = Second{TransactionCount: len(values), P50Ms: computePercentile(values, 50), P99Ms: computePercentile(values, 99)}
+		for _, latency := range values {
+			if latency == infinity {
+				timeline[second].FailedCount++
+			}
+		}
 	}
 	return timeline
 }
