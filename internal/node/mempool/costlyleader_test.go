@@ -115,3 +115,21 @@ func TestCostlyTransactionsInTheArrivalShareEndNoTermOnSlowMachines(t *testing.T
 		require.Less(t, slices.Max(n.maxWaits), inclusionDeadline, "slowdown %d", slowdown)
 	}
 }
+
+// Empty payloads accumulate behind a costly one, and the validators that finish it first execute them at once.
+func TestEmptyPayloadsBehindACostlyOneCauseNoRefusal(t *testing.T) {
+	t.Parallel()
+	n, users := newTestNetwork(t, 4), newClient(10, 1, time.Millisecond)
+	slow := n.nodes[1]
+	slow.busyUntil, slow.config.GetNetworkHeight = n.now.Add(time.Minute), n.nodes[0].config.GetNetworkHeight
+	n.submitTransaction(0, n.newCostlyTransaction())
+	n.runFor(2 * maxTrackedPayloads * blockInterval)
+	n.submitTransaction(1, users.spec)
+
+	for _, spec := range n.repeatWithNewSenders(users.spec, maxTrackedPayloads+3) {
+		n.submitTransaction(0, spec)
+		n.runFor(blockInterval)
+	}
+	_, err := slow.Submit(n.ledger.NewTransaction(n.newCostlyTransaction()))
+	require.ErrorIs(t, err, errExecutionBehind)
+}

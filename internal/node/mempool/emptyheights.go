@@ -25,3 +25,11 @@ func (s *emptyHeightSet) skipEmptyPayloads(executedHeight protocol.Height) proto
 	}
 	return executedHeight
 }
+
+// hasMoreNonEmptyPayloads reports whether over limit payloads above executedHeight, and up to lastHeight, may have transactions.
+func (s *emptyHeightSet) hasMoreNonEmptyPayloads(executedHeight, lastHeight protocol.Height, limit int) bool {
+	for range limit + 1 {
+		executedHeight = s.skipEmptyPayloads(executedHeight) + 1
+	}
+	return executedHeight <= lastHeight
+}

@@ -96,10 +96,10 @@ func TestSelectionRespectsCountAndByteLimits(t *testing.T) {
 
 func TestLongBacklogIsBoundedAndCountsAsOverloadIfOthersAreAhead(t *testing.T) {
 	node := newTestNode(t)
-	first := node.finalizeChild(node.GetHeadPayload())
+	first := node.finalizeChild(node.GetHeadPayload(), []byte{0}) // Empty payloads are no backlog.
 	tip := first
 	for range maxTrackedPayloads {
-		tip = node.finalizeChild(tip)
+		tip = node.finalizeChild(tip, []byte{0})
 	}
 	for offset := range protocol.Timestamp(2 * maxTrackedPayloads) {
 		node.pool.ObservePayload(tip.NewChild(tip.Timestamp + 1 + offset).Seal())

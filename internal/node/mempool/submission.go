@@ -142,7 +142,7 @@ func (m *Machine) checkLoad(raw []byte) (tip int64, err error) {
 	ranked := m.rankOffer(new(newOffer(&unsigned)))
 	switch {
 	case m.table.findEncoding(raw) != nil:
-	case m.isExecutionFarBehind() && m.config.GetNetworkHeight() > m.payloads.executedHeight+maxTrackedPayloads:
+	case m.isExecutionFarBehind() && m.payloads.emptyHeights.hasMoreNonEmptyPayloads(m.payloads.executedHeight, m.config.GetNetworkHeight(), maxTrackedPayloads):
 		// If all validators are behind, no other node would serve the client sooner, and leaders add no work until they have caught up.
 		err = errExecutionBehind
 	case ranked.tip >= 0: // Otherwise it is refused for its fee cap.
