@@ -55,8 +55,9 @@ func TestFaultyLeadersAtMostQuadrupleTheTimeout(t *testing.T) {
 // With 49 faulty validators of 150, about one change of leader in 1,000 meets six faulty leaders in a row.
 func TestTimeoutsOfSixFaultyLeadersTotalUnderFiveSeconds(t *testing.T) {
 	m, now := NewMonitor(DefaultSettings(), 49, 0), time.Duration(0)
-	for range 6 {
+	for leader := range quorum.ValidatorIndex(6) {
 		now += m.GetTimeout()
+		m.RecordLeader(leader)
 		m.RecordCause(consensus.CauseTimeout)
 		m.StartTerm(now)
 	}
