@@ -33,7 +33,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The dashboard and a follower waited too long for confirmed reads](bug-confirmed-reads-wait-too-long.md)
 - [A conflicting anchor in a deep reorg was not recorded](bug-conflict-in-deep-reorg.md)
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
-- [Open: a leader's costly payloads sometimes cause refusals](bug-costly-leader-causes-refusals.md)
+- [A leader's costly payloads caused refusals](bug-costly-leader-causes-refusals.md)
 - [A costly leader stopped receipts for 10 to 17 s on slow machines](bug-costly-leader-stops-receipts.md)
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
 - [After three deep reorgs the custodian sent a version that orphans a credit](bug-custodian-ignores-credited-descendant.md)
