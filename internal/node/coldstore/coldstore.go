@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,9 @@ const (
 	// FileBlocks is the number of heights in a file. The last one is a multiple of it.
 	FileBlocks = 1024
 	// movedHeightKey holds the RLP of the highest height that was moved.
-	movedHeightKey     = "C"
+	movedHeightKey = "C"
+	// damagedHeightsKey holds the RLP of Store.damaged.
+	damagedHeightsKey  = "D"
 	failureLogInterval = time.Minute
 )
 
@@ -84,6 +87,9 @@ type Store struct {
 
 	// scanMutex serializes verifyRecords and RecordBackfill.
 	scanMutex sync.Mutex
+	// damaged has the heights that failed in a file that could be opened, which a listing of the files cannot find
+	// after a restart. It may have repaired ones. scanMutex guards it.
+	damaged   gaps.Set
 	lossMutex sync.Mutex
 	loss      Loss
 	isChecked bool
@@ -99,20 +105,27 @@ func (s *Store) RecordBackfill(heights gaps.Range) {
 
 // Open reads no file.
 func Open(config Config) (*Store, error) {
-	encoding, found, err := kvstore.Get(config.Database, []byte(movedHeightKey))
-	if err != nil {
+	s := &Store{config: config, failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	var movedHeight uint64
+	if err := errors.Join(s.readMetadata(movedHeightKey, &movedHeight), s.readMetadata(damagedHeightsKey, &s.damaged)); err != nil {
 		return nil, err
 	}
-	var movedHeight uint64
-	if found {
-		if err := rlp.DecodeBytes(encoding, &movedHeight); err != nil {
-			return nil, errkind.Corruptf("decode the height of the cold %s: %w", config.Name, err)
-		}
-	}
-	s := &Store{config: config, failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	s.loss.Heights = s.damaged // CheckFiles verifies them again.
 	s.directories.entries = lru.NewBasicLRU[string, *zipDirectory](cachedDirectoryCount)
 	s.movedHeight.Store(movedHeight)
 	return s, nil
+}
+
+// readMetadata leaves target unchanged if the database lacks key.
+func (s *Store) readMetadata(key string, target any) error {
+	encoding, found, err := kvstore.Get(s.config.Database, []byte(key))
+	if err != nil || !found {
+		return err
+	}
+	if err := rlp.DecodeBytes(encoding, target); err != nil {
+		return errkind.Corruptf("decode key %q of the cold %s: %w", key, s.config.Name, err)
+	}
+	return nil
 }
 
 func (s *Store) encodeKey(height protocol.Height) []byte {
@@ -145,6 +158,18 @@ func (s *Store) ReadMovedRecord(height protocol.Height) (record []byte, found bo
 	return record, true, nil
 }
 
+// FindHighestRecord returns the highest readable record of heights, or height 0. An earlier database may have written its file.
+func (s *Store) FindHighestRecord(heights gaps.Range) (protocol.Height, []byte) {
+	for height := heights.Last; height >= max(heights.First, 1) && s.config.Directory != ""; height-- {
+		if record, err := s.readRecord(height); err == nil {
+			return height, record
+		} else if failure, isPathError := errors.AsType[*fs.PathError](err); isPathError && failure.Op == "open" {
+			height = getFileHeights(height).First
+		}
+	}
+	return 0, nil
+}
+
 // RegisterFiles makes a rebuilt database use the existing files. It returns the heights of absent that are in none.
 func (s *Store) RegisterFiles(absent gaps.Set) (gaps.Set, error) {
 	missing := absent
@@ -166,12 +191,8 @@ func (s *Store) FindLastRecord(minHeight protocol.Height) (record []byte, found 
 	for heights := getFileHeights(minHeight); s.hasFile(heights); heights = getFileHeights(heights.Last + 1) {
 		lastHeight = heights.Last
 	}
-	for height := lastHeight; height >= max(minHeight, 1); height-- {
-		if record, err := s.readRecord(height); err == nil {
-			return record, true
-		}
-	}
-	return nil, false
+	height, record := s.FindHighestRecord(gaps.Range{First: minHeight, Last: lastHeight})
+	return record, height > 0
 }
 
 func (s *Store) hasFile(heights gaps.Range) bool {

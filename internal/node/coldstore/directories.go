@@ -16,7 +16,13 @@ const cachedDirectoryCount = 8
 // zipDirectory is the parsed directory of a file. Its archive reads through ReaderAt, which each user sets to an open file.
 type zipDirectory struct {
 	io.ReaderAt
-	archive *zip.Reader
+	// archive is nil if archiveErr is not.
+	archive    *zip.Reader
+	archiveErr error
+	// frames is the result of scanFrames, once an entry has failed.
+	frames []frameLocation
+	// isFinal prevents a further scan. A cached directory must not scan, because the file may be that of another network by then.
+	isFinal bool
 }
 
 // directoryCache maps a path to a zipDirectory that is not in use.
@@ -56,8 +62,9 @@ func (s *Store) readRecord(height protocol.Height) ([]byte, error) {
 		} else if directory, err = s.parseDirectory(file); err != nil {
 			return nil, err
 		}
-		record, err := readEntry(directory.archive, height)
+		record, err := directory.readRecord(height)
 		if err == nil {
+			directory.isFinal = true
 			s.directories.putDirectory(path, directory)
 		}
 		if err == nil || !isCached {

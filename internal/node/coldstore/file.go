@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"regexp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,6 +52,9 @@ func (s *Store) getPath(heights gaps.Range) string {
 func (s *Store) getComment() string {
 	return fmt.Sprintf("pinchain %s, format %d, genesis %s", s.config.Name, formatVersion, s.config.GenesisHash)
 }
+
+// commentPattern matches getComment of any Store.
+var commentPattern = regexp.MustCompile(`^pinchain [a-z]+, format \d+, genesis 0x[0-9a-f]{64}$`)
 
 func getEntryName(height protocol.Height) string { return fmt.Sprintf("%d.zst", height) }
 
@@ -122,7 +126,7 @@ func (s *Store) readEntries(path string, heights gaps.Set) (unreadable gaps.Set,
 	}
 	for _, member := range heights {
 		for height := member.First; height <= member.Last; height++ {
-			if _, entryErr := readEntry(directory.archive, height); entryErr != nil {
+			if _, entryErr := directory.readRecord(height); entryErr != nil {
 				unreadable, err = unreadable.AddRange(gaps.Range{First: height, Last: height}), cmp.Or(err, entryErr)
 			}
 		}
@@ -136,15 +140,46 @@ func (s *Store) parseDirectory(file vfs.File) (*zipDirectory, error) {
 		return nil, err
 	}
 	directory := &zipDirectory{ReaderAt: file}
-	archive, err := zip.NewReader(directory, info.Size())
-	if err != nil {
-		return nil, err
+	switch archive, err := zip.NewReader(directory, info.Size()); {
+	case err != nil:
+		directory.archiveErr = err
+	case s.isForeignComment(archive.Comment):
+		return nil, fmt.Errorf("file has comment %.200q, expected %q", archive.Comment, s.getComment())
+	case len(archive.File) != FileBlocks:
+		directory.archiveErr = fmt.Errorf("file has %d entries, expected %d", len(archive.File), FileBlocks)
+	default:
+		directory.archive = archive
 	}
-	if archive.Comment != s.getComment() || len(archive.File) != FileBlocks {
-		return nil, fmt.Errorf("file has comment %.200q and %d entries, expected %q and %d", archive.Comment, len(archive.File), s.getComment(), FileBlocks)
-	}
-	directory.archive = archive
 	return directory, nil
+}
+
+// isForeignComment reports whether another Store wrote comment. ZIP has no checksum for it, but damage
+// to more than one byte does not preserve commentPattern.
+func (s *Store) isForeignComment(comment string) bool {
+	expected, differenceCount := s.getComment(), 0
+	for index := range min(len(comment), len(expected)) {
+		if comment[index] != expected[index] {
+			differenceCount++
+		}
+	}
+	return differenceCount > 1 && commentPattern.MatchString(comment)
+}
+
+// readRecord locates the entry of height by the ZIP directory or, if that fails, by scanFrames.
+func (d *zipDirectory) readRecord(height protocol.Height) (record []byte, err error) {
+	if err = d.archiveErr; err == nil {
+		if record, err = readEntry(d.archive, height); err == nil {
+			return record, nil
+		}
+	}
+	heights := getFileHeights(height)
+	if !d.isFinal {
+		d.frames, d.isFinal = scanFrames(d, heights), true
+	}
+	if index := int(height - heights.First); index < len(d.frames) {
+		return d.frames[index].readRecord(d)
+	}
+	return nil, err
 }
 
 func readEntry(archive *zip.Reader, height protocol.Height) ([]byte, error) {

@@ -2,7 +2,10 @@ package coldstore
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -107,6 +110,21 @@ func (s *Store) verifyRecords(heights gaps.Set) error {
 	s.updateLoss(func(loss *Loss) {
 		loss.Heights, loss.Inaccessible = loss.Heights.RemoveSet(heights).AddSet(lost), loss.Inaccessible.RemoveSet(heights).AddSet(inaccessible)
 	})
+	if errors.Is(readErr, errInaccessible) || errors.Is(readErr, fs.ErrNotExist) {
+		return nil
+	}
+	return s.saveDamagedHeights(s.damaged.RemoveSet(heights).AddSet(lost))
+}
+
+// saveDamagedHeights does nothing on a read-only database. The caller holds scanMutex.
+func (s *Store) saveDamagedHeights(damaged gaps.Set) error {
+	if slices.Equal(damaged, s.damaged) {
+		return nil
+	}
+	if err := s.config.Database.Set([]byte(damagedHeightsKey), protocol.MustEncodeRLP(damaged), pebble.Sync); err != nil && !errors.Is(err, pebble.ErrReadOnly) {
+		return err
+	}
+	s.damaged = damaged
 	return nil
 }
 

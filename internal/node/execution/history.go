@@ -40,7 +40,12 @@ type transferredBlock struct {
 
 // EncodeBlock returns the input of Chain.DecodeBlock: the RLP of a transferredBlock.
 func EncodeBlock(block *Block) []byte {
-	return protocol.MustEncodeRLP([]any{block.Header(), chainstore.EncodeTransactions(block.Transactions()), chainstore.EncodeReceipts(block.Receipts)})
+	return EncodeBlockParts(block.Header(), chainstore.EncodeTransactions(block.Transactions()), chainstore.EncodeReceipts(block.Receipts))
+}
+
+// EncodeBlockParts is EncodeBlock for the results of FindColdContent.
+func EncodeBlockParts(header *types.Header, transactions [][]byte, receipts rlp.RawValue) []byte {
+	return protocol.MustEncodeRLP([]any{header, transactions, receipts})
 }
 
 // DecodeHeader returns the header with expectedHash. Every error wraps errkind.ErrInvalid.
@@ -144,3 +149,8 @@ func (c *Chain) CheckColdFiles() error { return c.stores.blocks.CheckColdFiles()
 
 // GetColdLoss returns the blocks whose receipts are in missing or damaged cold files.
 func (c *Chain) GetColdLoss() coldstore.Loss { return c.stores.blocks.GetColdLoss() }
+
+// FindColdContent is chainstore.Store.FindColdContent.
+func (c *Chain) FindColdContent(heights gaps.Range) (_ protocol.Height, transactions [][]byte, receipts rlp.RawValue) {
+	return c.stores.blocks.FindColdContent(heights)
+}

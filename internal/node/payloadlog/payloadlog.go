@@ -214,3 +214,8 @@ func (l *Log) CheckColdFiles() error { return classifyLogError(l.cold.CheckFiles
 
 // GetColdLoss returns the payloads whose cold files are missing or damaged.
 func (l *Log) GetColdLoss() coldstore.Loss { return l.cold.GetLoss() }
+
+// FindColdPayload is coldstore.Store.FindHighestRecord. The caller must verify the encoding.
+func (l *Log) FindColdPayload(heights gaps.Range) (protocol.Height, []byte) {
+	return l.cold.FindHighestRecord(heights)
+}

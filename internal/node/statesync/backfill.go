@@ -194,9 +194,9 @@ func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, failure err
 		heights.done = heights.total - remaining
 		s.reporter.reportStatus(heights.buildStatus(pinapi.StageBackfilling), meter.estimateDuration(time.Now(), heights), heights.done > 0)
 
-		gap, limit, backfillRange := payloads.LimitHeights(payloadLimit).GetHighest(), &payloadLimit, s.backfillPayloads
+		gap, kind, limit, backfillRange := payloads.LimitHeights(payloadLimit).GetHighest(), kindPayload, &payloadLimit, s.backfillPayloads
 		if blockGap := blocks.RemoveSet(payloads).LimitHeights(blockLimit).GetHighest(); blockGap.Last > gap.Last {
-			gap, limit, backfillRange = blockGap, &blockLimit, s.backfillBlocks
+			gap, kind, limit, backfillRange = blockGap, kindBlock, &blockLimit, s.backfillBlocks
 		}
 		if gap.IsEmpty() {
 			return hasFetched, failure
@@ -212,7 +212,7 @@ func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, failure err
 		case !errors.Is(err, errkind.ErrUnavailable) || ctx.Err() != nil || gap.Last > s.getExecutedHeight():
 			return hasFetched, err
 		default:
-			failure, *limit = cmp.Or(failure, err), findResumeHeight(gap, getGapReports())
+			failure, *limit = cmp.Or(failure, err), s.findNextSourceHeight(kind, gap, getGapReports())
 		}
 	}
 }

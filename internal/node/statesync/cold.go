@@ -5,10 +5,14 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/pinchain/pinchain/internal/node/coldstore"
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // coldRetryInterval is the pause after a failure of the cold directory, and the period of the search for missing files.
@@ -82,4 +86,54 @@ func (s *Syncer) restorePayloads(ctx context.Context, heights gaps.Range) error 
 		heights.Last = payloads[len(payloads)-1].Height - 1
 	}
 	return nil
+}
+
+// readColdItems answers request from the files that an earlier database has left in the cold directory. They have
+// no headers, so blocks need a peer that has kept those. The caller verifies the items.
+func (s *Syncer) readColdItems(ctx context.Context, request historyRequest, lastHash common.Hash) [][]byte {
+	heights := request.Heights
+	if request.Kind == kindHeader || s.findColdHeight(request.Kind, gaps.Range{First: heights.Last, Last: heights.Last}) == 0 {
+		return nil
+	}
+	readItem := func(height protocol.Height) ([]byte, error) {
+		if _, encoding := s.config.Payloads.FindColdPayload(gaps.Range{First: height, Last: height}); encoding != nil {
+			return encoding, nil
+		}
+		return nil, errkind.ErrUnavailable
+	}
+	if request.Kind == kindBlock {
+		headers, err := s.fetchHeaders(ctx, heights, lastHash)
+		if err != nil {
+			return nil
+		}
+		heights.First = heights.Last + 1 - protocol.Height(len(headers))
+		readItem = func(height protocol.Height) ([]byte, error) {
+			if _, transactions, receipts := s.config.Chain.FindColdContent(gaps.Range{First: height, Last: height}); receipts != nil {
+				return execution.EncodeBlockParts(headers[heights.Last-height], transactions, receipts), nil
+			}
+			return nil, errkind.ErrUnavailable
+		}
+	}
+	items, _ := collectHistoryItems(heights, readItem)
+	return items
+}
+
+// findColdHeight returns the highest of heights for which a cold file has the payload or the receipts, or 0.
+func (s *Syncer) findColdHeight(kind itemKind, heights gaps.Range) (height protocol.Height) {
+	if kind == kindPayload {
+		height, _ = s.config.Payloads.FindColdPayload(heights)
+	} else {
+		height, _, _ = s.config.Chain.FindColdContent(heights)
+	}
+	return height
+}
+
+// findNextSourceHeight is findResumeHeight with the cold files as a further source. If they have
+// failed.Last, a header is missing, and only reports show where one exists again.
+func (s *Syncer) findNextSourceHeight(kind itemKind, failed gaps.Range, reports gapReports) protocol.Height {
+	peerHeight := findResumeHeight(failed, reports)
+	if coldHeight := s.findColdHeight(kind, gaps.Range{First: peerHeight + 1, Last: failed.Last}); coldHeight < failed.Last {
+		return max(peerHeight, coldHeight)
+	}
+	return peerHeight
 }

@@ -1,12 +1,18 @@
 package statesync
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/coldstore"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/payloadlog"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 func TestReplayFetchesThePayloadsOfUnreadableColdFiles(t *testing.T) {
@@ -57,4 +63,66 @@ func TestMissingColdFilesAreReportedAndFetchedOnceTheirDirectoryExists(t *testin
 	h.waitForJoiner()
 	_, err := payloads.GetPayload(1)
 	require.NoError(t, err)
+}
+
+func TestNewDatabaseRestoresBlocksFromItsColdFilesAboveAMissingOne(t *testing.T) {
+	t.Parallel()
+	const movedHeight = 3 * coldstore.FileBlocks
+	h := newHarness(t, 1)
+	server := h.servers[0].config
+	for h.source.GetHeadPayload().Height <= movedHeight || h.source.GetHeadPayload().Height%snapshotInterval != 0 {
+		if h.source.GetHeadPayload().Height == 1500 {
+			h.extendSource(1)
+		}
+		payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin).Seal()
+		require.NoError(t, server.Payloads.Append(payload))
+		h.source.ExecutePayload(payload)
+	}
+
+	// Other databases write the cold files of the joiner, of which only the second remains. The servers keep only headers.
+	lostLog, err := payloadlog.Open(h.payloadFS, "lost", coldDirectory, server.Network, server.Logger)
+	require.NoError(t, err)
+	for height := range protocol.Height(movedHeight + 1) {
+		payload, err := server.Payloads.GetPayload(height + 1)
+		require.NoError(t, err)
+		require.NoError(t, lostLog.Append(payload))
+	}
+	require.NoError(t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
+	require.NoError(t, lostLog.MovePayloads(t.Context(), movedHeight))
+	require.NoError(t, lostLog.Close())
+	require.NoError(t, server.Payloads.PrunePayloads(movedHeight))
+	h.source.Config.ColdDirectory = h.receiptDirectory
+	h.source.Reopen()
+	require.NoError(t, h.source.Chain.MoveReceipts(t.Context(), movedHeight))
+	h.source.Config.ColdDirectory = t.TempDir()
+	h.source.Reopen()
+	lost := gaps.Set{gaps.AlignRange(1, coldstore.FileBlocks), gaps.AlignRange(movedHeight, coldstore.FileBlocks)}
+	for _, heights := range lost {
+		getPath := func(directory, name string) string {
+			return filepath.Join(directory, fmt.Sprintf("%x/%s/000000/%012d-%012d.zip", server.Network.GenesisHash[:8], name, heights.First, heights.Last))
+		}
+		require.NoError(t, h.payloadFS.Remove(getPath(coldDirectory, "payloads")))
+		require.NoError(t, os.Remove(getPath(h.receiptDirectory, "receipts")))
+	}
+	h.replaceSourceChain()
+
+	h.startSyncers(append(h.servers, h.joiner)...)
+	h.waitForStatus(func(status pinapi.SyncStatus) bool {
+		limit, err := h.joiner.config.Payloads.ReadPruneLimit()
+		return err == nil && limit > 0 && status.Stage == pinapi.StageCurrent
+	})
+	require.Equal(t, lost, h.joiner.config.Payloads.ListGaps())
+	require.Equal(t, lost, h.joiner.config.Chain.ListGaps())
+}
+
+// replaceSourceChain follows a Reopen of source, before any Syncer runs.
+func (h *harness) replaceSourceChain() {
+	for _, syncer := range append(h.servers, h.joiner) {
+		if syncer != h.joiner {
+			syncer.config.Chain = h.source.Chain
+		}
+		tracker := fakeTracker{syncer.config.Chain, h.source.Chain, syncer.config.Payloads}
+		syncer.config.Checkpoints, syncer.config.Readiness = tracker, tracker
+		syncer.server.config, syncer.orphans.config = syncer.config, syncer.config
+	}
 }

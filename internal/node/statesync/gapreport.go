@@ -98,7 +98,7 @@ func (s *Syncer) fetchGapReports(ctx context.Context) gapReports {
 // Every report counts, so a false one cannot hide the blocks of another validator.
 func findResumeHeight(failed gaps.Range, reports gapReports) protocol.Height {
 	for _, report := range reports {
-		for _, set := range []gaps.Set{report.Payloads, report.Blocks} {
+		for _, set := range []gaps.Set{report.Payloads, report.Blocks, report.Headers} {
 			failed.First = max(failed.First, set.LimitHeights(failed.Last).GetHighest().First)
 		}
 	}

@@ -51,6 +51,8 @@ type harness struct {
 	joiner  *Syncer
 	// payloadFS holds the payload log of joiner, and its coldDirectory.
 	payloadFS vfs.FS
+	// receiptDirectory is the cold directory of the chain of joiner.
+	receiptDirectory string
 	// importedCount counts the index records that joiner imported.
 	importedCount atomic.Int64
 }
@@ -112,7 +114,8 @@ func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Gen
 		return importer.Commit()
 	}))
 	replica := executiontest.NewHarness(t, edits...)
-	replica.Config.Views = h.source.External
+	h.receiptDirectory = t.TempDir()
+	replica.Config.Views, replica.Config.ColdDirectory = h.source.External, h.receiptDirectory
 	replica.Reopen()
 	joinerConfig := h.openStores(replica.Chain)
 	// Cleanups run in reverse order, so the meshes stop serving requests before the stores close.

@@ -86,9 +86,14 @@ func chargeBytes(limiter *rate.Limiter, byteCount int) {
 	}
 }
 
-func (s *server) readHistoryItems(request historyRequest) (items [][]byte, err error) {
-	for height, byteCount := request.Heights.Last, 0; height >= max(request.Heights.First, 1); height-- {
-		item, err := s.readHistoryItem(request.Kind, height)
+func (s *server) readHistoryItems(request historyRequest) ([][]byte, error) {
+	return collectHistoryItems(request.Heights, func(height protocol.Height) ([]byte, error) { return s.readHistoryItem(request.Kind, height) })
+}
+
+// collectHistoryItems returns the items of one reply.
+func collectHistoryItems(heights gaps.Range, readItem func(protocol.Height) ([]byte, error)) (items [][]byte, err error) {
+	for height, byteCount := heights.Last, 0; height >= max(heights.First, 1); height-- {
+		item, err := readItem(height)
 		if err != nil && len(items) == 0 {
 			return nil, err
 		}
@@ -189,11 +194,11 @@ func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash c
 }
 
 // fetchAncestors follows a hash chain downward. decodeItem verifies an item against its hash, and
-// returns that of its parent.
+// returns that of its parent. The node's own cold files are the last source.
 func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyRequest, lastHash common.Hash,
 	decodeItem func(encoding []byte, height protocol.Height, hash common.Hash) (Item, common.Hash, error),
 ) (items []Item, err error) {
-	_, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), func(reply []byte) error {
+	decodeReply := func(reply []byte) error {
 		items = nil
 		remainder, _, err := rlp.SplitList(reply)
 		for height, hash := request.Heights.Last, lastHash; err == nil; height-- {
@@ -209,6 +214,12 @@ func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyReq
 			}
 		}
 		return err
-	})
-	return items, err
+	}
+	if _, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), decodeReply); err == nil {
+		return items, nil
+	}
+	if cold := s.readColdItems(ctx, request, lastHash); len(cold) > 0 && decodeReply(protocol.MustEncodeRLP(cold)) == nil {
+		return items, nil
+	}
+	return nil, err
 }

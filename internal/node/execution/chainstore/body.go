@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -122,6 +123,21 @@ func (s *Store) findBody(database *pebble.DB, height protocol.Height) (*bodyReco
 		return nil, errkind.Corruptf("decode the cold body of block %d: %w", height, err)
 	}
 	return record, nil
+}
+
+// FindColdContent is coldstore.Store.FindHighestRecord for the results of EncodeTransactions and EncodeReceipts.
+// They are nil if the record does not fit the stored payload. The caller must verify them.
+func (s *Store) FindColdContent(heights gaps.Range) (_ protocol.Height, transactions [][]byte, receipts rlp.RawValue) {
+	var record bodyRecord
+	height, moved := s.cold.FindHighestRecord(heights)
+	if height == 0 || record.decode(moved) != nil {
+		return height, nil, nil
+	}
+	transactions, err := s.readTransactions(height, &record)
+	if err != nil {
+		return height, nil, nil
+	}
+	return height, transactions, record.Receipts
 }
 
 // readBody is findBody for a stored block.

@@ -40,7 +40,7 @@ func newComparer() *pebble.Comparer {
 	return &comparer
 }
 
-// keyImportedHeight is a whole key, whose value is a protocol.Height. Packages gaps and coldstore have one more each.
+// keyImportedHeight is a whole key, whose value is a protocol.Height. Packages gaps and coldstore have further ones.
 const keyImportedHeight = 'I'
 
 // headerRecord is a Header without the RLP methods that embedding promotes.
