@@ -50,6 +50,14 @@ func (r *keyring) findIdentity(identityKey []byte) ed25519.PrivateKey {
 	return r.byIdentity[string(identityKey)].Identity
 }
 
+// hasIdentity reads no file. It covers the keys up to the last selectKeys.
+func (r *keyring) hasIdentity(identityKey []byte) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, isOwn := r.byIdentity[string(identityKey)]
+	return isOwn
+}
+
 // selectKeys returns the node's keys in the epoch of network. A follower has no signer, and keeps its last validator key.
 func (r *keyring) selectKeys(network *protocol.Network) (protocol.ValidatorKeys, *quorum.Signer, error) {
 	r.mutex.Lock()

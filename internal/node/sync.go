@@ -25,7 +25,7 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 		upstreamCount = len(slices.DeleteFunc(slices.Clone(v.config.listUpstreamAddresses(e.roster)), func(address string) bool { return address == "" }))
 	}
 	return statesync.New(statesync.Config{
-		HasFormerValidators: len(v.omitRefusedKeys(epochs.ListFormerKeys(e.network))) > 0, FormerValidators: v.listFormerValidators(e.network),
+		HasFormerValidators: len(v.omitRefusedKeys(epochs.ListFormerKeys(e.network))) > 0, FormerValidators: v.listFormerValidators(e.network), AddressByKey: v.mapAddresses(e.network),
 		UpstreamCount: upstreamCount, RetentionFile: v.config.JoinDataDirectory("retention.json"), LostBranchFile: v.config.JoinDataDirectory("lost-branches.json"),
 		Settings: settings, Network: e.network, Signer: e.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		Mesh: e.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: e.checkpoints, Readiness: v.readiness,
@@ -37,20 +37,26 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 func (v *validator) listFormerValidators(network *protocol.Network) (validators []statesync.FormerValidator) {
 	lastHeights, networks := make(map[string]protocol.Height), network.Epochs.List()
 	for index, earlier := range networks[:network.Epoch()] {
-		next := networks[index+1]
-		addresses, nextAddresses := v.locator.GetRoster(earlier).Addresses, v.locator.GetRoster(next).Addresses
-		for memberIndex, member := range earlier.Validators {
-			lastHeights[string(member.IdentityKey)] = next.GetFirstHeight() - 1
-			if memberIndex < len(addresses) && slices.Contains(nextAddresses, addresses[memberIndex]) {
-				delete(lastHeights, string(member.IdentityKey))
-			}
+		for _, member := range earlier.Validators {
+			lastHeights[string(member.IdentityKey)] = networks[index+1].GetFirstHeight() - 1
 		}
 	}
 	for _, key := range v.config.Follower.RefusedKeys {
 		delete(lastHeights, string(key))
 	}
 	for _, key := range epochs.ListFormerKeys(network) {
-		validators = append(validators, statesync.FormerValidator{IdentityKey: key, LastHeight: lastHeights[string(key)]})
+		validators = append(validators, statesync.FormerValidator{IdentityKey: key, LastHeight: lastHeights[string(key)], IsOwn: v.keyring.hasIdentity(key)})
 	}
 	return validators
+}
+
+// mapAddresses returns statesync.Config.AddressByKey.
+func (v *validator) mapAddresses(network *protocol.Network) map[string]string {
+	addressByKey := make(map[string]string)
+	for _, epoch := range network.Epochs.List()[:network.Epoch()+1] {
+		for index, address := range v.locator.GetRoster(epoch).Addresses {
+			addressByKey[string(epoch.Validators[index].IdentityKey)] = address
+		}
+	}
+	return addressByKey
 }

@@ -5,10 +5,13 @@ package peerfetch
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -25,6 +28,8 @@ const (
 	latencySampleCount = 9
 	// maxAttempts bounds the validators that one fetch asks. The next fetch starts with others.
 	maxAttempts = 8
+	// maxFailedRequests bounds Fetcher.failedPeers.
+	maxFailedRequests = 1024
 	// maxFailureLength bounds the quoted text of a failure, which may depend on a reply.
 	maxFailureLength = 512
 
@@ -55,6 +60,9 @@ type Fetcher struct {
 	// unansweredCounts holds, for each validator, its open requests and those that failed since its
 	// last valid reply. So a slow validator delays only its share of concurrent fetches.
 	unansweredCounts, openCounts map[quorum.ValidatorIndex]int
+	// failedPeers maps the SHA-256 of a request that has failed to the validators that were asked, least recent first.
+	// The repetitions of a request thus reach every validator, whatever the results of other requests.
+	failedPeers lru.BasicLRU[[sha256.Size]byte, []quorum.ValidatorIndex]
 	// latencies is oldest first.
 	latencies [latencySampleCount]time.Duration
 	// peerLatencies holds the latency of each validator's last valid reply, or the longest time for
@@ -74,6 +82,7 @@ func New(mesh Mesh, service Service) *Fetcher {
 	return &Fetcher{
 		mesh: mesh, service: service, unansweredCounts: make(map[quorum.ValidatorIndex]int), openCounts: make(map[quorum.ValidatorIndex]int),
 		peerLatencies: make(map[quorum.ValidatorIndex]time.Duration),
+		failedPeers:   lru.NewBasicLRU[[sha256.Size]byte, []quorum.ValidatorIndex](maxFailedRequests),
 	}
 }
 
@@ -93,7 +102,9 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers, responses, lastFailure := f.rankPeers(), make(chan response, maxAttempts), "none is connected"
+	requestHash := sha256.Sum256(request)
+	rankedPeers := f.rankPeers(requestHash)
+	peers, responses, lastFailure := rankedPeers, make(chan response, maxAttempts), "none is connected"
 	for openCount := 0; openCount > 0 || (len(peers) > 0 && ctx.Err() == nil); {
 		if len(peers) > 0 && ctx.Err() == nil {
 			f.startRequest(ctx, peers[0], request, responses)
@@ -106,12 +117,13 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 				received.err = verify(received.reply)
 			}
 			if received.err == nil {
-				f.recordValidReply(received)
+				f.recordValidReply(requestHash, received)
 				return received.reply, nil
 			}
 			openCount, lastFailure = openCount-1, received.err.Error()
 		}
 	}
+	f.recordFailure(requestHash, rankedPeers[:len(rankedPeers)-len(peers)])
 	if f.fallback != nil {
 		if reply, err := f.fallback.FetchReply(ctx, request, verify); err == nil {
 			return reply, nil
@@ -121,12 +133,20 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 }
 
 // rankPeers returns the validators to ask, fewest unanswered requests first, in random order among equals.
-func (f *Fetcher) rankPeers() []quorum.ValidatorIndex {
+// If not all can be asked, it omits those that have most recently failed the request with requestHash, but never the first,
+// which may be the only holder and have limited its rate.
+func (f *Fetcher) rankPeers(requestHash [sha256.Size]byte) []quorum.ValidatorIndex {
 	peers := f.mesh.ListConnectedPeers()
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	slices.SortStableFunc(peers, func(a, b quorum.ValidatorIndex) int { return cmp.Compare(f.unansweredCounts[a], f.unansweredCounts[b]) })
+	failed, _ := f.failedPeers.Peek(requestHash)
+	for _, peer := range slices.Backward(failed) {
+		if index := slices.Index(peers, peer); index > 0 && len(peers) > maxAttempts {
+			peers = slices.Delete(peers, index, index+1)
+		}
+	}
 	return peers[:min(len(peers), maxAttempts)]
 }
 
@@ -148,9 +168,18 @@ func (f *Fetcher) startRequest(ctx context.Context, peer quorum.ValidatorIndex, 
 	}()
 }
 
-func (f *Fetcher) recordValidReply(received response) {
+func (f *Fetcher) recordFailure(requestHash [sha256.Size]byte, asked []quorum.ValidatorIndex) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	failed, _ := f.failedPeers.Peek(requestHash)
+	failed = slices.DeleteFunc(failed, func(peer quorum.ValidatorIndex) bool { return slices.Contains(asked, peer) })
+	f.failedPeers.Add(requestHash, append(failed, asked...))
+}
+
+func (f *Fetcher) recordValidReply(requestHash [sha256.Size]byte, received response) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.failedPeers.Remove(requestHash)
 	f.unansweredCounts[received.peer] = f.openCounts[received.peer]
 	f.peerLatencies[received.peer] = received.latency
 	f.latencies = [latencySampleCount]time.Duration(append(f.latencies[1:], received.latency))

@@ -152,3 +152,15 @@ func TestErrorQuotesABoundedPartOfTheLastFailure(t *testing.T) {
 		}), errkind.ErrUnavailable)
 	})
 }
+
+func TestRepeatedRequestReachesTheOnlyHolderDespiteItsEarlierFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const holder = 93
+		peers := &splitPeers{peerCount: holder + 1}
+		fetcher := New(peers, peers)
+		fetcher.unansweredCounts[holder] = 1000
+		for failureCount := 1; fetchValidReply(t, fetcher) != nil; failureCount++ {
+			require.LessOrEqual(t, failureCount, holder/(maxAttempts-1))
+		}
+	})
+}

@@ -14,9 +14,10 @@ import (
 // FormerValidator is a key that has left the validator set.
 type FormerValidator struct {
 	IdentityKey hexutil.Bytes
-	// LastHeight ends its last epoch. It is 0 if no block is expected from the key, because this node
-	// refuses it, or because another key took over its address, as when a node replaces its own key.
+	// LastHeight ends its last epoch. It is 0 if this node refuses the key.
 	LastHeight protocol.Height
+	// IsOwn is set if this node has the private key, as after it has replaced that key.
+	IsOwn bool
 }
 
 // getFormerIndex returns the index in gapReport.Retentions of the entry of Config.FormerValidators at offset.
@@ -47,11 +48,33 @@ func (s *Syncer) fetchFormerReports(ctx context.Context) gapReports {
 }
 
 // estimateRetainedBlocks returns the blocks that the offline entry of Config.FormerValidators at offset may supply. That is
-// none if its retention is unknown, or if this node is a follower, to which it cannot connect.
-func (s *Syncer) estimateRetainedBlocks(offset int, reports gapReports) gaps.Range {
-	pruneLimit, isKnown := s.findStatedPruneLimit(s.getFormerIndex(offset), reports)
-	if !isKnown || s.config.Signer == nil {
+// none if its node reports under another key, or if this node is a follower, to which it cannot connect. An unknown retention counts as full.
+func (s *Syncer) estimateRetainedBlocks(offset int, reports, allReports gapReports) gaps.Range {
+	index := s.getFormerIndex(offset)
+	if s.config.Signer == nil || s.isReportedByAnotherKey(index, allReports) {
 		return gaps.Range{First: 1}
 	}
-	return gaps.Range{First: pruneLimit + 1, Last: s.config.FormerValidators[offset].LastHeight}
+	return gaps.Range{First: s.findStatedPruneLimit(index, reports) + 1, Last: s.config.FormerValidators[offset].LastHeight}
+}
+
+// isReportedByAnotherKey reports whether the former key at index belongs to this node or to a sender of reports.
+// Only a node at the address of that key is believed, so no other operator can hide a holder.
+func (s *Syncer) isReportedByAnotherKey(index quorum.ValidatorIndex, reports gapReports) bool {
+	for sender, report := range reports {
+		if report.getRetention(index) != ownKeyRetention {
+			continue
+		}
+		if address := s.config.AddressByKey[string(s.getIdentityKey(index))]; address != "" && address == s.config.AddressByKey[string(s.getIdentityKey(sender))] {
+			return true
+		}
+	}
+	return s.retentions.known.Load()[index] == ownKeyRetention
+}
+
+// getIdentityKey returns the key at an index of gapReport.Retentions.
+func (s *Syncer) getIdentityKey(index quorum.ValidatorIndex) hexutil.Bytes {
+	if index < s.getFormerIndex(0) {
+		return s.config.Network.Validators[index].IdentityKey
+	}
+	return s.config.FormerValidators[index-s.getFormerIndex(0)].IdentityKey
 }

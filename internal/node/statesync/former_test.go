@@ -3,23 +3,44 @@ package statesync
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
-func TestBlocksThatAFormerValidatorMayHoldAreNotLost(t *testing.T) {
-	t.Parallel()
+// newSyncerWithFormerValidator returns an unpruned validator that lacks the returned blocks.
+func newSyncerWithFormerValidator(t *testing.T, former FormerValidator) (*Syncer, gaps.Set) {
 	h := newHarness(t, 1)
 	h.extendSource(30)
 	pruned := gaps.Set{{First: 1, Last: 20}}
 	h.deleteSourceRanges(pruned)
 	config := h.servers[0].config
-	config.Mesh, config.FormerValidators = p2ptest.NewCluster(t, h.source.Fixture).Meshes[0], make([]FormerValidator, 1)
-	s := New(config)
+	config.Mesh, config.FormerValidators = p2ptest.NewCluster(t, h.source.Fixture).Meshes[0], []FormerValidator{former}
+	return New(config), pruned
+}
+
+// countMissingBlocks polls 3 validators that lack pruned. Those in ownerIndexes claim the former key, and the others know it as unpruned.
+func (s *Syncer) countMissingBlocks(pruned gaps.Set, ownerIndexes ...quorum.ValidatorIndex) uint64 {
+	report := gapReport{20, pruned, pruned, pruned, pruned, []retention{4: fullRetention}}
+	reports := gapReports{1: report, 2: report, 3: report}
+	report.Retentions = []retention{4: ownKeyRetention}
+	for _, index := range ownerIndexes {
+		reports[index] = report
+	}
+	s.lastPoll.Store(s.combineGapReports(reports))
+	blockCount, _ := s.CountMissingHistory()
+	return blockCount
+}
+
+func TestBlocksThatAFormerValidatorMayHoldAreNotLost(t *testing.T) {
+	t.Parallel()
+	s, pruned := newSyncerWithFormerValidator(t, FormerValidator{})
 	for name, test := range map[string]struct {
 		retention     retention
 		lastHeight    protocol.Height
@@ -31,7 +52,7 @@ func TestBlocksThatAFormerValidatorMayHoldAreNotLost(t *testing.T) {
 		"offline and unpruned":           {fullRetention, 25, nil, 20},
 		"offline since a missing block":  {fullRetention, 12, nil, 12},
 		"offline and pruning":            {10, 25, nil, 0},
-		"offline with unknown retention": {0, 25, nil, 0},
+		"offline with unknown retention": {0, 25, nil, 20},
 		"refused":                        {fullRetention, 0, nil, 0},
 	} {
 		s.config.FormerValidators[0].LastHeight = test.lastHeight
@@ -44,4 +65,41 @@ func TestBlocksThatAFormerValidatorMayHoldAreNotLost(t *testing.T) {
 		blockCount, _ := s.CountMissingHistory()
 		require.Equal(t, test.expectedCount, blockCount, name)
 	}
+}
+
+func TestFormerKeyIsAHolderUnlessTheNodeAtItsAddressClaimsIt(t *testing.T) {
+	t.Parallel()
+	s, pruned := newSyncerWithFormerValidator(t, FormerValidator{IdentityKey: []byte("former"), LastHeight: 25})
+	s.config.AddressByKey = map[string]string{"former": "reused:1", string(s.getIdentityKey(1)): "reused:1", string(s.getIdentityKey(2)): "other:1"}
+	require.EqualValues(t, 20, s.countMissingBlocks(pruned), "another node has the address")
+	require.EqualValues(t, 20, s.countMissingBlocks(pruned, 2), "a node at another address claims the key")
+	require.Zero(t, s.countMissingBlocks(pruned, 1))
+
+	for _, hasKeyFile := range []bool{true, false} {
+		s.config.FormerValidators[0].IsOwn = hasKeyFile
+		s.loadPeerRetentions()
+		require.Equal(t, ownKeyRetention, s.listRetentions()[s.getFormerIndex(0)])
+		require.Zero(t, s.countMissingBlocks(pruned))
+	}
+}
+
+func TestNewValidatorLearnsTheRetentionOfAFormerOne(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.cluster = p2ptest.NewCluster(t, h.source.Fixture)
+	for index, server := range h.servers {
+		server.config.Mesh, server.config.FormerValidators = h.cluster.Meshes[index], make([]FormerValidator, 1)
+		h.servers[index] = New(server.config)
+	}
+	for _, server := range h.servers[1:] {
+		server.savePeerRetentions([]retention{4: 10})
+	}
+	h.startSyncers(h.servers...)
+	require.Eventually(t, func() bool { return h.servers[0].listRetentions()[4] == 10 }, time.Minute, 20*time.Millisecond)
+}
+
+func TestBlocksOfADestroyedFormerValidatorAreGivenUp(t *testing.T) {
+	t.Parallel()
+	s, pruned := newSyncerWithFormerValidator(t, FormerValidator{LastHeight: 25})
+	knownbug.ExpectFailure(t, "blocks to backfill", func(t testing.TB) { require.Zero(t, s.countMissingBlocks(pruned), "blocks to backfill") })
 }

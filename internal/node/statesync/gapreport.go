@@ -140,7 +140,7 @@ func (s *Syncer) combineGapReports(allReports gapReports) gapPoll {
 	for offset, former := range s.config.FormerValidators {
 		if report, hasReport := allReports[s.getFormerIndex(offset)]; hasReport {
 			poll.intersectGaps(report)
-		} else if retained := s.estimateRetainedBlocks(offset, reports); !retained.IsEmpty() {
+		} else if retained := s.estimateRetainedBlocks(offset, reports, allReports); !retained.IsEmpty() {
 			missing := all.RemoveRange(retained)
 			poll.intersectGaps(gapReport{Payloads: missing, Blocks: missing, Headers: missing, Certificates: missing})
 			if s.listIncompleteBlocks().CheckStored(retained.First, retained.Last) != nil {

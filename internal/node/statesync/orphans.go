@@ -1,12 +1,14 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
@@ -20,6 +22,12 @@ import (
 // exhaustiveAttemptCount is the number of consecutive failures, with every validator connected, after which a branch
 // counts as lost. Each attempt asks up to 8 validators, and the next one starts with others.
 const exhaustiveAttemptCount = 40
+
+// The complete branches are read again after minRecheckInterval, or after recheckPauseFactor times as long as that took.
+const (
+	minRecheckInterval = 10 * time.Second
+	recheckPauseFactor = 100
+)
 
 // orphanBackfill fetches the external blocks that the recorded reorgs removed from the pinned chain, and those
 // that a later reorg may remove. A replay needs them, the external network forgets them, and a node that
@@ -39,6 +47,9 @@ type orphanBackfill struct {
 	incomplete    []system.Reorg
 	listedCount   uint64
 	completeCount atomic.Uint64
+	// complete has the others, while their blocks are retained.
+	complete    []system.Reorg
+	recheckTime time.Time
 	// orphanedHeights has the height of each block that the first listedCount reorgs removed.
 	orphanedHeights map[external.Height]bool
 }
@@ -67,6 +78,9 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		}
 		b.retry.observePeers(b.config.Mesh)
 		b.dropPrunedReorgs()
+		if err := b.recheckBranches(ctx, head.Payload.Pin); err != nil {
+			return err
+		}
 		isFullyConnected := len(b.config.Mesh.ListConnectedPeers()) == b.countOtherValidators()
 		if !isFullyConnected {
 			maps.DeleteFunc(b.failureCounts, func(_ protocol.Height, count int) bool { return count < exhaustiveAttemptCount })
@@ -81,13 +95,16 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		}
 		var incomplete []system.Reorg
 		for _, reorg := range slices.Backward(b.incomplete) { // A branch can fork from one that a later reorg removed.
-			if err := b.config.Observer.StoreOrphanedBranch(ctx, reorg.OldPinHeight, reorg.OldPinHash, reorg.ForkHash, head.Payload.Pin.Hash); errors.Is(err, errkind.ErrUnavailable) {
+			if err := b.storeBranch(ctx, reorg, head.Payload.Pin); errors.Is(err, errkind.ErrUnavailable) {
 				incomplete = append(incomplete, reorg)
 				if isFullyConnected {
 					b.failureCounts[reorg.LocalHeight]++
 				}
 			} else if err != nil {
 				return err
+			} else {
+				b.complete = append(b.complete, reorg)
+				delete(b.failureCounts, reorg.LocalHeight)
 			}
 		}
 		slices.Reverse(incomplete)
@@ -102,10 +119,40 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
+func (b *orphanBackfill) storeBranch(ctx context.Context, reorg system.Reorg, pin protocol.Pin) error {
+	return b.config.Observer.StoreOrphanedBranch(ctx, reorg.OldPinHeight, reorg.OldPinHash, reorg.ForkHash, pin.Hash)
+}
+
+// recheckBranches repairs the complete branches if that is due, and makes one incomplete if no peer replaces its damaged body.
+// Nothing else reads them until they are the last copy.
+func (b *orphanBackfill) recheckBranches(ctx context.Context, pin protocol.Pin) error {
+	startTime := time.Now()
+	if startTime.Before(b.recheckTime) {
+		return nil
+	}
+	var complete []system.Reorg
+	for _, reorg := range b.complete {
+		switch err := b.storeBranch(ctx, reorg, pin); {
+		case errors.Is(err, errkind.ErrUnavailable):
+			b.incomplete = append(b.incomplete, reorg)
+			b.retry.resetInterval()
+		case err != nil:
+			return err
+		default:
+			complete = append(complete, reorg)
+		}
+	}
+	slices.SortFunc(b.incomplete, func(first, second system.Reorg) int { return cmp.Compare(first.LocalHeight, second.LocalHeight) })
+	b.complete, b.recheckTime = complete, time.Now().Add(max(minRecheckInterval, recheckPauseFactor*time.Since(startTime)))
+	b.publishCompleteCount()
+	return nil
+}
+
 // dropPrunedReorgs abandons the branches that no retained block pins. If all validators prune, their bodies may exist nowhere.
 func (b *orphanBackfill) dropPrunedReorgs() {
 	limit := b.getPruneLimit()
-	b.incomplete = slices.DeleteFunc(b.incomplete, func(reorg system.Reorg) bool { return reorg.LocalHeight <= limit })
+	isPruned := func(reorg system.Reorg) bool { return reorg.LocalHeight <= limit }
+	b.incomplete, b.complete = slices.DeleteFunc(b.incomplete, isPruned), slices.DeleteFunc(b.complete, isPruned)
 	b.publishCompleteCount()
 }
 

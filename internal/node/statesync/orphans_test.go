@@ -17,17 +17,24 @@ import (
 // completeOrphanBackfill runs that of a current validator with one incomplete reorg, whose retry is not due, until it is complete.
 func completeOrphanBackfill(h *harness, reorg system.Reorg, peerCount int) {
 	b := &h.servers[0].orphans
+	b.incomplete, b.retry = []system.Reorg{reorg}, backoff{retryTime: time.Now().Add(time.Hour), peerCount: peerCount}
+	startOrphanBackfill(h)
+	require.Eventually(h.t, func() bool { return b.completeCount.Load() == 1 }, waitTimeout, 20*time.Millisecond)
+}
+
+// startOrphanBackfill starts that of a current validator that has listed its only reorg.
+func startOrphanBackfill(h *harness) {
+	b := &h.servers[0].orphans
 	h.extendSource(1)
 	h.pin = h.source.External.MineBlock(h.source.External.MineBlock(h.source.External.Genesis))
 	require.NoError(h.t, b.config.Observer.AddCertifiedHeaders(h.pin.ListHeadersAbove(0)))
 	h.extendSource(2)
 	require.EqualValues(h.t, 1, h.source.GetHeadPayload().Pin.ReorgCount)
-	b.incomplete, b.listedCount, b.retry = []system.Reorg{reorg}, 1, backoff{retryTime: time.Now().Add(time.Hour), peerCount: peerCount}
+	b.listedCount = 1
 	h.cluster.Start()
 	var running sync.WaitGroup
 	h.t.Cleanup(running.Wait)
 	running.Go(func() { assert.ErrorIs(h.t, b.run(h.t.Context()), context.Canceled) })
-	require.Eventually(h.t, func() bool { return b.completeCount.Load() == 1 }, waitTimeout, 20*time.Millisecond)
 }
 
 func TestNewPeerEndsTheBackoffOfOrphanedBranches(t *testing.T) {
@@ -54,4 +61,14 @@ func TestBranchThatNoValidatorHoldsStopsCountingAsMissing(t *testing.T) {
 	restarted := h.servers[0].config
 	restarted.Mesh = p2ptest.NewCluster(t, h.source.Fixture).Meshes[0]
 	require.Equal(t, exhaustiveAttemptCount, New(restarted).orphans.failureCounts[1])
+}
+
+func TestCompleteBranchThatLosesABodyIsMissingAgain(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	b := &h.servers[0].orphans
+	b.complete = []system.Reorg{{LocalHeight: 1, OldPinHeight: 1, OldPinHash: chainhash.Hash{1}}}
+	b.completeCount.Store(1)
+	startOrphanBackfill(h)
+	require.Eventually(t, func() bool { return b.completeCount.Load() == 0 }, time.Minute, 20*time.Millisecond)
 }

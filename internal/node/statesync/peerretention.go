@@ -19,7 +19,11 @@ import (
 // retention is the number of blocks that a validator keeps. It is 0 if unknown.
 type retention uint64
 
-const fullRetention retention = math.MaxUint64
+const (
+	fullRetention retention = math.MaxUint64
+	// ownKeyRetention is what a node states for a former key of its own, which therefore has no separate history.
+	ownKeyRetention = fullRetention - 1
+)
 
 // peerRetentions holds what each validator stated on its last connection, so that one that prunes is not
 // taken for the holder of old blocks while it is offline. The setting changes only with a restart.
@@ -40,18 +44,21 @@ func (s *Syncer) loadPeerRetentions() {
 	for _, key := range s.listRetentionKeys() {
 		known = append(known, byKey[key])
 	}
-	s.retentions.known.Store(known)
+	s.retentions.known.Store(slices.Clone(known))
+	for offset, former := range s.config.FormerValidators {
+		if former.IsOwn {
+			known[s.getFormerIndex(offset)] = ownKeyRetention // The saved value outlasts the key file.
+		}
+	}
+	s.savePeerRetentions(known)
 	s.retentions.isStale = make([]atomic.Bool, len(known))
 	s.config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) { s.retentions.isStale[peer].Store(true) })
 }
 
 // listRetentionKeys returns the identity key for each index of gapReport.Retentions.
 func (s *Syncer) listRetentionKeys() (keys []string) {
-	for _, validator := range s.config.Network.Validators {
-		keys = append(keys, validator.IdentityKey.String())
-	}
-	for _, former := range s.config.FormerValidators {
-		keys = append(keys, former.IdentityKey.String())
+	for index := range s.getFormerIndex(len(s.config.FormerValidators)) {
+		keys = append(keys, s.getIdentityKey(index).String())
 	}
 	return keys
 }
@@ -65,8 +72,10 @@ func (s *Syncer) listRetentions() []retention {
 	return known
 }
 
-// trackPeerRetentions asks each validator once for each connection.
+// trackPeerRetentions asks each validator once for each connection. It learns from them the retention of a former
+// validator to which this node was never connected, so that this knowledge outlasts the replacement of all validators.
 func (s *Syncer) trackPeerRetentions(ctx context.Context) error {
+	reports := make(gapReports)
 	for concurrency.Sleep(ctx, pollInterval) {
 		known := slices.Clone(s.retentions.known.Load())
 		for _, peer := range s.config.Mesh.ListConnectedPeers() {
@@ -77,8 +86,14 @@ func (s *Syncer) trackPeerRetentions(ctx context.Context) error {
 			if known[peer] = report.getRetention(peer); err != nil {
 				s.retentions.isStale[peer].Store(true)
 			}
+			reports[peer] = report
 		}
-		if ctx.Err() == nil && !slices.Equal(known, s.retentions.known.Load()) {
+		for index := s.getFormerIndex(0); int(index) < len(known); index++ {
+			if known[index] == 0 {
+				known[index] = s.findStatedRetention(index, reports)
+			}
+		}
+		if ctx.Err() == nil {
 			s.savePeerRetentions(known)
 		}
 	}
@@ -86,6 +101,9 @@ func (s *Syncer) trackPeerRetentions(ctx context.Context) error {
 }
 
 func (s *Syncer) savePeerRetentions(known []retention) {
+	if slices.Equal(known, s.retentions.known.Load()) {
+		return
+	}
 	byKey := make(map[string]retention)
 	for index, key := range s.listRetentionKeys() {
 		byKey[key] = known[index]
@@ -103,15 +121,19 @@ func (s *Syncer) findOfflinePruneLimit(reports gapReports) protocol.Height {
 		if _, hasReport := reports[offline]; hasReport || s.config.Signer != nil && offline == s.config.Signer.Index() {
 			continue
 		}
-		stated, _ := s.findStatedPruneLimit(offline, reports)
-		limit = min(limit, stated)
+		limit = min(limit, s.findStatedPruneLimit(offline, reports))
 	}
 	return limit
 }
 
 // findStatedPruneLimit returns the height up to which the node at index offline of gapReport.Retentions retains no block.
-// f+1 validators must know its retention, and the longest one counts.
-func (s *Syncer) findStatedPruneLimit(offline quorum.ValidatorIndex, reports gapReports) (limit protocol.Height, isKnown bool) {
+func (s *Syncer) findStatedPruneLimit(offline quorum.ValidatorIndex, reports gapReports) protocol.Height {
+	networkHeight := s.config.Readiness.GetHeights().Network
+	return networkHeight - min(networkHeight, protocol.Height(cmp.Or(s.findStatedRetention(offline, reports), fullRetention)))
+}
+
+// findStatedRetention returns the longest retention that is stated for offline, or 0 unless f+1 validators know one.
+func (s *Syncer) findStatedRetention(offline quorum.ValidatorIndex, reports gapReports) retention {
 	var statements []retention
 	if s.config.Signer != nil {
 		statements = append(statements, s.retentions.known.Load()[offline])
@@ -119,10 +141,9 @@ func (s *Syncer) findStatedPruneLimit(offline quorum.ValidatorIndex, reports gap
 	for _, report := range reports {
 		statements = append(statements, report.getRetention(offline))
 	}
-	statements = slices.DeleteFunc(statements, func(stated retention) bool { return stated == 0 })
+	statements = slices.DeleteFunc(statements, func(stated retention) bool { return stated == 0 || stated == ownKeyRetention })
 	if len(statements) < s.config.Network.ValidatorSet.WeakQuorum() {
-		return 0, false
+		return 0
 	}
-	networkHeight := s.config.Readiness.GetHeights().Network
-	return networkHeight - min(networkHeight, protocol.Height(slices.Max(statements))), true
+	return slices.Max(statements)
 }

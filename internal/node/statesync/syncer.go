@@ -73,6 +73,8 @@ type Config struct {
 	HasFormerValidators bool
 	// FormerValidators has those keys, in the same order on every node.
 	FormerValidators []FormerValidator
+	// AddressByKey has the last address of each current or former identity key.
+	AddressByKey map[string]string
 	// LostBranchFile holds the local heights of the reorgs whose branches no validator has.
 	LostBranchFile string
 	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.

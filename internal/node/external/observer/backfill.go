@@ -90,7 +90,7 @@ func (o *Observer) BackfillPinnedBodies(pinHash chainhash.Hash) error {
 	return o.store.Sync()
 }
 
-// StoreOrphanedBranch restores the missing bodies and headers from tipHash down to forkHash,
+// StoreOrphanedBranch restores the missing or damaged bodies and headers from tipHash down to forkHash,
 // exclusive, apart from those that are on the chain of pinHash again. If no validator delivers
 // a body, it returns errkind.ErrUnavailable, and asks the external peers in the background. Unless this is
 // an archive node, the branch instead ends at such a body if only archive nodes retain it.
@@ -98,14 +98,15 @@ func (o *Observer) StoreOrphanedBranch(ctx context.Context, tipHeight external.H
 	pin, err := o.getPinHeader(pinHash)
 	var headers []wire.BlockHeader
 	for hash, height := tipHash, tipHeight; err == nil && hash != forkHash; height-- {
+		if ctx.Err() != nil {
+			return errkind.Unavailablef("the verification of body %s was canceled", hash)
+		}
 		var header wire.BlockHeader
 		node := o.Headers().Get(hash)
 		if node != nil && pin.Contains(node) {
 			break
 		}
-		if node != nil && o.store.HasBody(hash) {
-			header = node.Header()
-		} else if header, err = o.storeBody(ctx, hash); errors.Is(err, errkind.ErrUnavailable) {
+		if header, err = o.storeBody(ctx, hash); errors.Is(err, errkind.ErrUnavailable) {
 			o.updateScheduler(func(s *scheduler) { s.requestOrphanedBodies(hash, pin, time.Now()) })
 			if !o.config.Archive && height <= o.findGenesisHorizon(pin).Height() {
 				return o.store.Sync()

@@ -139,3 +139,13 @@ func TestOrphanedBranchEndsAtTheBodiesThatOnlyArchiveNodesRetain(t *testing.T) {
 		require.ErrorIs(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, fork.Ref.Hash, pin.Ref.Hash), expected)
 	}
 }
+
+func TestOrphanedBranchWithADamagedBodyIsIncomplete(t *testing.T) {
+	h := newHarness(t, 1)
+	h.startObserver()
+	orphan, pin := h.minePaymentBlocks(h.base, 1), h.minePaymentBlocks(h.base, 2)
+	h.advanceTip(orphan)
+	h.advanceTip(pin)
+	h.damageFile("/external/bodies/"+orphan.Ref.Hash.String(), 100)
+	require.ErrorIs(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash), errkind.ErrUnavailable)
+}
