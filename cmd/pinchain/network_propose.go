@@ -28,6 +28,7 @@ func newProposeCommand() *cobra.Command {
 	flags.Uint64Var(&p.edits.Limits.TransactionCount, "transaction-count", 0, "most transactions in a block (default: unchanged)")
 	flags.Uint64Var(&p.edits.Limits.TransactionBytes, "transaction-bytes", 0, "most bytes of transactions in a block (default: unchanged)")
 	flags.Uint32Var(&p.edits.RulesVersion, "rules-version", 0, "rules version to activate (default: unchanged)")
+	flags.DurationVar(&p.edits.ValidFor, "valid-for", 0, "time after which the change and its signatures expire, or 0 for never (default: 720h if genesis.json has rules_version 3 or later)")
 	return command
 }
 
@@ -42,6 +43,9 @@ func (p *proposeFlags) proposeChange(command *cobra.Command, operator *netchange
 	}
 	if err != nil {
 		return err
+	}
+	if !command.Flags().Changed("valid-for") {
+		p.edits.ValidFor = operator.GetDefaultValidity()
 	}
 	change, err := operator.ProposeChange(p.edits)
 	if err == nil {

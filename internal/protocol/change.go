@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"net"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -38,6 +40,32 @@ type NetworkChange struct {
 	RulesVersion uint32           `json:"rules_version"`
 	Limits       BlockLimits      `json:"limits"`
 	Validators   []NamedValidator `json:"validators"`
+	// ExpiresAt, unless zero, is the latest timestamp of a payload with this change.
+	ExpiresAt Timestamp `json:"expires_at,omitempty" rlp:"optional"`
+}
+
+// minExpiryRulesVersion is the first version whose validators all decode NetworkChange.ExpiresAt.
+const minExpiryRulesVersion = 3
+
+// CanAllClientsDecodeExpiry reports whether every program that accepts the genesis file decodes NetworkChange.ExpiresAt.
+func (n *Network) CanAllClientsDecodeExpiry() bool {
+	return n.InitialRulesVersion >= minExpiryRulesVersion
+}
+
+// CheckExpiry fails with errkind.ErrInvalid if c has expired at timestamp.
+func (c *NetworkChange) CheckExpiry(timestamp Timestamp) error {
+	if c.ExpiresAt != 0 && timestamp > c.ExpiresAt {
+		return errkind.Invalidf("change %s expired at %s, so propose and sign a new one", c.Hash(), c.FormatExpiry())
+	}
+	return nil
+}
+
+// FormatExpiry returns c.ExpiresAt for an operator.
+func (c *NetworkChange) FormatExpiry() string {
+	if c.ExpiresAt == 0 || c.ExpiresAt > math.MaxInt64 {
+		return "never"
+	}
+	return time.UnixMilli(int64(c.ExpiresAt)).UTC().Format(time.RFC3339)
 }
 
 // Hash returns the SHA-256 of the RLP of c.
@@ -120,6 +148,9 @@ func (n *Network) buildNextSet(change *NetworkChange) (*quorum.Set, error) {
 	// A version that this binary lacks is valid, so that validity is the same for all binaries.
 	if change.RulesVersion < n.GetRulesVersion() {
 		return nil, errkind.Invalidf("rules_version is %d, expected at least %d", change.RulesVersion, n.GetRulesVersion())
+	}
+	if change.ExpiresAt != 0 && n.GetRulesVersion() < minExpiryRulesVersion {
+		return nil, errkind.Invalidf("expires_at needs rules version %d, but epoch %d has %d", minExpiryRulesVersion, n.Epoch(), n.GetRulesVersion())
 	}
 	hash, validators := change.Hash(), change.listKeys()
 	if cached := n.Epochs.lastBuiltSet.Load(); cached != nil && cached.changeHash == hash {

@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,7 +55,7 @@ func newChangePool(config Config) *changePool {
 // AnnounceChange admits the new keys of change as followers of this validator, until the epoch ends.
 // Only this node's operator may cause a call.
 func (p *changePool) AnnounceChange(change *protocol.NetworkChange) error {
-	if err := p.config.Network.CheckChange(change); err != nil {
+	if err := cmp.Or(p.checkExpiry(change), p.config.Network.CheckChange(change)); err != nil {
 		return err
 	}
 	p.mutex.Lock()
@@ -82,6 +83,9 @@ func (p *changePool) SubmitChange(signed *protocol.SignedChange) error {
 	if err := p.receiveChange(message); err != nil {
 		return err
 	}
+	if err := p.checkExpiry(&signed.NetworkChange); err != nil {
+		return err
+	}
 	if pendingHash := p.pending.Load().Hash(); pendingHash != signed.Hash() {
 		return errkind.Invalidf("change %s was submitted for epoch %d before", pendingHash, signed.Epoch)
 	}
@@ -89,13 +93,22 @@ func (p *changePool) SubmitChange(signed *protocol.SignedChange) error {
 	return nil
 }
 
-// GetPendingChange returns the first submitted change, or nil.
-func (p *changePool) GetPendingChange() *protocol.SignedChange { return p.pending.Load() }
+// GetPendingChange returns the first submitted change that has not expired, or nil.
+func (p *changePool) GetPendingChange() *protocol.SignedChange {
+	if pending := p.pending.Load(); pending != nil && p.checkExpiry(&pending.NetworkChange) == nil {
+		return pending
+	}
+	return nil
+}
+
+func (p *changePool) checkExpiry(change *protocol.NetworkChange) error {
+	return change.CheckExpiry(p.config.Finalized.Load().Timestamp)
+}
 
 func (p *changePool) receiveChange(message []byte) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.pending.Load() != nil {
+	if p.GetPendingChange() != nil {
 		return nil
 	}
 	signed, err := decodeMessage[*protocol.SignedChange](message)
@@ -104,6 +117,9 @@ func (p *changePool) receiveChange(message []byte) error {
 	}
 	if err != nil {
 		return err
+	}
+	if p.checkExpiry(&signed.NetworkChange) != nil {
+		return nil // The sender may be behind.
 	}
 	p.config.Logger.Info("received a network change", "epoch", signed.Epoch, "hash", signed.Hash())
 	p.pending.Store(signed)
@@ -124,7 +140,7 @@ func (p *changePool) admitValidators(validators []protocol.NamedValidator) {
 
 // GetBacklog implements duty.Source.
 func (p *changePool) GetBacklog() duty.Backlog {
-	return BuildBacklog(p.config.Network, p.pending.Load(), p.config.Finalized.Load())
+	return BuildBacklog(p.config.Network, p.GetPendingChange(), p.config.Finalized.Load())
 }
 
 // BuildBacklog returns the leader's duty for pending, which may be nil. Any change settles it, because only one can end the epoch.

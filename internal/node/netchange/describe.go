@@ -39,7 +39,7 @@ func (o *Operator) DescribeChange(change *protocol.NetworkChange) string {
 			rows = append(rows, fmt.Sprintf("-\t%s\tREMOVED", validator.Name))
 		}
 	}
-	return alignColumns(append(rows, "", "Change hash\t"+change.Hash().Hex()))
+	return alignColumns(append(rows, "", "Expires\t"+change.FormatExpiry(), "Change hash\t"+change.Hash().Hex()))
 }
 
 // DescribeValidators returns the state of each validator that is not ready, and the count of the others.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -17,6 +18,19 @@ type Edits struct {
 	Replaced     map[string]protocol.NamedValidator
 	Limits       protocol.BlockLimits
 	RulesVersion uint32
+	// ValidFor, unless zero, sets the expiry of the change.
+	ValidFor time.Duration
+}
+
+// defaultValidity leaves new validators weeks to fetch the history.
+const defaultValidity = 30 * 24 * time.Hour
+
+// GetDefaultValidity returns the default of Edits.ValidFor. It is 0 if an expiry could stop the clients of an earlier release.
+func (o *Operator) GetDefaultValidity() time.Duration {
+	if o.Network.CanAllClientsDecodeExpiry() {
+		return defaultValidity
+	}
+	return 0
 }
 
 // ProposeChange returns the current epoch with edits applied. Every error wraps errkind.ErrInvalid.
@@ -38,6 +52,12 @@ func (o *Operator) ProposeChange(edits Edits) (*protocol.NetworkChange, error) {
 			TransactionCount: cmp.Or(edits.Limits.TransactionCount, limits.TransactionCount),
 			TransactionBytes: cmp.Or(edits.Limits.TransactionBytes, limits.TransactionBytes),
 		},
+	}
+	if edits.ValidFor < 0 {
+		return nil, errkind.Invalidf("--valid-for is %s, expected a duration that is not negative", edits.ValidFor)
+	}
+	if edits.ValidFor > 0 {
+		change.ExpiresAt = protocol.Timestamp(time.Now().Add(edits.ValidFor).UnixMilli())
 	}
 	for _, validator := range o.Validators {
 		if replacement, isReplaced := edits.Replaced[validator.Name]; isReplaced {

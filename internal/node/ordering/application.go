@@ -100,7 +100,7 @@ func (a *Application) BuildPayload(_ context.Context, parentEncoding []byte) ([]
 
 func (a *Application) buildChild(parent *protocol.SealedPayload, timestamp protocol.Timestamp) *protocol.Payload {
 	if a.GetPendingChange != nil {
-		if change := a.GetPendingChange(); change != nil {
+		if change := a.GetPendingChange(); change != nil && change.CheckExpiry(timestamp) == nil {
 			return parent.NewLastChild(timestamp, change)
 		}
 	}

@@ -15,6 +15,9 @@ func CheckChild(network *protocol.Network, parent, payload *protocol.SealedPaylo
 	if expected := parent.NewLastChild(max(payload.Timestamp, parent.Timestamp+1), payload.Change).Seal(); payload.Hash != expected.Hash {
 		return errkind.Invalidf("payload %d has a change, expected no other content and the header %+v", payload.Height, expected.PayloadHeader)
 	}
+	if err := payload.Change.CheckExpiry(payload.Timestamp); err != nil {
+		return err
+	}
 	return network.VerifyChange(payload.Change)
 }
 
