@@ -117,7 +117,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		Readiness: v.readiness, GetTopology: e.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		GetFinalized: v.payloads.Last().Load, Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
 		FetchCurrentHeight:   func(ctx context.Context) (protocol.Height, error) { return e.changes.FetchCurrentHeight(ctx) },
-		ObserveNetworkHeight: v.backlog.ObserveNetworkHeight,
+		ObserveNetworkHeight: v.backlog.ObserveNetworkHeight, FindRecordedBlock: v.chain.FindRecordedBlock,
 	}
 	var previousChanges *epochs.Service
 	if previous := v.getEpoch(); previous != nil {

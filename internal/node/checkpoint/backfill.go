@@ -205,7 +205,10 @@ func (t *Tracker) coverSpans(ctx context.Context, isWithinGap bool) (failure err
 				continue
 			}
 			certified, err := t.store.FindAtOrAbove(getSpan(last).First) // Execution may have reached one since the scan.
-			if err != nil || certified.Height > last {
+			if isAbsent := err != nil || certified.Height > last; isAbsent && isWithinGap {
+				// Validators would sign every span of a history that no node holds.
+				certified, err = t.fetchCertificate(ctx, t.certificateFetcher, getSpan(last))
+			} else if isAbsent {
 				certified, err = t.ObtainCertificate(ctx, getSpan(last))
 			}
 			if ctx.Err() != nil {

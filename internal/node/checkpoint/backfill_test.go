@@ -8,6 +8,8 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestCertificatesBelowALostRangeAreCopied(t *testing.T) {
@@ -51,4 +53,28 @@ func TestCertificatesAreStoredBeforeAReplayReachesTheirBlocks(t *testing.T) {
 		return err == nil && stored.Height <= SpanBlocks
 	}, time.Minute, time.Millisecond)
 	require.Zero(t, replaying.Certified().Load().Height)
+}
+
+func TestValidatorsSignPrunedBlocksAgainFromTheirState(t *testing.T) {
+	const lastHeight = 3 * SpanBlocks
+	_, cluster, validators := startValidators(t)
+	for _, v := range validators[1:] {
+		v.missing.Store(gaps.Set{{First: 1, Last: lastHeight - 1}})
+		v.hasHashArchive.Store(true)
+	}
+	cluster.Start()
+	executeOnAll(t, validators, lastHeight)
+	require.Eventually(t, func() bool { return len(validators[0].ListUnprovableBlocks()) == 0 }, time.Minute, time.Millisecond)
+	stored, err := validators[0].store.FindAtOrAbove(1)
+	require.NoError(t, err)
+	require.EqualValues(t, SpanBlocks, stored.Height)
+}
+
+func TestLostCertificateOfAnEarlierEpochIsReplaced(t *testing.T) {
+	first := protocoltest.NewFixture(t, 4)
+	second := first.EndEpoch(t, 3*SpanBlocks, protocoltest.DeriveKeys(1, 4))
+	require.NoError(t, first.Network.Epochs.Append(second.Network.PreviousEnd, nil))
+	tracker := Tracker{config: Config{Network: second.Network, Signer: second.Signers[0], GetFinalized: second.Network.GetParentPayload, GetHeader: new(validator).getHeader}}
+	_, err := tracker.signBlock(SpanBlocks)
+	knownbug.ExpectFailure(t, errOtherEpoch.Error(), func(t testing.TB) { require.NoError(t, err) })
 }

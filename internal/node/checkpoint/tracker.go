@@ -63,6 +63,8 @@ type Config struct {
 	GetHeader func(protocol.Height) (*types.Header, error)
 	// ListGaps returns the heights for which GetHeader returns gaps.ErrMissing.
 	ListGaps func() gaps.Set
+	// FindRecordedBlock, unless nil, is that of execution.Chain.
+	FindRecordedBlock func(protocol.Height) (protocol.Checkpoint, error)
 	// FetchCurrentHeight is that of epochs.Service. Only a follower calls it.
 	FetchCurrentHeight func(context.Context) (protocol.Height, error)
 	// ObserveNetworkHeight, unless nil, receives each value of readiness.Heights.Network on a validator. It must not block.
@@ -291,6 +293,12 @@ func (t *Tracker) signBlock(height protocol.Height) (Vote, error) {
 		return Vote{}, errOtherEpoch
 	}
 	blockHash, err := t.getBlockHash(height)
+	if errors.Is(err, gaps.ErrMissing) && t.config.FindRecordedBlock != nil {
+		// The last holder of a pruned block may have lost its certificate.
+		if recorded, findErr := t.config.FindRecordedBlock(height); findErr == nil && recorded.Height == height {
+			blockHash, err = recorded.BlockHash, nil
+		}
+	}
 	if err != nil {
 		return Vote{}, err
 	}

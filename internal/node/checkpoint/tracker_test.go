@@ -35,6 +35,8 @@ type validator struct {
 	executed watch.Value[protocol.Height]
 	elapsed  watch.Value[time.Duration]
 	missing  watch.Value[gaps.Set]
+	// hasHashArchive makes the state record the hashes of missing blocks.
+	hasHashArchive watch.Value[bool]
 	// stateRoot is in every header, so a non-zero value makes this validator diverge.
 	stateRoot common.Hash
 	runResult chan error
@@ -42,6 +44,13 @@ type validator struct {
 
 func (v *validator) getHeader(height protocol.Height) (*types.Header, error) {
 	return &types.Header{Number: big.NewInt(int64(height)), Root: v.stateRoot, Time: uint64(blockTime.Unix())}, v.missing.Load().CheckStored(height, height)
+}
+
+func (v *validator) findRecordedBlock(height protocol.Height) (block protocol.Checkpoint, _ error) {
+	if header, _ := v.getHeader(height); v.hasHashArchive.Load() {
+		block = protocol.Checkpoint{Height: height, BlockHash: header.Hash()}
+	}
+	return block, nil
 }
 
 func (v *validator) getTime() time.Time { return blockTime.Add(v.elapsed.Load()) }
@@ -81,7 +90,7 @@ func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.
 			GetTopology: func() collectors.Topology { return collectors.NewTopology(fixture.Network.ValidatorSet.Size()) },
 			Network:     fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
 			Readiness: v.Monitor, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
-			Now: v.getTime, GetFinalized: fixture.Network.GenesisPayload, ListGaps: v.missing.Load,
+			Now: v.getTime, GetFinalized: fixture.Network.GenesisPayload, ListGaps: v.missing.Load, FindRecordedBlock: v.findRecordedBlock,
 		})
 		require.NoError(t, err)
 		running.Go(func() { v.runResult <- v.Run(t.Context()) })

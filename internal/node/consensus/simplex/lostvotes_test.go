@@ -14,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 type recoveryRecorder struct{ hasLostData atomic.Bool }
@@ -175,4 +176,24 @@ func TestRecoveredHeightOmitsTheRepetitionsOfTheLastPayload(t *testing.T) {
 	require.Equal(t, last.Height, r.getChainHeight(reports[0]))
 	r.config.Application = deliveredApplication{height: last.Height}
 	require.Equal(t, last.Height, r.getChainHeight(ReportRecoveredBlock{Height: ref.Height}))
+}
+
+func TestEmptyLogVotesWhileAnotherValidatorIsDown(t *testing.T) {
+	h := newHarness(t, 4)
+	_, ref := h.newBlock(firstView, genesisRef, "a")
+	h.log, h.hasLostVotes = nil, true
+	h.restartMachine()
+	replyCount := h.countRepliesUntilRecovery(h.signCertificate(Ballot{Finalize, ref}))
+	knownbug.ExpectFailure(t, "required replies", func(t testing.TB) { require.Equal(t, 2, replyCount, "required replies") })
+}
+
+func TestOldLogThatNoCertificateExposesDoesNotCountInItsOwnPoll(t *testing.T) {
+	h := newHarness(t, 4)
+	recordCount := len(h.log)
+	h.receiveProposal(firstView, genesisRef, "a")
+	require.Greater(t, len(h.log), recordCount)
+	h.log = h.log[:recordCount]
+	h.restartMachine()
+	replyCount := h.countRepliesUntilRecovery()
+	knownbug.ExpectFailure(t, "required replies", func(t testing.TB) { require.Equal(t, 3, replyCount, "required replies") })
 }
