@@ -85,7 +85,7 @@ type Store struct {
 	// hasNewRecords is set from RecordBackfill until MoveRecords has cleared unmovable.
 	hasNewRecords atomic.Bool
 
-	// scanMutex serializes verifyRecords and RecordBackfill.
+	// scanMutex serializes verifyRecords, RecordBackfill and the changes of movedHeight.
 	scanMutex sync.Mutex
 	// damaged has the heights that failed in a file that could be opened, which a listing of the files cannot find
 	// after a restart. It may have repaired ones. scanMutex guards it.
@@ -172,26 +172,28 @@ func (s *Store) FindHighestRecord(heights gaps.Range) (protocol.Height, []byte) 
 
 // RegisterFiles makes a rebuilt database use the existing files. It returns the heights of absent that are in none.
 func (s *Store) RegisterFiles(absent gaps.Set) (gaps.Set, error) {
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
 	missing := absent
 	for _, gap := range absent {
 		for heights := getFileHeights(gap.First); s.config.Directory != "" && heights.First <= gap.Last; heights = getFileHeights(heights.Last + 1) {
 			if s.hasFile(heights) {
 				missing = missing.RemoveRange(heights)
-				s.movedHeight.Store(uint64(heights.Last))
+				s.movedHeight.Store(max(s.movedHeight.Load(), uint64(heights.Last)))
 			}
 		}
 	}
 	return missing, s.config.Database.Set([]byte(movedHeightKey), protocol.MustEncodeRLP(s.movedHeight.Load()), pebble.NoSync)
 }
 
-// FindLastRecord returns the highest readable record from minHeight on, in the consecutive files that start with that
-// of minHeight. Those exist if the database is older than Config.Directory.
-func (s *Store) FindLastRecord(minHeight protocol.Height) (record []byte, found bool) {
+// FindLastRecord returns the highest readable record of bounds, in the consecutive files that start with that
+// of bounds.First. Those exist if the database is older than Config.Directory.
+func (s *Store) FindLastRecord(bounds gaps.Range) (record []byte, found bool) {
 	var lastHeight protocol.Height
-	for heights := getFileHeights(minHeight); s.hasFile(heights); heights = getFileHeights(heights.Last + 1) {
+	for heights := getFileHeights(bounds.First); heights.First <= bounds.Last && s.hasFile(heights); heights = getFileHeights(heights.Last + 1) {
 		lastHeight = heights.Last
 	}
-	height, record := s.FindHighestRecord(gaps.Range{First: minHeight, Last: lastHeight})
+	height, record := s.FindHighestRecord(gaps.Range{First: bounds.First, Last: min(lastHeight, bounds.Last)})
 	return record, height > 0
 }
 
@@ -242,6 +244,8 @@ func (s *Store) moveFile(ctx context.Context, heights gaps.Range) error {
 	if err := s.writeFile(ctx, heights); err != nil {
 		return err
 	}
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
 	// First, so that a reader who misses the record looks for its file.
 	movedHeight := max(s.movedHeight.Load(), uint64(heights.Last))
 	s.movedHeight.Store(movedHeight)

@@ -41,7 +41,7 @@ type Log struct {
 	gapTracker *gaps.Tracker
 	cold       *coldstore.Store
 
-	// appendMutex guards the changes of last, and skippedHeight, which is that of the last SkipTo.
+	// appendMutex guards the changes of last, and skippedHeight, which is that of the last SkipTo or AdoptColdPayloads.
 	appendMutex   sync.Mutex
 	skippedHeight protocol.Height
 }
@@ -88,9 +88,6 @@ func openWithOptions(directory, coldDirectory string, network *protocol.Network,
 	var last *protocol.SealedPayload
 	if err = cmp.Or(gapsErr, coldErr); err == nil {
 		last, err = log.readLast(network)
-	}
-	if err == nil && !options.ReadOnly {
-		last, err = log.recoverColdPayloads(last)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("read the payload log in %s: %w", directory, classifyLogError(err)), db.Close())

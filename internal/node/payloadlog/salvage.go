@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -53,21 +54,40 @@ func SalvageLog(ctx context.Context, filesystem vfs.FS, directory, coldDirectory
 	}.ReplaceDatabase(ctx)
 }
 
-// recoverColdPayloads extends a new or restored log, which ends at last, over the cold files that continue it. They may
-// be the only copy, and replay derives their blocks again. It returns the new last payload.
-func (l *Log) recoverColdPayloads(last *protocol.SealedPayload) (*protocol.SealedPayload, error) {
-	encoding, found := l.cold.FindLastRecord(last.Height + 1)
-	if !found {
-		return last, nil
+// FindColdContinuation returns the highest payload of heights in the consecutive cold files from heights.First on.
+// It returns nil unless the payload at heights.First has parentHash.
+func (l *Log) FindColdContinuation(parentHash common.Hash, heights gaps.Range) *protocol.SealedPayload {
+	findPayload := func(maxHeight protocol.Height) *protocol.SealedPayload {
+		encoding, found := l.cold.FindLastRecord(gaps.Range{First: heights.First, Last: maxHeight})
+		if payload, err := protocol.DecodePayload(encoding); found && err == nil {
+			return payload
+		}
+		return nil
 	}
-	payload, err := protocol.DecodePayload(encoding)
-	if err != nil {
-		return nil, fmt.Errorf("decode the last payload in sync.cold_directory: %w", err)
+	if child := findPayload(heights.First); child == nil || child.ParentHash != parentHash {
+		return nil
 	}
-	if _, err := l.cold.RegisterFiles(gaps.Set{{First: last.Height + 1, Last: payload.Height}}); err != nil {
-		return nil, err
+	return findPayload(heights.Last)
+}
+
+// AdoptColdPayloads adds the payloads from firstHeight up to a result of FindColdContinuation to a new or restored log.
+func (l *Log) AdoptColdPayloads(firstHeight protocol.Height, payload *protocol.SealedPayload) error {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	adopted, batch := gaps.Range{First: firstHeight, Last: payload.Height}, l.db.NewBatch()
+	defer batch.Close()
+	if _, err := l.cold.RegisterFiles(gaps.Set{adopted}); err != nil {
+		return err
 	}
-	return payload, l.db.Set(encodeKey(payload.Height), encoding, pebble.Sync)
+	if err := l.gapTracker.CommitBackfill(batch, adopted); err != nil || payload.Height <= l.last.Load().Height {
+		return err
+	}
+	if err := l.db.Set(encodeKey(payload.Height), payload.Encoding, pebble.Sync); err != nil {
+		return fmt.Errorf("write payload %d: %w", payload.Height, err)
+	}
+	l.skippedHeight = payload.Height
+	l.last.Store(payload)
+	return nil
 }
 
 // listAbsentHeights returns the heights below the last payload of db that have no record in it.

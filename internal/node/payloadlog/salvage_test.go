@@ -37,13 +37,30 @@ func TestEmptyOrRestoredLogUsesTheColdFilesThatContinueIt(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, log.Append(payloads[1:1+restoredCount]...))
 		require.NoError(t, log.Close())
-		for range 2 {
+		for _, isAdopted := range []bool{false, true} {
 			log, err = Open(filesystem, directory, "cold", network, logger)
 			require.NoError(t, err)
+			if !isAdopted {
+				require.EqualValues(t, restoredCount, log.Last().Load().Height, "the network may have been restored too")
+				parent := payloads[restoredCount]
+				require.EqualValues(t, 200, log.FindColdContinuation(parent.Hash, gaps.Range{First: parent.Height + 1, Last: 200}).Height)
+				last := log.FindColdContinuation(parent.Hash, gaps.Range{First: parent.Height + 1, Last: 2 * coldstore.FileBlocks})
+				require.NoError(t, log.AdoptColdPayloads(parent.Height+1, last))
+			}
 			requireStoredPayloads(t, log, payloads[1:1+coldstore.FileBlocks])
 			require.NoError(t, log.Close())
 		}
 	}
+}
+
+func TestColdFilesOfAnotherHistoryDoNotContinueTheLog(t *testing.T) {
+	network, filesystem := protocoltest.NewFixture(t, 1).Network, vfs.NewMem()
+	genesis := writeColdLog(t, filesystem, network)[0]
+	log, err := Open(filesystem, "other", "cold", network, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer log.Close()
+	require.NoError(t, log.Append(genesis.NewChild(genesis.Timestamp+2).Seal()))
+	require.Nil(t, log.FindColdContinuation(log.Last().Load().Hash, gaps.Range{First: 2, Last: coldstore.FileBlocks}))
 }
 
 func TestSalvageLeavesAGapOnlyForTheDamagedPayload(t *testing.T) {

@@ -53,6 +53,9 @@ func (b *backoff) recordFailure() {
 // maintainHistory prunes the payloads and blocks that are not retained, and backfills the others.
 // It has one request open at a time, and so takes at most one core from execution.
 func (s *Syncer) maintainHistory(ctx context.Context) error {
+	if err := s.checkBlocksBelowGaps(); err != nil {
+		return err
+	}
 	if err := s.backfillPreviousEpoch(ctx); err != nil {
 		return err
 	}

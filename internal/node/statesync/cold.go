@@ -137,3 +137,48 @@ func (s *Syncer) findNextSourceHeight(kind itemKind, failed gaps.Range, reports 
 	}
 	return peerHeight
 }
+
+// adoptColdPayloads extends the log over the cold files that continue it, and reports whether replay can expect the next payload.
+// It is only for payloads that no peer serves, because the files may be of a history that a restore of all validators has discarded.
+func (s *Syncer) adoptColdPayloads() bool {
+	head, isWaitingForPin := s.config.Chain.Head().Load(), false
+	heights, parentHash := gaps.Range{First: head.Height() + 1, Last: s.config.Readiness.GetHeights().Network}, head.MixDigest()
+	if head.Height() == 0 {
+		parentHash = s.config.Network.Epochs.List()[0].GenesisPayload().Hash
+	}
+	if s.isPayloadStored(heights.First) {
+		return true
+	}
+	for distance := protocol.Height(1); ; distance *= 2 {
+		payload := s.config.Payloads.FindColdContinuation(parentHash, heights)
+		if payload == nil {
+			return isWaitingForPin
+		}
+		// Consensus needs the header of the last pin, which may be orphaned and forgotten by all peers.
+		if isWaitingForPin = s.checkPinHeader(payload.Pin) != nil; isWaitingForPin || payload.Epoch > s.config.Network.Epoch() {
+			heights.Last = payload.Height - min(payload.Height, distance)
+			continue
+		}
+		s.config.Logger.Info("no validator serves the next payload; replaying those in sync.cold_directory", "last_height", payload.Height)
+		if err := s.config.Payloads.AdoptColdPayloads(heights.First, payload); err != nil {
+			s.config.Logger.Error("cannot use the payloads in sync.cold_directory", "error", err)
+		}
+		return true
+	}
+}
+
+// checkBlocksBelowGaps compares the block below each gap with its hash in the state, because no hash chain links it to the head.
+func (s *Syncer) checkBlocksBelowGaps() error {
+	for _, gap := range s.config.Chain.ListGaps() {
+		height := gap.First - 1
+		recorded, err := s.config.Chain.FindRecordedBlock(height)
+		if err != nil || height == 0 || recorded.Height != height {
+			continue
+		}
+		if header, err := s.config.Chain.GetHeader(height); err == nil && header.Hash() != recorded.BlockHash {
+			return errkind.MarkIrreplaceable(errkind.Corruptf("block %d has hash %s, expected %s: it is of a discarded history, so also empty any sync.cold_directory",
+				height, header.Hash(), recorded.BlockHash))
+		}
+	}
+	return nil
+}

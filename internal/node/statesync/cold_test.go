@@ -1,10 +1,12 @@
 package statesync
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -70,27 +73,8 @@ func TestNewDatabaseRestoresBlocksFromItsColdFilesAboveAMissingOne(t *testing.T)
 	const movedHeight = 3 * coldstore.FileBlocks
 	h := newHarness(t, 1)
 	server := h.servers[0].config
-	for h.source.GetHeadPayload().Height <= movedHeight || h.source.GetHeadPayload().Height%snapshotInterval != 0 {
-		if h.source.GetHeadPayload().Height == 1500 {
-			h.extendSource(1)
-		}
-		payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin).Seal()
-		require.NoError(t, server.Payloads.Append(payload))
-		h.source.ExecutePayload(payload)
-	}
-
 	// Other databases write the cold files of the joiner, of which only the second remains. The servers keep only headers.
-	lostLog, err := payloadlog.Open(h.payloadFS, "lost", coldDirectory, server.Network, server.Logger)
-	require.NoError(t, err)
-	for height := range protocol.Height(movedHeight + 1) {
-		payload, err := server.Payloads.GetPayload(height + 1)
-		require.NoError(t, err)
-		require.NoError(t, lostLog.Append(payload))
-	}
-	require.NoError(t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
-	require.NoError(t, lostLog.MovePayloads(t.Context(), movedHeight))
-	require.NoError(t, lostLog.Close())
-	require.NoError(t, server.Payloads.PrunePayloads(movedHeight))
+	h.leaveColdPayloads(movedHeight)
 	h.source.Config.ColdDirectory = h.receiptDirectory
 	h.source.Reopen()
 	require.NoError(t, h.source.Chain.MoveReceipts(t.Context(), movedHeight))
@@ -125,4 +109,52 @@ func (h *harness) replaceSourceChain() {
 		syncer.config.Checkpoints, syncer.config.Readiness = tracker, tracker
 		syncer.server.config, syncer.orphans.config = syncer.config, syncer.config
 	}
+}
+
+// leaveColdPayloads extends source to the next snapshot above movedHeight. Only cold files of joiner keep the payloads up to movedHeight.
+func (h *harness) leaveColdPayloads(movedHeight protocol.Height) {
+	server := h.servers[0].config
+	lostLog, err := payloadlog.Open(h.payloadFS, "lost", coldDirectory, server.Network, server.Logger)
+	require.NoError(h.t, err)
+	for height := range movedHeight + snapshotInterval - movedHeight%snapshotInterval {
+		var transactions [][]byte
+		if height%500 == 0 {
+			transactions = append(transactions, h.source.SignCall(h.source.Accounts[0], nil, nil))
+		}
+		payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin, transactions...).Seal()
+		require.NoError(h.t, server.Payloads.Append(payload))
+		require.NoError(h.t, lostLog.Append(payload))
+		h.source.ExecutePayload(payload)
+	}
+	require.NoError(h.t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
+	require.NoError(h.t, lostLog.MovePayloads(h.t.Context(), movedHeight))
+	require.NoError(h.t, lostLog.Close())
+	require.NoError(h.t, server.Payloads.PrunePayloads(movedHeight))
+}
+
+func TestColdPayloadsThatAllPeersHavePrunedAreReplayedBeforeASnapshot(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.leaveColdPayloads(coldstore.FileBlocks)
+	require.NoError(t, h.source.Chain.PruneBlocks(100))
+	epochEnd := h.joiner.config.Payloads.FindColdContinuation(h.source.Network.GenesisPayload().Hash, gaps.Range{First: 1, Last: 50})
+	require.NoError(t, h.joiner.config.Payloads.SkipTo(epochEnd))
+	h.startSyncers(append(h.servers, h.joiner)...)
+	require.Eventually(t, func() bool { return h.joiner.getExecutedHeight() >= coldstore.FileBlocks }, waitTimeout, 20*time.Millisecond)
+	_, err := h.joiner.config.Chain.GetBlock(1)
+	require.NoError(t, err)
+}
+
+func TestBlockOfAnotherHistoryBelowASnapshotStopsTheNode(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin).Seal()
+	require.NoError(t, h.joiner.config.Payloads.Append(payload))
+	_, err := h.joiner.config.Chain.Execute(t.Context(), payload)
+	require.NoError(t, err)
+	h.extendSource(2 * snapshotInterval)
+	h.startSyncers(h.servers...)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.ErrorIs(t, h.joiner.Run(ctx), errkind.ErrIrreplaceable)
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -56,7 +57,7 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 		guard.position, guard.advancedAt = position, time.Now()
 	}
 	executedHeight := s.getExecutedHeight()
-	if s.arePeersRetaining(ctx, executedHeight) || (!s.isPayloadStored(executedHeight+1) && s.pollPeerPruneLimit(ctx) > executedHeight) {
+	if s.arePeersRetaining(ctx, executedHeight) || (!s.isPayloadStored(executedHeight+1) && s.pollPeerPruneLimit(ctx) > executedHeight && !s.adoptColdPayloads()) {
 		guard.refusedSince = time.Time{}
 		return true
 	}
@@ -67,6 +68,9 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 	if time.Since(guard.refusedSince) > builderTimeout {
 		s.hasSnapshotFailed.Store(true)
 	}
+	if time.Since(guard.advancedAt) > maxReplayStall/2 {
+		s.adoptColdPayloads() // A peer claims the payloads, but does not serve them.
+	}
 	return time.Since(guard.advancedAt) > maxReplayStall
 }
 
@@ -74,7 +78,7 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 // While this node may hold the only copy of their payloads, one of those peers must be honest.
 func (s *Syncer) arePeersRetaining(ctx context.Context, executedHeight protocol.Height) bool {
 	missingCount, unneededHeight := 1, executedHeight
-	if executedHeight < s.guard.startHeight && s.isPayloadStored(executedHeight+1) {
+	if next := executedHeight + 1; next <= s.guard.startHeight && s.isPayloadStored(next) || s.findColdHeight(kindPayload, gaps.Range{First: next, Last: next}) > 0 {
 		missingCount = s.config.Network.ValidatorSet.WeakQuorum()
 	}
 	if networkHeight, retainedCount := s.config.Readiness.GetHeights().Network, protocol.Height(s.config.RetainedBlocks); retainedCount > 0 {

@@ -40,7 +40,7 @@ func (s *Syncer) resolveStalls(ctx context.Context) error {
 		if heights.Finalized != lastHeight || heights.Finalized >= heights.Network {
 			lastHeight, deadline = heights.Finalized, time.Now().Add(deliveryTimeout)
 		}
-		if s.isNextPayloadPruned() {
+		if s.isNextPayloadPruned() && !s.adoptColdPayloads() {
 			prunedLog.Do(func() { s.config.Logger.Error("this node cannot catch up", "stage", s.GetStatus().String()) })
 		}
 		if time.Now().Before(deadline) || s.needsSkippedPayload() {
@@ -88,11 +88,15 @@ func (s *Syncer) fetchSkipTarget(ctx context.Context, height protocol.Height, ha
 	if err != nil {
 		return nil, err
 	}
-	if pin := payloads[0].Pin; s.config.Observer.Headers().Get(pin.Hash) == nil {
+	return payloads[0], s.checkPinHeader(payloads[0].Pin)
+}
+
+func (s *Syncer) checkPinHeader(pin protocol.Pin) error {
+	if s.config.Observer.Headers().Get(pin.Hash) == nil {
 		s.config.Observer.FetchAncestors(pin.Hash) // the external peers do not announce an orphaned pin
-		return nil, errkind.Unavailablef("the header of pin %s is unknown", pin.BlockRef)
+		return errkind.Unavailablef("the header of pin %s is unknown", pin.BlockRef)
 	}
-	return payloads[0], nil
+	return nil
 }
 
 // needsSkippedPayload reports whether the payload log has a gap above the executed height.
