@@ -56,7 +56,7 @@ func (r storeRepairer) repairStore(ctx context.Context, cause error) error {
 		return errors.Join(cause, err)
 	}
 	if errors.Is(storeKind, payloadlog.ErrLogCorrupt) && r.isOnlyValidator(network) {
-		return fmt.Errorf("%w; the network has no other validator, so restore %s from a backup", errkind.MarkIrreplaceable(cause), r.config.GetPayloadDirectory())
+		return r.config.describeSoleRestore(errkind.MarkIrreplaceable(cause))
 	}
 	r.logger.Error("discarding corrupt data, to restore it", "store", storeKind, "cause", cause)
 	damagedDirectory, err := repair(ctx, network)
@@ -65,6 +65,23 @@ func (r storeRepairer) repairStore(ctx context.Context, cause error) error {
 	}
 	r.logger.Warn("moved the damaged store aside", "directory", damagedDirectory)
 	return nil
+}
+
+func (c Config) describeSoleRestore(cause error) error {
+	return fmt.Errorf("%w; the network has no other validator, so restore %s, %s, %s.epochs and any sync.cold_directory from one backup, which loses the later blocks",
+		cause, c.DataDirectory, c.DerivedDirectory, c.KeyFile)
+}
+
+// checkSoleValidatorLog refuses a partial restore, after which no peer could supply the missing payloads.
+func (v *validator) checkSoleValidatorLog() error {
+	latest, logHeight, executedHeight := v.network.Epochs.Latest().Load(), v.payloads.Last().Load().Height, v.chain.Head().Load().Height()
+	if executedHeight <= logHeight || v.config.isFollower() || len(latest.Validators) > 1 {
+		return nil
+	}
+	if _, signer, err := v.keyring.selectKeys(latest); err != nil || signer == nil {
+		return err
+	}
+	return v.config.describeSoleRestore(fmt.Errorf("the payload log ends at height %d, below the executed block %d", logHeight, executedHeight))
 }
 
 func (r storeRepairer) isOnlyValidator(network *protocol.Network) bool {

@@ -132,6 +132,9 @@ func (v *validator) openStores() (err error) {
 		return err
 	}
 	v.openedStores = append(v.openedStores, v.chain)
+	if err := v.checkSoleValidatorLog(); err != nil {
+		return err
+	}
 	v.observer.SetExecutedPin(v.chain.DurablePin())
 
 	v.endAnchors, err = endscan.Open(endscan.Config{

@@ -35,4 +35,7 @@ func TestCorruptionOutsideDerivedDataDoesNotDiscardIt(t *testing.T) {
 	require.Contains(t, output, filepath.Join("data", "payloads")+": corrupt local data")
 	require.Contains(t, output, "the node cannot recompute this data")
 	require.FileExists(t, sentinelPath)
+
+	require.NoError(t, os.RemoveAll(filepath.Join(home, "data", "payloads")))
+	require.Regexp(t, "below the executed block.*derived.*from one backup", runFailingProgram(t, "pinchain", "node", "--config", filepath.Join(home, "node.toml")))
 }
