@@ -56,7 +56,7 @@ func TestDamagedDirectoryLosesNoIntactRecord(t *testing.T) {
 			"end record":          {flipBit(content, bytes.LastIndex(content, []byte("PK\x05\x06"))), nil},
 			"comment":             {flipBit(content, len(content)-1), nil},
 			"directory and entry": {flipBit(content[:directoryOffset], bytes.Index(content, getRecord(500))), gaps.Set{{First: 500, Last: 500}}},
-			"truncated entry":     {content[:bytes.Index(content, getRecord(1020))], gaps.Set{{First: 1020, Last: FileBlocks}}},
+			"truncated entry":     {content[:bytes.Index(content, getRecord(1020))+1], gaps.Set{{First: 1020, Last: FileBlocks}}},
 		} {
 			s.replaceFirstFile(t, test.content)
 			require.NoError(t, s.CheckFiles())

@@ -93,30 +93,38 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		if err := b.listReorgs(head); err != nil && !errors.Is(err, execution.ErrStatePruned) {
 			return err
 		}
-		var incomplete []system.Reorg
-		for _, reorg := range slices.Backward(b.incomplete) { // A branch can fork from one that a later reorg removed.
-			if err := b.storeBranch(ctx, reorg, head.Payload.Pin); errors.Is(err, errkind.ErrUnavailable) {
-				incomplete = append(incomplete, reorg)
-				if isFullyConnected {
-					b.failureCounts[reorg.LocalHeight]++
-				}
-			} else if err != nil {
-				return err
-			} else {
-				b.complete = append(b.complete, reorg)
-				delete(b.failureCounts, reorg.LocalHeight)
-			}
+		if err := b.fetchBranches(ctx, head.Payload.Pin, isFullyConnected); err != nil {
+			return err
 		}
-		slices.Reverse(incomplete)
-		b.incomplete = incomplete
 		b.saveLostBranches()
 		b.publishCompleteCount()
-		if len(incomplete) > 0 && b.retry.isDue() && ctx.Err() == nil {
+		if len(b.incomplete) > 0 && b.retry.isDue() && ctx.Err() == nil {
 			b.retry.recordFailure()
-			b.config.Logger.Warn("no validator served the bodies of some orphaned pins", "branches", len(incomplete), "retry_in", b.retry.interval)
+			b.config.Logger.Warn("no validator served the bodies of some orphaned pins", "branches", len(b.incomplete), "retry_in", b.retry.interval)
 		}
 	}
 	return ctx.Err()
+}
+
+// fetchBranches makes one attempt for each incomplete branch.
+func (b *orphanBackfill) fetchBranches(ctx context.Context, pin protocol.Pin, isFullyConnected bool) error {
+	var incomplete []system.Reorg
+	for _, reorg := range slices.Backward(b.incomplete) { // A branch can fork from one that a later reorg removed.
+		if err := b.storeBranch(ctx, reorg, pin); errors.Is(err, errkind.ErrUnavailable) {
+			incomplete = append(incomplete, reorg)
+			if isFullyConnected {
+				b.failureCounts[reorg.LocalHeight]++
+			}
+		} else if err != nil {
+			return err
+		} else {
+			b.complete = append(b.complete, reorg)
+			delete(b.failureCounts, reorg.LocalHeight)
+		}
+	}
+	slices.Reverse(incomplete)
+	b.incomplete = incomplete
+	return nil
 }
 
 func (b *orphanBackfill) storeBranch(ctx context.Context, reorg system.Reorg, pin protocol.Pin) error {
