@@ -147,6 +147,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A new validator that restarted before its first vote could halt the network](bug-restart-forgets-completed-poll.md)
 - [A restart made a validator forget that its disk had been empty](bug-restart-forgets-data-loss.md)
 - [A restart disconnected the admitted joiners](bug-restart-forgets-joiners.md)
+- [The signatures of an abandoned change stayed valid](bug-abandoned-change-stays-valid.md)
 - [A node that restarted in a long split refused all requests](bug-restart-in-long-split.md)
 - [A network whose validators were all restored by the runbook did not resume](bug-restore-of-all-validators-halts.md)
 - [A node kept calling blocks lost after a peer had restored them](bug-restored-history-stays-lost.md)
@@ -157,6 +158,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A key rotation skipped deposits for good](bug-rotation-skips-deposits.md)
 - [Idle connections made a validator exit](bug-rpc-connections-exhaust-descriptors.md)
 - [The runbook destroyed a key that controlled coins](bug-runbook-destroys-wallet-key.md)
+- [The runbook for a leaked key failed at its second use](bug-leaked-key-runbook-fails-twice.md)
 - [One faulty validator slowed a catch-up from 9 s to over 2 minutes](bug-short-segments-slow-catch-up.md)
 - [Payouts that a signer had not approved blocked all later ones](bug-signer-blocks-payouts.md)
 - [A snapshot onto an epoch's last payload could stop the node](bug-skip-to-last-payload-exits.md)
@@ -178,6 +180,13 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A surplus was credited twice after a deep reorg](bug-surplus-credited-twice.md)
 - [One lying node sent a surplus to a retired key](bug-surplus-to-retired-key.md)
 - [A validator called history lost that was in its own cold directory](bug-surviving-cold-files-ignored.md)
+- [Cold files that were newer than a restored database stopped nodes](bug-cold-files-adopted-at-start.md)
+- [A new database ignored the cold files above a missing one](bug-cold-files-above-a-missing-one.md)
+- [A damaged ZIP directory lost a whole cold file, and a restart forgot damage](bug-cold-directory-damage.md)
+- [Some offline former validators did not count as holders of history](bug-former-holder-not-counted.md)
+- [`missingBranchCount` was 0 without a usable copy of a branch](bug-damaged-orphaned-body-counts-as-held.md)
+- [Blocks had no proof if their certificates were lost and all peers had pruned](bug-pruned-peers-sign-nothing.md)
+- [The documented restore of a sole validator did not resume it](bug-sole-validator-partial-restore.md)
 - [A node that reported a timeout at once kept a sender for ever](bug-timeout-reply-captures-sender.md)
 - [A syncing node suggested a tip](bug-tip-while-syncing.md)
 - [A trace ran for minutes](bug-trace-ignores-timeout.md)

@@ -13,7 +13,7 @@
 - A file that cannot be opened, for example after a denied permission or an unmount, is fetched if possible, but is not reported as lost.
 - Below a lost record, blocks from before rules version 3 were given up as unverifiable, although the holder still has the record's header. Reports now list headers, and backfill follows them across the range.
 
-**Not covered.** Damage is found only by a read, so a restart forgets it until the next one. A file whose ZIP directory cannot be parsed counts as lost entirely.
+A damaged ZIP directory and a restart were [fixed later](bug-cold-directory-damage.md).
 
 **Cost.** The first read of a damaged record reads the whole file.
 

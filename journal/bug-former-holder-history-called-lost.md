@@ -11,8 +11,7 @@
 | Everything that the current validators had pruned counted as lost. | Validators keep and pass on the retention of former keys. An offline one counts as holding the blocks that it retains, up to the end of its last epoch. |
 | Until the next search for certificates, only the last block below a gap counted as unprovable, so the stage could be `current` before its certificate was copied. That is the likely cause of one failure of the new test under load. | The status reads the last certificate below each gap from the store. |
 
-A key whose address another key took over does not count while it is offline. Otherwise each replacement of a leaked key would leave a holder that never returns.
-Neither does a key whose retention fewer than f+1 validators know, because every pruning network that had removed a validator before its upgrade would wait for it.
+At first a key did not count if another one had taken over its address, or if its retention was unknown. [Both exceptions were removed](bug-former-holder-not-counted.md).
 
 **Cost.** If a former validator is destroyed with the only copy, unpruned nodes stay `backfilling` until `follower.refused_keys` lists the key, which their log names. No node can tell that from a stopped one. The same setting ends false reports from a leaked key.
 

@@ -8,8 +8,7 @@
 
 **Not changed.** A follower whose upstream validators are all removed dials every current one, and stops unless one lists its key. Admitting it without that would let a removed operator grant access to the others' nodes.
 
-The signatures of an abandoned change also stay valid. No node can tell such a change from a slow one, and a default deadline would refuse changes that `171c36d` documents as valid.
-Operators void them with an empty change. `TestSignaturesOfAnAbandonedChangeExpire` is an expected failure.
+The signatures of an abandoned change [now expire](bug-abandoned-change-stays-valid.md).
 
 **Cost.** One synced write for each `check`.
 

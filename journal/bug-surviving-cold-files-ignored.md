@@ -8,7 +8,7 @@
 
 **Fix.** When the payload log opens, it extends itself over the consecutive cold files that continue it. The node then behaves as after the restore of a backup: it replays those payloads unless enough peers retain their blocks.
 
-**Not covered.** Cold files have no headers or state, so no block can be derived from the files above a missing one.
+Later fixes [postponed the adoption](bug-cold-files-adopted-at-start.md), and use [the files above a missing one](bug-cold-files-above-a-missing-one.md).
 
 **Cost.** One `stat` of the cold directory at each start, and the replay before such a node catches up.
 
