@@ -138,9 +138,15 @@ func (s *Service) discoverEpochs(ctx context.Context) {
 	}
 }
 
+// startExchanges skips each address whose previous exchange is open, so a slow one gets fewer connections.
 func (s *Service) startExchanges(ctx context.Context, exchanges *sync.WaitGroup, addresses []string) {
 	for _, address := range addresses {
-		exchanges.Go(func() { s.runExchange(ctx, address) })
+		if _, isOpen := s.openExchanges.LoadOrStore(address, true); !isOpen {
+			exchanges.Go(func() {
+				defer s.openExchanges.Delete(address)
+				s.runExchange(ctx, address)
+			})
+		}
 	}
 }
 

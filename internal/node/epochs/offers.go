@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
@@ -16,13 +15,13 @@ import (
 // So the current validators offer their ends to each absent member and to the addresses of former ones, and a started
 // validator waits for an offer before it votes.
 const (
-	// All connected validators together contact an absent one offersPerInterval times in each offerInterval, on average.
-	offerInterval     = 200 * time.Millisecond
-	offersPerInterval = 2
-	// offerOverlapDelay is how long an open exchange prevents the next one. One that began before the node started may never get a reply.
-	offerOverlapDelay = 500 * time.Millisecond
-	// offerTimeout is the wait for the start of an offer. endTransferTimeout is added for its two requests, of which the second has the ends.
-	offerTimeout       = 1500 * time.Millisecond
+	// In each offerInterval a validator contacts an absent one at most once, and all connected validators together
+	// at most offersPerInterval times on average.
+	offerInterval     = time.Second
+	offersPerInterval = 10
+	// offerTimeout is the wait for the start of an offer: one offerInterval, and the round trip that opens a connection.
+	// endTransferTimeout is added for its two requests, of which the second has the ends.
+	offerTimeout       = offerInterval + time.Second
 	endTransferTimeout = 8 * time.Second
 )
 
@@ -33,33 +32,24 @@ func (s *Service) offerEnds(ctx context.Context) {
 	}
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
-	addresses := slices.Concat(s.config.Addresses, s.config.FormerAddresses)
-	// openSince has the start of the latest exchange with each address, or nil once that has ended.
-	openSince := make([]atomic.Pointer[time.Time], len(addresses))
-	for concurrency.Sleep(ctx, offerInterval) {
-		connected := append(s.config.Mesh.ListConnectedPeers(), s.config.Self)
-		for _, index := range selectOfferTargets(len(addresses), connected, s.config.Network.ValidatorSet.WeakQuorum()) {
-			if since := openSince[index].Load(); since == nil || time.Since(*since) >= offerOverlapDelay {
-				startTime := new(time.Now())
-				openSince[index].Store(startTime)
-				exchanges.Go(func() {
-					defer openSince[index].CompareAndSwap(startTime, nil)
-					s.runExchange(ctx, addresses[index])
-				})
+	for index, address := range slices.Concat(s.config.Addresses, s.config.FormerAddresses) {
+		exchanges.Go(func() {
+			// The random phase prevents a burst of connections when all validators enter an epoch.
+			for delay := rand.N(offerInterval); concurrency.Sleep(ctx, delay); delay = offerInterval {
+				connected := append(s.config.Mesh.ListConnectedPeers(), s.config.Self)
+				if isOfferTarget(index, connected, s.config.Network.ValidatorSet.WeakQuorum()) {
+					// Exchanges may overlap, because one that began before the node started may never get a reply.
+					exchanges.Go(func() { s.runExchange(ctx, address) })
+				}
 			}
-		}
+		})
 	}
 }
 
-// selectOfferTargets returns the indexes of the addresses for one interval. It assumes at least minSenderCount senders,
-// because no validator is connected at the start of an epoch, and their offers must not displace the handshakes of the mesh.
-func selectOfferTargets(addressCount int, connected []quorum.ValidatorIndex, minSenderCount int) (indexes []int) {
-	for index := range addressCount {
-		if !slices.Contains(connected, quorum.ValidatorIndex(index)) && rand.IntN(max(len(connected), minSenderCount)) < offersPerInterval {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
+// isOfferTarget samples the address at index for one interval. It assumes at least minSenderCount senders, because no
+// validator is connected at the start of an epoch, and their offers must not displace the handshakes of the mesh.
+func isOfferTarget(index int, connected []quorum.ValidatorIndex, minSenderCount int) bool {
+	return !slices.Contains(connected, quorum.ValidatorIndex(index)) && rand.IntN(max(len(connected), minSenderCount)) < offersPerInterval
 }
 
 // WaitForDiscovery delays the consensus of a node whose disk may lack the end of its epoch. If another node supplies

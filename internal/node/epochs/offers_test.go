@@ -87,14 +87,52 @@ func TestRemovedQuorumIsOfferedTheEnd(t *testing.T) {
 	waitUntil(t, func() bool { return getLatestEpoch(restored) == 1 })
 }
 
-func TestUnansweredOfferDoesNotDelayTheNextOne(t *testing.T) {
-	t.Parallel()
+// listenForOffers returns the listener at the former address of a running validator.
+func listenForOffers(t *testing.T) net.Listener {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	defer listener.Close()
+	t.Cleanup(func() { _ = listener.Close() })
 	startSuccessor(t, protocoltest.NewFixture(t, 1), listener.Addr().String())
 	require.NoError(t, listener.SetDeadline(time.Now().Add(time.Minute)))
-	var connections [2]net.Conn
+	return listener
+}
+
+func TestAddressGetsAtMostOneOfferASecondFromAValidator(t *testing.T) {
+	t.Parallel()
+	const offerCount = 3
+	startTime, listener := time.Now(), listenForOffers(t)
+	for range offerCount {
+		connection, err := listener.Accept()
+		require.NoError(t, err)
+		require.NoError(t, connection.Close())
+	}
+	require.GreaterOrEqual(t, time.Since(startTime), (offerCount-1)*time.Second)
+}
+
+func TestDiscoverySkipsAnAddressWithAnOpenExchange(t *testing.T) {
+	t.Parallel()
+	fixture, addresses := protocoltest.NewFixture(t, 1), reserveAddresses(t, 2)
+	listener, err := net.Listen("tcp", addresses[1])
+	require.NoError(t, err)
+	defer listener.Close()
+	startService(t, newService(t, fixture.Network, nil, fixture.Keys[0], 0, addresses[:1], func(config *Config) {
+		config.SeedAddresses, config.GetProgress = addresses[1:], func() (protocol.Height, bool) { return 0, false }
+	}))
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(5*minDiscoveryInterval)))
+	_, err = listener.Accept()
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestUnansweredOfferDoesNotDelayTheNextOne(t *testing.T) {
+	t.Parallel()
+	listener := listenForOffers(t)
+	var (
+		connections [2]net.Conn
+		err         error
+	)
 	for index := range connections {
 		connections[index], err = listener.Accept()
 		require.NoError(t, err)
@@ -159,8 +197,10 @@ func (c *firstWriteConn) Write(data []byte) (int, error) {
 func TestUnconnectedValidatorOffersToASample(t *testing.T) {
 	const validatorCount, intervalCount = 150, 100
 	offerCount := 0
-	for range intervalCount {
-		offerCount += len(selectOfferTargets(validatorCount, []quorum.ValidatorIndex{0}, validatorCount/3))
+	for index := range intervalCount * validatorCount {
+		if isOfferTarget(index%validatorCount, []quorum.ValidatorIndex{0}, validatorCount/3) {
+			offerCount++
+		}
 	}
 	require.InDelta(t, 3*offersPerInterval*intervalCount, offerCount, 2*intervalCount)
 }

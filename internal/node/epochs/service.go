@@ -72,6 +72,8 @@ type Service struct {
 	noticeChannel *p2p.Channel
 	longReplies   *rate.Limiter
 	offeredEnds   *rate.Limiter
+	// openExchanges has a key for the address of each open exchange of startExchanges.
+	openExchanges sync.Map
 	// isLaterEpochClaimed is set by an unauthenticated public request from a later epoch.
 	isLaterEpochClaimed atomic.Bool
 	// notices has an element for each validator's first claim that the epoch has ended.

@@ -98,27 +98,53 @@ func (m *Mesh) authenticateInbound(ctx context.Context, connection *tls.Conn) (q
 
 // maintainLink dials peer whenever lane has no link, with exponential backoff.
 func (m *Mesh) maintainLink(ctx context.Context, peer *peer, lane lane) {
-	retryDelay := minRetryDelay
-	hasWarned := false
-	for ctx.Err() == nil && !m.isRetired.Load() {
-		connection, err := m.dialPeer(ctx, peer.index, lane)
-		if err == nil {
-			connectedAt := time.Now()
-			m.runLink(ctx, peer, lane, connection, nil)
-			if time.Since(connectedAt) > maxRetryDelay {
-				retryDelay, hasWarned = minRetryDelay, false
-			}
-		} else if ctx.Err() == nil {
-			// A peer that is down is normal, as is one that enters an epoch a moment later. Repeated failed handshakes suggest a wrong configuration.
-			level := slog.LevelDebug
-			if errors.Is(err, errHandshake) && !hasWarned && retryDelay > maxRetryDelay/2 {
-				level, hasWarned = slog.LevelWarn, true
-			}
-			m.config.Logger.Log(ctx, level, "cannot connect to a validator", "peer", peer.index, "lane", lane, "error", truncateError(err))
+	backoff := dialBackoff{delay: minRetryDelay}
+	for {
+		connection := m.dialUntilConnected(ctx, peer, lane, &backoff)
+		if connection == nil {
+			return
 		}
-		waitWithJitter(ctx, retryDelay)
-		retryDelay = min(2*retryDelay, maxRetryDelay)
+		connectedAt := time.Now()
+		m.runLink(ctx, peer, lane, connection, nil)
+		if time.Since(connectedAt) > maxRetryDelay {
+			backoff = dialBackoff{delay: minRetryDelay}
+		}
+		backoff.waitForRetry(ctx)
 	}
+}
+
+// dialBackoff is the state of a lane since its last stable link.
+type dialBackoff struct {
+	delay     time.Duration
+	hasWarned bool
+}
+
+func (b *dialBackoff) waitForRetry(ctx context.Context) {
+	waitWithJitter(ctx, b.delay)
+	b.delay = min(2*b.delay, maxRetryDelay)
+}
+
+// dialUntilConnected returns nil if ctx ends or the mesh is retired first. Both lanes have one address, so only one
+// of them retries, and the other dials again when that has connected.
+func (m *Mesh) dialUntilConnected(ctx context.Context, peer *peer, lane lane, backoff *dialBackoff) *tls.Conn {
+	for isRetry := false; ctx.Err() == nil && !m.isRetired.Load(); isRetry = true {
+		connection, err := m.dialPeer(ctx, peer.index, lane)
+		if err == nil || ctx.Err() != nil {
+			return connection
+		}
+		// A peer that is down is normal, as is one that enters an epoch a moment later. Repeated failed handshakes suggest a wrong configuration.
+		level := slog.LevelDebug
+		if errors.Is(err, errHandshake) && !backoff.hasWarned && backoff.delay > maxRetryDelay/2 {
+			level, backoff.hasWarned = slog.LevelWarn, true
+		}
+		m.config.Logger.Log(ctx, level, "cannot connect to a validator", "peer", peer.index, "lane", lane, "error", truncateError(err))
+		if !isRetry {
+			peer.retryMutex.Lock()
+			defer peer.retryMutex.Unlock()
+		}
+		backoff.waitForRetry(ctx)
+	}
+	return nil
 }
 
 func (m *Mesh) dialPeer(ctx context.Context, index quorum.ValidatorIndex, lane lane) (*tls.Conn, error) {

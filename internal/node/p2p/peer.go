@@ -32,6 +32,8 @@ type peer struct {
 	inherited [laneCount]*link
 	// attachMutex makes only the later of two simultaneous links complete the connection.
 	attachMutex sync.Mutex
+	// retryMutex lets only one lane at a time repeat a failed dial.
+	retryMutex sync.Mutex
 	// requestSlots and serveSlots bound the open requests to and from the peer.
 	requestSlots, serveSlots *semaphore.Weighted
 	limits                   *peerLimits
