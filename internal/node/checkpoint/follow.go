@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/peerfetch"
@@ -16,7 +18,11 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-const followRetryDelay = 100 * time.Millisecond
+const (
+	followRetryDelay = 100 * time.Millisecond
+	// intervalSampleCount is the number of block intervals that measureBlockInterval compares.
+	intervalSampleCount = 8
+)
 
 // followCertificates is Run for a follower, which receives no votes. It polls the latest certificate,
 // and compares it with its own block once that is executed.
@@ -55,9 +61,27 @@ func (t *Tracker) acceptLatestCertificate(ctx context.Context, latest protocol.C
 	}
 	t.age.blockTime.Store(time.Unix(int64(header.Time), 0))
 	if t.age.estimateAge(t.config.Now()) < maxBlockAge {
+		report.BlockInterval = t.measureBlockInterval(header)
 		t.config.Readiness.RecordReport(report)
 	}
 	return t.publishCertified(latest)
+}
+
+// measureBlockInterval returns the shortest of the intervals before header in whole seconds, so that a stall does not count.
+// It returns 0 if a header is unavailable. The validators' configured interval is in no block, and may differ from the follower's.
+func (t *Tracker) measureBlockInterval(header *types.Header) time.Duration {
+	height, interval := protocol.Height(header.Number.Uint64()), maxBlockAge
+	if height <= intervalSampleCount {
+		return 0
+	}
+	for depth := protocol.Height(1); depth <= intervalSampleCount && interval > 0; depth++ {
+		parent, err := t.config.GetHeader(height - depth)
+		if err != nil {
+			return 0
+		}
+		header, interval = parent, min(interval, time.Duration(header.Time-parent.Time)*time.Second)
+	}
+	return interval
 }
 
 // waitForExecution reports whether the block at height is executed while its certificate is still recent.

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/ordering"
+	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -50,4 +52,34 @@ func TestFollowerWithAFastClockAnswersForAMinuteAfterEachConfirmation(t *testing
 	require.NoError(t, confirmHeight(2))
 	require.NoError(t, acceptNextBlock(time.Hour+maxBlockAge/2))
 	require.Error(t, acceptNextBlock(time.Hour+maxBlockAge))
+}
+
+func TestFollowerLeaseCoversTheBlockIntervalOfTheValidators(t *testing.T) {
+	const interval, slowHeight = 2 * readiness.MinLeaseDuration, 2 * intervalSampleCount
+	_, _, validators := startValidators(t)
+	v := validators[0]
+	follower := &Tracker{config: v.config, certifiedState: &certifiedState{store: v.store}}
+	// Block slowHeight has blockTime. Its child has too, and a stall follows.
+	follower.config.GetHeader = func(height protocol.Height) (*types.Header, error) {
+		header, err := v.getHeader(height)
+		if height != slowHeight+1 {
+			header.Time = uint64(blockTime.Add((time.Duration(height) - slowHeight) * interval).Unix())
+		}
+		return header, err
+	}
+	acceptBlock := func(height protocol.Height) {
+		v.executed.Store(height)
+		hash, err := follower.getBlockHash(height)
+		require.NoError(t, err)
+		checkpoint := protocol.Checkpoint{Height: height, BlockHash: hash}
+		require.NoError(t, follower.acceptLatestCertificate(t.Context(), protocol.CertifiedCheckpoint{Checkpoint: checkpoint}, v.getTime()))
+	}
+	acceptBlock(slowHeight)
+	v.elapsed.Store(2 * interval)
+	require.NoError(t, v.CheckCurrent())
+
+	acceptBlock(slowHeight + 2)
+	require.NoError(t, v.CheckCurrent())
+	v.elapsed.Store(2*interval + readiness.MinLeaseDuration)
+	require.Error(t, v.CheckCurrent(), "a stall has extended the lease")
 }

@@ -3,7 +3,6 @@ package execution
 import (
 	"context"
 	"os"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -36,8 +35,6 @@ type (
 	TransactionLocation = chainstore.TransactionLocation
 	// LogFilter selects logs as eth_getLogs does.
 	LogFilter = chainstore.LogFilter
-	// LogScan is the state of a log query that runs in several calls of ScanLogs.
-	LogScan = chainstore.LogScan
 )
 
 // ErrTooManyLogs reports that the matching logs exceed LogFilter.MaxLogs or 32 MiB of data.
@@ -143,14 +140,6 @@ func (c *Chain) FilterLogs(ctx context.Context, filter LogFilter) ([]*types.Log,
 		return nil, err
 	}
 	return c.stores.blocks.FilterLogs(ctx, filter)
-}
-
-// ScanLogs is FilterLogs for a query that returns after maxDuration, and continues in the next call.
-func (c *Chain) ScanLogs(ctx context.Context, scan LogScan, maxDuration time.Duration) (LogScan, error) {
-	if err := c.checkExecuted(scan.Filter.To); err != nil {
-		return LogScan{}, err
-	}
-	return c.stores.blocks.ScanLogs(ctx, scan, maxDuration)
 }
 
 func (c *Chain) checkExecuted(height protocol.Height) error {

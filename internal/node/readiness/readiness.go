@@ -55,6 +55,8 @@ type Config struct {
 type Report struct {
 	Height                  protocol.Height
 	RequestedAt, ReceivedAt time.Time
+	// BlockInterval is the one that a follower measured below Height. It is 0 on a validator, whose Config has the network's.
+	BlockInterval time.Duration
 }
 
 // Monitor is safe for concurrent use. Only the checkpoint tracker and the consensus engine call its Record methods.
@@ -65,6 +67,8 @@ type Monitor struct {
 	startHeight   protocol.Height
 	isLagging     atomic.Bool
 	confirmations confirmations
+	// reportedInterval is the latest Report.BlockInterval, in nanoseconds.
+	reportedInterval atomic.Int64
 
 	mutex                          sync.Mutex
 	certifiedHeight, networkHeight protocol.Height
@@ -183,7 +187,7 @@ func (m *Monitor) IsLeaseExpiring() bool {
 
 // GetLeaseDuration returns the validity of a lease and of a certificate.
 func (m *Monitor) GetLeaseDuration() time.Duration {
-	return max(MinLeaseDuration, leaseBlockIntervals*m.config.BlockInterval)
+	return max(MinLeaseDuration, leaseBlockIntervals*max(m.config.BlockInterval, time.Duration(m.reportedInterval.Load())))
 }
 
 // isExpired also checks the wall clock, because the monotonic one stops while a machine is suspended.
@@ -195,6 +199,7 @@ func (m *Monitor) isExpired(start, now time.Time) bool {
 func (m *Monitor) RecordReport(report Report) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.reportedInterval.Store(int64(report.BlockInterval))
 	m.unreached = append(m.unreached, report)
 	m.renewLease(m.config.Now())
 }

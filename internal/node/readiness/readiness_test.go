@@ -37,7 +37,7 @@ func (n *testNode) certifyBlock(height protocol.Height) {
 
 func (n *testNode) reportHeight(height protocol.Height) {
 	n.RecordNetworkHeight(height)
-	n.RecordReport(Report{height, n.now, n.now})
+	n.RecordReport(Report{Height: height, RequestedAt: n.now, ReceivedAt: n.now})
 }
 
 func (n *testNode) reachNetworkAt(height protocol.Height) {

@@ -3,14 +3,20 @@ package rpc
 import (
 	"context"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // listImmutableReads returns the parameters of each method whose result no block after block can change.
@@ -62,4 +68,38 @@ func TestReadSeesTheBlocksThatItsConfirmationAwaited(t *testing.T) {
 		result := mustSucceed(node.callMethod(method, transaction.Hash()))(t)
 		require.Subset(t, result, map[string]any{"blockHash": block.Hash().Hex()}, method)
 	}
+}
+
+func TestReadWaitsForAConfirmationOverALinkThatKeepsTheLease(t *testing.T) {
+	const roundTripTime = 2 * time.Second
+	node := startNode(t)
+	var waitCount atomic.Int64
+	node.waitForConfirmation.Store(func(context.Context, time.Time) error {
+		if time.Duration(waitCount.Add(1))*leaseCheckInterval < 4*roundTripTime {
+			return context.DeadlineExceeded
+		}
+		return nil
+	})
+	mustSucceed(node.callMethod("eth_blockNumber"))(t)
+}
+
+// By the follower's clock, the old block of its lagging upstream is later than every request.
+func TestFollowerWithASlowClockAnswersOnlyAtAConfirmedHeight(t *testing.T) {
+	node, now := startNodeWithClock(t, -maxBlockTimeLead/2)
+	getHeight := func() protocol.Height { return 0 }
+	monitor := readiness.NewMonitor(readiness.Config{GetFinalizedHeight: getHeight, GetExecutedHeight: getHeight, Now: func() time.Time { return now }})
+	node.waitForConfirmation.Store(func(ctx context.Context, arrivalTime time.Time) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Millisecond)
+		defer cancel()
+		return monitor.WaitForConfirmation(ctx, arrivalTime)
+	})
+	unfunded := node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1)
+
+	monitor.RecordConfirmation(1, now.Add(time.Millisecond))
+	for _, err := range []error{getError(node.callMethod("eth_blockNumber")), node.client.SendTransaction(t.Context(), unfunded)} {
+		require.True(t, client.IsSyncing(err), "%v", err)
+	}
+	monitor.RecordCertified(1)
+	mustSucceed(node.callMethod("eth_blockNumber"))(t)
+	requireCode(t, codeRefused, "insufficient funds", node.client.SendTransaction(t.Context(), unfunded))
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
@@ -21,8 +22,9 @@ const (
 	// readTimeout bounds the running time of a read. execution.MaxCallGas bounds a call's gas.
 	readTimeout = 5 * time.Second
 	// confirmationTimeout bounds the wait of a read for Checkpoints.WaitForConfirmation. The wait also ends within
-	// leaseCheckInterval once the node is not current.
-	confirmationTimeout = 5 * time.Second
+	// leaseCheckInterval once the node is not current. A follower needs two round trips for each lease and up to
+	// four for a confirmation, so the timeout covers every link on which it stays current.
+	confirmationTimeout = 2 * readiness.MinLeaseDuration
 	leaseCheckInterval  = 250 * time.Millisecond
 	// defaultReceiptTimeout and maxReceiptTimeout bound the wait of a synchronous send.
 	defaultReceiptTimeout = 20 * time.Second
@@ -42,8 +44,6 @@ const (
 	// maxLogRangeBlocks is 55 hours at 10 blocks a second.
 	maxLogRangeBlocks = 2_000_000
 	maxLogResults     = 50_000
-	// maxLogScanTime is the running time after which a log query releases its worker and queues again.
-	maxLogScanTime = readTimeout / 2
 	// maxFilterValues bounds the addresses of a log filter, and its alternatives for one topic.
 	maxFilterValues = 1000
 	// maxFilterTopics is the number of topics of LOG4.

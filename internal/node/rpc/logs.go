@@ -11,7 +11,6 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -106,25 +105,14 @@ func (api ethAPI) GetLogs(ctx context.Context, arguments filterArguments) (json.
 		return nil, err
 	}
 	hasTag := arguments.BlockHash == nil && (isBlockTag(getOrZero(arguments.FromBlock)) || isBlockTag(getOrZero(arguments.ToBlock)))
-	// suspended is the result of the last run. A run that the pool preempts does not change it.
-	var suspended *execution.LogScan
 	return api.server.serveChain(ctx, hasTag, func(ctx context.Context, chain snapshot) (result any, err error) {
-		scan := execution.LogScan{Filter: filter}
-		if suspended != nil {
-			scan = *suspended
-		} else if scan.Filter.From, scan.Filter.To, err = arguments.resolveRange(chain); err != nil {
+		if filter.From, filter.To, err = arguments.resolveRange(chain); err != nil {
 			return nil, err
 		}
-		switch scan, err = chain.executed.ScanLogs(ctx, scan, maxLogScanTime); {
-		case errors.Is(err, execution.ErrTooManyLogs):
+		logs, err := chain.executed.FilterLogs(ctx, filter)
+		if errors.Is(err, execution.ErrTooManyLogs) {
 			return nil, newError(pinapi.CodeInvalidParams, "%v", err)
-		case err != nil || scan.IsComplete:
-			return ensureArray(scan.Logs), err
 		}
-		if err := jsonrpc.ReserveResult(ctx, estimateListBytes(scan.Logs)); err != nil {
-			return nil, err
-		}
-		suspended = &scan
-		return nil, errReadSuspended
+		return ensureArray(logs), err
 	})
 }

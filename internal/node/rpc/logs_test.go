@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLogQueryContinuesAfterTheReadTimeout(t *testing.T) {
+func TestLogQueryEndsAtTheReadTimeout(t *testing.T) {
 	t.Parallel()
 	const blockCount = 60
 	node := startNode(t)
@@ -20,8 +20,12 @@ func TestLogQueryContinuesAfterTheReadTimeout(t *testing.T) {
 		node.commitBlock(transaction)
 		expectedHashes = append(expectedHashes, transaction.Hash())
 	}
-	node.payloadReadDelay.Store(readTimeout / (blockCount - 5))
-	for _, log := range mustSucceed(node.client.FilterLogs(t.Context(), ethereum.FilterQuery{FromBlock: new(big.Int), Addresses: []common.Address{*register}}))(t) {
+	query := ethereum.FilterQuery{FromBlock: new(big.Int), Addresses: []common.Address{*register}}
+	node.payloadReadDelay.Store(2 * readTimeout / blockCount)
+	requireCode(t, codeRefused, "timeout = 5s", getError(node.client.FilterLogs(t.Context(), query)))
+
+	node.payloadReadDelay.Store(0)
+	for _, log := range mustSucceed(node.client.FilterLogs(t.Context(), query))(t) {
 		hashes = append(hashes, log.TxHash)
 	}
 	require.Equal(t, expectedHashes, hashes)

@@ -65,9 +65,6 @@ func (s *Server) serveRequest(ctx context.Context, handle handler) (json.RawMess
 // chainReader returns the result of a read of the certified chain. It must end soon after its context does.
 type chainReader func(context.Context, snapshot) (any, error)
 
-// errReadSuspended is the result of a chainReader that has saved its progress. It runs again after it has waited for a worker.
-var errReadSuspended = errors.New("the read continues in another task")
-
 // getArrivalTime returns the time of Config.Now at which the request of ctx arrived, or a slightly later one.
 func (s *Server) getArrivalTime(ctx context.Context) time.Time {
 	elapsed := time.Since(jsonrpc.GetArrivalTime(ctx))
@@ -91,19 +88,14 @@ func (s *Server) confirmLatest(ctx context.Context) error {
 }
 
 func (s *Server) readChain(ctx context.Context, isUnconfirmed bool, read chainReader) (json.RawMessage, error) {
-	handle := func(ctx context.Context) (any, error) {
+	return s.runOnWorker(ctx, func(ctx context.Context) (any, error) {
 		if err := s.config.Checkpoints.CheckCurrent(); err != nil {
 			return nil, err
 		}
 		chain := s.takeSnapshot()
 		chain.isUnconfirmed = isUnconfirmed
 		return read(ctx, chain)
-	}
-	for {
-		if encoding, err := s.runOnWorker(ctx, handle); !errors.Is(err, errReadSuspended) {
-			return encoding, err
-		}
-	}
+	})
 }
 
 // serveChain serves a read of the certified chain. Unless needsLatest is set, read first gets an unconfirmed snapshot,

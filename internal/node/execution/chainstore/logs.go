@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -24,8 +22,6 @@ const maxLogDataBytes = 32 << 20
 
 // ErrTooManyLogs reports that the matching logs exceed LogFilter.MaxLogs or 32 MiB of data.
 var ErrTooManyLogs = errors.New("too many logs")
-
-var errScanSuspended = errors.New("the scan reached its maxDuration")
 
 // LogFilter selects logs as eth_getLogs does.
 type LogFilter struct {
@@ -52,59 +48,34 @@ func (f LogFilter) Matches(log *types.Log) bool {
 	return true
 }
 
-// LogScan is the state of a log query that runs in several calls of ScanLogs.
-type LogScan struct {
-	Filter LogFilter
-	// Logs has the matches in the first scannedBlockCount blocks of the range, in chain order.
-	Logs              []*types.Log
-	IsComplete        bool
-	scannedBlockCount protocol.Height
-	dataBytes         int
-}
-
 // FilterLogs returns the matching logs in chain order.
-func (s *Store) FilterLogs(ctx context.Context, filter LogFilter) ([]*types.Log, error) {
-	scan, err := s.ScanLogs(ctx, LogScan{Filter: filter}, math.MaxInt64)
-	return scan.Logs, err
-}
-
-// ScanLogs returns the continuation of scan to the end of its range, or to the block that ends after maxDuration.
-func (s *Store) ScanLogs(ctx context.Context, scan LogScan, maxDuration time.Duration) (LogScan, error) {
-	filter, startTime := scan.Filter, time.Now()
-	filter.From += scan.scannedBlockCount
-	err := s.visitLogs(ctx, filter, func(height protocol.Height, logs []*types.Log) error {
-		for _, log := range logs {
-			scan.dataBytes += len(log.Data)
-		}
-		if scan.Logs = append(scan.Logs, logs...); len(scan.Logs) > filter.MaxLogs || scan.dataBytes > maxLogDataBytes {
+func (s *Store) FilterLogs(ctx context.Context, filter LogFilter) (logs []*types.Log, err error) {
+	dataBytes := 0
+	if err := s.visitLogs(ctx, filter, func(log *types.Log) error {
+		if logs, dataBytes = append(logs, log), dataBytes+len(log.Data); len(logs) > filter.MaxLogs || dataBytes > maxLogDataBytes {
 			return fmt.Errorf("%w: the matches in blocks %d to %d exceed %d logs or %d bytes of data",
-				ErrTooManyLogs, scan.Filter.From, height, filter.MaxLogs, maxLogDataBytes)
-		}
-		if scan.scannedBlockCount = height - scan.Filter.From + 1; height < filter.To && time.Since(startTime) >= maxDuration {
-			return errScanSuspended
+				ErrTooManyLogs, filter.From, log.BlockNumber, filter.MaxLogs, maxLogDataBytes)
 		}
 		return nil
-	})
-	if err != nil && !errors.Is(err, errScanSuspended) {
-		return LogScan{}, err
+	}); err != nil {
+		return nil, err
 	}
-	scan.IsComplete = err == nil
-	return scan, nil
+	return logs, nil
 }
 
 // FilterBlockLogs returns all matching logs of the block at height. It ignores the range and the limit of filter.
 func (s *Store) FilterBlockLogs(height protocol.Height, filter LogFilter) (logs []*types.Log, err error) {
 	filter.From, filter.To = height, height
-	err = s.visitLogs(context.Background(), filter, func(_ protocol.Height, matches []*types.Log) error {
-		logs = matches
+	err = s.visitLogs(context.Background(), filter, func(log *types.Log) error {
+		logs = append(logs, log)
 		return nil
 	})
 	return logs, err
 }
 
 // visitLogs scans the fingerprints of the blocks in the range that have logs, and the receipts only
-// of those that may match. It calls visit with the matches of each scanned block.
-func (s *Store) visitLogs(ctx context.Context, filter LogFilter, visit func(protocol.Height, []*types.Log) error) error {
+// of those that may match.
+func (s *Store) visitLogs(ctx context.Context, filter LogFilter, visit func(*types.Log) error) error {
 	query := newFingerprintQuery(filter)
 	return s.useRange(filter.From, filter.To, func(database *pebble.DB) error {
 		iterator, err := database.NewIter(&pebble.IterOptions{
@@ -116,15 +87,17 @@ func (s *Store) visitLogs(ctx context.Context, filter LogFilter, visit func(prot
 		}
 		defer iterator.Close()
 		for iterator.First(); iterator.Valid() && ctx.Err() == nil; iterator.Next() {
-			var logs []*types.Log
-			height := decodeHeightKey(iterator.Key())
-			if query.mayMatch(iterator.Value()) {
-				if logs, err = s.readMatchingLogs(database, height, filter); err != nil {
+			if !query.mayMatch(iterator.Value()) {
+				continue
+			}
+			logs, err := s.readMatchingLogs(database, decodeHeightKey(iterator.Key()), filter)
+			if err != nil {
+				return err
+			}
+			for _, log := range logs {
+				if err := visit(log); err != nil {
 					return err
 				}
-			}
-			if err := visit(height, logs); err != nil {
-				return err
 			}
 		}
 		return errors.Join(iterator.Error(), ctx.Err())

@@ -2,6 +2,7 @@ package observer
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -112,10 +113,14 @@ func TestHeadersAreFollowedWhileIndexingIsSuspended(t *testing.T) {
 	h.startObserver()
 	h.SetSuspended(true)
 	tip := h.minePaymentBlocks(h.base, 1)
-	h.fakePeers[0].SetTip(tip)
-	h.waitUntil("the header is known", func() bool { return h.Headers().Get(tip.Ref.Hash) != nil })
-	header := h.Headers().Get(tip.Ref.Hash)
-	require.Equal(t, tip.Ref.Height, header.Height())
+	// The peer announces the tip after the first check, so only an event can end the wait.
+	announceTip := sync.OnceFunc(func() { h.fakePeers[0].SetTip(tip) })
+	_, err := h.events.WaitUntil(t.Context(), func(struct{}) bool {
+		defer announceTip()
+		return h.Headers().Get(tip.Ref.Hash) != nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, tip.Ref.Height, h.Headers().Get(tip.Ref.Hash).Height())
 }
 
 func TestAncestorsOfACertifiedBlockAreFetchedFromAnyDepth(t *testing.T) {
