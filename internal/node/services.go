@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
@@ -39,7 +40,7 @@ func (v *validator) runServices(ctx context.Context) error {
 		"rpc":       v.server.Run,
 		"progress":  v.logProgress,
 		"resources": v.monitorResources,
-		"collector": process.PaceCollector,
+		"collector": v.paceCollector,
 		"lookahead": v.controlLookahead,
 		"views":     v.retainViews,
 		"stores":    v.storeMonitor.Run,
@@ -117,4 +118,8 @@ func newHTTPService(address string, handler http.Handler) func(context.Context) 
 		}
 		return nil
 	}
+}
+
+func (v *validator) paceCollector(ctx context.Context) error {
+	return process.PaceCollector(ctx, process.HeapBudget{CapacityBytes: jsonrpc.BudgetBytes, GetUsage: v.server.GetMemoryUsage})
 }

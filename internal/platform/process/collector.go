@@ -36,22 +36,40 @@ func SetGCRelaxed(isRelaxed bool) { isGCRelaxed.Store(isRelaxed) }
 // ReservePageCache tells PaceCollector that files of byteCount more bytes should stay in memory. A negative value ends a reservation.
 func ReservePageCache(byteCount int) { reservedCacheBytes.Add(int64(byteCount)) }
 
-// PaceCollector lowers GOGC while garbage would evict the reserved page cache, or exhaust the memory. The kernel
+// HeapBudget bounds a part of the heap together with its garbage.
+type HeapBudget struct {
+	CapacityBytes int64
+	// GetUsage returns the live bytes of that part.
+	GetUsage func() int64
+}
+
+// PaceCollector lowers GOGC while garbage would evict the reserved page cache, exhaust the memory, or exceed budget. The kernel
 // always reclaims file pages in favor of the heap, and the Go runtime knows of neither. It returns when ctx ends.
-func PaceCollector(ctx context.Context) error {
+func PaceCollector(ctx context.Context, budget HeapBudget) error {
 	defer debug.SetGCPercent(getInitialGCPercent())
 	for applied := getInitialGCPercent(); concurrency.Sleep(ctx, gcPacingInterval); {
 		maxPercent := getInitialGCPercent()
 		if isGCRelaxed.Load() {
 			maxPercent *= 2
 		}
+		usage := readMemoryUsage()
+		maxPercent = budget.limitGCPercent(maxPercent, usage.liveBytes)
 		// SetGCPercent stops the world, so it is called only for a change.
-		if percent := readMemoryUsage().selectGCPercent(maxPercent); percent != applied {
+		if percent := usage.selectGCPercent(maxPercent); percent != applied {
 			applied = percent
 			debug.SetGCPercent(percent)
 		}
 	}
 	return nil
+}
+
+// limitGCPercent gives the garbage of b half of its unused capacity, and that of the other live bytes maxPercent.
+// The other half is for the allocations during a collection.
+func (b HeapBudget) limitGCPercent(maxPercent int, liveBytes uint64) int {
+	usedBytes := b.GetUsage()
+	totalBytes := max(int64(liveBytes), usedBytes, 1)
+	garbageBytes := (totalBytes-usedBytes)*int64(maxPercent)/100 + (b.CapacityBytes-usedBytes)/2
+	return roundGCPercent(100*float64(garbageBytes)/float64(totalBytes), maxPercent)
 }
 
 type memoryUsage struct {
@@ -77,7 +95,11 @@ func readMemoryUsage() memoryUsage {
 // is for the remaining files and for the growth of the live heap. The result is at most maxPercent.
 func (u memoryUsage) selectGCPercent(maxPercent int) int {
 	spareBytes := float64(u.availableBytes) + float64(u.garbageBytes) - float64(u.reservedBytes)
-	percent := 100 * spareBytes / 2 / float64(max(u.liveBytes, 1))
+	return roundGCPercent(100*spareBytes/2/float64(max(u.liveBytes, 1)), maxPercent)
+}
+
+// roundGCPercent returns maxPercent, or a lower multiple of minGCPercent.
+func roundGCPercent(percent float64, maxPercent int) int {
 	if percent >= float64(maxPercent) {
 		return maxPercent
 	}

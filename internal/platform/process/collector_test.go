@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime/metrics"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,25 @@ func TestGarbageGetsHalfOfTheMemoryThatTheReservedFilesLeave(t *testing.T) {
 	}
 }
 
+func TestGarbageGetsHalfOfTheUnusedHeapBudget(t *testing.T) {
+	for name, test := range map[string]struct {
+		usedBytes            int64
+		liveBytes            uint64
+		maxPercent, expected int
+	}{
+		"unused":                {0, 5000, 100, 100},
+		"a third":               {333, 333, 100, 100},
+		"half":                  {500, 500, 200, 50},
+		"before the next cycle": {500, 0, 100, 50},
+		"full":                  {1000, 1000, 100, minGCPercent},
+		"full, in a large heap": {1000, 4000, 100, 75},
+		"GOGC=off":              {1000, 4000, -1, -1},
+	} {
+		budget := HeapBudget{1000, func() int64 { return test.usedBytes }}
+		require.Equal(t, test.expected, budget.limitGCPercent(test.maxPercent, test.liveBytes), name)
+	}
+}
+
 func waitForGCPercent(t *testing.T, expected int) {
 	require.Eventually(t, func() bool {
 		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
@@ -46,7 +66,9 @@ func TestRelaxedCollectorYieldsToTheReservedPageCache(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var pacing errgroup.Group
-	pacing.Go(func() error { return PaceCollector(ctx) })
+	const capacityBytes = 1 << 40
+	var usedBytes atomic.Int64
+	pacing.Go(func() error { return PaceCollector(ctx, HeapBudget{capacityBytes, usedBytes.Load}) })
 	SetGCRelaxed(true)
 	defer SetGCRelaxed(false)
 	waitForGCPercent(t, 2*initialPercent)
@@ -54,6 +76,11 @@ func TestRelaxedCollectorYieldsToTheReservedPageCache(t *testing.T) {
 	ReservePageCache(math.MaxInt)
 	waitForGCPercent(t, minGCPercent)
 	ReservePageCache(-math.MaxInt)
+	waitForGCPercent(t, 2*initialPercent)
+
+	usedBytes.Store(capacityBytes)
+	waitForGCPercent(t, minGCPercent)
+	usedBytes.Store(0)
 	waitForGCPercent(t, 2*initialPercent)
 
 	cancel()

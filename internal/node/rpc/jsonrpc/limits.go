@@ -12,6 +12,8 @@ const (
 	maxWaitingBytes    = 32 << 10
 	// messageBudgetBytes holds all other requests, replies and notifications.
 	messageBudgetBytes = 256 << 20
+	// BudgetBytes is the sum of the parts.
+	BudgetBytes = connectionBudgetBytes + waitingBudgetBytes + messageBudgetBytes
 
 	// In an exhausted part, these are revoked first: a connection without traffic, a method that waits, and
 	// a message that the client is slow to send or to read.
