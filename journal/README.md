@@ -56,6 +56,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A follower's latest block fell at the start of an epoch](bug-follower-height-falls.md)
 - [A follower with a slow clock refused a transaction on the state of a lagging upstream](bug-follower-refuses-on-old-state.md)
 - [A few megabytes of transactions made a follower refuse all requests](bug-follower-relay-burst.md)
+- [A healthy follower refused reads with slow blocks or a distant upstream](bug-follower-timing-refuses-reads.md)
 - [A follower ignored its healthy upstream validators](bug-follower-upstreams.md)
 - [A successor called history lost that the replaced validator held](bug-former-holder-history-called-lost.md)
 - [The fourth Byzantine leader in a row could censor](bug-fourth-leader-censors.md)
@@ -157,6 +158,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Reverting calls took unbounded memory](bug-revert-reason-memory.md)
 - [A key rotation skipped deposits for good](bug-rotation-skips-deposits.md)
 - [Idle connections made a validator exit](bug-rpc-connections-exhaust-descriptors.md)
+- [Garbage could double the memory of RPC](bug-rpc-garbage-exceeds-budget.md)
 - [The runbook destroyed a key that controlled coins](bug-runbook-destroys-wallet-key.md)
 - [The runbook for a leaked key failed at its second use](bug-leaked-key-runbook-fails-twice.md)
 - [One faulty validator slowed a catch-up from 9 s to over 2 minutes](bug-short-segments-slow-catch-up.md)

@@ -8,9 +8,9 @@
 
 **Second cause.** A scan decompresses the receipts and the payload of each matching block, which takes 0.8 ms for a full one even outside cold files. So 50,000 logs, one in each block, cannot fit in 5 s.
 
-**Second fix.** A log query saves its position after 2.5 s, reserves the memory of its matches, and queues for a worker again. It ends only with its range, its limits, a queue timeout or its connection, and gets no more worker time than a sequence of short queries would.
-An error that names a shorter range was rejected, because the documented range would still fail. The request was not repeated on a running node with cold files.
+**Failed attempt.** A log query saved its position after 2.5 s, and queued for a worker again. That removed the documented limit of 5 s, and a few such queries held the workers for long reads until others got -32005.
+It was in no release, and is undone. The running time is a limit beside those of the range and the result, as in `171c36d`. A query that waits 5 s for a worker still gets -32005. The request was not repeated on a running node with cold files.
 
-**Cost.** About 2 MB of memory for each of the two stores. A client that needs a deadline for a log query must set its own.
+**Cost.** About 2 MB of memory for each of the two stores. A query with matches in more than about 6,000 full blocks needs a shorter range.
 
-**Tests.** `TestScanReadsTheDirectoryOfAFileOnceAndDetectsItsReplacement`, and `TestLogQueryContinuesAfterTheReadTimeout` with slow payload reads.
+**Tests.** `TestScanReadsTheDirectoryOfAFileOnceAndDetectsItsReplacement`, and `TestLogQueryEndsAtTheReadTimeout`, which replaces the test of that attempt.

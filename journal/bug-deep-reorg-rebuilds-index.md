@@ -17,4 +17,8 @@ On real processes, a pruning validator downloaded 1,386 bodies for a reorg of 1,
 
 **Still open.** A fork of any depth needs every spent record, which no bounded disk holds. So a pruning node still rebuilds for an older fork, as does a node whose log starts above the fork, after a snapshot or an upgrade. `TestDeepReorgOnAPruningNodeNeedsNoBodyBelowItsFork` is an expected failure.
 
+No fix exists from the node's own disk. Two chains can differ only in the values and scripts of outputs that were created below the fork and spent above it, so a node that can undo both must store all of those, and their number grows without bound.
+External peers cannot supply just these records either: an input names a txid, and the peer protocol finds neither a confirmed transaction nor its block by txid. So the node must read bodies below the fork.
+Only a validator that does not prune could supply them, and a network need not have one.
+
 **Test.** `TestDeepReorgNeedsNoBodyBelowItsFork`, which failed without the log. `TestRepeatedDeepReorgsGiveSameAnswers` compares random reorgs with the naive view, and `TestCrashAtAnyWriteKeepsTheUndoLogComplete` crashes at each write. In the tester's scenario each validator now downloads 401 bodies, and the pin moves after 4 s.

@@ -4,15 +4,31 @@
 
 **Symptom.** After a change of all four validators, no handshake passed the reproducers' Python proxy within its timeout. The machine had a load of 140.
 
-**Cause.** A validator divided the rate of offers by its number of connections. At the start of an epoch it has none, so each offered to all others five times a second.
-By calculation, each of 150 validators would then get 745 handshakes a second, and it admits 200 from unknown hosts.
+**Cause.** Three loops dialed independently. That proxy searches the nodes' descriptors for each connection, so every waiting connection slows it further. It served about 50 a second on two cores.
 
-**Fix.** The divisor is at least f+1, which bounds that at 30 a second. This changes nothing for 4 validators, whose 56 or more connections a second were too many only for the proxy.
-A copy of the proxy that keeps Python's global lock while it looks for the dialer let the same change pass.
+| Loop | Before | Now |
+|---|---|---|
+| Offers of 4 unconnected validators to 7 addresses | 140 a second, or 47 while none is answered | 28 a second, at random phases |
+| The same, once they are connected, to 4 former addresses | 40 a second | 16 |
+| Links of 4 removed validators to 4 unreachable ones | 43 a second, as in `171c36d` | 21, because only one lane retries |
+| Discovery | 2 a second for each node, also to an address that has not answered | No second connection to such an address |
 
-**Still open.** With the original proxy, one script passed 1 of 5 runs, and the other none of 4, of which two were stopped early. Each also failed on a quiet machine. Starting at most one offer to an address in 0.5 s did not help, and was not kept.
-We have not shown that the offers alone cause this.
+Those rates are calculated. A copy of the proxy counted the connections by their ALPN name, in one run each:
 
-**Cost.** If fewer than f+1 current validators run, a restored one gets proportionally fewer offers. It still asks eight addresses itself.
+| Programs | Public connections in the 3 s after the change | Longest wait in the proxy |
+|---|---|---|
+| `171c36d`, in the script's control | 31 | 2.4 s |
+| Before the fix | 120, and the proxy then accepted fewer | 18.2 s |
+| After it | 68 | 2.7 s |
 
-**Test.** `TestUnconnectedValidatorOffersToASample`. No run with many validators has shown the flood.
+**Fix.** A validator offers to an address at most once a second, and a started one waits 2 s. With up to 10 validators, one honest sender is then enough without any chance.
+Larger sets sample, for 10 offers a second in total. They assume at least f+1 senders; otherwise each of 150 unconnected validators would get more handshakes than it admits.
+
+**Failed attempts.** That assumption alone changes nothing for 4 validators: the scripts passed 1 of 5 and 0 of 4 runs. At most one offer to an address in 0.5 s, with both lanes retrying, did not help either.
+
+**Rejected.** A backoff for offers. A proxy in front of a stopped node also closes or holds connections, and a restored node may start behind it at any time. So the rate is constant, and a proxy must sustain it.
+
+**Cost.** A validator that is not current votes 2 s after its start instead of 1.5 s. After a failed dial, the second lane connects one handshake later.
+
+**Tests.** `TestAddressGetsAtMostOneOfferASecondFromAValidator`, `TestDiscoverySkipsAnAddressWithAnOpenExchange`, `TestOnlyOneLaneRetriesAnUnreachablePeer` and `TestUnconnectedValidatorOffersToASample`.
+Both scripts passed unchanged in 3 of 3 runs, on two or three cores.

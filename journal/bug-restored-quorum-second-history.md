@@ -11,6 +11,8 @@
 **Second find.** An independent model tester (epochs) restored a quorum whose members had all been removed. Nobody dialed them, and they dialed only each other. Also, an unanswered offer blocked the next one for 3 s, twice the wait.
 The validators now offer their ends at the former addresses of every epoch that could form a quorum without an honest validator at a current address. An open offer blocks the next for 0.5 s, and the wait continues, for at most 8 s, from the first packet of an offer's handshake.
 
+A [later fix](bug-offers-flood-unconnected-validators.md) lowered the rate for small sets, and raised the wait to 2 s.
+
 **What cannot be fixed.** A restored quorum of an old epoch that is cut off, or that runs at addresses which no epoch lists and knows only dead ones, receives no message from a node with the end. Until the end anchor is mined, the external chain tells it nothing either. So it sees what it would after a plain restart. If it refused to run, no network could restart with f validators down. The end anchor stops its answers later. `TestRestoredQuorumThatIsCutOffDoesNotVote` is an expected failure.
 
 **Elsewhere.** A validator that was catching up on a new disk claimed that the epoch was open, which lets peers skip their recovery in the next one. Only a current node claims that now.

@@ -6,7 +6,7 @@ All 99 scripts that show a bug of `171c36d` ran once at `3f43ab1`, on 32 cores w
 |---|---|---|
 | `revert-reason-memory`, `paused-vm-serves-old-state` | Bug | Fixed; they pass. |
 | `resubmission-flood-slows-chain`, `unfunded-sends-block-admission` | Bug | They pass on 8 cores of their own. |
-| `replaced-validators-halt`, `history-backoff-delays-resume` | Bug | [Their proxy is overloaded](bug-offers-flood-unconnected-validators.md). Each passed once with a faster one. |
+| `replaced-validators-halt`, `history-backoff-delays-resume` | Bug | The nodes [overloaded their proxy](bug-offers-flood-unconnected-validators.md). Fixed; they pass unchanged. |
 | `known-d19-paid-reads-unpayable` | Bug | The payout has the new status `UNPROVEN`, on which the script fails. |
 | `release-binary-needs-adx` | Bug | The script uses `go build`, and only `make` sets the flag. |
 | `history-lost-after-turnover`, `known-d21-small-amounts-stuck`, `upgrade-omits-borrower`, `future-genesis-time-throttles-chain` | Error | Each expects a step that its fix changed. The file of each bug names the replacement. |
