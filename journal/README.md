@@ -204,6 +204,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Unpaid transactions were ordered in every block](bug-unpaid-transactions-fill-disks.md)
 - [Two validators that stopped pruning backfilled for ever](bug-unpruned-backfills-forever.md)
 - [Unread `/metrics` replies refused all other scrapes](bug-unread-metrics-block-scrapes.md)
+- [Announced blocks that no peer served kept a restarted node from answering](bug-unserved-blocks-block-restart.md)
 - [The unused gas of a few transfers halved the capacity](bug-unused-gas-serializes-block.md)
 - [verify --header-rpc failed an honest pruned node](bug-verify-ignores-header-rpc.md)
 - [The anchor wallet lost coins of skipped blocks](bug-wallet-empty-after-snapshot.md)

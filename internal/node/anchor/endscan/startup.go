@@ -17,6 +17,10 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
+// indexStallTimeout bounds the wait of a starting node for the next announced block. Peers that serve none
+// then count as unreachable ones, for which the node does not wait either.
+const indexStallTimeout = 20 * time.Second
+
 // startup decides when a started node first answers: once the blocks that became deep while it was
 // stopped hold no end that it lacks. Anyone can delay the scan with uncertified anchors, so a node
 // waits neither for the blocks that it saw before it stopped, nor for those that follow its start.
@@ -30,6 +34,9 @@ type startup struct {
 	mutex sync.Mutex
 	// target is the highest deep block at the time when the observer reached the tip of its peers, or nil.
 	target *headertree.Node
+	// indexedHeight has not changed since indexedTime, which is zero unless many announced blocks are above it.
+	indexedHeight external.Height
+	indexedTime   time.Time
 }
 
 // CheckEpochs returns an error that wraps errkind.ErrUnavailable while a node that is otherwise current must not answer.
@@ -74,10 +81,18 @@ func (s *Scanner) findDeepBlock(tip *headertree.Node) *headertree.Node {
 	return tip.Ancestor(tip.Height() - min(tip.Height(), external.Height(s.config.Network.External.SuperfinalDepth()-1)))
 }
 
-// isIndexingChain reports whether a connected peer has announced many blocks above the tip. Neither a branch
+// isIndexingChain reports whether a connected peer has announced many blocks above the tip, and they arrive. Neither a branch
 // that forks below the tip nor stored headers count, because their bodies may be invalid or never arrive.
 func (s *Scanner) isIndexingChain(status observer.Status) bool {
-	return status.AnnouncedHeight > max(status.Tip.Height, s.config.GetPinHeight())+maxUnindexedBlocks
+	height := max(status.Tip.Height, s.config.GetPinHeight())
+	if status.AnnouncedHeight <= height+maxUnindexedBlocks {
+		s.indexedTime = time.Time{}
+		return false
+	}
+	if s.indexedTime.IsZero() || height != s.indexedHeight {
+		s.indexedHeight, s.indexedTime = height, time.Now()
+	}
+	return time.Since(s.indexedTime) < indexStallTimeout
 }
 
 // trackAnsweredBlocks runs beside the scan, which may spend many seconds in one block.

@@ -59,3 +59,21 @@ func TestRestartWithoutAPeerIgnoresTheHeadersOfAnotherBranch(t *testing.T) {
 	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
 	require.NoError(t, checkAfterRestart())
 }
+
+func TestStartingNodeWaitsForAnnouncedBlocksOnlyWhileTheyArrive(t *testing.T) {
+	h := newHarness(t)
+	h.chain.MineEmptyBlocks(20)
+	indexed := h.chain.GetTipNode()
+	require.NoError(t, h.scanner.ScanChain(t.Context(), indexed))
+	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
+	h.indexedTip = indexed.Parent().Ref()
+	require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
+
+	checkAfterTimeout := func() error {
+		h.scanner.indexedTime = h.scanner.indexedTime.Add(-indexStallTimeout)
+		return h.scanner.CheckEpochs()
+	}
+	h.indexedTip = indexed.Ref()
+	require.ErrorIs(t, checkAfterTimeout(), errkind.ErrUnavailable)
+	require.NoError(t, checkAfterTimeout())
+}
