@@ -23,12 +23,16 @@ An entry describes the code and the measurements of its time. [The manual](../RE
 
 Where unverified replies are used: [the lending commands](lend-rpc-values.md), [the clients](rpc-values-in-clients.md).
 
+- [The signatures of an abandoned change stayed valid](bug-abandoned-change-stays-valid.md)
 - [Transactions without a tip kept every higher tip out, and a large one never got a turn](bug-arrival-share-starves-high-tips.md)
 - [A failed flush or compaction was retried without end](bug-background-database-errors.md)
 - [The programs needed a processor with ADX](bug-binary-needs-adx.md)
 - [An accepted change stopped blocks until a validator had caught up](bug-boundary-waits-for-catch-up.md)
 - [A returning validator with little memory never caught up](bug-catch-up-with-little-memory.md)
 - [One flipped bit in a cold file made all nodes give up its intact records](bug-cold-damage-hides-intact-records.md)
+- [A damaged ZIP directory lost a whole cold file, and a restart forgot damage](bug-cold-directory-damage.md)
+- [A new database ignored the cold files above a missing one](bug-cold-files-above-a-missing-one.md)
+- [Cold files that were newer than a restored database stopped nodes](bug-cold-files-adopted-at-start.md)
 - [`eth_getLogs` over cold history timed out at 2,000 blocks](bug-cold-log-scan-times-out.md)
 - [The dashboard and a follower waited too long for confirmed reads](bug-confirmed-reads-wait-too-long.md)
 - [A conflicting anchor in a deep reorg was not recorded](bug-conflict-in-deep-reorg.md)
@@ -38,8 +42,10 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
 - [After three deep reorgs the custodian sent a version that orphans a credit](bug-custodian-ignores-credited-descendant.md)
 - [One lying node filled the custodian's log](bug-custodian-log-flood.md)
+- [After a split the custodian never claimed a returned version of a payment](bug-custodian-misses-returned-version.md)
 - [The custodian sent the replaced version of a payment again](bug-custodian-resends-replaced-version.md)
 - [One flipped bit in a log record's length lost up to 32 KiB of records](bug-damaged-chunk-length.md)
+- [`missingBranchCount` was 0 without a usable copy of a branch](bug-damaged-orphaned-body-counts-as-held.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)
 - [The dashboard and `pinchain status` showed wrong heights, badges and texts](bug-dashboard-wrong-values.md)
 - [A reorg deeper than the spent window made replay impossible](bug-deep-reorg-breaks-replay.md)
@@ -59,6 +65,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A healthy follower refused reads with slow blocks or a distant upstream](bug-follower-timing-refuses-reads.md)
 - [A follower ignored its healthy upstream validators](bug-follower-upstreams.md)
 - [A successor called history lost that the replaced validator held](bug-former-holder-history-called-lost.md)
+- [Some offline former validators did not count as holders of history](bug-former-holder-not-counted.md)
 - [The fourth Byzantine leader in a row could censor](bug-fourth-leader-censors.md)
 - [A node served old state after a pause in which both clocks stopped](bug-frozen-clocks-keep-lease.md)
 - [Full blocks did not count as full with a low gas limit or a long interval](bug-full-blocks-not-recognized.md)
@@ -74,6 +81,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
+- [The runbook for a leaked key failed at its second use](bug-leaked-key-runbook-fails-twice.md)
 - [`lend claim --wait` succeeded without a credit](bug-lend-claim-false-success.md)
 - [`lend claim --wait` reported a replaced version as credited](bug-lend-claim-replaced-version.md)
 - [`lend configure` signed parameters from one node](bug-lend-configure-node-values.md)
@@ -85,6 +93,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`lend` commands hung beside one dead node of two](bug-lend-hangs-beside-dead-node.md)
 - [No command repaired the record after an interrupted `add-custodian-key`](bug-lend-interrupted-add-key.md)
 - [`lend keys` counted each copy of a payout](bug-lend-keys-counts-copies.md)
+- [One liar chose the deposit address if the honest nodes were slow or down](bug-lend-liar-chooses-address-beside-slow-nodes.md)
 - [One lying node of two failed every liquidation](bug-lend-liar-hides-allowance.md)
 - [One lying node hid a key rotation](bug-lend-liar-hides-rotation.md)
 - [A borrower was liquidated while claims were refused](bug-lend-liquidation-stale-pin.md)
@@ -132,6 +141,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The pin never moved with a pin_lag of 1024](bug-pin-lag-1024.md)
 - [Disk replacements lost the bodies that a later reorg orphaned](bug-pinned-bodies-not-backfilled.md)
 - [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
+- [Blocks had no proof if their certificates were lost and all peers had pruned](bug-pruned-peers-sign-nothing.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
 - [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
 - [A refused transaction can still execute (open)](bug-refused-transaction-executes.md)
@@ -148,19 +158,18 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A new validator that restarted before its first vote could halt the network](bug-restart-forgets-completed-poll.md)
 - [A restart made a validator forget that its disk had been empty](bug-restart-forgets-data-loss.md)
 - [A restart disconnected the admitted joiners](bug-restart-forgets-joiners.md)
-- [The signatures of an abandoned change stayed valid](bug-abandoned-change-stays-valid.md)
 - [A node that restarted in a long split refused all requests](bug-restart-in-long-split.md)
 - [A network whose validators were all restored by the runbook did not resume](bug-restore-of-all-validators-halts.md)
 - [A node kept calling blocks lost after a peer had restored them](bug-restored-history-stays-lost.md)
 - [A restored genesis validator ran epoch 0 again](bug-restored-quorum-second-history.md)
 - [Resubmitting one executed transaction took all cores of a node](bug-resubmission-flood.md)
 - [A resumed devnet could not reach a validator whose key had been replaced](bug-resumed-devnet-loses-replaced-validator.md)
+- [`retire-custodian-key` counted an evicted surplus as uncredited](bug-retire-refuses-evicted-surplus.md)
 - [Reverting calls took unbounded memory](bug-revert-reason-memory.md)
 - [A key rotation skipped deposits for good](bug-rotation-skips-deposits.md)
 - [Idle connections made a validator exit](bug-rpc-connections-exhaust-descriptors.md)
 - [Garbage could double the memory of RPC](bug-rpc-garbage-exceeds-budget.md)
 - [The runbook destroyed a key that controlled coins](bug-runbook-destroys-wallet-key.md)
-- [The runbook for a leaked key failed at its second use](bug-leaked-key-runbook-fails-twice.md)
 - [One faulty validator slowed a catch-up from 9 s to over 2 minutes](bug-short-segments-slow-catch-up.md)
 - [Payouts that a signer had not approved blocked all later ones](bug-signer-blocks-payouts.md)
 - [A snapshot onto an epoch's last payload could stop the node](bug-skip-to-last-payload-exits.md)
@@ -173,6 +182,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A snapshot abandoned receipts that only this node could derive](bug-snapshot-abandons-last-copy.md)
 - [Faulty validators could keep every fresh snapshot from being built](bug-snapshot-queue-starves.md)
 - [The snapshot route waited for a snapshot that peers refused](bug-snapshot-route-waits-for-quota.md)
+- [The documented restore of a sole validator did not resume it](bug-sole-validator-partial-restore.md)
 - [Restarted peers granted a lease to a stale validator](bug-stale-lease-after-peer-restart.md)
 - [One stalled block made a node refuse transactions](bug-stalled-block-causes-refusals.md)
 - [A subscription on a pruning node stayed open and silent](bug-subscription-stops-on-pruned-block.md)
@@ -182,13 +192,6 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A surplus was credited twice after a deep reorg](bug-surplus-credited-twice.md)
 - [One lying node sent a surplus to a retired key](bug-surplus-to-retired-key.md)
 - [A validator called history lost that was in its own cold directory](bug-surviving-cold-files-ignored.md)
-- [Cold files that were newer than a restored database stopped nodes](bug-cold-files-adopted-at-start.md)
-- [A new database ignored the cold files above a missing one](bug-cold-files-above-a-missing-one.md)
-- [A damaged ZIP directory lost a whole cold file, and a restart forgot damage](bug-cold-directory-damage.md)
-- [Some offline former validators did not count as holders of history](bug-former-holder-not-counted.md)
-- [`missingBranchCount` was 0 without a usable copy of a branch](bug-damaged-orphaned-body-counts-as-held.md)
-- [Blocks had no proof if their certificates were lost and all peers had pruned](bug-pruned-peers-sign-nothing.md)
-- [The documented restore of a sole validator did not resume it](bug-sole-validator-partial-restore.md)
 - [A node that reported a timeout at once kept a sender for ever](bug-timeout-reply-captures-sender.md)
 - [A syncing node suggested a tip](bug-tip-while-syncing.md)
 - [A trace ran for minutes](bug-trace-ignores-timeout.md)

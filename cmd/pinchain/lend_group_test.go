@@ -230,3 +230,25 @@ func TestWaitForAPaymentEndsIfTooFewNodesAnswer(t *testing.T) {
 		require.ErrorIs(t, lyingNode{lendFixture: f}.executeAtNode(connection, "wait-payout --timeout 5m "+deposit.String()), lend.ErrUnconfirmed)
 	})
 }
+
+func TestAddressNeedsMoreNodesThanMayLie(t *testing.T) {
+	const keyWordIndex = 2
+	f := newLendFixture(t)
+	deployment, err := lend.LoadDeployment(f.directory.LendPath())
+	require.NoError(t, err)
+	for name, wrapHonestNode := range map[string]func(lend.Node) lend.Node{
+		"slow":        func(node lend.Node) lend.Node { return slowCaller{node, 2 * time.Second} },
+		"unreachable": func(node lend.Node) lend.Node { return unreachableNode{node} },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f.t = t
+			mutex := new(sync.Mutex)
+			honest := wrapHonestNode(serializedNode{f, mutex})
+			liar := serializedNode{lyingNode{lendFixture: f, viewName: "getCustodianKey", wordIndex: keyWordIndex}, mutex}
+			connection := groupConnection{NodeGroup: lend.NewNodeGroup(liar, honest, honest, honest)}
+			err := lyingNode{lendFixture: f}.executeAtNode(connection, "address --contract "+deployment.Lend.Hex())
+			time.Sleep(time.Minute) // The abandoned calls end.
+			require.ErrorIs(t, err, lend.ErrUnconfirmed, name)
+		})
+	}
+}

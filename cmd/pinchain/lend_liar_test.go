@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"math/big"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -179,6 +181,26 @@ func TestRetirementWaitsForTheCreditOfASurplus(t *testing.T) {
 	require.ErrorContains(t, err, "1 liquidations owe a surplus")
 	f.requireOutput("claim --key-version 0 "+payment.TxID()+":0", "DepositCredited")
 	f.requireOutput("migrate", "migrations ordered: 2")
+	f.requireOutput("retire-custodian-key 0", "retired=true")
+}
+
+func TestRetirementCountsAnEvictedSurplusAsCredited(t *testing.T) {
+	const maxDepositCount = 32
+	f := newLendFixture(t)
+	script, seized := f.getDepositScript(), f.creditDeposit()
+	for _, commandLine := range []string{"borrow 32000", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
+		f.requireOutput(commandLine, "receipt verified")
+	}
+	payment := lend.BuildPayment(seized, wire.NewTxOut(4_000_000, script))
+	larger := f.External.NewPayment(f.Pin, slices.Repeat([]*wire.TxOut{wire.NewTxOut(5_000_000, script)}, maxDepositCount)...)
+	f.MineBlocks(lend.MinConfirmations, payment, larger)
+	f.requireOutput("claim "+payment.TxID()+":0", "DepositCredited")
+	for vout := range maxDepositCount {
+		f.MineBlocks(1)
+		f.requireOutput(fmt.Sprintf("claim %s:%d", larger.TxID(), vout), "DepositCredited")
+	}
+	f.requireOutput("output "+payment.TxID()+":0", "evicted")
+	f.addKey()
 	f.requireOutput("retire-custodian-key 0", "retired=true")
 }
 

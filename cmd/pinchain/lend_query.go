@@ -72,9 +72,13 @@ func (s *lendSession) printStatus(ctx context.Context, _ []string) error {
 	return nil
 }
 
-func (s *lendSession) printDepositAddress(_ context.Context, args []string) error {
+func (s *lendSession) printDepositAddress(ctx context.Context, args []string) error {
 	account, err := s.parseOptionalAccount(args)
 	if err != nil {
+		return err
+	}
+	// The keys of a deployment record need no node's confirmation.
+	if err := s.reader.Deployment.ConfirmKeys(ctx, s.node); err != nil && (s.contract != "" || !errors.Is(err, lend.ErrUnconfirmed)) {
 		return err
 	}
 	scheme, err := s.reader.GetDepositScheme()

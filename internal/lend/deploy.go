@@ -1,6 +1,7 @@
 package lend
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"errors"
@@ -218,13 +219,32 @@ var ErrRecordOutdated = errors.New("the contract has a custodian key that the de
 // it, a record from another chain or from before a key rotation yields wrong deposit addresses.
 // Only more nodes than may lie outweigh the report of a newer key.
 func (d Deployment) CheckCurrent(ctx context.Context, node Node) error {
-	p := runPoll(ctx, node, false, func(ctx context.Context, node Node) (struct{}, error) { return struct{}{}, d.checkAtNode(ctx, node) })
+	p := d.pollNodes(ctx, node, false)
+	if err := findOutdatedError(p); err != nil && !p.hasHonestRefusal() {
+		return err
+	}
+	return p.getError()
+}
+
+// ConfirmKeys must follow CheckCurrent or FetchDeployment before a deposit address is shown. Unlike them, it waits
+// for slow nodes. It returns ErrRecordOutdated, or ErrUnconfirmed if the nodes that report d might all be liars.
+func (d Deployment) ConfirmKeys(ctx context.Context, node Node) error {
+	p := d.pollNodes(ctx, node, true)
+	return cmp.Or(findOutdatedError(p), p.checkConfirmed())
+}
+
+func (d Deployment) pollNodes(ctx context.Context, node Node, needsHonestResult bool) *nodePoll[struct{}] {
+	return runPoll(ctx, node, needsHonestResult, func(ctx context.Context, node Node) (struct{}, error) { return struct{}{}, d.checkAtNode(ctx, node) })
+}
+
+// findOutdatedError returns a report of a newer key, unless an honest node contradicts it.
+func findOutdatedError(p *nodePoll[struct{}]) error {
 	for _, refusal := range p.refusals {
-		if !p.hasHonestResult() && !p.hasHonestRefusal() && errors.Is(refusal, ErrRecordOutdated) {
+		if !p.hasHonestResult() && errors.Is(refusal, ErrRecordOutdated) {
 			return refusal
 		}
 	}
-	return p.getError()
+	return nil
 }
 
 // VerifyDeployment is Deployment.CheckCurrent with verified receipts.

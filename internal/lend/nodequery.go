@@ -132,6 +132,14 @@ func (p *nodePoll[Result]) getError() error {
 	return p.selectError()
 }
 
+// checkConfirmed returns an error that wraps ErrUnconfirmed if all results might come from liars.
+func (p *nodePoll[Result]) checkConfirmed() error {
+	if p.hasHonestResult() {
+		return nil
+	}
+	return fmt.Errorf("%w (%d, expected %d): %w", ErrUnconfirmed, len(p.results), p.group.countToleratedLiars()+1, p.selectError())
+}
+
 // selectError returns the most frequent kind of refusal, joined with those that are as frequent, or else the first failure.
 func (p *nodePoll[Result]) selectError() error {
 	if len(p.refusals) == 0 {
@@ -209,8 +217,8 @@ func runPoll[Result any](ctx context.Context, node Node, needsHonestResult bool,
 func CollectAnswers[Result any](ctx context.Context, r *Reader, query func(context.Context, *Reader) (Result, error)) ([]Result, error) {
 	deployment := r.Deployment
 	p := runPoll(ctx, r.node, true, func(ctx context.Context, node Node) (Result, error) { return query(ctx, NewReader(node, deployment)) })
-	if !p.hasHonestResult() {
-		return nil, fmt.Errorf("%w (%d, expected %d): %w", ErrUnconfirmed, len(p.results), p.group.countToleratedLiars()+1, p.selectError())
+	if err := p.checkConfirmed(); err != nil {
+		return nil, err
 	}
 	return p.results, nil
 }

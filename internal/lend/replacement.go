@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/contracts"
@@ -35,6 +36,21 @@ func (r *Reader) HasLostCredit(ctx context.Context, deposit contracts.DepositVie
 	}
 	credit, err := r.GetCredit(ctx, deposit.OutputId)
 	return credit.IsReplaced, err
+}
+
+// HasReturnedWithoutCredit reports whether outpoint has lost its credit to another version, and is pinned again.
+func (r *Reader) HasReturnedWithoutCredit(ctx context.Context, outpoint wire.OutPoint) (bool, error) {
+	deposit, err := r.GetDeposit(ctx, outpoint)
+	if IsRevert(err, "UnknownDeposit") {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if hasLostCredit, err := r.HasLostCredit(ctx, deposit); !hasLostCredit {
+		return false, err
+	}
+	confirmations, err := r.GetConfirmations(ctx, outpoint.Hash)
+	return confirmations > 0, err
 }
 
 // GetEffectivePayout is GetPayout, unless a reorg has removed the output and pinned a version that has a copy

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/contracts"
 )
@@ -47,18 +48,51 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 		if err != nil {
 			return 0, err
 		}
-		candidates := slices.DeleteFunc(slices.Concat(position.Deposits, formerDeposits[payout.Deposit.Account]), func(deposit contracts.DepositView) bool {
+		isExcluded := func(deposit contracts.DepositView) bool {
 			return isMatched[deposit.OutputId] || deposit.KeyVersion != scheme.KeyVersion || deposit.Value != payout.SurplusValue
-		})
-		if index, err := r.findSurplus(ctx, payout, candidates); err != nil {
+		}
+		candidates := slices.DeleteFunc(slices.Concat(position.Deposits, formerDeposits[payout.Deposit.Account]), isExcluded)
+		index, err := r.findSurplus(ctx, payout, candidates)
+		if err == nil && index < 0 {
+			candidates = slices.DeleteFunc(r.listEvictedDeposits(ctx, payout.Deposit.Account, payout.LocalHeight), isExcluded)
+			index, err = r.findSurplus(ctx, payout, candidates)
+		}
+		if err != nil {
 			return 0, err
-		} else if index < 0 {
+		}
+		if index < 0 {
 			count++
 		} else {
 			isMatched[candidates[index].OutputId] = true
 		}
 	}
 	return count, nil
+}
+
+// listEvictedDeposits returns the deposits of account that verified receipts evict from the block at firstHeight on.
+// No view lists them, so it omits those whose events a node has pruned or withholds.
+func (r *Reader) listEvictedDeposits(ctx context.Context, account common.Address, firstHeight uint64) (deposits []contracts.DepositView) {
+	head, err := r.node.HeaderByNumber(ctx, nil)
+	if err != nil {
+		return nil
+	}
+	_ = r.visitLogs(ctx, firstHeight, head.Number.Uint64(), func(log *types.Log) {
+		event, err := lendBinding.UnpackDepositEvictedEvent(log)
+		if err != nil || event.Account != account {
+			return
+		}
+		// An invented event must not cost the gas of a verified read.
+		receipt, err := r.node.GetVerifiedReceipt(ctx, log.TxHash)
+		if err != nil || !slices.ContainsFunc(receipt.Logs, func(verified *types.Log) bool {
+			return verified.Address == r.Deployment.Lend && slices.Equal(verified.Topics, log.Topics)
+		}) || slices.ContainsFunc(deposits, func(deposit contracts.DepositView) bool { return deposit.OutputId == event.OutputId }) {
+			return
+		}
+		if deposit, err := readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetDeposit(event.OutputId), lendBinding.UnpackGetDeposit); err == nil {
+			deposits = append(deposits, deposit)
+		}
+	}, contracts.DolmenLendDepositEvictedEventName)
+	return deposits
 }
 
 // findSurplus returns the index of a candidate that was created in the block that spent

@@ -265,3 +265,25 @@ func TestVersionWhoseDescendantHasTheCreditIsSentAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestReturnedVersionIsClaimedAlthoughTheScanMissedTheReorgs(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.creditDeposit()
+	f.liquidateDeposit(outpoint)
+	scanned := f.runRounds()[0]
+	f.MineBlocks(resendBlocks)
+	missed, fork := f.runRounds()[0], f.Pin
+	f.MineBlocks(lend.MinConfirmations, scanned)
+	f.runRounds()
+	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(scanned, 1))
+
+	scannedTip := f.Pin
+	f.reorganizeChain(fork)
+	f.MineBlocks(lend.MinConfirmations, missed)
+	f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, externaltest.GetOutpoint(missed, 1)))
+	f.requireState(lend.DepositEvicted, externaltest.GetOutpoint(scanned, 1))
+	f.reorganizeChain(scannedTip)
+	f.runRounds()
+	f.runRounds()
+	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(scanned, 1))
+}

@@ -75,6 +75,9 @@ func (c *custodian) readReorgs(ctx context.Context, s session) error {
 }
 
 func (c *custodian) refreshPayout(ctx context.Context, s session, id external.OutputID) error {
+	if err := c.rescanReturnedPayment(ctx, s, id); err != nil {
+		return err
+	}
 	isPinned, err := s.lend.IsPayoutBlockPinned(ctx, id)
 	if err != nil {
 		return err

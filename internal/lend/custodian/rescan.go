@@ -1,6 +1,7 @@
 package custodian
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -21,6 +22,36 @@ func (s *state) scheduleRescan(height external.Height) {
 	if floor < s.Cursor.Height {
 		s.Rescans = append(s.Rescans, rescanRange{floor, s.Cursor.Height})
 	}
+}
+
+// scheduleBlockRescan adds only the scanned block at height.
+func (s *state) scheduleBlockRescan(height external.Height) {
+	index, _ := slices.BinarySearchFunc(s.Rescans, height, func(r rescanRange, height external.Height) int { return cmp.Compare(r.Last, height) })
+	if index == len(s.Rescans) || s.Rescans[index].Floor >= height {
+		s.Rescans = slices.Insert(s.Rescans, index, rescanRange{height - 1, height})
+	}
+}
+
+// rescanReturnedPayment schedules the block of the payment of id if one of its outputs needs a new claim: the pin was
+// on a branch with another version, which took the credit. The custodian's own scan need not have seen that branch.
+func (c *custodian) rescanReturnedPayment(ctx context.Context, s session, id external.OutputID) error {
+	height, isPaid := c.state.PaymentHeights[id]
+	if !isPaid {
+		return nil
+	}
+	for _, outpoint := range c.state.CreditableOutputs[id] {
+		hasReturned, err := s.lend.HasReturnedWithoutCredit(ctx, outpoint)
+		if hasReturned {
+			hasReturned, err = s.lend.NewVerifiedReader().HasReturnedWithoutCredit(ctx, outpoint)
+		}
+		if err != nil {
+			return err
+		}
+		if hasReturned {
+			c.state.scheduleBlockRescan(height)
+		}
+	}
+	return nil
 }
 
 // truncateRescans removes the blocks above height.
