@@ -57,11 +57,18 @@ const (
 	maxFeeHistoryPercentiles = 100
 )
 
+// maxConfirmationWaiters bounds the reads that wake at each confirmation and leaseCheckInterval, and then lock
+// a mutex that consensus needs. The others wait in a queue, and are usually confirmed when they leave it.
+const maxConfirmationWaiters = 512
+
 // statusCost is an upper estimate of the CPU time of a status method; see BenchmarkStatusMethods.
 const statusCost = 100 * time.Microsecond
 
 // unpaidSendCost is an estimate of the CPU time of a refused or repeated send: a sender recovery, state reads and a small reply.
 const unpaidSendCost = 200 * time.Microsecond
+
+// repeatedReplyCost is an estimate of the CPU time of a repeated synchronous send after its wait.
+const repeatedReplyCost = 50 * time.Microsecond
 
 // backlogWindow is the time for which reads yield after execution has had a backlog. It spans the gaps between costly blocks.
 const backlogWindow = time.Second

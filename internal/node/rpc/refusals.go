@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/mempool"
@@ -44,23 +45,27 @@ type acceptedSend struct {
 // A lease alone allows the state to be seconds older.
 func (s *Server) submitTransaction(ctx context.Context, raw []byte, timeout time.Duration) (*acceptedSend, error) {
 	accepted, err := s.submitOnce(ctx, raw)
+	// No fee pays for the validation of a refused or repeated transaction.
+	if err == nil && accepted.IsRepeated() || err != nil && !errors.Is(err, mempool.ErrOverloaded) {
+		_ = jsonrpc.ChargeTime(ctx, unpaidSendCost) // A failure cancels ctx, and the reply must still report an acceptance.
+	}
 	if !slices.ContainsFunc(stateDependentRefusals, func(target error) bool { return errors.Is(err, target) }) {
 		return accepted, err
 	}
 	if s.waitForCurrentState(ctx, timeout) != nil {
 		return nil, errkind.Unavailablef("this node cannot confirm that its state is the latest; on that state the transaction fails with %q", err.Error())
 	}
+	// One block ends the wait of many requests, so this charge precedes the validation.
+	if err := jsonrpc.ChargeTime(ctx, unpaidSendCost); err != nil {
+		return nil, newError(pinapi.CodeOverloaded, "%v", err)
+	}
 	return s.submitOnce(ctx, raw)
 }
 
-// submitOnce charges the client for the validation of a refused or repeated transaction, for which no fee pays.
 func (s *Server) submitOnce(ctx context.Context, raw []byte) (*acceptedSend, error) {
 	priorHeight := s.config.Chain.Head().Load().Height()
 	address, connection := jsonrpc.GetClient(ctx).GetKeys()
 	submission, err := s.config.Pool.SubmitForClient(mempool.Client{Address: address, Connection: connection}, raw)
-	if err == nil && submission.IsRepeated() || err != nil && !errors.Is(err, mempool.ErrOverloaded) {
-		_ = jsonrpc.ChargeTime(ctx, unpaidSendCost) // A failure cancels ctx, and the reply must still report an acceptance.
-	}
 	switch {
 	case errors.Is(err, execution.ErrStatePruned):
 		return nil, errkind.Unavailablef("%w", err)

@@ -106,6 +106,10 @@ func (s *Server) followSubmission(ctx context.Context, accepted *acceptedSend, w
 	maxLogBytes := maxInlineLogBytes
 	if accepted.IsRepeated() {
 		maxLogBytes = maxUnpaidLogBytes
+		// One transaction ends the wait of any number of its repetitions.
+		if jsonrpc.ChargeTime(ctx, repeatedReplyCost) != nil {
+			return nil, context.Canceled
+		}
 	}
 	if s.isReplyCheap(location, maxLogBytes) {
 		return waitForResult(ctx, location)

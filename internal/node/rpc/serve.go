@@ -74,6 +74,16 @@ func (s *Server) getArrivalTime(ctx context.Context) time.Time {
 // confirmLatest returns nil once the node shows every block that a quorum showed when the request of ctx arrived.
 func (s *Server) confirmLatest(ctx context.Context) error {
 	arrivalTime := s.getArrivalTime(ctx)
+	// With a canceled context the call does not block. It still includes arrivalTime in the next round.
+	canceledCtx, cancel := context.WithCancel(ctx)
+	cancel()
+	if s.config.Checkpoints.WaitForConfirmation(canceledCtx, arrivalTime) == nil {
+		return s.config.Checkpoints.CheckCurrent()
+	}
+	return s.confirmationWaiters.RunTask(ctx, jsonrpc.GetClient(ctx), func() error { return s.waitForConfirmation(ctx, arrivalTime) })
+}
+
+func (s *Server) waitForConfirmation(ctx context.Context, arrivalTime time.Time) error {
 	for range confirmationTimeout / leaseCheckInterval {
 		if err := cmp.Or(ctx.Err(), s.config.Checkpoints.CheckCurrent()); err != nil {
 			return err

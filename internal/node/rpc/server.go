@@ -124,6 +124,8 @@ type Server struct {
 	certifiedWaiters *heightWaiters
 	provers          *heightCache[*receiptproof.Prover]
 	blockProofs      *heightCache[receiptproof.BlockProof]
+	// confirmationWaiters has maxConfirmationWaiters permits.
+	confirmationWaiters *fairshare.Semaphore
 	// headNotifications has the encodings that all newHeads subscriptions share.
 	headNotifications *heightCache[json.RawMessage]
 	// sendTimes has the time of each recent eth_sendRawTransaction.
@@ -155,6 +157,7 @@ func New(config Config) (*Server, error) {
 		failure:          make(chan error, 1),
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
+	s.confirmationWaiters = fairshare.NewSemaphore(maxConfirmationWaiters)
 	s.workers.SetYieldCondition(s.observeBacklog)
 	s.headNotifications = newHeightCache(s.encodeHeader)
 	s.transport = jsonrpc.NewServer(s.workers, fairshare.NewThrottle(countTransportCores()), config.Logger)

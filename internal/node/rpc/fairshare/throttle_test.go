@@ -1,6 +1,7 @@
 package fairshare
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -43,4 +44,16 @@ func TestThrottleBoundsTheTotalAndDividesItAmongAddresses(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 		}
 	})
+}
+
+func TestThrottleYieldsToRunnableGoroutinesWithinItsBurst(t *testing.T) {
+	const cost = yieldInterval / 2
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	throttle, client := NewThrottle(1), NewRegistry().connectFrom("192.0.2.1")
+	var hasRun atomic.Bool
+	go hasRun.Store(true)
+	for range 20 {
+		require.NoError(t, throttle.ChargeTime(t.Context(), client, cost))
+	}
+	require.True(t, hasRun.Load())
 }

@@ -32,7 +32,7 @@ func (m *message) receiveText(reader io.Reader) ([]byte, error) {
 			return text, discardText(reader, MaxRequestBytes-len(text))
 		case len(text) == cap(text):
 			capacity := min(2*len(text), MaxRequestBytes+1)
-			if !m.holdOrCancel(capacity) && capacity > smallMessageBytes {
+			if !m.holdOrRefuse(capacity, capacity) {
 				return nil, ErrOutOfMemory
 			}
 			m.setTransferring(true)
@@ -50,19 +50,47 @@ func discardText(reader io.Reader, maxBytes int) error {
 	return err
 }
 
+// admitMessage reads one message, and reserves the CPU time and the memory for decoding it and for refusing each of its
+// calls. It runs in the goroutine that reads the connection, so a connection has one message without a reservation.
+func (m *message) admitMessage(reader io.Reader) ([]byte, error) {
+	text, err := m.receiveText(reader)
+	if err != nil {
+		return nil, err
+	}
+	valueCount, copyCount, elementCount := countValues(text), decodingCopyCount, 0
+	if valueCount > maxRequestValues { // decodeText does not parse it.
+		valueCount, copyCount = 0, 1
+	} else if isBatch(text) {
+		elementCount = min(valueCount, MaxBatchLength)
+	}
+	cost := messageCost + callCost + time.Duration(valueCount)*valueCost + time.Duration(elementCount)*elementCost
+	if m.server.throttle.ChargeTime(m.transportCtx, m.client, cost) != nil {
+		return nil, cmp.Or(m.transportCtx.Err(), error(errOutOfCPUTime))
+	}
+	if !m.holdOrRefuse(copyCount*len(text)+valueCount*valueOverheadBytes+elementCount*elementOverheadBytes, len(text)) {
+		return nil, ErrOutOfMemory
+	}
+	return text, nil
+}
+
+// answerText returns the reply to a result of admitMessage. It clears text, so that the caller does not keep it reachable.
+func (m *message) answerText(text *[]byte) (net.Buffers, error) {
+	decoded, err := m.decodeText(*text)
+	if *text = nil; err != nil {
+		return nil, err
+	}
+	return m.runCalls(decoded)
+}
+
 // decodeText returns an error if the message was refused before its ids were known.
 func (m *message) decodeText(text []byte) (request, error) {
-	valueCount := countValues(text)
-	if valueCount > maxRequestValues {
-		return newInvalidRequest(codeInvalidRequest, "request has more than the limit of %d values", maxRequestValues), nil
-	}
-	if err := m.chargeTime(callCost + time.Duration(valueCount)*valueCost); err != nil && len(text) > smallMessageBytes {
+	if err := m.transportCtx.Err(); err != nil {
 		return request{}, err
 	}
-	if !m.holdOrCancel(decodingCopyCount*len(text)+valueCount*valueOverheadBytes) && len(text) > smallMessageBytes {
-		return request{}, ErrOutOfMemory
+	if countValues(text) > maxRequestValues {
+		return newInvalidRequest(codeInvalidRequest, "request has more than the limit of %d values", maxRequestValues), nil
 	}
-	defer m.holdOrCancel(len(text) + valueCount*valueOverheadBytes)
+	defer m.holdOrCancel(m.committedBytes - (decodingCopyCount-1)*len(text))
 	if len(text) <= maxInlineDecodingBytes {
 		return m.server.decodeRequest(text), nil
 	}
@@ -76,20 +104,24 @@ func (m *message) decodeText(text []byte) (request, error) {
 
 // chargeTime waits for the client's share of the CPU time. After a failure, every further call is refused.
 func (m *message) chargeTime(cost time.Duration) error {
-	if m.server.throttle.ChargeTime(m.ctx, m.client, cost) != nil {
+	if m.ctx.Err() == nil && m.server.throttle.ChargeTime(m.ctx, m.client, cost) != nil {
 		m.cancel(errOutOfCPUTime)
 	}
 	return context.Cause(m.ctx)
 }
 
 // runCalls runs the calls in order, and returns the parts of the reply. There are none if all calls are notifications.
-func (m *message) runCalls(decoded request) (reply net.Buffers) {
+// It fails if the connection is closed.
+func (m *message) runCalls(decoded request) (reply net.Buffers, _ error) {
 	separator, terminator, replyBytes := "", "}\n", 0
 	if decoded.isBatch {
 		separator, terminator = "[", "}]\n"
 	}
 	for index, next := range decoded.calls {
-		if index > 0 { // decodeText has charged the first call.
+		if err := m.transportCtx.Err(); err != nil {
+			return nil, err
+		}
+		if index > 0 { // admitMessage has charged the first call.
 			next.err = cmp.Or(next.err, m.chargeTime(callCost))
 		}
 		if replyBytes > maxBatchReplyBytes {
@@ -105,9 +137,9 @@ func (m *message) runCalls(decoded request) (reply net.Buffers) {
 		m.holdOrCancel(m.committedBytes + len(prefix) + len(value))
 	}
 	if reply == nil {
-		return nil
+		return nil, nil
 	}
-	return append(reply, []byte(terminator))
+	return append(reply, []byte(terminator)), nil
 }
 
 func (m *message) runCall(next call) (member string, value []byte) {

@@ -52,15 +52,11 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (m *message) answerBody(body io.Reader) (net.Buffers, error) {
-	text, err := m.receiveText(body)
+	text, err := m.admitMessage(body)
 	if err != nil {
 		return nil, err
 	}
-	decoded, err := m.decodeText(text)
-	if err != nil {
-		return nil, err
-	}
-	return m.runCalls(decoded), nil
+	return m.answerText(&text)
 }
 
 // LimitHandler charges each request from Serve to the budget while next, which must use little memory, answers it.

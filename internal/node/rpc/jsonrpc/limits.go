@@ -29,6 +29,8 @@ const (
 	messageOverheadBytes    = 10 << 10
 	// valueOverheadBytes is the size of a decoded JSON value or HTTP header line.
 	valueOverheadBytes = 160
+	// elementOverheadBytes is the size of a call in a batch, with its error.
+	elementOverheadBytes = 256
 	// decodingCopyCount counts a request's text, its batch elements, their parameters and the decoded values.
 	decodingCopyCount = 4
 	// pageOverheadBytes is the memory of a handler behind LimitHandler.
@@ -39,6 +41,10 @@ const (
 const (
 	// transferCost is a system call and the scheduling of its goroutine.
 	transferCost = 20 * time.Microsecond
+	// messageCost is the goroutine of a message, with its stack, contexts, timers and leases.
+	messageCost = 30 * time.Microsecond
+	// elementCost is the decoding of a call in a batch, and the encoding of its refusal.
+	elementCost = 3 * time.Microsecond
 	// callCost is the dispatch of one call, and valueCost the decoding of one JSON value.
 	callCost  = 10 * time.Microsecond
 	valueCost = 500 * time.Nanosecond
@@ -57,7 +63,7 @@ const (
 	maxRequestValues = 150_000
 	// maxEchoedBytes bounds an id, and the text of an error that may quote the request.
 	maxEchoedBytes = 512
-	// A message of up to smallMessageBytes is transferred even without a lease, so that a refusal can carry the request's id.
+	// A message of up to smallMessageBytes may use the connections' part of the budget, so that a refusal can carry the request's id.
 	smallMessageBytes = 16 << 10
 	// maxInlineDecodingBytes covers the largest transaction in hex, so that no submission waits for a worker.
 	maxInlineDecodingBytes = 260 << 10

@@ -15,6 +15,8 @@ type message struct {
 	client *fairshare.Client
 	// socket is nil unless the transport is a WebSocket.
 	socket *webSocket
+	// transportCtx is the parent of ctx. It ends when no reply can be delivered.
+	transportCtx context.Context
 	// ctx is the context of the methods. It has the message as a value.
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
@@ -27,6 +29,8 @@ type message struct {
 	// heldBytes is the size of both leases without messageOverheadBytes. committedBytes is the part that
 	// the request and the finished calls need.
 	heldBytes, committedBytes int
+	// isRefused is set once holdOrRefuse has canceled the message.
+	isRefused bool
 	// isInWindow is set while the message counts toward maxWebSocketRequests.
 	isInWindow bool
 	// subscriptions start once the reply that has their ids is queued.
@@ -36,7 +40,7 @@ type message struct {
 type messageKey struct{}
 
 func (s *Server) newMessage(ctx context.Context, client *fairshare.Client, abortTransfers func()) *message {
-	m := &message{server: s, client: client, abortTransfers: abortTransfers, startTime: time.Now()}
+	m := &message{server: s, client: client, transportCtx: ctx, abortTransfers: abortTransfers, startTime: time.Now()}
 	m.ctx, m.cancel = context.WithCancelCause(context.WithValue(ctx, messageKey{}, m))
 	m.lease = s.messageMemory.NewLease(client, m.revokeMemory)
 	return m
@@ -114,19 +118,32 @@ func (m *message) holdOrCancel(byteCount int) bool {
 	return isHeld
 }
 
-// beginReply sets the leases to a reply of byteCount, or closes the connection. A small reply needs no
-// lease unless BeginWait was called, because a connection has only a few of those.
+// holdOrRefuse is holdOrCancel for a message of textBytes whose ids are not known yet. A small one that is canceled
+// moves to the connections' part of the budget, so that its refusal can carry the ids. The result is false if it has no lease.
+func (m *message) holdOrRefuse(byteCount, textBytes int) bool {
+	if !m.isRefused && m.holdOrCancel(byteCount) {
+		return true
+	}
+	m.isRefused, m.committedBytes = true, byteCount
+	return textBytes <= smallMessageBytes && m.replaceLeases(m.server.connectionMemory, byteCount)
+}
+
+// replaceLeases releases the leases, and reports whether part has granted a new one of byteCount.
+func (m *message) replaceLeases(part *fairshare.Quota, byteCount int) bool {
+	m.releaseLeases()
+	m.lease, m.waitingLease, m.heldBytes = part.NewLease(m.client, m.revokeMemory), nil, byteCount
+	defer m.lease.SetIdle(m.isTransferring.Load())
+	return m.resizeLeases(byteCount)
+}
+
+// beginReply sets the leases to a reply of byteCount, or closes the connection.
 func (m *message) beginReply(byteCount int) {
 	m.setTransferring(true)
-	if m.resizeLeases(byteCount) || m.waitingLease == nil && byteCount <= smallMessageBytes {
-		return
-	}
-	m.releaseLeases()
-	m.lease, m.waitingLease = m.server.messageMemory.NewLease(m.client, m.revokeMemory), nil
-	if !m.resizeLeases(byteCount) {
+	isHeld := m.resizeLeases(byteCount) || m.replaceLeases(m.server.messageMemory, byteCount) ||
+		byteCount <= smallMessageBytes && m.replaceLeases(m.server.connectionMemory, byteCount)
+	if !isHeld {
 		m.abortTransfers()
 	}
-	m.lease.SetIdle(true)
 }
 
 func (m *message) setTransferring(isTransferring bool) {

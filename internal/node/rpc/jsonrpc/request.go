@@ -29,12 +29,14 @@ type call struct {
 // countValues bounds the array elements and object members of text, without parsing it.
 func countValues(text []byte) int { return bytes.Count(text, []byte(",")) + 1 }
 
+func isBatch(text []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(text, " \t\r\n"), []byte("[")) }
+
 func newInvalidRequest(code int, format string, args ...any) request {
 	return request{calls: []call{{id: nullID, err: newError(code, format, args...)}}}
 }
 
 func (s *Server) decodeRequest(text []byte) request {
-	if !bytes.HasPrefix(bytes.TrimLeft(text, " \t\r\n"), []byte("[")) {
+	if !isBatch(text) {
 		return request{calls: []call{s.decodeCall(text)}}
 	}
 	// An array, unlike a slice, discards the elements past its length.

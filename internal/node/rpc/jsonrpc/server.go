@@ -5,6 +5,7 @@
 // Invariants:
 //   - A message holds a lease on the budget from its first bytes until its reply is written. The lease grows
 //     before the memory is allocated; a method with a large result does that by calling ReserveResult.
+//   - A message gets a goroutine only after its CPU time and its lease. No call starts on a closed connection.
 //   - A revoked lease cancels its message. If the message is being transferred, the connection is closed.
 //   - Every transfer, JSON value and call is charged to one throttle, which bounds the CPU time outside the workers.
 package jsonrpc

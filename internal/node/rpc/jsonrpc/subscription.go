@@ -50,8 +50,11 @@ func (s *Subscription) Start(ctx context.Context, run func(context.Context)) {
 }
 
 // Publish sends a notification for each result of readResults, whose context is like that of a method. It
-// returns their number once they are written or the connection is closed.
+// returns their number once they are written or the connection is closed. Without CPU time it does not call readResults.
 func (s *Subscription) Publish(ctx context.Context, readResults func(context.Context) []json.RawMessage) int {
+	if s.socket.server.throttle.ChargeTime(ctx, s.socket.peer.client, callCost) != nil {
+		return 0
+	}
 	m := s.socket.newMessage(ctx)
 	reply := queuedReply{owner: m, written: make(chan struct{})}
 	for _, result := range readResults(m.ctx) {

@@ -36,6 +36,8 @@ type webSocket struct {
 	// window has one element for each message whose isInWindow is set.
 	window       chan struct{}
 	messageCount atomic.Int64
+	// isClosing is set by the first refuseMessage.
+	isClosing atomic.Bool
 	// subscriptions maps each id to its context.CancelFunc.
 	subscriptions sync.Map
 
@@ -62,6 +64,7 @@ func (s *Server) ServeWebSocket(writer http.ResponseWriter, request *http.Reques
 	socket.ctx, socket.cancel = context.WithCancel(request.Context())
 	defer socket.cancel()
 	context.AfterFunc(socket.ctx, func() { _ = peer.Close() })
+	context.AfterFunc(peer.ctx, socket.cancel) // A reader whose window is full does not detect a revoked connection.
 	s.webSockets.Store(socket, nil)
 	defer s.webSockets.Delete(socket)
 	go socket.sendPings()
@@ -95,7 +98,7 @@ func (w *webSocket) abortTransfers() {
 // receiveMessage reports whether the connection is still open.
 func (w *webSocket) receiveMessage() bool {
 	_, reader, err := w.frames.NextReader()
-	if err != nil {
+	if err != nil || w.ctx.Err() != nil {
 		return false
 	}
 	select {
@@ -105,28 +108,38 @@ func (w *webSocket) receiveMessage() bool {
 	}
 	m := w.newMessage(w.ctx)
 	m.isInWindow = true
-	text, err := m.receiveText(reader)
+	text, err := m.admitMessage(reader)
 	if err != nil {
 		w.refuseMessage(m, err)
 		return false
 	}
-	go w.answerMessage(m, &text)
+	if !m.isRefused {
+		go w.answerMessage(m, &text, nil)
+		return true
+	}
+	// A refusal gets no goroutine, and delays the next message until it is written.
+	written := make(chan struct{})
+	w.answerMessage(m, &text, written)
+	select {
+	case <-written:
+	case <-w.ctx.Done():
+	}
 	return true
 }
 
-// answerMessage clears text once it is decoded, because the go statement keeps its arguments reachable.
-func (w *webSocket) answerMessage(m *message, text *[]byte) {
-	decoded, err := m.decodeText(*text)
-	if *text = nil; err != nil {
-		w.refuseMessage(m, err)
-		return
-	}
-	queued := queuedReply{owner: m}
-	if reply := m.runCalls(decoded); reply != nil {
-		queued.texts = []net.Buffers{reply}
-	}
+// answerMessage queues the reply with written, or closes the connection.
+func (w *webSocket) answerMessage(m *message, text *[]byte, written chan struct{}) {
+	reply, err := m.answerText(text)
 	subscriptions := m.subscriptions
-	w.queueReply(queued)
+	switch {
+	case err != nil:
+		w.refuseMessage(m, err)
+	case reply == nil:
+		w.queueReply(queuedReply{owner: m, written: written})
+	default:
+		w.queueReply(queuedReply{owner: m, texts: []net.Buffers{reply}, written: written})
+	}
+	// On a closed connection they only release their resources.
 	for _, runSubscription := range subscriptions {
 		go runSubscription()
 	}
@@ -135,6 +148,9 @@ func (w *webSocket) answerMessage(m *message, text *[]byte) {
 // refuseMessage closes the connection, because a client cannot match an error without an id to its request.
 func (w *webSocket) refuseMessage(m *message, err error) {
 	m.releaseResources()
+	if w.isClosing.Swap(true) {
+		return // Only one goroutine without a lease waits for the close frame.
+	}
 	if errors.Is(err, errRequestTooLarge) {
 		w.sendClose(websocket.CloseMessageTooBig, err.Error())
 	} else {
