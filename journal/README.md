@@ -140,9 +140,11 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The pin stayed on the dead branch after a reorg of over 32,768 blocks](bug-pin-frozen-after-deep-reorg.md)
 - [The pin never moved with a pin_lag of 1024](bug-pin-lag-1024.md)
 - [Disk replacements lost the bodies that a later reorg orphaned](bug-pinned-bodies-not-backfilled.md)
+- [A burst of reads on thousands of WebSockets starved consensus](bug-pipelined-reads-stall-consensus.md)
 - [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
 - [Blocks had no proof if their certificates were lost and all peers had pruned](bug-pruned-peers-sign-nothing.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
+- [Refused batches of under 16 KiB bypassed the RPC limits](bug-refused-batches-bypass-limits.md)
 - [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
 - [A refused transaction can still execute (open)](bug-refused-transaction-executes.md)
 - [A new account after a restart stopped all payouts on pruned nodes](bug-registration-stops-payouts.md)
