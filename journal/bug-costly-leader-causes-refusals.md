@@ -17,6 +17,14 @@ of them took 1 s each. That delay remains: no voter knows the cost of a payload 
 
 Of the refusals, the fourth cause was seen on real processes, and the first three in the simulated network of the mempool's tests.
 
+| One run with four lies of 4 s: 4 validators at 500 tx/s on 5 cores of a busy VM | Longest wait for each lie | Failed |
+|---|---|---|
+| `171c36d`, which has no `BacklogMeter` | up to 24 s | 19 |
+| Before these fixes | 2.1 to 3.2 s | 0; 12 at 200 tx/s on 2 cores |
+| With them | 2.2 to 3.1 s | 0, also in two runs on 2 cores |
+
+Before and after, one of the four successors resigned during the backlog. The probable cause is that `IsUnfitToLead` also counts empty blocks. It is unchanged, because a leader that is stuck on an empty block must resign.
+
 **Failed.** Suspending a congestion for every tip let the stalls of a real overload add to its backlog: 4 changes of leader instead of 3, and 62% more relays.
 Charging slow blocks only to transactions that were already late shortened the term only to 2.2 s.
 

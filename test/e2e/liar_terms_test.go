@@ -178,16 +178,16 @@ func (n *lyingNetwork) listEndCauses(term uint64) (causes []consensus.Cause) {
 	return causes
 }
 
-// checkMostTerms calls checkTerm until it has returned true more often than false. So a fault that shows in 4 of 5 terms
-// passes in under 25% of the runs, against 20% with a single term.
-func (n *lyingNetwork) checkMostTerms(description string, checkTerm func() bool) {
-	for passedCount, failedCount := 0, 0; passedCount <= failedCount; {
+// checkMostTerms calls checkTerm until it has returned true margin times more often than false. A fault that shows in 4 of 5 terms
+// passes in 25% of the runs with a margin of 1, and in 6% with 2, against 20% with a single term.
+func (n *lyingNetwork) checkMostTerms(description string, margin int, checkTerm func() bool) {
+	for passedCount, failedCount := 0, 0; passedCount < failedCount+margin; {
 		if checkTerm() {
 			passedCount++
 		} else {
 			failedCount++
 		}
-		require.Less(n.t, failedCount, *maxFailedTermCount, "lies %v: only %d of %d terms %s", n.lies, passedCount, passedCount+failedCount, description)
+		require.LessOrEqual(n.t, failedCount, margin*(*maxFailedTermCount-1), "lies %v: only %d of %d terms %s", n.lies, passedCount, passedCount+failedCount, description)
 	}
 }
 
@@ -203,7 +203,7 @@ func (n *lyingNetwork) restartLiar() {
 func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
 	return func(n *lyingNetwork) {
 		hasLed := false
-		n.checkMostTerms("ended with the expected cause", func() bool {
+		n.checkMostTerms("ended with the expected cause", 1, func() bool {
 			if hasLed {
 				n.restartLiar()
 			}
@@ -216,7 +216,7 @@ func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
 }
 
 func checkDelayingLeaderKeepsItsTerm(n *lyingNetwork) {
-	n.checkMostTerms("continued", func() bool {
+	n.checkMostTerms("continued", 1, func() bool {
 		term := n.pauseLeadersUntilLiarLeads()
 		shortestLatency := n.transferForTerm()
 		if n.getStatus().Term != term {
@@ -230,7 +230,7 @@ func checkDelayingLeaderKeepsItsTerm(n *lyingNetwork) {
 
 // checkReceiptsInLiarTerm is for lies under which the speed of the machine decides whether the term ends.
 func checkReceiptsInLiarTerm(n *lyingNetwork) {
-	n.checkMostTerms("had a lie", func() bool {
+	n.checkMostTerms("had a lie", 1, func() bool {
 		term := n.pauseLeadersUntilLiarLeads()
 		n.transferForTerm()
 		n.listEndCauses(term)
@@ -239,7 +239,7 @@ func checkReceiptsInLiarTerm(n *lyingNetwork) {
 }
 
 func checkHonestLeaderKeepsItsTerm(n *lyingNetwork) {
-	n.checkMostTerms("continued", func() bool {
+	n.checkMostTerms("continued", 2, func() bool {
 		start := waitForStatus(n.t, n.honest[0], func(status pinapi.NodeStatus) bool { return hasLeader(status) && *status.Leader != n.liarIndex })
 		n.transferForTerm()
 		require.NotContains(n.t, n.listEndCauses(start.Term), consensus.CauseTransaction)
