@@ -43,6 +43,14 @@ func TestFaultyLeaderCausesAComplaintAtOnce(t *testing.T) {
 			require.Empty(t, h.listSentBallots(Complain))
 			h.receiveVotes(Ballot{Notarize, second}, h.peers[2])
 		}},
+		"the leader's vote for a second proposal": {consensus.CauseInvalid, func(h *harness) {
+			first := h.receiveProposal(firstView, genesisRef, "a")
+			_, second := h.newBlock(firstView, genesisRef, "b")
+			h.receiveVotes(Ballot{Notarize, first}, h.peers[1])
+			h.receiveVotes(Ballot{Notarize, second}, h.peers[1])
+			require.Empty(t, h.listSentBallots(Complain), "complaints after the equivocation of a voter")
+			h.receiveVotes(Ballot{Notarize, second}, h.peers[0])
+		}},
 		"changed seed": {consensus.CauseInvalid, func(h *harness) {
 			block, _ := h.newBlock(firstView+1, h.receiveProposal(firstView, genesisRef, "a"), "b")
 			block.Header.Seed.Signature[0]++

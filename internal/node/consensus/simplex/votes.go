@@ -90,6 +90,10 @@ func (m *Machine) checkEquivocation(signer quorum.ValidatorIndex, earlierVotes [
 		case m.verifyVote(signer, earlier) && m.verifyVote(signer, vote):
 			m.peers[signer].hasEquivocated = true
 			m.emit(ReportEvidence{Evidence{Signer: signer, First: *earlier, Second: *vote}})
+			// A leader's notarize vote is the signature of its proposal.
+			if leader, isKnown := m.findLeader(vote.View.Term()); isKnown && leader == signer && vote.Kind == Notarize {
+				m.reportInvalidProposal(vote.View)
+			}
 		default:
 			m.banPeer(signer)
 		}
