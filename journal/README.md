@@ -17,7 +17,7 @@ An entry describes the code and the measurements of its time. [The manual](../RE
 | Storage and recovery | [Disk faults](disk-faults.md), [snapshots](snapshots.md), [replay](replay-route.md), [history on disk](history-storage.md), [data that only peers hold](peer-held-data.md) |
 | Dolmen Lend | [The contract](dolmen-lend.md), [custodian and verifier](custodian-and-verifier.md), [key rotation](key-rotation.md) |
 | Operations | [Setup and monitoring](operations.md), [shared plumbing](shared-plumbing.md) |
-| Testing | [Simulator](simulator.md), [benchmark](benchmark.md), [promise checker](promise-checker.md), [fault injection](faults.md), [lying validators](lying-validators.md), [hostile users](benchmark-users.md), [coverage of the checker](checker-coverage.md), [Byzantine leaders](leader-faults.md), [test time](test-time.md), [cost of the fixes](cost-of-fixes.md), [the testers' scripts](reproducer-runs.md) |
+| Testing | [Simulator](simulator.md), [benchmark](benchmark.md), [promise checker](promise-checker.md), [fault injection](faults.md), [lying validators](lying-validators.md), [hostile users](benchmark-users.md), [coverage of the checker](checker-coverage.md), [Byzantine leaders](leader-faults.md), [test time](test-time.md), [cost of the fixes](cost-of-fixes.md), [the testers' scripts](reproducer-runs.md), [the mission on one machine](mission-runs.md) |
 
 ## Bugs
 

@@ -26,4 +26,4 @@ A log without a cause, as in that run, is therefore what any such stall leaves. 
 
 `BuildPayload` waits for neither execution nor the index, so slow queries alone give empty blocks, not a timeout.
 
-**Not tried.** The dense load at full size, with a CPU profile and an execution trace of the leader. No test shows this bug, because its trigger is unknown.
+**Not reproduced** by 85 s of the dense load [at full size with 4 validators](mission-runs.md). No test shows this bug, because its trigger is unknown.
