@@ -145,6 +145,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
 - [Blocks had no proof if their certificates were lost and all peers had pruned](bug-pruned-peers-sign-nothing.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
+- [A reconnection to the external peer made a returning node answer from a retired history](bug-reconnect-serves-retired-history.md)
 - [Refused batches of under 16 KiB bypassed the RPC limits](bug-refused-batches-bypass-limits.md)
 - [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
 - [A refused transaction can still execute (open)](bug-refused-transaction-executes.md)

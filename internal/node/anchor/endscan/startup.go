@@ -26,6 +26,7 @@ const indexStallTimeout = 20 * time.Second
 // waits neither for the blocks that it saw before it stopped, nor for those that follow its start.
 type startup struct {
 	// hasCaughtUp is set at the first success of CheckEpochs, so that a slow scan never interrupts a working node.
+	// A success during a stalled download does not count, because its blocks may hold an end.
 	hasCaughtUp atomic.Bool
 	// answered is the highest deep block at which the node has answered, or zero. Before
 	// hasCaughtUp, checkMissedBlocks advances it over blocks without an end that the node lacks.
@@ -34,6 +35,10 @@ type startup struct {
 	mutex sync.Mutex
 	// target is the highest deep block at the time when the observer reached the tip of its peers, or nil.
 	target *headertree.Node
+	// announcedHeight is the highest recent observer.Status.AnnouncedHeight, last seen at announcedTime.
+	// maxAnnouncedHeight is the highest since the start.
+	announcedHeight, maxAnnouncedHeight external.Height
+	announcedTime                       time.Time
 	// indexedHeight has not changed since indexedTime, which is zero unless many announced blocks are above it.
 	indexedHeight external.Height
 	indexedTime   time.Time
@@ -46,11 +51,13 @@ func (s *Scanner) CheckEpochs() error {
 		return err
 	}
 	status := s.config.Observer.GetStatus()
-	target := s.selectTarget(status)
+	target, isStalled := s.selectTarget(status)
 	if target == nil || !s.coversBlock(s.answered.Load(), target) && !s.hasPassed(published, target) {
 		return errkind.Unavailablef("this node has searched for changes of validators up to external block %d of %d", published.Scanned.Height, status.HeaderHeight)
 	}
-	s.hasCaughtUp.Store(true)
+	if !isStalled {
+		s.hasCaughtUp.Store(true)
+	}
 	return nil
 }
 
@@ -65,7 +72,7 @@ func (s *Scanner) coversBlock(last position, block *headertree.Node) bool {
 }
 
 // selectTarget returns nil while the observer has not reached the tip of its peers.
-func (s *Scanner) selectTarget(status observer.Status) *headertree.Node {
+func (s *Scanner) selectTarget(status observer.Status) (_ *headertree.Node, isStalled bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if status.Tip.Height == 0 && time.Since(s.startTime) < firstTipTimeout || s.isIndexingChain(status) {
@@ -73,7 +80,8 @@ func (s *Scanner) selectTarget(status observer.Status) *headertree.Node {
 	} else if tip := s.config.Observer.Headers().Get(status.Tip.Hash); s.target == nil || !tip.Contains(s.target) {
 		s.target = s.findDeepBlock(tip)
 	}
-	return s.target
+	s.maxAnnouncedHeight = max(s.maxAnnouncedHeight, status.AnnouncedHeight)
+	return s.target, s.maxAnnouncedHeight > max(status.Tip.Height, s.config.GetPinHeight())+maxUnindexedBlocks
 }
 
 // findDeepBlock returns the highest block in which an end anchor is deep under tip, or else the genesis block.
@@ -85,7 +93,11 @@ func (s *Scanner) findDeepBlock(tip *headertree.Node) *headertree.Node {
 // that forks below the tip nor stored headers count, because their bodies may be invalid or never arrive.
 func (s *Scanner) isIndexingChain(status observer.Status) bool {
 	height := max(status.Tip.Height, s.config.GetPinHeight())
-	if status.AnnouncedHeight <= height+maxUnindexedBlocks {
+	// An announcement outlasts a short disconnection.
+	if status.AnnouncedHeight >= s.announcedHeight || time.Since(s.announcedTime) >= indexStallTimeout {
+		s.announcedHeight, s.announcedTime = status.AnnouncedHeight, time.Now()
+	}
+	if s.announcedHeight <= height+maxUnindexedBlocks {
 		s.indexedTime = time.Time{}
 		return false
 	}
@@ -98,6 +110,9 @@ func (s *Scanner) isIndexingChain(status observer.Status) bool {
 // trackAnsweredBlocks runs beside the scan, which may spend many seconds in one block.
 func (s *Scanner) trackAnsweredBlocks(ctx context.Context) error {
 	for concurrency.Sleep(ctx, retryInterval) {
+		if !s.hasCaughtUp.Load() {
+			s.selectTarget(s.config.Observer.GetStatus()) // It records the announcements that precede the first CheckEpochs.
+		}
 		if err := s.advanceAnswered(ctx, s.config.Observer.Tip().Load()); err != nil {
 			return err
 		}

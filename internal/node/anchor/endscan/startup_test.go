@@ -2,7 +2,10 @@ package endscan
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/external"
@@ -76,4 +79,23 @@ func TestStartingNodeWaitsForAnnouncedBlocksOnlyWhileTheyArrive(t *testing.T) {
 	h.indexedTip = indexed.Ref()
 	require.ErrorIs(t, checkAfterTimeout(), errkind.ErrUnavailable)
 	require.NoError(t, checkAfterTimeout())
+}
+
+func TestInterruptedDownloadDoesNotEndTheWaitOfAStartingNode(t *testing.T) {
+	h := newHarness(t)
+	h.chain.MineEmptyBlocks(20)
+	indexed := h.chain.GetTipNode()
+	require.NoError(t, h.scanner.ScanChain(t.Context(), indexed))
+	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
+	h.indexedTip = indexed.Parent().Ref()
+	synctest.Test(t, func(t *testing.T) {
+		require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
+		h.hasNoPeer = true
+		time.Sleep(time.Second)
+		assert.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable, "after a short disconnection")
+		time.Sleep(indexStallTimeout)
+		assert.NoError(t, h.scanner.CheckEpochs())
+		h.hasNoPeer, h.indexedTip = false, indexed.Ref()
+		assert.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable, "after the download has resumed")
+	})
 }
