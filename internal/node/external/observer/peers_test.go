@@ -1,7 +1,10 @@
 package observer
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -95,6 +98,44 @@ func TestTipLeavesBranchThatAllPeersHaveInvalidated(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTipLeavesInvalidatedBranchWhenItsLastPeerDisconnects(t *testing.T) {
+	runOnLink(t, 2, fastLinkBitsPerSecond, func(h *harness, link *peerstest.Link) {
+		var offlineAddresses sync.Map
+		h.nextConfig.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if _, isOffline := offlineAddresses.Load(address); isOffline {
+				return nil, errkind.ErrUnavailable
+			}
+			return link.Dial(ctx, network, address)
+		}
+		disconnectPeer := func(peer *peerstest.Peer) {
+			offlineAddresses.Store(peer.Address(), true)
+			peer.CloseSockets()
+		}
+		first, second, invalidated := h.fakePeers[0], h.fakePeers[1], h.chain.MineEmptyBlocks(h.base, 5)
+		first.SetTip(invalidated.Parent)
+		second.SetTip(invalidated)
+		h.startObserver()
+		h.requireState(invalidated)
+		disconnectPeer(second)
+		h.requireState(invalidated, pinapi.PeerUnreachable)
+
+		offlineAddresses.Clear()
+		h.requireState(invalidated)
+		first.SetTipSilently(h.base)
+		h.requireState(invalidated, pinapi.PeerRolledBack)
+		disconnectPeer(second)
+		h.requireState(h.base, pinapi.PeerRolledBack, pinapi.PeerUnreachable)
+
+		offlineAddresses.Clear()
+		h.requireState(invalidated, pinapi.PeerRolledBack)
+		disconnectPeer(first)
+		h.requireState(invalidated, pinapi.PeerUnreachable)
+		disconnectPeer(second)
+		offlineAddresses.Delete(first.Address())
+		h.requireState(h.base, pinapi.PeerRolledBack, pinapi.PeerUnreachable)
+	})
 }
 
 func TestLaggingPeerAndOrdinaryReorgAreNoRollback(t *testing.T) {

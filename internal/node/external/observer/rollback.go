@@ -20,7 +20,8 @@ func isRollback(previous, tip *headertree.Node) bool {
 }
 
 // confirmPeerTip records that the best chain of peer ends at tip. After a rollback, the fork choice
-// starts again from the chains of the connected peers. A peer that only lags causes no rollback.
+// starts again from the chains of the connected peers, and once more when no other peer has the
+// abandoned chain any longer. A peer that only lags causes no rollback.
 func (s *scheduler) confirmPeerTip(peer sourceID, tip *headertree.Node) {
 	state := &s.peers[peer]
 	previous := state.heaviestBlock
@@ -28,7 +29,9 @@ func (s *scheduler) confirmPeerTip(peer sourceID, tip *headertree.Node) {
 	if !isRollback(state.abandonedTip, tip) {
 		state.abandonedTip = nil
 	}
-	if !isRollback(previous, tip) {
+	isTipAnnounced := slices.ContainsFunc(s.peers, func(other peerState) bool { return other.hasAnnounced(s.tip) })
+	hasLeftTipChain := state.abandonedTip != nil && !tip.Contains(headertree.FindFork(state.abandonedTip, s.tip))
+	if !isRollback(previous, tip) && (isTipAnnounced || !hasLeftTipChain) {
 		return
 	}
 	if state.abandonedTip == nil {
@@ -40,7 +43,7 @@ func (s *scheduler) confirmPeerTip(peer sourceID, tip *headertree.Node) {
 			s.recordAnnouncement(sourceID(index), other.lastHeader)
 		}
 	}
-	if !slices.ContainsFunc(s.peers, func(other peerState) bool { return other.hasAnnounced(s.tip) }) {
+	if !isTipAnnounced {
 		s.tip = s.headers.Genesis()
 		s.updateTip()
 	}
