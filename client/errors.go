@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -66,6 +67,16 @@ func IsSyncing(err error) bool {
 // IsPruned reports whether a node has deleted the blocks that could hold the answer. A retry at that
 // node fails again: ask one that keeps its history.
 func IsPruned(err error) bool { return hasCode(err, pinapi.CodeHistoryPruned) }
+
+// GetFirstRetainedHeight returns 0 unless err says that a node has pruned the blocks below the result.
+func GetFirstRetainedHeight(err error) uint64 {
+	var pruned pinapi.PrunedHistory
+	if dataError, hasData := errors.AsType[rpc.DataError](err); hasData && IsPruned(err) {
+		encoding, _ := json.Marshal(dataError.ErrorData())
+		_ = json.Unmarshal(encoding, &pruned)
+	}
+	return pruned.FirstRetainedHeight
+}
 
 // IsOverloaded reports whether a node refused a request because one of its queues is full, or
 // err is ErrSenderBacklog.

@@ -2,17 +2,14 @@ package lend
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 )
 
@@ -151,7 +148,7 @@ func (b *Book) scanEvents(ctx context.Context, r *Reader) error {
 				}
 			}
 		}, contracts.DolmenLendDepositCreditedEventName)
-		if firstHeight := getFirstRetainedHeight(err); firstHeight > b.nextHeight {
+		if firstHeight := client.GetFirstRetainedHeight(err); firstHeight > b.nextHeight {
 			b.nextHeight, b.hasSkippedEvents = firstHeight, true
 			continue
 		} else if err != nil {
@@ -160,16 +157,6 @@ func (b *Book) scanEvents(ctx context.Context, r *Reader) error {
 		b.nextHeight = lastHeight + 1
 	}
 	return nil
-}
-
-// getFirstRetainedHeight returns 0 unless err says that a node has pruned the blocks below the result.
-func getFirstRetainedHeight(err error) uint64 {
-	var pruned pinapi.PrunedHistory
-	if dataError, hasData := errors.AsType[rpc.DataError](err); hasData && client.IsPruned(err) {
-		encoding, _ := json.Marshal(dataError.ErrorData())
-		_ = json.Unmarshal(encoding, &pruned)
-	}
-	return pruned.FirstRetainedHeight
 }
 
 // Totals sums positions. The zero value is empty.

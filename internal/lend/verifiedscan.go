@@ -35,8 +35,8 @@ func (r *Reader) proveCreditedAccounts(ctx context.Context, receipt *types.Recei
 		switch err := scan.readBlocks(ctx, min(scan.height-firstHeight+1, pinapi.MaxPageLength)); {
 		case client.IsPruned(err) && !mayBePruned:
 			return nil, ErrAccountsPruned
-		case getFirstRetainedHeight(err) > firstHeight:
-			firstHeight = getFirstRetainedHeight(err)
+		case client.GetFirstRetainedHeight(err) > firstHeight:
+			firstHeight = client.GetFirstRetainedHeight(err)
 		case err != nil:
 			return nil, err
 		}

@@ -74,6 +74,8 @@ type Verifier struct {
 	// TrustedBlock, unless zero, is a block that the operator knows to be in the true history. No anchor
 	// below it is accepted, so no header below it is needed.
 	TrustedBlock protocol.Checkpoint
+	// HashLogs link anchors without headers.
+	HashLogs []HashLog
 
 	network *protocol.Network
 	// epochs has epoch 0, and the epoch that each of EpochEnds starts.
@@ -201,6 +203,9 @@ func (v *Verifier) resolveHigherAnchor(ctx context.Context, source HeaderSource,
 
 // areLinked reports whether lower is the block of higher or one of its ancestors.
 func (v *Verifier) areLinked(ctx context.Context, source HeaderSource, lower protocol.Checkpoint, higher Anchor) (bool, error) {
+	if slices.ContainsFunc(v.HashLogs, func(log HashLog) bool { return log.linksBlocks(lower, higher.Checkpoint) }) {
+		return true, nil
+	}
 	hash, err := v.findAncestorHash(ctx, source, higher.Checkpoint, lower.Height)
 	if err != nil {
 		return false, fmt.Errorf("%w; see %s", err, higher)

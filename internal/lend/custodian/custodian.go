@@ -9,7 +9,7 @@
 //   - Payouts are verified in index order with no gaps, and each stays open for as long as the
 //     scanned chain has no spend of its output.
 //   - The state file is a cache. If it is lost, all but the fee levels is recomputed from the external
-//     chain and the nodes. Only Config.TrustedBlock, never a node's claim, replaces pruned headers.
+//     chain and the nodes. Only Config.TrustedBlock and the hash logs, never a node's claim, replace pruned headers.
 package custodian
 
 import (
@@ -19,6 +19,7 @@ import (
 	"maps"
 	"math/big"
 	"net"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -128,8 +129,9 @@ type custodian struct {
 
 // nodeProgress is kept for each of RPCURLs, so that no node can suppress what another reports.
 type nodeProgress struct {
-	book  *lend.Book
-	sweep *sweep
+	hashLog verify.HashLog
+	book    *lend.Book
+	sweep   *sweep
 	// affectedAccounts holds each account with an impaired deposit or an unrecorded change, and
 	// affectedPayouts each payout whose output one of the first reorgCount reorgs may have moved.
 	// A value is the pin at which the entry last needed no transaction.
@@ -193,7 +195,8 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	}
 	for _, url := range c.RPCURLs {
 		c.progressByURL[url] = &nodeProgress{
-			book: lend.NewBook(nil), affectedAccounts: make(map[common.Address]common.Hash), affectedPayouts: make(map[external.OutputID]common.Hash),
+			hashLog: verify.HashLog(filepath.Join(c.Directory, fmt.Sprintf("hashes-%.16x", crypto.Keccak256([]byte(url))))),
+			book:    lend.NewBook(nil), affectedAccounts: make(map[common.Address]common.Hash), affectedPayouts: make(map[external.OutputID]common.Hash),
 		}
 	}
 	if c.schemes, err = c.Deployment.ListDepositSchemes(c.Network.ChainID); err != nil {
@@ -212,6 +215,9 @@ func newCustodian(config Config) (_ *custodian, err error) {
 		return nil, err
 	}
 	c.verifier.TrustedBlock = c.TrustedBlock
+	for _, progress := range c.progressByURL {
+		c.verifier.HashLogs = append(c.verifier.HashLogs, progress.hashLog)
+	}
 	if pages := c.state.RecordedPages; len(pages) > 0 && pages[0].Block.Height < c.TrustedBlock.Height {
 		c.state.RecordedPages = nil
 	}
@@ -304,6 +310,7 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 		runTask("refresh payouts", taskTimeout, c.refreshPayouts)
 		runTask("rescan for deposits", taskTimeout, c.rescanDeposits)
 	}
+	runTask("record block hashes", taskTimeout, c.recordBlockHashes)
 	runTask("read the contract", taskTimeout, c.readContractStatus)
 	runTask("list positions", taskTimeout, c.sweepPositions)
 	runTask("audit positions", taskTimeout, c.auditPositions)

@@ -116,6 +116,11 @@ func (c *custodian) resolveAnchors(ctx context.Context, s session) error {
 	return err
 }
 
+// recordBlockHashes also runs while the external chain is unreachable, because the nodes continue to prune.
+func (c *custodian) recordBlockHashes(ctx context.Context, s session) error {
+	return c.verifier.ExtendHashLog(ctx, s.hashLog, s.node)
+}
+
 // verifyPayouts appends the new payouts that are superfinal to the state. If no node proves the
 // receipt that created one, it has the rest of the contract's list recorded in new receipts.
 func (c *custodian) verifyPayouts(ctx context.Context, s session) error {

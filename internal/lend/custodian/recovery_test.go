@@ -61,6 +61,37 @@ func TestCustodianWithItsKeyAndATrustedBlockPaysThroughAPrunedNode(t *testing.T)
 	})
 }
 
+func TestRunningCustodianPaysAfterTheHeadersBetweenTwoAnchorsArePruned(t *testing.T) {
+	t.Parallel()
+	for name, isSplit := range map[string]bool{"split": true, "anchor outage": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, outpoint := f.creditDeposit()
+			f.AnchorHead()
+			fork := f.Pin
+			for range 2 {
+				if isSplit {
+					f.AnchorHead()
+				}
+				f.MineBlocks(1)
+				require.Empty(t, f.runRounds())
+				f.PruneHistory()
+				f.restartWithState()
+			}
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), payeeScript))
+			require.Empty(t, f.runRounds())
+			f.PruneHistory()
+			if isSplit {
+				f.reorganizeChain(fork)
+			}
+			f.AnchorHead()
+			f.recordPayouts()
+			f.AnchorHead()
+			f.requireRelease(outpoint, firstFee)
+		})
+	}
+}
+
 func TestSkippedAnchorLetsNoLyingNodeCauseAnEarlyPayment(t *testing.T) {
 	f := newFixture(t)
 	f.AnchorHead()
