@@ -44,6 +44,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [One lying node filled the custodian's log](bug-custodian-log-flood.md)
 - [After a split the custodian never claimed a returned version of a payment](bug-custodian-misses-returned-version.md)
 - [The custodian sent the replaced version of a payment again](bug-custodian-resends-replaced-version.md)
+- [On pruning nodes, a long split or anchor outage stopped all payouts](bug-custodian-stops-after-long-split.md)
 - [One flipped bit in a log record's length lost up to 32 KiB of records](bug-damaged-chunk-length.md)
 - [`missingBranchCount` was 0 without a usable copy of a branch](bug-damaged-orphaned-body-counts-as-held.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)
@@ -170,6 +171,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A resumed devnet could not reach a validator whose key had been replaced](bug-resumed-devnet-loses-replaced-validator.md)
 - [`retire-custodian-key` counted an evicted surplus as uncredited](bug-retire-refuses-evicted-surplus.md)
 - [Reverting calls took unbounded memory](bug-revert-reason-memory.md)
+- [The observer kept an invalidated tip after its last peer disconnected](bug-rollback-before-disconnect.md)
 - [A key rotation skipped deposits for good](bug-rotation-skips-deposits.md)
 - [Idle connections made a validator exit](bug-rpc-connections-exhaust-descriptors.md)
 - [Garbage could double the memory of RPC](bug-rpc-garbage-exceeds-budget.md)
