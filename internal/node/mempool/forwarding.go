@@ -115,9 +115,16 @@ func (m *Machine) resetWaits(now time.Time) {
 
 // listUnordered returns the submissions of at least minAge that no payload holds, as far as a leader has room for them.
 func (m *Machine) listUnordered(now time.Time, minAge time.Duration) (unordered []*entry) {
+	// A restriction also gives blockedTip, but to valid entries, to which gapTimeout does not apply.
+	isValid, head := make(map[*entry]bool), m.head.Load()
+	for _, a := range m.table.accounts {
+		for e := range a.iterateRestricted(head) {
+			isValid[e] = true
+		}
+	}
 	for e := range m.table.iterateEntries() {
 		if e.submission != nil && !m.isOrdered(e) && now.Sub(e.submission.admittedAt) >= minAge &&
-			(e.rank.tip != blockedTip || now.Sub(e.account.advancedAt) < gapTimeout) {
+			(e.rank.tip != blockedTip || isValid[e] || now.Sub(e.account.advancedAt) < gapTimeout) {
 			unordered = append(unordered, e)
 		}
 	}

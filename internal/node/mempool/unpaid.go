@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"iter"
 
 	"github.com/ethereum/go-ethereum/core"
 
@@ -60,10 +61,10 @@ func (l *unpaidLimiter) addBlock(parent, block *execution.Block) {
 	l.restrictedUntil = min(l.restrictedUntil+protocol.Timestamp(1000*byteCount/unpaidBytesPerSecond), block.Payload.Timestamp+maxRestrictionMilliseconds)
 }
 
-// findExemptEntry returns the oldest restricted entry that is valid on the state after parent, if that is known.
+// findExemptEntry returns the best-ranked restricted entry that is valid on the state after parent, if that is known.
 // No transaction can invalidate it at the start of a payload. It runs without the mutex.
 func (m *Machine) findExemptEntry(head *chainHead, parent *protocol.SealedPayload) *entry {
-	restricted := m.listRestrictedEntries(head)
+	restricted := m.listRestrictedEntries(head, parent.Height+1)
 	if len(restricted) == 0 {
 		return nil
 	}
@@ -84,29 +85,46 @@ func (m *Machine) findExemptEntry(head *chainHead, parent *protocol.SealedPayloa
 	return nil
 }
 
-// listRestrictedEntries returns the first unordered entry of each restricted sender, if it exceeds restrictedSenderBytes.
-func (m *Machine) listRestrictedEntries(head *chainHead) (restricted []rankedEntry) {
+// listRestrictedEntries ranks the results of findRestrictedEntry for the proposal at height. A block holds only one
+// of them, so their arrival share is one block in arrivalShareDivisor, which ignores the tips.
+func (m *Machine) listRestrictedEntries(head *chainHead, height protocol.Height) (restricted []rankedEntry) {
 	if !head.restrictsDelegated {
 		return nil
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	unrestricted := &chainHead{nextBaseFee: head.nextBaseFee}
 	for _, a := range m.table.accounts {
-		if !a.isDelegated {
-			continue
-		}
-		for e := range a.iterateExecutable(a.nonce, unrestricted, (*entry).getSelectionPriority) {
-			if m.isOrdered(e) {
-				continue
+		if e, tip := m.findRestrictedEntry(a, head); e != nil {
+			if height%arrivalShareDivisor == 0 {
+				tip = 0
 			}
-			if e.getChargedBytes() > restrictedSenderBytes {
-				restricted = append(restricted, rankedEntry{entry: e, rank: rank{sequence: e.getTurnSequence()}})
-			}
-			break
+			restricted = append(restricted, rankedEntry{entry: e, rank: rank{tip: tip, sequence: e.getTurnSequence()}})
 		}
 	}
 	return restricted
+}
+
+// findRestrictedEntry returns the first unordered entry of a and its tip, if only its size above restrictedSenderBytes blocks it.
+func (m *Machine) findRestrictedEntry(a *account, head *chainHead) (*entry, int64) {
+	for e, tip := range a.iterateRestricted(head) {
+		if m.isOrdered(e) {
+			continue
+		}
+		if e.getChargedBytes() > restrictedSenderBytes {
+			return e, tip
+		}
+		break
+	}
+	return nil, blockedTip
+}
+
+// iterateRestricted is iterateExecutable without the restriction. It yields nothing unless a is restricted at head.
+func (a *account) iterateRestricted(head *chainHead) iter.Seq2[*entry, int64] {
+	return func(yield func(*entry, int64) bool) {
+		if a.isDelegated && head.restrictsDelegated {
+			a.iterateExecutable(a.nonce, &chainHead{nextBaseFee: head.nextBaseFee}, (*entry).getSelectionPriority)(yield)
+		}
+	}
 }
 
 func isSenderStateError(reason error) bool {

@@ -209,3 +209,29 @@ func TestSkippedEntryWithTheHighestNonceLeavesItsSenderPooled(t *testing.T) {
 	require.Len(t, node.commitPayload(node.finalizeChild(node.GetHeadPayload(), highest)).Skipped, 1)
 	require.Equal(t, [][]byte{pooled}, node.selectTransactions(node.GetHeadPayload()))
 }
+
+func TestRestrictedEntryIsRetriedAfterTheGapTimeout(t *testing.T) {
+	node := newRestrictedNode(t)
+	restricted := node.signTransfer(1, 2, setDataBytes(restrictedSenderBytes))
+	node.submitTransaction(restricted)
+	node.submitTransaction(node.signTransfer(1, 4))
+	node.submitTransaction(node.signTransfer(3, 3, setDataBytes(restrictedSenderBytes)))
+	node.advanceTime(gapTimeout)
+	retried := node.pool.listUnordered(node.now, 0)
+	require.Equal(t, 1, len(retried), "retried entries")
+	require.Equal(t, restricted, retried[0].Raw)
+}
+
+func TestExemptEntriesFollowTheirTipsExceptInTheArrivalShare(t *testing.T) {
+	node := newRestrictedNode(t)
+	oldest := node.submitTransaction(node.signTransfer(3, 2, setDataBytes(restrictedSenderBytes)))
+	second := node.submitTransaction(node.signTransfer(3, 3, setDataBytes(restrictedSenderBytes)))
+	for index := range uint64(arrivalShareDivisor) {
+		node.submitTransaction(node.signTransfer(1, 2+index, setDataBytes(restrictedSenderBytes), raiseFees(50)))
+	}
+	for range arrivalShareDivisor {
+		node.commitProposal()
+	}
+	requireOutcome(t, oldest, nil)
+	require.False(t, isDone(second), "the lower tip got more than the arrival share")
+}
