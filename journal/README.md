@@ -211,6 +211,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Pinned bodies that no source has blocked every network change](bug-unobtainable-bodies-block-changes.md)
 - [Unpaid EIP-7702 authorizations delayed forwarded transactions](bug-unpaid-authorizations.md)
 - [Unpaid transactions were ordered in every block](bug-unpaid-transactions-fill-disks.md)
+- [Valid transactions of restricted senders were no longer forwarded](bug-restricted-entries-not-forwarded.md)
 - [Two validators that stopped pruning backfilled for ever](bug-unpruned-backfills-forever.md)
 - [Unread `/metrics` replies refused all other scrapes](bug-unread-metrics-block-scrapes.md)
 - [Announced blocks that no peer served kept a restarted node from answering](bug-unserved-blocks-block-restart.md)

@@ -17,6 +17,13 @@ so excusing the first would let any leader throttle the network for its whole te
 No rule fixes both. Up to f lying leaders in a row can send exactly what slow honest ones send. So a rule that keeps the slow honest leader after k ended terms also keeps the lying one after k, unless k is at least f.
 The first issue needs k = 0, and the second k = f.
 
+Two prototypes ran in those tests. Each fixes one issue and worsens the other, so neither was kept.
+
+| Excuse | Honest terms that end in 20 s | Lying leaders |
+|---|---|---|
+| Only the voter's own use of its capacity, which no leader can fake | 8, with 81,764 relays | The first four lose their terms. |
+| Following the order at 21% of the capacity, from the first term on | 0, with 490 relays | The first keeps its term for the whole 10 s. |
+
 **Cost.** A lying entry node can move its own transactions to the front of the arrival share.
 
 **Test.** `TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity`, `TestOlderEntriesOfAColludingEntryNodeDoNotExcuseCensorship`, `TestExhaustedRelayQuotaHidesNoCensorship` and `TestSlowLeaderServesTheRareTransactionsOfIdleEntryNodesInTime`.

@@ -14,4 +14,9 @@ A voter accepts that rank only while the sender has a third of the executed work
 **Cost.** In an overload no tip buys one sender much more than half of the capacity, and a lying leader that fills its blocks with paid work can limit it to a third of that work.
 Accounts are free, so several wallets can still buy four fifths. The base fee then doubles every 10 s.
 
+**Conflict with the earlier order.** The manual promised that a higher tip goes first without exception, apart from the fifth for the oldest. That and the restored test cannot both hold.
+The test's wallet has the higher tip and 284 calls of 224 ms, so that order owes it four fifths of the capacity throughout. The users offer 30% and get 20%.
+One who arrives after t seconds then waits for t/2 in order of arrival, or is refused. The test requires under 500 ms until t = 5 s, and no refusal.
+With the sender's share removed from selection and deadline, users waited for 1.32 s within the first 2 s.
+
 **Test.** `TestOneWalletWithAHigherTipHardlyDelaysOtherUsers` and `TestOneWalletWithAHigherTipKeepsHalfOfAnOverloadedNetwork` failed without the fix. The latter also requires that censoring the wallet ends the term.

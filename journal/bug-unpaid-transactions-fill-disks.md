@@ -23,6 +23,9 @@ The first version ignored that order, and an independent model tester (transacti
 **Open.** That entry has no deadline, so a lying leader can omit it (`TestLeaderThatOmitsARestrictedEntryMissesTheDeadline`). An honest one also omits it while it has not executed the parent, which no voter can check.
 Taking an overdue entry on an unknown state would let a wallet store 128 KiB unpaid in each block, ten times the limiter's rate.
 
+A prototype let the entry node time its submissions regardless of the restriction. It passed that test, but was not kept: witnesses must time the entry too before a term ends,
+and a deadline would apply to entries that an honest leader may not select. Two tests with an honest leader, on an unexecuted parent and with 20 queued entries, showed no complaint. That result is unexplained, so the prototype's safety is unknown.
+
 **Cost.** One more read of a cached account for each admission, and one recovery for each authorization. During a restriction, a delegated sender waits for up to 30 s with whatever exceeds 4 KiB.
 
 **Test.** Each of `TestDrainedSendersStoreFewUnpaidBytes`, `TestEntryThatAnAuthorizationInvalidatesIsNotOrdered` and `TestEntriesThatEarlierNoncesMakeUnaffordableAreNotOrdered` failed without the fix. The tester's script passed once on the fixed programs, on 4 cores.

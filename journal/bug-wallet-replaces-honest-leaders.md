@@ -20,4 +20,7 @@ In the first version, an independent model tester (transaction pool) crashed all
 - A claimed sender in each relay, so that the leader drops used nonces before recovery. All witnesses relay at the same time, before any variant is executed.
 - A small window of unexecuted relays for each witness. Lying entry nodes could fill it, and so keep the wait of a censored transaction from starting.
 
+**Failed.** A prototype assigned 8 witnesses to each sender, and delayed the relays of all others. A delay of 500 ms left 2,900 recoveries, where the test allows 800.
+A delay of 1 s passed, but a witness's wait starts with its relay, so most witnesses then tolerate censorship for 1 s longer. `TestByzantineEntryNodesCannotUseUpTheRelaysOfAnHonestOne` failed with both delays.
+
 **Test.** `TestBacklogOfOneSenderWithRisingTipsCausesNoComplaint`, `TestRepeatedlySkippedVariantDoesNotExcludeARelayedOne` and `TestRejectedVariantsOfManyEntryNodesCauseNoComplaint`.
