@@ -46,10 +46,15 @@ func (s *Syncer) resolveStalls(ctx context.Context) error {
 		if time.Now().Before(deadline) || s.needsSkippedPayload() {
 			continue
 		}
-		if s.pollPeerPruneLimit(ctx) > heights.Finalized {
+		// After a loss of the payload log alone, execution is ahead of it, and needs no payload that it has executed.
+		finalizedHeight, pruneLimit := heights.Finalized, s.pollPeerPruneLimit(ctx)
+		if pruneLimit > finalizedHeight {
+			finalizedHeight = min(heights.Executed, heights.Network-1)
+		}
+		if pruneLimit > finalizedHeight {
 			continue
 		}
-		skippedHeight, err := s.skipToCertifiedPayload(ctx, heights.Finalized, heights.Network)
+		skippedHeight, err := s.skipToCertifiedPayload(ctx, finalizedHeight, heights.Network)
 		switch {
 		case errors.Is(err, errkind.ErrUnavailable):
 			s.config.Logger.Debug("no certified payload to skip to", "error", err)

@@ -43,6 +43,23 @@ func TestReplayReportsThatAllPeersHavePruned(t *testing.T) {
 	require.Zero(t, h.joiner.config.Payloads.Last().Load().Height)
 }
 
+func TestReplayWithALostPayloadLogNeedsNoPayloadThatItHasExecuted(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(20)
+	for height := range protocol.Height(12) {
+		payload, err := h.servers[0].config.Payloads.GetPayload(height + 1)
+		require.NoError(t, err)
+		_, err = h.joiner.config.Chain.Execute(t.Context(), payload)
+		require.NoError(t, err)
+	}
+	h.pruneSource(10)
+	h.joiner.config.Route, h.joiner.selector.route = RouteReplay, RouteReplay
+	h.startSyncers(h.joiner)
+	require.Eventually(t, func() bool { return h.joiner.config.Readiness.CheckCurrent() == nil }, time.Minute, 20*time.Millisecond)
+	require.Empty(t, h.joiner.config.Chain.ListGaps())
+}
+
 func TestBackfillEndsAtTheHistoryThatAllPeersHavePruned(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
