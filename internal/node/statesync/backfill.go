@@ -157,11 +157,8 @@ func (s *Syncer) getUnretainedHeight() protocol.Height {
 // connected may hold the last copy of each block that it retains, unless the last poll had sourceCount validators.
 func (s *Syncer) listUnfetchedBlocks(missing gaps.Set, sourceCount int) gaps.Set {
 	poll := s.lastPoll.Load()
-	lost := s.listLostBlocks(poll.gapReport)
-	if poll.peerCount < sourceCount {
-		lost = lost.LimitHeights(poll.offlinePruneLimit)
-	}
-	uncertifiable := poll.Certificates.LimitHeights(lost.GetHighest().Last).RemoveSet(s.listUnreadableBlocks())
+	lost := poll.excludeOfflineHistory(s.listLostBlocks(poll.gapReport), sourceCount)
+	uncertifiable := poll.Certificates.LimitHeights(lost.GetHighest().Last).AddSet(s.listLostCertificates(sourceCount)).RemoveSet(s.listUnreadableBlocks())
 	return missing.RemoveSet(lost).RemoveSet(uncertifiable).RemoveRange(gaps.Range{First: 1, Last: s.getPruneLimit()})
 }
 

@@ -103,6 +103,8 @@ type Syncer struct {
 	installedHeight atomic.Uint64
 	// lastPoll is the last result of pollPeerPruneLimit, until a peer serves missing history.
 	lastPoll watch.Value[gapPoll]
+	// certificatePoll is the last poll of trackLostCertificates. It decides nothing about payloads and blocks.
+	certificatePoll watch.Value[gapPoll]
 	// hasSnapshotFailed is set once the validators have refused a snapshot, or have not delivered it in time.
 	hasSnapshotFailed atomic.Bool
 	// needsAllBuilders is set from a failure of the validators of selectBuilders until the next installation.
@@ -150,6 +152,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.server.run(ctx) })
 	group.Go(func() error { return s.trackPeerRetentions(ctx) })
+	group.Go(func() error { return s.trackLostCertificates(ctx) })
 	group.Go(func() error { return s.moveOldHistory(ctx) })
 	group.Go(func() error { return s.alternateRoutes(ctx) })
 	return group.Wait()
