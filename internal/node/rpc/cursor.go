@@ -51,7 +51,8 @@ func (c *cursor) resolveLastHeight(chain snapshot) (protocol.Height, error) {
 	if height, isHeight := c.lastBlock.Height(); isHeight {
 		return min(protocol.Height(height), chain.latest), nil
 	}
-	return chain.resolveHeight(c.lastBlock)
+	height, err := chain.resolveHeight(c.lastBlock)
+	return height, requireBlock(c.lastBlock, err)
 }
 
 // skipExistingBlocks makes c deliver only the blocks that enter its range after chain. It fails if the first one exists and is unreadable.

@@ -66,12 +66,15 @@ func (s *Server) convertError(err error) *rpcError {
 	converted, isConverted := errors.AsType[*rpcError](err)
 	_, isRefusal := errors.AsType[refusal](err)
 	_, isFailedCall := errors.AsType[*execution.CallError](err)
+	expired, isExpired := errors.AsType[expiredStateError](err)
 	switch {
 	case errors.Is(err, errkind.ErrCorrupt):
 		s.reportFailure(err)
 		return newError(pinapi.CodeInternal, "node is stopping: it read corrupt local data")
 	case s.lifetime.Err() != nil && (!isConverted || converted.code != pinapi.CodeReceiptTimeout):
 		return newError(pinapi.CodeSyncing, "node is stopping")
+	case isExpired:
+		return expired.buildReply(s.config.GetSyncStatus())
 	case isConverted:
 		return converted
 	case errors.Is(err, fairshare.ErrQueueTimeout):

@@ -124,11 +124,11 @@ func (s snapshot) getAnchorHeights() (superfinal, anchored protocol.Height, err 
 func (s snapshot) classifyMissingData(height protocol.Height, err error) error {
 	switch {
 	case height < s.latest && errors.Is(err, errkind.ErrUnavailable):
-		return newError(codeRefused, "this node no longer holds the external view at the pin of block %d", height)
+		return expiredStateError{fmt.Errorf("this node no longer holds the external view at the pin of block %d", height), height}
 	case height == s.latest && errors.Is(err, execution.ErrStatePruned):
 		return errkind.Unavailablef("latest block %d: %w", height, err)
 	case errors.Is(err, execution.ErrStatePruned):
-		return fmt.Errorf("%w; see state.history in the node's configuration", err)
+		return expiredStateError{fmt.Errorf("%w; see state.history in the node's configuration", err), height}
 	default:
 		return err
 	}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -36,6 +38,22 @@ func TestSubscriptionThatStartsAtAPrunedBlockIsRefused(t *testing.T) {
 	node := startPrunedNode(t, gaps.Set{{First: 1, Last: 1}})
 	_, err := node.dial("ws").Client.Client().EthSubscribe(t.Context(), make(chan uint64), "superfinal")
 	requireCode(t, pinapi.CodeHistoryPruned, "pruned", err)
+}
+
+func TestUnknownLastBlockRefusesAFilterAndASubscription(t *testing.T) {
+	connection, arguments := startNode(t).dial("ws").Client.Client(), map[string]any{"toBlock": common.Hash{1}}
+	requireCode(t, codeRefused, "header not found", connection.CallContext(t.Context(), new(any), "eth_newFilter", arguments))
+	requireCode(t, codeRefused, "header not found", getError(connection.EthSubscribe(t.Context(), make(chan any), "logs", arguments)))
+}
+
+func TestExpiredStateIsPrunedHistoryOnlyBelowTheRetainedBlocks(t *testing.T) {
+	node := startPrunedNode(t, gaps.Set{{First: 1, Last: 1}})
+	for range 2 * execution.RecentStateCount {
+		node.executeBlock()
+	}
+	node.commitBlock()
+	requireCode(t, pinapi.CodeHistoryPruned, "start at height 2", getError(node.client.BalanceAt(t.Context(), common.Address{}, common.Big1)))
+	requireCode(t, codeRefused, "historical state", getError(node.client.BalanceAt(t.Context(), common.Address{}, common.Big2)))
 }
 
 func TestSubscriptionThatReachesAPrunedBlockEndsVisibly(t *testing.T) {
