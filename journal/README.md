@@ -58,6 +58,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A leader with two signed proposals kept its term](bug-equivocating-leader-keeps-term.md)
 - [`eth_estimateGas` was too low for a delegated sender](bug-estimate-for-delegated-sender.md)
 - [An honest validator on a replaced disk was reported as an equivocator](bug-false-equivocation.md)
+- [`eth_newFilter` returned null for an unknown hash in `toBlock`](bug-filter-with-unknown-last-block.md)
 - [A send got a final error although its transaction executed](bug-final-error-for-executed-send.md)
 - [A flood of calls starved the reads of new connections](bug-first-read-starves.md)
 - [Old timestamps or a fast clock stopped a follower](bug-follower-block-age.md)
@@ -119,8 +120,10 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
 - [With a lost orphaned branch, one restart prevented the replacement of a dead validator](bug-lost-branch-blocks-replacement.md)
+- [Lost certificates of an earlier epoch blocked every removal of a key](bug-lost-certificates-block-changes.md)
 - [History that no validator had blocked every network change](bug-lost-history-blocks-changes.md)
 - [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
+- [A node that lost only its data directory never caught up beside pruning peers](bug-lost-payload-log-stalls-replay.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
 - [Sustained lies missed the bounds on latency](bug-lying-leaders-miss-bounds.md)
 - [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)
@@ -191,6 +194,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The documented restore of a sole validator did not resume it](bug-sole-validator-partial-restore.md)
 - [Restarted peers granted a lease to a stale validator](bug-stale-lease-after-peer-restart.md)
 - [One stalled block made a node refuse transactions](bug-stalled-block-causes-refusals.md)
+- [A state read at a pruned height had the wrong error code](bug-state-read-at-pruned-height.md)
 - [A subscription on a pruning node stayed open and silent](bug-subscription-stops-on-pruned-block.md)
 - [Successive clock errors moved the chain's time ahead](bug-successive-clock-errors.md)
 - [A payment reached the maximum fee while its parent awaited a signer](bug-successor-fee-climbs.md)
