@@ -26,7 +26,7 @@ const indexStallTimeout = 20 * time.Second
 // waits neither for the blocks that it saw before it stopped, nor for those that follow its start.
 type startup struct {
 	// hasCaughtUp is set at the first success of CheckEpochs, so that a slow scan never interrupts a working node.
-	// A success during a stalled download does not count, because its blocks may hold an end.
+	// A success before the first announcement or during a stalled download does not count, because missing blocks may hold an end.
 	hasCaughtUp atomic.Bool
 	// answered is the highest deep block at which the node has answered, or zero. Before
 	// hasCaughtUp, checkMissedBlocks advances it over blocks without an end that the node lacks.
@@ -77,11 +77,11 @@ func (s *Scanner) selectTarget(status observer.Status) (_ *headertree.Node, isSt
 	defer s.mutex.Unlock()
 	if status.Tip.Height == 0 && time.Since(s.startTime) < firstTipTimeout || s.isIndexingChain(status) {
 		s.target = nil
-	} else if tip := s.config.Observer.Headers().Get(status.Tip.Hash); s.target == nil || !tip.Contains(s.target) {
+	} else if tip := s.config.Observer.Headers().Get(status.Tip.Hash); s.target == nil || s.target.Height() == 0 || !tip.Contains(s.target) {
 		s.target = s.findDeepBlock(tip)
 	}
 	s.maxAnnouncedHeight = max(s.maxAnnouncedHeight, status.AnnouncedHeight)
-	return s.target, s.maxAnnouncedHeight > max(status.Tip.Height, s.config.GetPinHeight())+maxUnindexedBlocks
+	return s.target, status.Tip.Height == 0 || s.maxAnnouncedHeight > max(status.Tip.Height, s.config.GetPinHeight())+maxUnindexedBlocks
 }
 
 // findDeepBlock returns the highest block in which an end anchor is deep under tip, or else the genesis block.

@@ -99,3 +99,15 @@ func TestInterruptedDownloadDoesNotEndTheWaitOfAStartingNode(t *testing.T) {
 		assert.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable, "after the download has resumed")
 	})
 }
+
+func TestNodeWaitsForTheMissedBlocksOfAPeerThatConnectsLate(t *testing.T) {
+	h := newHarness(t)
+	h.indexedTip, h.hasNoPeer = h.chain.Tip.Ref, true
+	h.scanner.startTime = h.scanner.startTime.Add(-firstTipTimeout)
+	require.NoError(t, h.scanner.CheckEpochs())
+	h.chain.MineEmptyBlocks(20)
+	h.indexedTip, h.hasNoPeer = h.chain.Tip.Ref, false
+	require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
+	require.NoError(t, h.scanner.ScanChain(t.Context(), h.chain.GetTipNode()))
+	require.NoError(t, h.scanner.CheckEpochs())
+}
