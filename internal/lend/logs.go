@@ -111,13 +111,18 @@ func (c *Client) RecordPayoutViews(ctx context.Context, startIndex uint64) ([]co
 func (c *Client) RecordPayouts(ctx context.Context, startIndex uint64) (orders []PayoutOrder, _ *types.Receipt, _ error) {
 	views, receipt, err := c.RecordPayoutViews(ctx, startIndex)
 	for _, view := range views {
-		orders = append(orders, PayoutOrder{
-			OutputID: view.Deposit.OutputId, Account: view.Deposit.Account, LocalHeight: view.LocalHeight,
-			PayeeScript: view.PayeeScript, PayeeValue: view.PayeeValue, SurplusValue: view.SurplusValue,
-			MigrationFee: view.Deposit.Value - view.PayeeValue - view.SurplusValue,
-		})
+		orders = append(orders, NewPayoutOrder(view))
 	}
 	return orders, receipt, err
+}
+
+// NewPayoutOrder returns the order that view describes.
+func NewPayoutOrder(view contracts.PayoutView) PayoutOrder {
+	return PayoutOrder{
+		OutputID: view.Deposit.OutputId, Account: view.Deposit.Account, LocalHeight: view.LocalHeight,
+		PayeeScript: view.PayeeScript, PayeeValue: view.PayeeValue, SurplusValue: view.SurplusValue,
+		MigrationFee: view.Deposit.Value - view.PayeeValue - view.SurplusValue,
+	}
 }
 
 // decodePayoutEvent returns nil unless log is the PayoutCreated event of the payout at index.

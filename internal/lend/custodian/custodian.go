@@ -255,15 +255,13 @@ type session struct {
 	// failedSigningTimes holds the duration of the failed requests to the signer of each key version.
 	failedSigningTimes map[uint8]time.Duration
 	verifiedStatuses   map[external.OutputID]verifiedStatus
-	// awaitsRegistration holds the outputs that this round must not claim, because their payout has queued versions.
-	awaitsRegistration map[wire.OutPoint]bool
 }
 
 // runRound runs every task once, with the next node. It returns an error only for a local failure.
 func (c *custodian) runRound(ctx context.Context) error {
 	url := c.RPCURLs[c.roundCount%len(c.RPCURLs)]
 	c.roundCount++
-	c.runTasks(ctx, session{nodeProgress: c.progressByURL[url], url: url, awaitsRegistration: make(map[wire.OutPoint]bool)})
+	c.runTasks(ctx, session{nodeProgress: c.progressByURL[url], url: url})
 	c.publishStatus()
 	if !c.hasUnsavedFees {
 		return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/external"
 )
@@ -37,6 +38,8 @@ type deposit struct {
 	Outpoint wire.OutPoint
 	Owner    owner
 	Height   external.Height
+	// Payment is the deposit's transaction while that may be an unregistered payment, and otherwise nil.
+	Payment *contracts.PaymentVersion
 
 	// refusingNodes holds the RPC URLs that reported a permanent refusal of the claim.
 	refusingNodes []string
@@ -85,7 +88,7 @@ func (c *custodian) recordDeposits(height external.Height, transaction *btcutil.
 	for vout, output := range transaction.MsgTx().TxOut {
 		owner, isRegistered := c.registry.ownerByScript[string(output.PkScript)]
 		if outpoint := (wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}); isRegistered && c.depositByOutpoint[outpoint] == nil {
-			d := &deposit{Outpoint: outpoint, Owner: owner, Height: height}
+			d := &deposit{Outpoint: outpoint, Owner: owner, Height: height, Payment: parsePayment(transaction.MsgTx())}
 			c.state.Deposits, c.depositByOutpoint[outpoint] = append(c.state.Deposits, d), d
 		}
 	}
@@ -103,7 +106,6 @@ func (c *custodian) listDueDeposits(s session) []*deposit {
 	for _, d := range c.state.Deposits {
 		switch claimHeight := d.Height + lend.MinConfirmations - 1; {
 		case claimHeight+external.Height(c.Network.External.PinLag) > c.state.Cursor.Height || slices.Contains(d.refusingNodes, s.url):
-		case s.awaitsRegistration[d.Outpoint]:
 		case d.Height+rescanBlocks > c.state.Cursor.Height:
 			recent = append(recent, d)
 		default:
@@ -149,6 +151,14 @@ func (s session) isBlockPinned(ctx context.Context, height external.Height) bool
 // claimDeposit reports whether d needs no further attempt. A refusal is unverified, so it takes
 // that of every node.
 func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (isDone bool, err error) {
+	if d.Payment != nil {
+		if s.pin.Height < uint32(d.Height+lend.MinConfirmations-1) {
+			return false, nil // An older contract would cost transactions at each attempt.
+		}
+		if err := c.registerBeforeClaim(ctx, s, d); err != nil {
+			return false, fmt.Errorf("register its payment: %w", err)
+		}
+	}
 	receipt, err := s.lend.ClaimDeposit(ctx, d.Owner.Account, d.Owner.KeyVersion, d.Outpoint)
 	switch {
 	case err == nil:

@@ -2,6 +2,7 @@ package custodian
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,11 +33,12 @@ func (s *state) recordMinedPayment(id external.OutputID, payment *wire.MsgTx) {
 
 // registerQueuedVersions sends at most one transaction. The newest payouts come first, because a reorg reaches them first.
 func (c *custodian) registerQueuedVersions(ctx context.Context, s session) error {
-	if version, err := s.lend.GetVersion(ctx); err != nil || version < lend.PaymentRegistrationVersion {
-		return err
+	contractVersion, err := s.lend.GetVersion(ctx)
+	canRegister := contractVersion >= lend.PaymentRegistrationVersion
+	if err == nil && canRegister {
+		err = c.queuePolicyVersions(ctx, s)
 	}
-	defer c.markUnregisteredOutputs(s)
-	if err := c.queuePolicyVersions(ctx, s); err != nil {
+	if err != nil {
 		return err
 	}
 	var versions []contracts.PaymentVersion
@@ -50,7 +52,7 @@ func (c *custodian) registerQueuedVersions(ctx context.Context, s session) error
 		}
 		c.fetchMinedPayment(ctx, s, p)
 		for _, version := range slices.Backward(c.state.UnregisteredVersions[p.OutputID]) {
-			if len(versions) < lend.PayoutPageLength {
+			if canRegister && len(versions) < lend.PayoutPageLength {
 				versions = append(versions, version)
 			}
 		}
@@ -71,14 +73,48 @@ func (c *custodian) registerQueuedVersions(ctx context.Context, s session) error
 	return nil
 }
 
-func (c *custodian) markUnregisteredOutputs(s session) {
-	for _, p := range c.state.Payouts {
-		if p.isCreditable() && len(c.state.UnregisteredVersions[p.OutputID]) > 0 {
-			for _, outpoint := range c.state.CreditableOutputs[p.OutputID] {
-				s.awaitsRegistration[outpoint] = true
-			}
+// parsePayment returns nil unless transaction has the form of a payment. That depends on no node's list of payouts.
+func parsePayment(transaction *wire.MsgTx) *contracts.PaymentVersion {
+	if len(transaction.TxIn) != 1 || len(transaction.TxOut) == 0 || len(transaction.TxOut) > 2 ||
+		lend.BuildPayment(transaction.TxIn[0].PreviousOutPoint, transaction.TxOut...).TxHash() != transaction.TxHash() {
+		return nil
+	}
+	return new(lend.GetPaymentVersion(transaction))
+}
+
+// registerBeforeClaim registers d.Payment, and the version that has its credit. It reads only verified receipts. It
+// clears d.Payment unless the contract precedes lend.PaymentRegistrationVersion.
+func (c *custodian) registerBeforeClaim(ctx context.Context, s session, d *deposit) error {
+	id := d.Payment.OutputId
+	view, err := s.lend.NewVerifiedReader().GetPayout(ctx, id)
+	p := payout{PayoutOrder: lend.NewPayoutOrder(view)}
+	if lend.IsVerifiedRevert(err, "UnknownPayout") || (err == nil && !p.isCreditable()) {
+		d.Payment = nil
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if isRegistered, err := s.lend.RegisterPayments(ctx, *d.Payment); !isRegistered {
+		return err
+	}
+	versions := slices.Clone(c.state.UnregisteredVersions[id])
+	// Without the key of the payout, the custodian that has it finds the credited version.
+	if terms, err := c.completeTerms(p.PayoutOrder, view); err == nil {
+		if outputs, err := c.findCreditedPayment(ctx, s, terms); err != nil {
+			return fmt.Errorf("search for a credited payment: %w", err)
+		} else if outputs != nil {
+			versions = append(versions, lend.GetPaymentVersion(lend.BuildPayment(terms.outpoint, outputs...)))
 		}
 	}
+	slices.Reverse(versions)
+	for page := range slices.Chunk(versions, lend.PayoutPageLength) {
+		if _, err := s.lend.RegisterPayments(ctx, page...); err != nil {
+			return err
+		}
+	}
+	delete(c.state.UnregisteredVersions, id)
+	d.Payment = nil
+	return nil
 }
 
 // queuePolicyVersions queues the payment with each fee of the policy, once for each payout that may precede the upgrade.
@@ -132,6 +168,11 @@ func (c *custodian) fetchMinedPayment(ctx context.Context, s session, p *payout)
 	for _, transaction := range block.MsgBlock().Transactions {
 		if len(transaction.TxIn) == 1 && external.NewOutputID(transaction.TxIn[0].PreviousOutPoint) == p.OutputID {
 			c.state.recordMinedPayment(p.OutputID, transaction)
+			for _, outpoint := range appendCreditableOutputs(nil, transaction) {
+				if d := c.depositByOutpoint[outpoint]; d != nil {
+					d.Payment = parsePayment(transaction)
+				}
+			}
 		}
 	}
 }

@@ -1,11 +1,17 @@
 package custodian
 
 import (
+	"bytes"
+	"context"
+	"math/big"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node/external"
@@ -82,6 +88,61 @@ func TestVersionsThatWereSignedBeforeTheUpgradeAreCreditedOnce(t *testing.T) {
 	}
 }
 
+// olderVersionNode reports contract version 2.
+type olderVersionNode struct{ Node }
+
+func (n olderVersionNode) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	if bytes.Equal(message.Data, contracts.NewDolmenLend().PackGetVersion()) {
+		return common.BigToHash(common.Big2).Bytes(), nil
+	}
+	return n.Node.CallContract(ctx, message, height)
+}
+
+func TestCustodianRegistersAnOrphanedCreditBeforeItClaimsAnotherVersion(t *testing.T) {
+	t.Parallel()
+	for name, restartCustodian := range map[string]func(*fixture){
+		"older state file": (*fixture).useOlderStateFile,
+		"false version":    func(f *fixture) { f.nodeByURL["honest"] = olderVersionNode{f.Node} },
+		"pruned receipt":   func(f *fixture) { f.PruneHistory(); f.replaceDisk(); f.trustHead() },
+		"hidden payouts":   func(f *fixture) { f.replaceDisk(); f.useNodes(lyingNode{hidesPayouts: true}, "liar") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newUpgradeFixture(t, 999, 777)
+			f.exchangeVersions()
+			restartCustodian(f.fixture)
+			f.runRounds()
+			f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
+		})
+	}
+}
+
+func TestReturnedSuccessorThatAnOlderStateFileLacksIsClaimed(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.creditDeposit()
+	f.liquidateDeposit(outpoint)
+	fork, scanned, missed := f.Pin, f.runRounds()[0], f.RegisterPayment(f.operator, external.NewOutputID(outpoint), 777)
+	f.MineBlocks(lend.MinConfirmations, scanned)
+	f.runRounds()
+	f.addKey()
+	f.restartWithState()
+	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), external.NewOutputID(externaltest.GetOutpoint(scanned, 1)), firstFee))
+	f.AnchorHead()
+	migration := f.runRounds()[0]
+	f.MineBlocks(lend.MinConfirmations, migration)
+	f.runRounds()
+	f.useOlderStateFile()
+	f.runRounds()
+
+	scannedTip := f.Pin
+	f.reorganizeChain(fork)
+	f.MineBlocks(lend.MinConfirmations, missed)
+	f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, externaltest.GetOutpoint(missed, 1)))
+	f.requireState(lend.DepositEvicted, externaltest.GetOutpoint(migration, 0))
+	f.reorganizeChain(scannedTip)
+	require.Empty(t, append(f.runRounds(), f.runRounds()...))
+	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(migration, 0))
+}
+
 func TestClaimWaitsForABacklogOfRegistrations(t *testing.T) {
 	f := newUpgradeFixture(t, firstFee, 777)
 	f.runRounds()
@@ -107,5 +168,14 @@ func TestUnknownVersionThatIsClaimedBeforeTheCustodianSeesItIsCreditedOnce(t *te
 	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(f.unmined, 1))
 	knownbug.ExpectFailure(t, "DepositCredited events", func(t testing.TB) {
 		require.Equal(t, f.creditCount, f.countCredits(), "DepositCredited events")
+	})
+}
+
+func TestDepositWithTheFormOfAPaymentIsClaimed(t *testing.T) {
+	runOnEachVersion(t, func(_ *testing.T, f *fixture) {
+		transaction := lend.BuildPayment(f.External.NewPayment(f.Pin).TxIn[0].PreviousOutPoint, wire.NewTxOut(coin, f.scheme.BuildOutputScript(f.borrower.Address())))
+		f.MineBlocks(lend.MinConfirmations, transaction)
+		f.runRounds()
+		f.requireState(lend.DepositCredited, externaltest.GetOutpoint(transaction, 0))
 	})
 }

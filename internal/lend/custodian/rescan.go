@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/external"
 )
 
@@ -39,7 +40,18 @@ func (c *custodian) rescanReturnedPayment(ctx context.Context, s session, id ext
 	if !isPaid {
 		return nil
 	}
-	for _, outpoint := range c.state.CreditableOutputs[id] {
+	outpoints, isKnown := c.state.CreditableOutputs[id]
+	if !isKnown {
+		// The state file of an older program lacks the successor of a migration.
+		view, err := s.lend.GetPayout(ctx, id)
+		if err != nil {
+			return err
+		}
+		if lend.DepositState(view.Deposit.State) == lend.DepositMigrated {
+			outpoints = append(outpoints, lend.GetSuccessor(view))
+		}
+	}
+	for _, outpoint := range outpoints {
 		hasReturned, err := s.lend.HasReturnedWithoutCredit(ctx, outpoint)
 		if hasReturned {
 			hasReturned, err = s.lend.NewVerifiedReader().HasReturnedWithoutCredit(ctx, outpoint)
