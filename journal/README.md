@@ -40,8 +40,10 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A leader's costly payloads caused refusals](bug-costly-leader-causes-refusals.md)
 - [A costly leader stopped receipts for 10 to 17 s on slow machines](bug-costly-leader-stops-receipts.md)
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
+- [After an upgrade the custodian itself credited a payment twice](bug-custodian-claims-unregistered-version.md)
 - [After three deep reorgs the custodian sent a version that orphans a credit](bug-custodian-ignores-credited-descendant.md)
 - [One lying node filled the custodian's log](bug-custodian-log-flood.md)
+- [The custodian never claimed a returned successor from before its upgrade](bug-custodian-misses-returned-successor.md)
 - [After a split the custodian never claimed a returned version of a payment](bug-custodian-misses-returned-version.md)
 - [The custodian sent the replaced version of a payment again](bug-custodian-resends-replaced-version.md)
 - [On pruning nodes, a long split or anchor outage stopped all payouts](bug-custodian-stops-after-long-split.md)
