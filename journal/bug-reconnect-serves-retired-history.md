@@ -7,7 +7,7 @@
 **Cause.** The announced height counts only connected peers. It fell at the disconnection, and the first success of the check was permanent.
 
 **Fix.** An announcement counts for 20 s after it was last seen. A success before the first announcement, or far below the highest one, is provisional, so the node refuses again when the download starts or resumes.
-The tester showed the first case with a peer that became reachable after 6 s.
+The tester showed the first case with a peer that became reachable after 6 s. That script still reports the 1 s before the connection, because a node without an external peer cannot see the end anchor.
 
 **Cost.** A start waits 20 s longer if the peer with the longest chain leaves. A node that started during a stalled download refuses reads while it completes that.
 

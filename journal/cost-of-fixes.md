@@ -29,3 +29,18 @@ The same method. The VM waited 0.4 to 1.8 s for its host's CPUs, and 4.5 s in th
 | | `1c5a0d1` | 189, 192, 173 | 300, 309, 265 | 2.92, 2.92, 2.65 |
 
 At 12,000 tx/s the median p99 rose by 15%, and the CPU time by 10%, although the ranges overlap. The other loads show no cost.
+
+## At 07f6ef0
+
+The same method. The VM waited 0.4 to 2.9 s for its host's CPUs, and 8.6 s in the first run of `07f6ef0`.
+
+| Load | Commit | p50, ms | p99, ms | Cores for each validator |
+|---|---|---|---|---|
+| 3,000 tx/s with queries | `171c36d` | 111, 103, 97 | 178, 159, 150 | 1.67, 1.42, 1.26 |
+| | `07f6ef0` | 104, 101, 104 | 161, 157, 161 | 1.51, 1.37, 1.50 |
+| 7,000 tx/s with queries | `171c36d` | 181, 163, 153 | 361, 269, 246 | 3.00, 2.71, 2.47 |
+| | `07f6ef0` | 173, 161, 170 | 290, 264, 293 | 2.83, 2.60, 2.91 |
+| 12,000 tx/s with few queries | `171c36d` | 177, 179, 170 | 289, 271, 261 | 2.83, 2.74, 2.39 |
+| | `07f6ef0` | 201, 178, 189 | 312, 275, 311 | 2.90, 2.72, 2.85 |
+
+At 12,000 tx/s the median p99 is again 15% higher. A whole run, with its setup and its check, takes 102 s instead of 95 s; we did not find out which part grew.
