@@ -170,8 +170,10 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A restart disconnected the admitted joiners](bug-restart-forgets-joiners.md)
 - [A node that restarted in a long split refused all requests](bug-restart-in-long-split.md)
 - [A network whose validators were all restored by the runbook did not resume](bug-restore-of-all-validators-halts.md)
+- [A deep reorg sometimes requested the first external blocks](bug-restored-fork-requests-first-blocks.md)
 - [A node kept calling blocks lost after a peer had restored them](bug-restored-history-stays-lost.md)
 - [A restored genesis validator ran epoch 0 again](bug-restored-quorum-second-history.md)
+- [Valid transactions of restricted senders were no longer forwarded](bug-restricted-entries-not-forwarded.md)
 - [Resubmitting one executed transaction took all cores of a node](bug-resubmission-flood.md)
 - [A resumed devnet could not reach a validator whose key had been replaced](bug-resumed-devnet-loses-replaced-validator.md)
 - [`retire-custodian-key` counted an evicted surplus as uncredited](bug-retire-refuses-evicted-surplus.md)
@@ -217,7 +219,6 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Pinned bodies that no source has blocked every network change](bug-unobtainable-bodies-block-changes.md)
 - [Unpaid EIP-7702 authorizations delayed forwarded transactions](bug-unpaid-authorizations.md)
 - [Unpaid transactions were ordered in every block](bug-unpaid-transactions-fill-disks.md)
-- [Valid transactions of restricted senders were no longer forwarded](bug-restricted-entries-not-forwarded.md)
 - [Two validators that stopped pruning backfilled for ever](bug-unpruned-backfills-forever.md)
 - [Unread `/metrics` replies refused all other scrapes](bug-unread-metrics-block-scrapes.md)
 - [Announced blocks that no peer served kept a restarted node from answering](bug-unserved-blocks-block-restart.md)

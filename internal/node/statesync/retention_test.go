@@ -33,21 +33,26 @@ func TestUnprunedNodeReplaysThePayloadsThatItsPeersHavePruned(t *testing.T) {
 
 func TestSkipNeedsPeersThatRetainAsMuchAsThisNode(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t, 1)
-	h.extendSource(20)
-	h.cluster.Start()
+	var h *harness
+	hasPayloads := false
+	// Each call has its own nodes, because a server may still answer a request of the previous one.
 	maySkip := func(own uint64, peers ...uint64) bool {
+		h = newHarness(t, 1)
+		h.extendSource(20)
 		h.joiner.config.RetainedBlocks = own
 		for index, server := range h.servers {
 			server.config.RetainedBlocks = peers[index]
 		}
-		h.joiner.guard.refusedSince = time.Time{}
+		if hasPayloads {
+			h.copyPayloads(5)
+		}
+		h.cluster.Start()
 		return h.joiner.maySkipBlocks(t.Context())
 	}
 	require.False(t, maySkip(0, 512, 512, 512), "the peers will prune the blocks, and still serve them")
 	require.True(t, maySkip(0, 10, 10, 10), "no node has the next payload")
 
-	h.copyPayloads(5)
+	hasPayloads = true
 	require.False(t, maySkip(0, 10, 10, 10))
 	require.False(t, maySkip(11, 10, 10, 10))
 	h.joiner.guard.advancedAt = time.Now().Add(-maxReplayStall - time.Second)

@@ -136,7 +136,8 @@ func (s *scheduler) listNextBlocks(b *branch, tip *headertree.Node) (nodes []*he
 		}
 	}
 	if base.Height() == 0 {
-		base = cmp.Or(s.index.FindRestorableFork(tip), base)
+		// The indexer may have restored the fork since base was read. It is then connected, and no longer restorable.
+		base = cmp.Or(s.index.FindRestorableFork(tip), s.index.FindConnectedAncestor(tip))
 	}
 	nodes = headertree.ListPath(base, tip.Ancestor(min(tip.Height(), base.Height()+downloadWindow)))
 	if s.isExecutionCaughtUp || b.kind == certified || (b.kind == announced && s.outweighsTipChain(tip)) {

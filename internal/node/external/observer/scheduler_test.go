@@ -355,3 +355,34 @@ func TestBranchQueuedBehindAnotherOnASlowLinkRequestsNoBodyTwice(t *testing.T) {
 	}
 	require.Equal(t, map[sourceID]int{0: 100}, countBySource(requests))
 }
+
+// restoringIndex connects fork between the scheduler's two reads of the index.
+type restoringIndex struct {
+	*simulation
+	fork *headertree.Node
+}
+
+func (x restoringIndex) FindRestorableFork(*headertree.Node) *headertree.Node {
+	x.connected[x.fork.Hash()] = true
+	return nil
+}
+
+func TestForkThatIsRestoredDuringAPlanNeedsNoEarlierBody(t *testing.T) {
+	s := newSimulation(t, external.Regtest, 1)
+	s.recordAnnouncement(0, s.mineHeaders(s.tip, 4))
+	s.runUntilIdle(serveAll)
+	first, fork := s.tip.Ancestor(1), s.tip.Ancestor(2)
+	for _, node := range []*headertree.Node{first, fork} {
+		delete(s.stored, node.Hash())
+		delete(s.connected, node.Hash())
+	}
+	tip := s.mineHeaders(fork, 5)
+	for _, node := range headertree.ListPath(fork, tip) {
+		s.stored[node.Hash()] = true
+	}
+	s.recordAnnouncement(0, tip)
+	s.index = restoringIndex{s, fork}
+	require.Empty(t, s.advanceClock(0))
+	s.runUntilIdle(serveAll)
+	require.Equal(t, tip, s.tip)
+}
