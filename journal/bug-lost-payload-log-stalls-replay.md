@@ -6,7 +6,8 @@ Found by an independent model tester (history).
 
 **Cause.** Consensus asked for the payload after the end of the log, which the peers had pruned. The skip to a certified payload started at the same height, so it was not attempted.
 
-**Fix.** If the peers have pruned the end of the log, the skip starts at the executed block. Backfill restores the lower payloads from peers and cold files.
+**Fix.** The skip starts at the executed block if that is above the end of the log. Backfill restores the lower payloads from peers and cold files.
+A first version did so only if all peers reported the end of the log as pruned, which a second node with the same loss does not.
 
 **Cost.** The node first waits 8 s for consensus.
 

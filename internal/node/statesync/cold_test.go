@@ -145,6 +145,26 @@ func TestColdPayloadsThatAllPeersHavePrunedAreReplayedBeforeASnapshot(t *testing
 	require.NoError(t, err)
 }
 
+func TestColdPayloadsThatPeersClaimButDoNotServeAreReplayed(t *testing.T) {
+	t.Parallel()
+	for name, restoredCount := range map[string]protocol.Height{"empty log": 0, "restored log": 100} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHarness(t, 1)
+			h.leaveColdPayloads(coldstore.FileBlocks)
+			log := h.joiner.config.Payloads
+			for height := range restoredCount {
+				require.NoError(t, log.Append(log.FindColdContinuation(h.source.Network.GenesisPayload().Hash, gaps.Range{First: 1, Last: height + 1})))
+			}
+			h.joiner.config.Checkpoints = prunedTracker{h.joiner.config.Checkpoints, coldstore.FileBlocks}
+			h.joiner.config.Route, h.joiner.selector.route = RouteReplay, RouteReplay
+			h.startSyncers(h.joiner)
+			require.Eventually(t, func() bool { return h.joiner.getExecutedHeight() >= coldstore.FileBlocks }, waitTimeout, 20*time.Millisecond)
+			require.Empty(t, h.joiner.listUnreadableBlocks().LimitHeights(coldstore.FileBlocks))
+		})
+	}
+}
+
 func TestBlockOfAnotherHistoryBelowASnapshotStopsTheNode(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)

@@ -68,9 +68,6 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 	if time.Since(guard.refusedSince) > builderTimeout {
 		s.hasSnapshotFailed.Store(true)
 	}
-	if time.Since(guard.advancedAt) > maxReplayStall/2 {
-		s.adoptColdPayloads() // A peer claims the payloads, but does not serve them.
-	}
 	return time.Since(guard.advancedAt) > maxReplayStall
 }
 

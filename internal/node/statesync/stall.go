@@ -18,6 +18,8 @@ import (
 const (
 	// deliveryTimeout is the time for which consensus may deliver no payload while the network is ahead.
 	deliveryTimeout = 8 * time.Second
+	// coldAdoptionTimeout is the time for which execution waits for a payload that a peer claims to retain, before it uses the cold files.
+	coldAdoptionTimeout = 2 * deliveryTimeout
 	// A skip covers from maxSkippedBlocks/2 to maxSkippedBlocks, so that execution waits for few
 	// payloads, and consensus resumes soon after the heights that it cannot fetch.
 	maxSkippedBlocks = 2048
@@ -34,6 +36,7 @@ func (s *Syncer) resolveStalls(ctx context.Context) error {
 		lastHeight protocol.Height
 		deadline   = time.Now().Add(deliveryTimeout)
 		prunedLog  = rate.Sometimes{Interval: prunedLogInterval}
+		wait       payloadWait
 	)
 	for concurrency.Sleep(ctx, pollInterval) {
 		heights := s.config.Readiness.GetHeights()
@@ -43,15 +46,15 @@ func (s *Syncer) resolveStalls(ctx context.Context) error {
 		if s.isNextPayloadPruned() && !s.adoptColdPayloads() {
 			prunedLog.Do(func() { s.config.Logger.Error("this node cannot catch up", "stage", s.GetStatus().String()) })
 		}
+		if s.measurePayloadWait(&wait) > coldAdoptionTimeout {
+			s.adoptColdPayloads()
+		}
 		if time.Now().Before(deadline) || s.needsSkippedPayload() {
 			continue
 		}
 		// After a loss of the payload log alone, execution is ahead of it, and needs no payload that it has executed.
-		finalizedHeight, pruneLimit := heights.Finalized, s.pollPeerPruneLimit(ctx)
-		if pruneLimit > finalizedHeight {
-			finalizedHeight = min(heights.Executed, heights.Network-1)
-		}
-		if pruneLimit > finalizedHeight {
+		finalizedHeight := max(heights.Finalized, min(heights.Executed, heights.Network-1))
+		if s.pollPeerPruneLimit(ctx) > finalizedHeight {
 			continue
 		}
 		skippedHeight, err := s.skipToCertifiedPayload(ctx, finalizedHeight, heights.Network)
@@ -65,6 +68,23 @@ func (s *Syncer) resolveStalls(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// payloadWait is the state of measurePayloadWait.
+type payloadWait struct {
+	nextHeight   protocol.Height
+	missingCount uint64
+	startTime    time.Time
+}
+
+// measurePayloadWait updates wait, and returns the time for which execution has lacked a finalized payload while backfill made no progress.
+func (s *Syncer) measurePayloadWait(wait *payloadWait) time.Duration {
+	nextHeight, missingCount := s.getExecutedHeight()+1, s.config.Payloads.ListGaps().CountHeights()
+	isWaiting := nextHeight <= s.config.Readiness.GetHeights().Network && !s.isPayloadStored(nextHeight)
+	if !isWaiting || nextHeight != wait.nextHeight || missingCount != wait.missingCount {
+		*wait = payloadWait{nextHeight, missingCount, time.Now()}
+	}
+	return time.Since(wait.startTime)
 }
 
 // skipToCertifiedPayload leaves a gap in the payload log, which backfill fills along the hash chain.

@@ -1,12 +1,15 @@
 package statesync
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -43,6 +46,19 @@ func TestReplayReportsThatAllPeersHavePruned(t *testing.T) {
 	require.Zero(t, h.joiner.config.Payloads.Last().Load().Height)
 }
 
+// prunedTracker is the Checkpoints of a node whose peers cannot certify a range that starts at or below pruneLimit.
+type prunedTracker struct {
+	Checkpoints
+	pruneLimit protocol.Height
+}
+
+func (p prunedTracker) ObtainCertificate(ctx context.Context, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
+	if heights.First <= p.pruneLimit {
+		return protocol.CertifiedCheckpoint{}, errkind.ErrUnavailable
+	}
+	return p.Checkpoints.ObtainCertificate(ctx, heights)
+}
+
 func TestReplayWithALostPayloadLogNeedsNoPayloadThatItHasExecuted(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
@@ -54,6 +70,8 @@ func TestReplayWithALostPayloadLogNeedsNoPayloadThatItHasExecuted(t *testing.T) 
 		require.NoError(t, err)
 	}
 	h.pruneSource(10)
+	h.servers[0].config.RetainedBlocks = 0 // Its prune limit is 0, as after the same loss.
+	h.joiner.config.Checkpoints = prunedTracker{h.joiner.config.Checkpoints, 10}
 	h.joiner.config.Route, h.joiner.selector.route = RouteReplay, RouteReplay
 	h.startSyncers(h.joiner)
 	require.Eventually(t, func() bool { return h.joiner.config.Readiness.CheckCurrent() == nil }, time.Minute, 20*time.Millisecond)
