@@ -57,6 +57,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [One flipped bit deleted all certificates](bug-discarded-certificates.md)
 - [A payment from before the upgrade was credited twice (partly open)](bug-earlier-payment-credited-twice.md)
 - [The checker reported forged receipts shortly before their lie began](bug-early-agreement-violations.md)
+- [Two archive validators with emptied disks ignored their cold files](bug-empty-archives-wait-for-each-other.md)
 - [A leader with two signed proposals kept its term](bug-equivocating-leader-keeps-term.md)
 - [`eth_estimateGas` was too low for a delegated sender](bug-estimate-for-delegated-sender.md)
 - [An honest validator on a replaced disk was reported as an equivocator](bug-false-equivocation.md)
