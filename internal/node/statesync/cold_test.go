@@ -156,9 +156,7 @@ func TestColdPayloadsThatPeersClaimButDoNotServeAreReplayed(t *testing.T) {
 			for height := range restoredCount {
 				require.NoError(t, log.Append(log.FindColdContinuation(h.source.Network.GenesisPayload().Hash, gaps.Range{First: 1, Last: height + 1})))
 			}
-			h.joiner.config.Checkpoints = prunedTracker{h.joiner.config.Checkpoints, coldstore.FileBlocks}
-			h.joiner.config.Route, h.joiner.selector.route = RouteReplay, RouteReplay
-			h.startSyncers(h.joiner)
+			h.startReplayBesideEmptyPeer(coldstore.FileBlocks)
 			require.Eventually(t, func() bool { return h.joiner.getExecutedHeight() >= coldstore.FileBlocks }, waitTimeout, 20*time.Millisecond)
 			require.Empty(t, h.joiner.listUnreadableBlocks().LimitHeights(coldstore.FileBlocks))
 		})

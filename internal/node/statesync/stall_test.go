@@ -59,6 +59,14 @@ func (p prunedTracker) ObtainCertificate(ctx context.Context, heights gaps.Range
 	return p.Checkpoints.ObtainCertificate(ctx, heights)
 }
 
+// startReplayBesideEmptyPeer starts joiner with RouteReplay. One server reports 0 instead of pruneLimit, as after a loss of its payload log.
+func (h *harness) startReplayBesideEmptyPeer(pruneLimit protocol.Height) {
+	h.servers[0].config.RetainedBlocks, h.servers[0].config.Payloads = 0, h.joiner.config.Payloads
+	h.joiner.config.Checkpoints = prunedTracker{h.joiner.config.Checkpoints, pruneLimit}
+	h.joiner.config.Route, h.joiner.selector.route = RouteReplay, RouteReplay
+	h.startSyncers(h.joiner)
+}
+
 func TestReplayWithALostPayloadLogNeedsNoPayloadThatItHasExecuted(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
@@ -70,10 +78,7 @@ func TestReplayWithALostPayloadLogNeedsNoPayloadThatItHasExecuted(t *testing.T) 
 		require.NoError(t, err)
 	}
 	h.pruneSource(10)
-	h.servers[0].config.RetainedBlocks = 0 // Its prune limit is 0, as after the same loss.
-	h.joiner.config.Checkpoints = prunedTracker{h.joiner.config.Checkpoints, 10}
-	h.joiner.config.Route, h.joiner.selector.route = RouteReplay, RouteReplay
-	h.startSyncers(h.joiner)
+	h.startReplayBesideEmptyPeer(10)
 	require.Eventually(t, func() bool { return h.joiner.config.Readiness.CheckCurrent() == nil }, time.Minute, 20*time.Millisecond)
 	require.Empty(t, h.joiner.config.Chain.ListGaps())
 }
