@@ -34,6 +34,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A new database ignored the cold files above a missing one](bug-cold-files-above-a-missing-one.md)
 - [Cold files that were newer than a restored database stopped nodes](bug-cold-files-adopted-at-start.md)
 - [`eth_getLogs` over cold history timed out at 2,000 blocks](bug-cold-log-scan-times-out.md)
+- [Confirmed reads timed out in the confirmation queue](bug-confirmed-reads-starve-in-queue.md)
 - [The dashboard and a follower waited too long for confirmed reads](bug-confirmed-reads-wait-too-long.md)
 - [A conflicting anchor in a deep reorg was not recorded](bug-conflict-in-deep-reorg.md)
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
@@ -132,6 +133,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)
 - [A database without its marker file opened as a new one](bug-missing-database-file.md)
 - [A validator that had moved to another address never became ready](bug-moved-validator-not-dialed.md)
+- [Deeply nested JSON exceeded the CPU share for decoding](bug-nested-json-exceeds-cpu-share.md)
 - [The custodian reported `no gas` only at a balance of 0](bug-no-gas-needs-zero.md)
 - [No superfinality proof was valid once the genesis pin was orphaned](bug-no-proof-after-genesis-pin-reorg.md)
 - [A node under nohup exited silently at SIGHUP](bug-nohup-hangup.md)

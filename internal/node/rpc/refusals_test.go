@@ -2,8 +2,11 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 	"math/big"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +20,10 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/knownbug"
@@ -188,4 +194,62 @@ func TestRefusedAndRepeatedSendsAreThrottled(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, time.Since(startTime), 240*time.Millisecond)
 	}
+}
+
+// requireCharge runs method, which must wait for CPU time after its call of exhaustThrottle, and returns its error.
+// Only the least duration is asserted, which a busy machine cannot violate.
+func (n *testNode) requireCharge(method func(ctx context.Context, exhaustThrottle func()) error) error {
+	const burst = 250 * time.Millisecond
+	throttle, otherClient := fairshare.NewThrottle(1), newTestClient()
+	canceledCtx, cancel := context.WithCancel(n.t.Context())
+	cancel()
+	exhaustThrottle := func() {
+		_ = throttle.ChargeTime(n.t.Context(), otherClient, burst)
+		var isCharged atomic.Bool
+		go func() {
+			_ = throttle.ChargeTime(n.t.Context(), otherClient, burst)
+			isCharged.Store(true)
+		}()
+		// A charge with canceledCtx fails once the goroutine waits for its tokens.
+		for !isCharged.Load() && throttle.ChargeTime(canceledCtx, otherClient, time.Nanosecond) == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	var duration watch.Value[time.Duration]
+	transport := jsonrpc.NewServer(n.server.workers, throttle, n.server.config.Logger)
+	require.NoError(n.t, transport.RegisterAPI("test", scanAPI(func(ctx context.Context) (json.RawMessage, error) {
+		startTime := time.Now()
+		err := method(ctx, exhaustThrottle)
+		duration.Store(time.Since(startTime))
+		return nil, err
+	})))
+	connection := transport.DialInProcess()
+	defer connection.Close()
+	err := connection.Call(nil, "test_scan")
+	require.Greater(n.t, duration.Load(), burst/2, "the method returned error %v", err)
+	return err
+}
+
+func TestRefusedSendIsChargedAfterItsWait(t *testing.T) {
+	node := startNode(t)
+	unfunded := node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1)
+	raw := mustSucceed(unfunded.MarshalBinary())(t)
+	requireCode(t, codeRefused, "insufficient funds", node.requireCharge(func(ctx context.Context, exhaustThrottle func()) error {
+		exhaustOnce := sync.OnceFunc(exhaustThrottle)
+		node.waitForConfirmation.Store(func(context.Context, time.Time) error { exhaustOnce(); return nil })
+		return getError(node.server.submitTransaction(ctx, raw, time.Minute))
+	}))
+}
+
+func TestRepeatedSendIsChargedAfterItsWait(t *testing.T) {
+	node := startNode(t)
+	raw := mustSucceed(node.commitBlock(node.signTransfer(0)).Transactions()[0].MarshalBinary())(t)
+	require.NoError(t, node.requireCharge(func(ctx context.Context, exhaustThrottle func()) error {
+		accepted, err := node.server.submitTransaction(ctx, raw, time.Minute)
+		if err != nil {
+			return err
+		}
+		exhaustThrottle()
+		return getError(node.server.followSubmission(ctx, accepted, func(context.Context, execution.TransactionLocation) (any, error) { return true, nil }))
+	}))
 }

@@ -80,15 +80,22 @@ func (s *Server) confirmLatest(ctx context.Context) error {
 	if s.config.Checkpoints.WaitForConfirmation(canceledCtx, arrivalTime) == nil {
 		return s.config.Checkpoints.CheckCurrent()
 	}
-	return s.confirmationWaiters.RunTask(ctx, jsonrpc.GetClient(ctx), func() error { return s.waitForConfirmation(ctx, arrivalTime) })
+	// The queue is FIFO. The reads ahead are confirmed or time out first, so it needs neither fair shares nor a timeout.
+	startTime := time.Now()
+	if err := s.confirmationWaiters.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.confirmationWaiters.Release(1)
+	return s.waitForConfirmation(ctx, arrivalTime, confirmationTimeout-time.Since(startTime))
 }
 
-func (s *Server) waitForConfirmation(ctx context.Context, arrivalTime time.Time) error {
-	for range confirmationTimeout / leaseCheckInterval {
+// waitForConfirmation checks the confirmation once even if timeout is not positive.
+func (s *Server) waitForConfirmation(ctx context.Context, arrivalTime time.Time, timeout time.Duration) error {
+	for remaining := max(timeout, time.Nanosecond); remaining > 0; remaining -= leaseCheckInterval {
 		if err := cmp.Or(ctx.Err(), s.config.Checkpoints.CheckCurrent()); err != nil {
 			return err
 		}
-		waitCtx, cancel := context.WithTimeout(ctx, leaseCheckInterval)
+		waitCtx, cancel := context.WithTimeout(ctx, min(remaining, leaseCheckInterval))
 		err := s.config.Checkpoints.WaitForConfirmation(waitCtx, arrivalTime)
 		if cancel(); err == nil {
 			return nil

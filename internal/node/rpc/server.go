@@ -27,6 +27,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/consensus"
@@ -125,7 +126,7 @@ type Server struct {
 	provers          *heightCache[*receiptproof.Prover]
 	blockProofs      *heightCache[receiptproof.BlockProof]
 	// confirmationWaiters has maxConfirmationWaiters permits.
-	confirmationWaiters *fairshare.Semaphore
+	confirmationWaiters *semaphore.Weighted
 	// headNotifications has the encodings that all newHeads subscriptions share.
 	headNotifications *heightCache[json.RawMessage]
 	// sendTimes has the time of each recent eth_sendRawTransaction.
@@ -157,7 +158,7 @@ func New(config Config) (*Server, error) {
 		failure:          make(chan error, 1),
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
-	s.confirmationWaiters = fairshare.NewSemaphore(maxConfirmationWaiters)
+	s.confirmationWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
 	s.workers.SetYieldCondition(s.observeBacklog)
 	s.headNotifications = newHeightCache(s.encodeHeader)
 	s.transport = jsonrpc.NewServer(s.workers, fairshare.NewThrottle(countTransportCores()), config.Logger)

@@ -2,12 +2,15 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/platform/watch"
 )
 
 func TestConfirmationWakesABoundedNumberOfReads(t *testing.T) {
@@ -39,4 +42,35 @@ func TestConfirmationWakesABoundedNumberOfReads(t *testing.T) {
 	require.Never(t, isLimitExceeded.Load, leaseCheckInterval, time.Millisecond)
 	close(confirmed)
 	require.NoError(t, reads.Wait())
+}
+
+func TestConfirmedReadDoesNotWaitBehindLaterReads(t *testing.T) {
+	node := startNode(t, func(config *Config) { config.Now = time.Now })
+	var confirmedTime watch.Value[time.Time]
+	var arrivalCount atomic.Int64
+	node.waitForConfirmation.Store(func(ctx context.Context, arrivalTime time.Time) error {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			arrivalCount.Add(1)
+		}
+		_, err := confirmedTime.WaitUntil(ctx, arrivalTime.Before)
+		return err
+	})
+	connection := node.server.DialInProcess()
+	startReads := func(readCount int64) *errgroup.Group {
+		var reads errgroup.Group
+		arrivalCount.Store(0)
+		for range readCount {
+			reads.Go(func() error { return connection.Call(nil, "eth_blockNumber") })
+		}
+		require.Eventually(t, func() bool { return arrivalCount.Load() == readCount }, time.Minute, time.Millisecond)
+		time.Sleep(leaseCheckInterval) // A read is counted before it enters the queue.
+		return &reads
+	}
+	earlierReads := startReads(maxConfirmationWaiters + 1)
+	roundTime := time.Now()
+	laterReads := startReads(maxConfirmationWaiters)
+	confirmedTime.Store(roundTime)
+	require.NoError(t, earlierReads.Wait())
+	confirmedTime.Store(time.Now())
+	require.NoError(t, laterReads.Wait())
 }

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"context"
+	"encoding/json"
 	"net/netip"
 	"strings"
 	"testing"
@@ -37,15 +38,49 @@ func TestRefusalNeedsALeaseForItsDecodedSize(t *testing.T) {
 	require.Zero(t, server.GetMemoryUsage())
 }
 
-func TestMessageWithoutCPUTimeIsNotDecoded(t *testing.T) {
+// runWithoutCPUTime runs test on a server whose throttle admits nothing.
+func runWithoutCPUTime(t *testing.T, test func(*testing.T, *testServer)) {
 	synctest.Test(t, func(t *testing.T) {
 		server := newTestServer(t)
 		server.throttle = fairshare.NewThrottle(0)
 		go func() { _ = server.throttle.ChargeTime(t.Context(), server.clients.NewClient(netip.Addr{}), callCost) }()
 		synctest.Wait()
+		defer time.Sleep(1<<63 - 1) // The goroutine waits for the longest duration.
+		test(t, server)
+	})
+}
+
+func TestMessageWithoutCPUTimeIsNotDecoded(t *testing.T) {
+	runWithoutCPUTime(t, func(t *testing.T, server *testServer) {
 		_, err := server.answerText([]byte(formatFullBatch("1")))
-		time.Sleep(1<<63 - 1) // The goroutine waits for the longest duration.
 		require.ErrorIs(t, err, errOutOfCPUTime)
+	})
+}
+
+func TestSubscriptionWithoutCPUTimeReadsNothing(t *testing.T) {
+	runWithoutCPUTime(t, func(t *testing.T, server *testServer) {
+		peer := &coalescingConn{connection: &connection{client: server.clients.NewClient(netip.Addr{})}}
+		subscription := Subscription{socket: &webSocket{server: server.Server, peer: peer}}
+		require.Zero(t, subscription.Publish(t.Context(), func(context.Context) []json.RawMessage {
+			t.Error("Publish called readResults without CPU time")
+			return nil
+		}))
+	})
+}
+
+func TestNestedValuesAreCharged(t *testing.T) {
+	const depth = 9000
+	synctest.Test(t, func(t *testing.T) {
+		server, text, startTime := newTestServer(t), []byte(formatNestedCall(depth)), time.Now()
+		// This charge uses the whole burst.
+		require.NoError(t, server.throttle.ChargeTime(t.Context(), server.clients.NewClient(netip.Addr{}), time.Second))
+		_, err := server.answerText(text)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(startTime), depth*valueCost)
+
+		server.messageMemory = fairshare.NewQuota(depth*valueOverheadBytes, 0)
+		_, err = server.answerText(text)
+		require.ErrorIs(t, err, ErrOutOfMemory)
 	})
 }
 

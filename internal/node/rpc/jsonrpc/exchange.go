@@ -57,8 +57,8 @@ func (m *message) admitMessage(reader io.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	valueCount, copyCount, elementCount := countValues(text), decodingCopyCount, 0
-	if valueCount > maxRequestValues { // decodeText does not parse it.
+	valueCount, copyCount, elementCount := countValues(text)+countContainers(text), decodingCopyCount, 0
+	if countValues(text) > maxRequestValues { // decodeText does not parse it.
 		valueCount, copyCount = 0, 1
 	} else if isBatch(text) {
 		elementCount = min(valueCount, MaxBatchLength)

@@ -61,6 +61,8 @@ const (
 	maxBatchReplyBytes = 25_000_000
 	// maxRequestValues bounds the commas of a request. MaxRequestBytes of outpoints have 122,000.
 	maxRequestValues = 150_000
+	// maxArgumentDepth bounds the nested arrays and objects of an argument, and so the stack of its recursive decoder.
+	maxArgumentDepth = 32
 	// maxEchoedBytes bounds an id, and the text of an error that may quote the request.
 	maxEchoedBytes = 512
 	// A message of up to smallMessageBytes may use the connections' part of the budget, so that a refusal can carry the request's id.

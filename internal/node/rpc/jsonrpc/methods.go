@@ -51,6 +51,9 @@ func (m *method) decodeArguments(parameters []json.RawMessage) ([]reflect.Value,
 	for index, parameterType := range m.parameterTypes {
 		argument := reflect.New(parameterType)
 		if index < len(parameters) && string(parameters[index]) != "null" {
+			if exceedsDepth(parameters[index], maxArgumentDepth) {
+				return nil, newError(pinapi.CodeInvalidParams, "invalid argument %d: its nesting depth exceeds the limit of %d", index, maxArgumentDepth)
+			}
 			if err := decodeValidJSON(parameters[index], argument.Interface()); err != nil {
 				return nil, newError(pinapi.CodeInvalidParams, "invalid argument %d: %v", index, err)
 			}

@@ -26,8 +26,35 @@ type call struct {
 	err       error
 }
 
-// countValues bounds the array elements and object members of text, without parsing it.
+// countValues bounds the values of text that contain no other value, without parsing it.
 func countValues(text []byte) int { return bytes.Count(text, []byte(",")) + 1 }
+
+// countContainers bounds the arrays and objects of text, without parsing it.
+func countContainers(text []byte) int {
+	return bytes.Count(text, []byte("[")) + bytes.Count(text, []byte("{"))
+}
+
+// exceedsDepth reports whether the valid JSON encoding nests more than maxDepth arrays and objects.
+func exceedsDepth(encoding []byte, maxDepth int) bool {
+	if countContainers(encoding) <= maxDepth {
+		return false
+	}
+	depth, isInString := 0, false
+	for index := 0; index < len(encoding) && depth <= maxDepth; index++ {
+		switch character := encoding[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case isInString:
+		case character == '[', character == '{':
+			depth++
+		case character == ']', character == '}':
+			depth--
+		}
+	}
+	return depth > maxDepth
+}
 
 func isBatch(text []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(text, " \t\r\n"), []byte("[")) }
 

@@ -88,3 +88,39 @@ func FuzzAnswerText(f *testing.F) {
 		require.Zero(t, server.GetMemoryUsage())
 	})
 }
+
+func formatNestedCall(depth int) string {
+	return strings.Replace(formatCall("test_add", 7), "7", strings.Repeat("[", depth)+strings.Repeat("]", depth), 1)
+}
+
+func TestArgumentAboveTheDepthLimitIsNotDecoded(t *testing.T) {
+	for depth, expected := range map[int]string{maxArgumentDepth: "json: cannot unmarshal", maxArgumentDepth + 1: "its nesting depth exceeds"} {
+		reply, err := newTestServer(t).answerText([]byte(formatNestedCall(depth)))
+		require.NoError(t, err)
+		require.Contains(t, string(reply), `"id":1,"error":{"code":-32602,"message":"invalid argument 0: `+expected)
+	}
+}
+
+func FuzzExceedsDepth(f *testing.F) {
+	for _, text := range []string{`1`, `[[],{},[]]`, `{"a":[{}]}`, `["[[[\"{{"]`, `["\\",["]]",[]]]`} {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if !json.Valid(text) {
+			return
+		}
+		decoder, depth, expectedDepth := json.NewDecoder(bytes.NewReader(text)), 0, 0
+		decoder.UseNumber()
+		for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+			switch token {
+			case json.Delim('['), json.Delim('{'):
+				depth++
+			case json.Delim(']'), json.Delim('}'):
+				depth--
+			}
+			expectedDepth = max(expectedDepth, depth)
+		}
+		require.False(t, exceedsDepth(text, expectedDepth))
+		require.True(t, exceedsDepth(text, expectedDepth-1))
+	})
+}
