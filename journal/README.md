@@ -40,6 +40,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
 - [A leader's costly payloads caused refusals](bug-costly-leader-causes-refusals.md)
 - [A costly leader stopped receipts for 10 to 17 s on slow machines](bug-costly-leader-stops-receipts.md)
+- [The custodian credited a payment twice if it saw a reorg before the pin](bug-credit-search-precedes-pin.md)
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
 - [After an upgrade the custodian itself credited a payment twice](bug-custodian-claims-unregistered-version.md)
 - [After three deep reorgs the custodian sent a version that orphans a credit](bug-custodian-ignores-credited-descendant.md)
@@ -86,6 +87,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
+- [Open: a lagging external peer ends the wait of a starting node](bug-lagging-peer-ends-startup-wait.md)
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
 - [The runbook for a leaked key failed at its second use](bug-leaked-key-runbook-fails-twice.md)
@@ -121,6 +123,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`lend wait-payout` never ended beside one dead node of two](bug-lend-wait-payout-never-ends.md)
 - [A witness version 1 address was paid as version 0](bug-lend-witness-version.md)
 - [An estimate of 0 gas failed `lend claim --wait`](bug-lend-zero-estimate.md)
+- [Open: a lying node makes its hash log grow without end](bug-liar-grows-hash-log.md)
 - [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
 - [With a lost orphaned branch, one restart prevented the replacement of a dead validator](bug-lost-branch-blocks-replacement.md)
@@ -154,6 +157,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
 - [Blocks had no proof if their certificates were lost and all peers had pruned](bug-pruned-peers-sign-nothing.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
+- [Open: a starting node does not wait for the last 64 announced blocks](bug-recent-end-anchor-not-awaited.md)
 - [A reconnection to the external peer made a returning node answer from a retired history](bug-reconnect-serves-retired-history.md)
 - [Refused batches of under 16 KiB bypassed the RPC limits](bug-refused-batches-bypass-limits.md)
 - [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 type retainedHeightError struct {
@@ -98,4 +99,18 @@ func FuzzHashLog(f *testing.F) {
 		_ = prover.ExtendHashLog(t.Context(), log, pruningNode{honest, 1})
 		require.Error(t, prover.ResolveAnchors(t.Context(), pruningNode{honest, 30}))
 	})
+}
+
+func TestHashLogThatStartsAboveEveryAnchorStopsGrowing(t *testing.T) {
+	f, honest := newFixture(t), newHistory(50)
+	forged := honest.forkHistory(5, 2500, "forged")
+	f.anchorBlocks(honest.getBlock(10))
+	prover, log := f.scanWithHashLog()
+	require.NoError(t, prover.ExtendHashLog(t.Context(), log, pruningNode{forged[:1100], 1000}))
+	require.NoError(t, prover.ResolveAnchors(t.Context(), honest))
+	before, err := os.ReadFile(string(log))
+	require.NoError(t, err)
+	_ = prover.ExtendHashLog(t.Context(), log, pruningNode{forged, 1000})
+	after, _ := os.ReadFile(string(log))
+	knownbug.ExpectFailure(t, "size of the log", func(t testing.TB) { require.LessOrEqual(t, len(after), len(before), "size of the log") })
 }

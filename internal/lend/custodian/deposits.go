@@ -138,10 +138,15 @@ func (c *custodian) claimDeposits(ctx context.Context, s session) (lastErr error
 	return lastErr
 }
 
+// isPinOnAnotherBranch reports whether the scanned chain has another block at the height of the pin.
+func (s session) isPinOnAnotherBranch() bool {
+	return s.tip != nil && s.pin.Height <= uint32(s.tip.Height()) &&
+		s.tip.Ancestor(external.Height(s.pin.Height)).Hash() != external.FromDisplayOrder(s.pin.BlockHash)
+}
+
 // isBlockPinned reports whether the node's pin has, since the start of the round, contained the scanned block at height.
 func (s session) isBlockPinned(ctx context.Context, height external.Height) bool {
-	if s.tip == nil || s.pin.Height < uint32(height) || s.pin.Height > uint32(s.tip.Height()) ||
-		s.tip.Ancestor(external.Height(s.pin.Height)).Hash() != external.FromDisplayOrder(s.pin.BlockHash) {
+	if s.tip == nil || s.pin.Height < uint32(height) || s.pin.Height > uint32(s.tip.Height()) || s.isPinOnAnotherBranch() {
 		return false
 	}
 	pin, err := s.lend.GetPin(ctx)
@@ -152,8 +157,8 @@ func (s session) isBlockPinned(ctx context.Context, height external.Height) bool
 // that of every node.
 func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (isDone bool, err error) {
 	if d.Payment != nil {
-		if s.pin.Height < uint32(d.Height+lend.MinConfirmations-1) {
-			return false, nil // An older contract would cost transactions at each attempt.
+		if s.pin.Height < uint32(d.Height+lend.MinConfirmations-1) || s.isPinOnAnotherBranch() {
+			return false, nil // Each attempt would cost transactions.
 		}
 		if err := c.registerBeforeClaim(ctx, s, d); err != nil {
 			return false, fmt.Errorf("register its payment: %w", err)

@@ -83,7 +83,7 @@ func parsePayment(transaction *wire.MsgTx) *contracts.PaymentVersion {
 }
 
 // registerBeforeClaim registers d.Payment, and the version that has its credit. It reads only verified receipts. It
-// clears d.Payment unless the contract precedes lend.PaymentRegistrationVersion.
+// clears d.Payment unless the contract precedes lend.PaymentRegistrationVersion, or the pin lacks d.
 func (c *custodian) registerBeforeClaim(ctx context.Context, s session, d *deposit) error {
 	id := d.Payment.OutputId
 	view, err := s.lend.NewVerifiedReader().GetPayout(ctx, id)
@@ -95,6 +95,11 @@ func (c *custodian) registerBeforeClaim(ctx context.Context, s session, d *depos
 		return err
 	}
 	if isRegistered, err := s.lend.RegisterPayments(ctx, *d.Payment); !isRegistered {
+		return err
+	}
+	// The search finds only orphaned credits, so it is final only if the pin already contains d.
+	confirmations, err := s.lend.NewVerifiedReader().GetConfirmations(ctx, d.Outpoint.Hash)
+	if err != nil {
 		return err
 	}
 	versions := slices.Clone(c.state.UnregisteredVersions[id])
@@ -113,7 +118,9 @@ func (c *custodian) registerBeforeClaim(ctx context.Context, s session, d *depos
 		}
 	}
 	delete(c.state.UnregisteredVersions, id)
-	d.Payment = nil
+	if confirmations > 0 {
+		d.Payment = nil
+	}
 	return nil
 }
 

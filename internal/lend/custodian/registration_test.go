@@ -179,3 +179,15 @@ func TestDepositWithTheFormOfAPaymentIsClaimed(t *testing.T) {
 		f.requireState(lend.DepositCredited, externaltest.GetOutpoint(transaction, 0))
 	})
 }
+
+func TestOrphanedCreditIsFoundIfTheCustodianSeesTheReorgBeforeThePin(t *testing.T) {
+	f := newUpgradeFixture(t, 999, 777)
+	f.useOlderStateFile()
+	first := f.External.MineCustomBlock(f.fork, func(block *wire.MsgBlock) { block.Transactions = append(block.Transactions, f.unmined) })
+	tip := f.External.MineEmptyBlocks(first, 2*lend.MinConfirmations)
+	f.chain.SetTip(tip)
+	require.NoError(t, f.custodian.runRound(t.Context()))
+	f.MineBranch(tip, 1)
+	f.runRounds()
+	f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
+}

@@ -34,3 +34,20 @@ func TestMissedUncertifiedAnchorsDoNotCostOneSignatureCheckEach(t *testing.T) {
 		require.Less(t, checkCount.Load(), int64(anchorCount), "signature checks")
 	})
 }
+
+func TestStartingNodeWaitsForTheLastAnnouncedBlocks(t *testing.T) {
+	h := newHarness(t)
+	h.chain.MineEmptyBlocks(20)
+	h.indexedTip = h.chain.Tip.Ref
+	require.NoError(t, h.scanner.ScanChain(t.Context(), h.chain.GetTipNode()))
+	h.chain.MineEmptyBlocks(maxUnindexedBlocks)
+	knownbug.ExpectFailure(t, "unscanned deep blocks", func(t testing.TB) { require.Error(t, h.scanner.CheckEpochs(), "unscanned deep blocks") })
+}
+
+func TestStartingNodeWaitsForAPeerThatFollowsALaggingOne(t *testing.T) {
+	h := newHarness(t)
+	require.NoError(t, h.mineAndCheck(20))
+	h.indexedTip = h.chain.Tip.Ref
+	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
+	knownbug.ExpectFailure(t, "unscanned deep blocks", func(t testing.TB) { require.Error(t, h.scanner.CheckEpochs(), "unscanned deep blocks") })
+}
