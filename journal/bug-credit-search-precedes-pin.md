@@ -11,3 +11,5 @@
 **Cost.** One more transaction for each such claim.
 
 **Test.** `TestOrphanedCreditIsFoundIfTheCustodianSeesTheReorgBeforeThePin`.
+
+**The checker.** `custody.toml` then failed `query_answers`, because the model expected no query from a recorded call of `getConfirmations`. It now expects exactly one, as `TestQueriesOfRecordedViewsAreCounted` checks.

@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
@@ -76,6 +77,8 @@ func TestQueriesOfRecordedViewsAreCounted(t *testing.T) {
 	} {
 		c.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(c.book.Lend, input)...))
 	}
+	input := contracts.NewIExternalChain().PackGetConfirmations(external.ToDisplayOrder(c.credited.Hash))
+	c.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(system.Address, input)...))
 	_, verdicts := c.checkHistory(t, c.buildHistory())
 	require.Empty(t, verdicts[check.QueryAnswers].Violations)
 }

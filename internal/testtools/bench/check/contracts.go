@@ -109,7 +109,7 @@ func (c *contractChecker) checkOutcome(transaction *userTransaction) uint64 {
 		if slices.ContainsFunc(actual.Logs, func(log record.Log) bool { return transaction.signed.To() != nil || log.Address != created }) {
 			c.addViolation(ContractOutcomes, "%s has %d logs, but calls no contract of the model", transaction, len(actual.Logs))
 		}
-		return c.model.CountViewQueries(c.findRecordedInput(transaction))
+		return c.countRecordedQueries(transaction)
 	}
 	c.addChecked(ContractOutcomes, 1)
 	expected := c.model.Execute(actual.Sender, call)
