@@ -62,6 +62,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Two archive validators with emptied disks ignored their cold files](bug-empty-archives-wait-for-each-other.md)
 - [A leader with two signed proposals kept its term](bug-equivocating-leader-keeps-term.md)
 - [`eth_estimateGas` was too low for a delegated sender](bug-estimate-for-delegated-sender.md)
+- [An executed send failed behind a flood of calls](bug-executed-send-waits-for-reads.md)
 - [An honest validator on a replaced disk was reported as an equivocator](bug-false-equivocation.md)
 - [`eth_newFilter` returned null for an unknown hash in `toBlock`](bug-filter-with-unknown-last-block.md)
 - [A send got a final error although its transaction executed](bug-final-error-for-executed-send.md)

@@ -40,6 +40,8 @@ const (
 	// For a repeated transaction the bound is maxUnpaidLogBytes, whose encoding unpaidSendCost covers.
 	maxInlineLogBytes = 64 << 10
 	maxUnpaidLogBytes = 4 << 10
+	// receiptWorkerCount is the smallest size of a fairshare.Pool.
+	receiptWorkerCount = 2
 
 	// maxLogRangeBlocks is 55 hours at 10 blocks a second.
 	maxLogRangeBlocks = 2_000_000

@@ -103,9 +103,9 @@ func (s *Server) followSubmission(ctx context.Context, accepted *acceptedSend, w
 	if err != nil {
 		return nil, err
 	}
-	maxLogBytes := maxInlineLogBytes
+	maxLogBytes, workers := maxInlineLogBytes, s.receiptWorkers
 	if accepted.IsRepeated() {
-		maxLogBytes = maxUnpaidLogBytes
+		maxLogBytes, workers = maxUnpaidLogBytes, s.workers
 		// One transaction ends the wait of any number of its repetitions.
 		if jsonrpc.ChargeTime(ctx, repeatedReplyCost) != nil {
 			return nil, context.Canceled
@@ -117,7 +117,7 @@ func (s *Server) followSubmission(ctx context.Context, accepted *acceptedSend, w
 	if err := s.certifiedWaiters.waitForHeight(ctx, location.Height); err != nil {
 		return nil, err
 	}
-	return s.runOnWorker(ctx, func(ctx context.Context) (any, error) { return waitForResult(ctx, location) })
+	return runInPool(ctx, workers, func(ctx context.Context) (any, error) { return waitForResult(ctx, location) })
 }
 
 // isReplyCheap reports whether the receipt or proof at location has at most maxLogBytes of logs and its block is in

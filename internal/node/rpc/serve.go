@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
@@ -38,8 +39,12 @@ func (s *Server) admitRequest(ctx context.Context, handle handler) (json.RawMess
 
 // runOnWorker encodes the result on the worker too, because for large results that is most of the work.
 // handle may run again after it has failed; see fairshare.Pool.RunTask.
-func (s *Server) runOnWorker(ctx context.Context, handle handler) (encoding json.RawMessage, err error) {
-	err = s.workers.RunTask(ctx, jsonrpc.GetClient(ctx), func(ctx context.Context) error {
+func (s *Server) runOnWorker(ctx context.Context, handle handler) (json.RawMessage, error) {
+	return runInPool(ctx, s.workers, handle)
+}
+
+func runInPool(ctx context.Context, workers *fairshare.Pool, handle handler) (encoding json.RawMessage, err error) {
+	err = workers.RunTask(ctx, jsonrpc.GetClient(ctx), func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		encoding, err = encodeResult(ctx, handle)

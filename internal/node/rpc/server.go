@@ -125,6 +125,9 @@ type Server struct {
 	certifiedWaiters *heightWaiters
 	provers          *heightCache[*receiptproof.Prover]
 	blockProofs      *heightCache[receiptproof.BlockProof]
+	// receiptWorkers encodes the large reply to the first send of an executed transaction. Its fee pays for that work, and
+	// the budget of a block bounds it, so it does not queue behind reads.
+	receiptWorkers *fairshare.Pool
 	// confirmationWaiters has maxConfirmationWaiters permits.
 	confirmationWaiters *semaphore.Weighted
 	// headNotifications has the encodings that all newHeads subscriptions share.
@@ -151,6 +154,7 @@ func New(config Config) (*Server, error) {
 		config:           config,
 		startingHeight:   config.Chain.Head().Load().Height(),
 		workers:          fairshare.NewPool(countReadWorkers()),
+		receiptWorkers:   fairshare.NewPool(receiptWorkerCount),
 		subscriptions:    fairshare.NewQuota(maxSubscriptions, 0),
 		filters:          newFilterTable(),
 		certifiedWaiters: newHeightWaiters(),

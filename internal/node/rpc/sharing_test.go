@@ -151,3 +151,19 @@ func TestResubmissionWithManyLogsIsLimitedLikeAReadOfItsReceipt(t *testing.T) {
 	err := getError(node.client.SendTransactionSync(t.Context(), transaction, nil))
 	require.True(t, client.IsOverloaded(err), "error of a resubmission without a free worker: %v", err)
 }
+
+func TestExecutedSendDoesNotWaitForReadWorkers(t *testing.T) {
+	t.Parallel()
+	node := startNode(t)
+	c := node.dial("ws")
+	logCode := program.New().Push(1).Push(maxInlineLogBytes / 2).Push(0).Op(vm.LOG1).Bytes()
+	// The proof of the transfer contains the preceding receipt.
+	transactions := []*types.Transaction{node.signCall(0, nil, logCode), node.signTransfer(0)}
+	waitForLogs, waitForTransfer := node.startSend(c, transactions[0]), node.startSend(c, transactions[1])
+	node.waitUntilPooled(transactions...)
+	node.occupyWorkers(countReadWorkers(), node.server.workers.RunTask)
+	block := node.commitBlock()
+	require.False(t, node.server.isReplyCheap(execution.TransactionLocation{Height: block.Height(), Index: 1}, maxInlineLogBytes))
+	require.Empty(t, mustSucceed(waitForTransfer())(t).Logs)
+	require.Len(t, mustSucceed(waitForLogs())(t).Logs, 1)
+}
