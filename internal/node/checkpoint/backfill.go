@@ -22,7 +22,7 @@ const (
 	SpanBlocks = 256
 
 	backfillInterval = time.Second
-	// A pass ends after maxBackfillFailures, and the next one follows after backfillRetryInterval.
+	// coverSpans ends after maxBackfillFailures, and the next pass follows after backfillRetryInterval.
 	maxBackfillFailures   = 4
 	backfillRetryInterval = 10 * time.Second
 	backfillWarnInterval  = 5 * time.Minute
@@ -108,7 +108,7 @@ func (t *Tracker) coverTails(ctx context.Context) (failure error) {
 
 // coverBlocks counts the failures within gaps separately, because all peers may have lost those certificates and hold lower ones.
 func (t *Tracker) coverBlocks(ctx context.Context) (failure error) {
-	for _, err := range []error{t.coverSpans(ctx, false), t.coverSpans(ctx, true), t.coverTails(ctx)} {
+	for _, err := range []error{t.coverSpans(ctx, false), t.coverSpans(ctx, true), t.copyStoredCertificates(ctx), t.coverTails(ctx)} {
 		if err != nil && !errors.Is(err, errkind.ErrUnavailable) {
 			return err
 		}
@@ -218,14 +218,35 @@ func (t *Tracker) coverSpans(ctx context.Context, isWithinGap bool) (failure err
 				failure, failureCount = err, failureCount+1
 				continue
 			}
-			if err := t.storeOldCertificate(certified); err != nil {
-				return err
-			}
-			current.uncovered = current.uncovered.RemoveRange(getSpan(last))
-			if err := t.commitCoverage(current); err != nil {
+			if err := t.storeSpanCertificate(certified); err != nil {
 				return err
 			}
 		}
 	}
 	return failure
+}
+
+// copyStoredCertificates covers the spans that coverSpans did not reach, if a peer stores a certificate for them.
+// It requests whole ranges, so consecutive spans without a certificate cost one failed fetch.
+func (t *Tracker) copyStoredCertificates(ctx context.Context) error {
+	for pending := t.coverage.Load().uncovered; len(pending) > 0 && ctx.Err() == nil; {
+		heights := pending.GetHighest()
+		if certified, err := t.fetchCertificate(ctx, t.certificateFetcher, heights); err == nil {
+			if err := t.storeSpanCertificate(certified); err != nil {
+				return err
+			}
+			heights = getSpan(certified.Height)
+		}
+		pending = pending.RemoveRange(heights)
+	}
+	return nil
+}
+
+func (t *Tracker) storeSpanCertificate(certified protocol.CertifiedCheckpoint) error {
+	if err := t.storeOldCertificate(certified); err != nil {
+		return err
+	}
+	current := t.coverage.Load()
+	current.uncovered = current.uncovered.RemoveRange(getSpan(certified.Height))
+	return t.commitCoverage(current)
 }

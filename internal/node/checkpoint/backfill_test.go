@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
@@ -77,4 +78,27 @@ func TestLostCertificateOfAnEarlierEpochIsReplaced(t *testing.T) {
 	tracker := Tracker{config: Config{Network: second.Network, Signer: second.Signers[0], GetFinalized: second.Network.GetParentPayload, GetHeader: new(validator).getHeader}}
 	_, err := tracker.signBlock(SpanBlocks)
 	knownbug.ExpectFailure(t, errOtherEpoch.Error(), func(t testing.TB) { require.NoError(t, err) })
+}
+
+func TestCertificatesBelowManyUnobtainableOnesAreCopied(t *testing.T) {
+	const lastHeight = (maxBackfillFailures + 6) * SpanBlocks
+	_, cluster, validators := startValidators(t)
+	for index := range 3 {
+		cluster.StartMesh(index)
+	}
+	for _, height := range []protocol.Height{7, SpanBlocks + 1} {
+		executeOnAll(t, validators[:3], height)
+	}
+	// Only the joiner holds the old blocks, so none can be signed again.
+	for _, v := range validators[:3] {
+		v.missing.Store(gaps.Set{{First: 1, Last: lastHeight - 1}})
+	}
+	executeOnAll(t, validators[:3], lastHeight)
+	cluster.Start()
+	executeOnAll(t, validators[3:], lastHeight)
+
+	expected := gaps.Set{{First: 2*SpanBlocks + 1, Last: lastHeight - SpanBlocks}}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Equal(t, expected, validators[3].ListUnprovableBlocks())
+	}, 3*backfillRetryInterval, time.Millisecond)
 }
