@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"math"
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -19,8 +20,8 @@ type cursor struct {
 	nextHeight  protocol.Height
 	// nextIndex counts the changes of block nextHeight that were delivered.
 	nextIndex int
-	// lastBlock is a height, or a tag that the cursor follows.
-	lastBlock pinapi.BlockID
+	// A tag in firstBlock sets no bound. The cursor follows a tag in lastBlock.
+	firstBlock, lastBlock pinapi.BlockID
 }
 
 func newLogCursor(arguments filterArguments) (cursor, error) {
@@ -31,11 +32,6 @@ func newLogCursor(arguments filterArguments) (cursor, error) {
 	if arguments.BlockHash != nil {
 		return cursor{}, newError(pinapi.CodeInvalidParams, "blockHash is valid only in eth_getLogs")
 	}
-	firstHeight, _ := getOrZero(arguments.FromBlock).Height()
-	lastBlock := getOrZero(arguments.ToBlock)
-	if lastHeight, isHeight := lastBlock.Height(); isHeight && firstHeight > lastHeight {
-		return cursor{}, newReversedRangeError(firstHeight, lastHeight)
-	}
 	listLogs := func(chain snapshot, height protocol.Height) (changes []any, err error) {
 		logs, err := chain.executed.FilterBlockLogs(height, filter)
 		for _, log := range logs {
@@ -43,7 +39,19 @@ func newLogCursor(arguments filterArguments) (cursor, error) {
 		}
 		return changes, err
 	}
-	return cursor{listChanges: listLogs, nextHeight: protocol.Height(firstHeight), lastBlock: lastBlock}, nil
+	return cursor{listChanges: listLogs, firstBlock: getOrZero(arguments.FromBlock), lastBlock: getOrZero(arguments.ToBlock)}, nil
+}
+
+// resolveBound returns the height of id, which may be above the latest block, or tagHeight if id is a tag.
+func resolveBound(chain snapshot, id pinapi.BlockID, tagHeight protocol.Height) (protocol.Height, error) {
+	if isBlockTag(id) {
+		return tagHeight, nil
+	}
+	if height, isHeight := id.Height(); isHeight {
+		return protocol.Height(height), nil
+	}
+	height, err := chain.resolveHeight(id)
+	return height, requireBlock(id, err)
 }
 
 // resolveLastHeight returns the highest block of chain that c may deliver.
@@ -57,8 +65,16 @@ func (c *cursor) resolveLastHeight(chain snapshot) (protocol.Height, error) {
 
 // skipExistingBlocks makes c deliver only the blocks that enter its range after chain. It fails if the first one exists and is unreadable.
 func (c *cursor) skipExistingBlocks(chain snapshot) error {
+	from, fromErr := resolveBound(chain, c.firstBlock, 0)
+	to, toErr := resolveBound(chain, c.lastBlock, math.MaxUint64)
+	if err := cmp.Or(fromErr, toErr); err != nil {
+		return err
+	}
+	if from > to {
+		return newReversedRangeError(uint64(from), uint64(to))
+	}
 	lastHeight, err := c.resolveLastHeight(chain)
-	if c.nextHeight = max(c.nextHeight, lastHeight+1); err == nil && c.nextHeight <= chain.latest {
+	if c.nextHeight = max(from, lastHeight+1); err == nil && c.nextHeight <= chain.latest {
 		if _, isHeight := c.lastBlock.Height(); !isHeight {
 			_, err = c.listChanges(chain, c.nextHeight)
 		}

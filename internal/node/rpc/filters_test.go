@@ -98,3 +98,13 @@ func TestFullFilterTableRemovesOnlyExpiredFilters(t *testing.T) {
 		require.Nil(t, table.renewFilter(ids[1]))
 	})
 }
+
+func TestLogFilterResolvesTheHashesOfItsRange(t *testing.T) {
+	node := startNode(t)
+	first, second := node.commitBlock(), node.commitBlock()
+	requireCode(t, codeRefused, "header not found", getError(node.callMethod("eth_newFilter", jsonObject{"fromBlock": common.Hash{1}})))
+	for _, toBlock := range []any{first.Hash(), hexutil.Uint64(first.Height())} {
+		requireCode(t, pinapi.CodeInvalidParams, "is above toBlock", getError(node.callMethod("eth_newFilter", jsonObject{"fromBlock": second.Hash(), "toBlock": toBlock})))
+	}
+	mustSucceed(node.callMethod("eth_newFilter", jsonObject{"fromBlock": first.Hash(), "toBlock": second.Hash()}))(t)
+}
