@@ -64,6 +64,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`eth_estimateGas` was too low for a delegated sender](bug-estimate-for-delegated-sender.md)
 - [An executed send failed behind a flood of calls](bug-executed-send-waits-for-reads.md)
 - [An honest validator on a replaced disk was reported as an equivocator](bug-false-equivocation.md)
+- [A filter ignored a hash in its `fromBlock`](bug-filter-ignores-first-hash.md)
 - [`eth_newFilter` returned null for an unknown hash in `toBlock`](bug-filter-with-unknown-last-block.md)
 - [A send got a final error although its transaction executed](bug-final-error-for-executed-send.md)
 - [A flood of calls starved the reads of new connections](bug-first-read-starves.md)
@@ -132,6 +133,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [History that no validator had blocked every network change](bug-lost-history-blocks-changes.md)
 - [Nodes stayed `backfilling` for history that no validator had](bug-lost-history-stays-backfilling.md)
 - [A node that lost only its data directory never caught up beside pruning peers](bug-lost-payload-log-stalls-replay.md)
+- [Four spans without a certificate stopped the backfill of all lower ones](bug-lost-spans-hide-certificates.md)
 - [A custodian without its state retried spent deposits for ever](bug-lost-state-stops-claims.md)
 - [Sustained lies missed the bounds on latency](bug-lying-leaders-miss-bounds.md)
 - [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)
@@ -161,6 +163,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Open: a starting node does not wait for the last 64 announced blocks](bug-recent-end-anchor-not-awaited.md)
 - [A reconnection to the external peer made a returning node answer from a retired history](bug-reconnect-serves-retired-history.md)
 - [Refused batches of under 16 KiB bypassed the RPC limits](bug-refused-batches-bypass-limits.md)
+- [Every confirmation woke all refused sends](bug-refused-sends-wake-at-once.md)
 - [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
 - [A refused transaction can still execute (open)](bug-refused-transaction-executes.md)
 - [A new account after a restart stopped all payouts on pruned nodes](bug-registration-stops-payouts.md)

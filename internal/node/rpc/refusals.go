@@ -79,6 +79,11 @@ func (s *Server) waitForCurrentState(ctx context.Context, timeout time.Duration)
 	arrivalTime := s.getArrivalTime(ctx)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	// Every wait counts from arrivalTime, so the time in this FIFO queue does not add to it.
+	if err := s.refusalWaiters.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.refusalWaiters.Release(1)
 	if err := s.config.Checkpoints.WaitForConfirmation(ctx, arrivalTime); err != nil {
 		return err
 	}

@@ -128,8 +128,8 @@ type Server struct {
 	// receiptWorkers encodes the large reply to the first send of an executed transaction. Its fee pays for that work, and
 	// the budget of a block bounds it, so it does not queue behind reads.
 	receiptWorkers *fairshare.Pool
-	// confirmationWaiters has maxConfirmationWaiters permits.
-	confirmationWaiters *semaphore.Weighted
+	// Each has maxConfirmationWaiters permits. A refused send can wait for a whole lease, so reads must not queue behind it.
+	confirmationWaiters, refusalWaiters *semaphore.Weighted
 	// headNotifications has the encodings that all newHeads subscriptions share.
 	headNotifications *heightCache[json.RawMessage]
 	// sendTimes has the time of each recent eth_sendRawTransaction.
@@ -163,6 +163,7 @@ func New(config Config) (*Server, error) {
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
 	s.confirmationWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
+	s.refusalWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
 	s.workers.SetYieldCondition(s.observeBacklog)
 	s.headNotifications = newHeightCache(s.encodeHeader)
 	s.transport = jsonrpc.NewServer(s.workers, fairshare.NewThrottle(countTransportCores()), config.Logger)

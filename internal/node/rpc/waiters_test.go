@@ -3,19 +3,46 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 )
 
 func TestConfirmationWakesABoundedNumberOfReads(t *testing.T) {
-	const readCount = maxConfirmationWaiters + 100
-	node, confirmed := startNode(t), make(chan struct{})
+	node := startNode(t)
+	connection := node.server.DialInProcess()
+	requireBoundedWaiters(t, node, func() error { return connection.Call(nil, "eth_blockNumber") })
+}
+
+func TestConfirmationWakesABoundedNumberOfRefusedSends(t *testing.T) {
+	node := startNode(t)
+	unfunded := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
+	raw := hexutil.Bytes(mustSucceed(node.signPayment(unfunded, common.Address{1}, 1, 1).MarshalBinary())(t))
+	connection := node.server.DialInProcess()
+	requireBoundedWaiters(t, node, func() error {
+		err := connection.Call(nil, "eth_sendRawTransaction", raw)
+		if reply, isReply := errors.AsType[ethrpc.Error](err); !isReply || reply.ErrorCode() != codeRefused {
+			return fmt.Errorf("expected error code %d, got: %w", codeRefused, err)
+		}
+		return nil
+	})
+}
+
+// requireBoundedWaiters runs more than maxConfirmationWaiters concurrent calls of sendRequest, which must all succeed.
+func requireBoundedWaiters(t *testing.T, node *testNode, sendRequest func() error) {
+	const requestCount = maxConfirmationWaiters + 100
+	confirmed := make(chan struct{})
 	var waiterCount atomic.Int64
 	var isLimitExceeded atomic.Bool
 	node.waitForConfirmation.Store(func(ctx context.Context, _ time.Time) error {
@@ -33,15 +60,14 @@ func TestConfirmationWakesABoundedNumberOfReads(t *testing.T) {
 			return ctx.Err()
 		}
 	})
-	var reads errgroup.Group
-	connection := node.server.DialInProcess()
-	for range readCount {
-		reads.Go(func() error { return connection.Call(nil, "eth_blockNumber") })
+	var requests errgroup.Group
+	for range requestCount {
+		requests.Go(sendRequest)
 	}
 	require.Eventually(t, func() bool { return waiterCount.Load() >= maxConfirmationWaiters }, time.Minute, time.Millisecond)
 	require.Never(t, isLimitExceeded.Load, leaseCheckInterval, time.Millisecond)
 	close(confirmed)
-	require.NoError(t, reads.Wait())
+	require.NoError(t, requests.Wait())
 }
 
 func TestConfirmedReadDoesNotWaitBehindLaterReads(t *testing.T) {
