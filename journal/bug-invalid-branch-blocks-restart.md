@@ -10,4 +10,4 @@ Found by an independent model tester (external view).
 
 **Cost.** None.
 
-**Test.** `TestRestartWithoutAPeerIgnoresTheHeadersOfAnotherBranch`, which was an expected failure, and `TestAnnouncedHeightCountsOnlyValidChainsOfConnectedPeers`.
+**Test.** `TestRestartWithoutAPeerIgnoresTheHeadersOfAnotherBranch`, which was an expected failure, and `TestPeerChainsHaveOnlyValidBlocksAnnouncedSinceOpen`.

@@ -11,3 +11,5 @@ Found by a model's reading of the code, and shown in a package test.
 **Cost.** One state read for each such anchor.
 
 **Test.** `TestSkippedAndPrunedBlocksAreAnErrorUntilBackfilled`, which failed without the fix.
+
+A related lead was false: the end of an epoch is still anchored if every node has pruned its block during an anchor outage. `TestEndAnchorIsClaimedAfterItsBlockIsPruned` passes without a change.

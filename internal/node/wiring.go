@@ -19,7 +19,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/anchor/endscan"
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/metrics"
@@ -139,7 +138,6 @@ func (v *validator) openStores() (err error) {
 
 	v.endAnchors, err = endscan.Open(endscan.Config{
 		Network: v.network, Observer: v.observer, Peers: v.config.External.Peers, FS: vfs.Default, Directory: v.config.DataDirectory, Logger: v.getLogger("epochs"),
-		GetPinHeight: func() external.Height { return v.chain.Head().Load().Payload.Pin.Height },
 	})
 	if err != nil {
 		return err

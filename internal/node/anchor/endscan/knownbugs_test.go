@@ -35,19 +35,11 @@ func TestMissedUncertifiedAnchorsDoNotCostOneSignatureCheckEach(t *testing.T) {
 	})
 }
 
-func TestStartingNodeWaitsForTheLastAnnouncedBlocks(t *testing.T) {
+func TestStartingNodeDoesNotAnswerWithoutTheBlocksThatItMissed(t *testing.T) {
 	h := newHarness(t)
-	h.chain.MineEmptyBlocks(20)
-	h.indexedTip = h.chain.Tip.Ref
-	require.NoError(t, h.scanner.ScanChain(t.Context(), h.chain.GetTipNode()))
-	h.chain.MineEmptyBlocks(maxUnindexedBlocks)
-	knownbug.ExpectFailure(t, "unscanned deep blocks", func(t testing.TB) { require.Error(t, h.scanner.CheckEpochs(), "unscanned deep blocks") })
-}
-
-func TestStartingNodeWaitsForAPeerThatFollowsALaggingOne(t *testing.T) {
-	h := newHarness(t)
-	require.NoError(t, h.mineAndCheck(20))
-	h.indexedTip = h.chain.Tip.Ref
-	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
-	knownbug.ExpectFailure(t, "unscanned deep blocks", func(t testing.TB) { require.Error(t, h.scanner.CheckEpochs(), "unscanned deep blocks") })
+	h.indexedTip, h.hasNoPeer = h.chain.Tip.Ref, true
+	h.anchorChange(10)
+	h.chain.MineEmptyBlocks(3)
+	h.scanner.startTime = h.scanner.startTime.Add(-firstTipTimeout)
+	knownbug.ExpectFailure(t, "unscanned end anchor", func(t testing.TB) { require.Error(t, h.scanner.CheckEpochs(), "unscanned end anchor") })
 }

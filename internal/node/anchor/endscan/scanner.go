@@ -43,10 +43,6 @@ const (
 	maxUnsavedBlocks = 256
 	// maxUnsavedDuration bounds the work that a restart repeats.
 	maxUnsavedDuration = 5 * time.Second
-	// maxUnindexedBlocks is the number of known headers without an indexed body that a starting node need not scan.
-	maxUnindexedBlocks = 64
-	// firstTipTimeout bounds the wait of a starting node for an external peer to announce a chain.
-	firstTipTimeout = 5 * time.Second
 	// errorLogInterval exceeds the time in which a returning node normally learns the changes that it missed.
 	errorLogInterval = 30 * time.Second
 	// downloadRetryInterval follows a skipped block that no external peer delivered.
@@ -68,8 +64,6 @@ type Observer interface {
 type Config struct {
 	Network  *protocol.Network
 	Observer Observer
-	// GetPinHeight returns the height of the executed pin. Only CheckEpochs calls it.
-	GetPinHeight func() external.Height
 	// Peers are the external peers that supply the blocks that Observer does not hold.
 	Peers []string
 	// Directory, on FS, holds the progress.

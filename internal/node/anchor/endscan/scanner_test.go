@@ -30,7 +30,10 @@ type harness struct {
 	tip     watch.Value[*headertree.Node]
 	// indexedTip, unless zero, replaces the tip of chain in the status.
 	indexedTip external.BlockRef
-	hasNoPeer  bool
+	// The first peer announces the tip of chain, unless hasNoPeer is set. announcedTip is its last announcement.
+	hasNoPeer, isPeerSyncing bool
+	announcedTip             *headertree.Node
+	otherPeerChains          []observer.PeerChain
 	// firstBodyHeight is the first external block that the node holds.
 	firstBodyHeight external.Height
 	fileSystem      vfs.FS
@@ -49,9 +52,10 @@ func (h *harness) Tip() *watch.Value[*headertree.Node] { return &h.tip }
 
 func (h *harness) GetStatus() observer.Status {
 	status := observer.Status{HeaderHeight: h.chain.Tip.Ref.Height, Tip: cmp.Or(h.indexedTip, h.chain.Tip.Ref)}
-	if status.AnnouncedHeight = status.Tip.Height; !h.hasNoPeer && h.chain.GetTipNode().Contains(h.Headers().Get(status.Tip.Hash)) {
-		status.AnnouncedHeight = status.HeaderHeight
+	if !h.hasNoPeer {
+		h.announcedTip = h.chain.GetTipNode()
 	}
+	status.PeerChains = append([]observer.PeerChain{{Tip: h.announcedTip, IsComplete: !h.hasNoPeer && !h.isPeerSyncing && h.announcedTip.Height() > 0}}, h.otherPeerChains...)
 	return status
 }
 
@@ -64,9 +68,8 @@ func (h *harness) FilterBlock(hash chainhash.Hash, _ func([]byte) bool) (*wire.M
 
 func (h *harness) restartScanner() {
 	var err error
-	h.scanner, err = Open(Config{
-		Network: h.network, Observer: h, FS: h.fileSystem, Logger: slog.New(slog.DiscardHandler), GetPinHeight: func() external.Height { return 0 },
-	})
+	h.announcedTip = h.Headers().Genesis()
+	h.scanner, err = Open(Config{Network: h.network, Observer: h, FS: h.fileSystem, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(h.t, err)
 }
 
@@ -133,21 +136,4 @@ func TestSkippedBlocksAreDownloadedOnlyForAnUnverifiableAnchor(t *testing.T) {
 			require.NotZero(t, h.scanner.BeforeGap)
 		}
 	}
-}
-
-func TestStartingNodeWaitsForItsOwnChainButNotForABranchWithoutBodies(t *testing.T) {
-	h := newHarness(t)
-	h.chain.MineEmptyBlocks(2)
-	require.NoError(t, h.scanner.ScanChain(t.Context(), h.chain.GetTipNode()))
-	h.indexedTip = h.chain.Tip.Ref
-	h.chain.MineEmptyBlocks(maxUnindexedBlocks + 1)
-	require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
-
-	h = newHarness(t)
-	h.chain.MineEmptyBlocks(2)
-	require.NoError(t, h.scanner.ScanChain(t.Context(), h.chain.GetTipNode()))
-	h.indexedTip = h.chain.Tip.Ref
-	h.chain.ReplaceBlocks(1)
-	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
-	require.NoError(t, h.scanner.CheckEpochs())
 }

@@ -17,31 +17,70 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
-// indexStallTimeout bounds the wait of a starting node for the next announced block. Peers that serve none
-// then count as unreachable ones, for which the node does not wait either.
-const indexStallTimeout = 20 * time.Second
+const (
+	// firstTipTimeout bounds the wait of a starting node for every external peer to announce its chain.
+	// It includes the redial 6.3 s after the start, which reaches a peer that was unreachable for the first 5 s.
+	firstTipTimeout = 8 * time.Second
+	// indexStallTimeout bounds the wait of a starting node for the next announced block. Peers that serve none
+	// then count as unreachable ones, for which the node does not wait either.
+	indexStallTimeout = 20 * time.Second
+)
 
-// startup decides when a started node first answers: once the blocks that became deep while it was
-// stopped hold no end that it lacks. Anyone can delay the scan with uncertified anchors, so a node
-// waits neither for the blocks that it saw before it stopped, nor for those that follow its start.
+// startup decides when a started node answers: once the blocks that became deep while it was stopped hold no end
+// that it lacks. Any external peer may be the only one that has them, so the node waits once for the chain of each.
+// Anyone can delay the scan with uncertified anchors, so a node waits neither for the blocks that it saw
+// before it stopped, nor for those that a peer announces after that wait.
 type startup struct {
-	// hasCaughtUp is set at the first success of CheckEpochs, so that a slow scan never interrupts a working node.
-	// A success before the first announcement or during a stalled download does not count, because missing blocks may hold an end.
+	// hasCaughtUp is set at a success of CheckEpochs, so that a slow scan never interrupts a working node. Only a
+	// download that is not done clears it. It changes under mutex.
 	hasCaughtUp atomic.Bool
-	// answered is the highest deep block at which the node has answered, or zero. Before
+	// answered is the highest deep block at which the node has answered, or zero. Without
 	// hasCaughtUp, checkMissedBlocks advances it over blocks without an end that the node lacks.
 	answered watch.Value[position]
 
 	mutex sync.Mutex
-	// target is the highest deep block at the time when the observer reached the tip of its peers, or nil.
-	target *headertree.Node
-	// announcedHeight is the highest recent observer.Status.AnnouncedHeight, last seen at announcedTime.
-	// maxAnnouncedHeight is the highest since the start.
-	announcedHeight, maxAnnouncedHeight external.Height
-	announcedTime                       time.Time
-	// indexedHeight has not changed since indexedTime, which is zero unless many announced blocks are above it.
+	// downloads has one element for each of observer.Status.PeerChains.
+	downloads []initialDownload
+	// targetHeight is the highest initialDownload.indexedHeight.
+	targetHeight external.Height
+}
+
+// initialDownload is the observer's progress through the deep blocks of one peer's chain after a start.
+type initialDownload struct {
+	// indexedHeight is the highest of them that the observer's tip has contained.
 	indexedHeight external.Height
-	indexedTime   time.Time
+	// progressTime is when indexedHeight last rose or blocks became missing. It is zero while none is missing.
+	progressTime time.Time
+	// The peer's chain grows, so the download has rounds. The current one ends at roundEndHeight, and began with roundBlockCount missing blocks.
+	roundEndHeight, roundBlockCount external.Height
+	isDone                          bool
+}
+
+// recordProgress takes the highest deep block of chain. A further round follows only if it is at most half
+// as long as the last, so the download ends even if all bodies arrive with a constant delay.
+func (d *initialDownload) recordProgress(chain observer.PeerChain, deep, tip *headertree.Node) {
+	indexedHeight, missingCount := headertree.FindFork(tip, deep).Height(), external.Height(0)
+	if chain.Tip.HasMoreWork(tip) {
+		missingCount = deep.Height() - indexedHeight
+	}
+	if chain.IsComplete && (missingCount == 0 || indexedHeight >= d.roundEndHeight) {
+		d.isDone = missingCount == 0 || d.roundBlockCount > 0 && missingCount > d.roundBlockCount/2
+		d.roundEndHeight, d.roundBlockCount = deep.Height(), missingCount
+	}
+	if missingCount == 0 || d.isDone {
+		d.progressTime = time.Time{}
+	} else if indexedHeight > d.indexedHeight || d.progressTime.IsZero() {
+		d.progressTime = time.Now()
+	}
+	d.indexedHeight = max(d.indexedHeight, indexedHeight)
+}
+
+// scanTarget is what a starting node must scan before it answers.
+type scanTarget struct {
+	// block is the last block to scan of those that the observer has.
+	block *headertree.Node
+	// isWaiting is set while further blocks are expected, and isProvisional also after the timeout for them.
+	isWaiting, isProvisional bool
 }
 
 // CheckEpochs returns an error that wraps errkind.ErrUnavailable while a node that is otherwise current must not answer.
@@ -50,14 +89,15 @@ func (s *Scanner) CheckEpochs() error {
 	if err := s.checkEnd(published); err != nil || s.hasCaughtUp.Load() {
 		return err
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	status := s.config.Observer.GetStatus()
-	target, isStalled := s.selectTarget(status)
-	if target == nil || !s.coversBlock(s.answered.Load(), target) && !s.hasPassed(published, target) {
-		return errkind.Unavailablef("this node has searched for changes of validators up to external block %d of %d", published.Scanned.Height, status.HeaderHeight)
+	target := s.selectTarget(status)
+	if target.isWaiting || !s.coversBlock(s.answered.Load(), target.block) && !s.hasPassed(published, target.block) {
+		return errkind.Unavailablef("this node has searched for changes of validators up to external block %d of %d, and %d of %d external peers are connected",
+			published.Scanned.Height, status.HeaderHeight, status.PeerCount, len(status.PeerChains))
 	}
-	if !isStalled {
-		s.hasCaughtUp.Store(true)
-	}
+	s.hasCaughtUp.Store(!target.isProvisional)
 	return nil
 }
 
@@ -71,17 +111,31 @@ func (s *Scanner) coversBlock(last position, block *headertree.Node) bool {
 	return node != nil && node.Contains(block)
 }
 
-// selectTarget returns nil while the observer has not reached the tip of its peers.
-func (s *Scanner) selectTarget(status observer.Status) (_ *headertree.Node, isStalled bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if status.Tip.Height == 0 && time.Since(s.startTime) < firstTipTimeout || s.isIndexingChain(status) {
-		s.target = nil
-	} else if tip := s.config.Observer.Headers().Get(status.Tip.Hash); s.target == nil || s.target.Height() == 0 || !tip.Contains(s.target) {
-		s.target = s.findDeepBlock(tip)
+// selectTarget advances the downloads. The caller has held s.mutex since it read status.
+func (s *Scanner) selectTarget(status observer.Status) scanTarget {
+	if s.downloads == nil {
+		s.downloads = make([]initialDownload, len(status.PeerChains))
 	}
-	s.maxAnnouncedHeight = max(s.maxAnnouncedHeight, status.AnnouncedHeight)
-	return s.target, status.Tip.Height == 0 || s.maxAnnouncedHeight > max(status.Tip.Height, s.config.GetPinHeight())+maxUnindexedBlocks
+	tip, previousHeight := s.config.Observer.Headers().Get(status.Tip.Hash), s.targetHeight
+	target := scanTarget{isProvisional: tip.Height() == 0}
+	for index, chain := range status.PeerChains {
+		download := &s.downloads[index]
+		if download.isDone {
+			continue
+		}
+		download.recordProgress(chain, s.findDeepBlock(chain.Tip), tip)
+		s.targetHeight = max(s.targetHeight, download.indexedHeight)
+		hasMissingBlocks := !download.progressTime.IsZero()
+		target.isProvisional = target.isProvisional || hasMissingBlocks
+		if !chain.IsComplete && time.Since(s.startTime) < firstTipTimeout || hasMissingBlocks && time.Since(download.progressTime) < indexStallTimeout {
+			target.isWaiting = true
+		}
+	}
+	if target.isProvisional || s.targetHeight > previousHeight {
+		s.hasCaughtUp.Store(false)
+	}
+	target.block = tip.Ancestor(min(tip.Height(), s.targetHeight))
+	return target
 }
 
 // findDeepBlock returns the highest block in which an end anchor is deep under tip, or else the genesis block.
@@ -89,30 +143,9 @@ func (s *Scanner) findDeepBlock(tip *headertree.Node) *headertree.Node {
 	return tip.Ancestor(tip.Height() - min(tip.Height(), external.Height(s.config.Network.External.SuperfinalDepth()-1)))
 }
 
-// isIndexingChain reports whether a connected peer has announced many blocks above the tip, and they arrive. Neither a branch
-// that forks below the tip nor stored headers count, because their bodies may be invalid or never arrive.
-func (s *Scanner) isIndexingChain(status observer.Status) bool {
-	height := max(status.Tip.Height, s.config.GetPinHeight())
-	// An announcement outlasts a short disconnection.
-	if status.AnnouncedHeight >= s.announcedHeight || time.Since(s.announcedTime) >= indexStallTimeout {
-		s.announcedHeight, s.announcedTime = status.AnnouncedHeight, time.Now()
-	}
-	if s.announcedHeight <= height+maxUnindexedBlocks {
-		s.indexedTime = time.Time{}
-		return false
-	}
-	if s.indexedTime.IsZero() || height != s.indexedHeight {
-		s.indexedHeight, s.indexedTime = height, time.Now()
-	}
-	return time.Since(s.indexedTime) < indexStallTimeout
-}
-
 // trackAnsweredBlocks runs beside the scan, which may spend many seconds in one block.
 func (s *Scanner) trackAnsweredBlocks(ctx context.Context) error {
 	for concurrency.Sleep(ctx, retryInterval) {
-		if !s.hasCaughtUp.Load() {
-			s.selectTarget(s.config.Observer.GetStatus()) // It records the announcements that precede the first CheckEpochs.
-		}
 		if err := s.advanceAnswered(ctx, s.config.Observer.Tip().Load()); err != nil {
 			return err
 		}
@@ -120,8 +153,15 @@ func (s *Scanner) trackAnsweredBlocks(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// advanceAnswered first applies the announcements that led to tip, so that it takes no missed block for an answered one.
 func (s *Scanner) advanceAnswered(ctx context.Context, tip *headertree.Node) error {
+	s.mutex.Lock()
+	target := s.selectTarget(s.config.Observer.GetStatus())
+	s.mutex.Unlock()
 	deep := s.findDeepBlock(tip)
+	if target.block.Height() > deep.Height() { // Headers above tip make it deep.
+		deep = target.block
+	}
 	if s.coversBlock(s.answered.Load(), deep) || errors.Is(s.CheckEnd(), ErrEpochEnded) {
 		return nil
 	}

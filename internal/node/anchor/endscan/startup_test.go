@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -54,12 +54,11 @@ func TestRestartWithoutAPeerIgnoresTheHeadersOfAnotherBranch(t *testing.T) {
 		h.restartScanner()
 		h.indexedTip, h.hasNoPeer = genesis, true
 		h.scanner.startTime = h.scanner.startTime.Add(-firstTipTimeout)
-		h.scanner.config.GetPinHeight = func() external.Height { return 27 }
 		return h.scanner.CheckEpochs()
 	}
 	require.NoError(t, checkAfterRestart())
 	h.chain.ReplaceBlocks(20)
-	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
+	h.chain.MineEmptyBlocks(128)
 	require.NoError(t, checkAfterRestart())
 }
 
@@ -68,12 +67,12 @@ func TestStartingNodeWaitsForAnnouncedBlocksOnlyWhileTheyArrive(t *testing.T) {
 	h.chain.MineEmptyBlocks(20)
 	indexed := h.chain.GetTipNode()
 	require.NoError(t, h.scanner.ScanChain(t.Context(), indexed))
-	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
+	h.chain.MineEmptyBlocks(128)
 	h.indexedTip = indexed.Parent().Ref()
 	require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
 
 	checkAfterTimeout := func() error {
-		h.scanner.indexedTime = h.scanner.indexedTime.Add(-indexStallTimeout)
+		h.scanner.downloads[0].progressTime = h.scanner.downloads[0].progressTime.Add(-indexStallTimeout)
 		return h.scanner.CheckEpochs()
 	}
 	h.indexedTip = indexed.Ref()
@@ -86,9 +85,10 @@ func TestInterruptedDownloadDoesNotEndTheWaitOfAStartingNode(t *testing.T) {
 	h.chain.MineEmptyBlocks(20)
 	indexed := h.chain.GetTipNode()
 	require.NoError(t, h.scanner.ScanChain(t.Context(), indexed))
-	h.chain.MineEmptyBlocks(2 * maxUnindexedBlocks)
+	h.chain.MineEmptyBlocks(128)
 	h.indexedTip = indexed.Parent().Ref()
 	synctest.Test(t, func(t *testing.T) {
+		h.scanner.startTime = time.Now().Add(-firstTipTimeout)
 		require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
 		h.hasNoPeer = true
 		time.Sleep(time.Second)
@@ -110,4 +110,98 @@ func TestNodeWaitsForTheMissedBlocksOfAPeerThatConnectsLate(t *testing.T) {
 	require.ErrorIs(t, h.scanner.CheckEpochs(), errkind.ErrUnavailable)
 	require.NoError(t, h.scanner.ScanChain(t.Context(), h.chain.GetTipNode()))
 	require.NoError(t, h.scanner.CheckEpochs())
+}
+
+// mineIndexedBlocks mines and scans blocks. The observer indexes no later ones.
+func (h *harness) mineIndexedBlocks(blockCount int) {
+	h.chain.MineEmptyBlocks(blockCount)
+	h.indexedTip = h.chain.Tip.Ref
+	require.NoError(h.t, h.scanner.ScanChain(h.t.Context(), h.chain.GetTipNode()))
+}
+
+// trackAndCheck performs one step of trackAnsweredBlocks before CheckEpochs.
+func (h *harness) trackAndCheck() error {
+	require.NoError(h.t, h.scanner.advanceAnswered(h.t.Context(), h.Headers().Get(h.indexedTip.Hash)))
+	return h.scanner.CheckEpochs()
+}
+
+func TestStartingNodeWaitsForExactlyTheAnnouncedBlocksThatAreDeep(t *testing.T) {
+	for deepCount := range 2 {
+		h := newHarness(t)
+		h.mineIndexedBlocks(20)
+		h.chain.MineEmptyBlocks(int(h.network.External.SuperfinalDepth()) - 1 + deepCount)
+		require.Equal(t, deepCount > 0, h.trackAndCheck() != nil)
+	}
+}
+
+func TestAnnouncedHeadersMakeAnEndAnchorDeepForAStartingNode(t *testing.T) {
+	h := newHarness(t)
+	h.anchorChange(10)
+	h.mineIndexedBlocks(0)
+	h.chain.MineEmptyBlocks(3)
+	require.ErrorIs(t, h.trackAndCheck(), errkind.ErrUnavailable)
+}
+
+func TestStartingNodeWaitsForAPeerThatFollowsALaggingOne(t *testing.T) {
+	for _, staleBlockCount := range []int{0, 1} {
+		for _, isIndexedAtOnce := range []bool{false, true} {
+			h := newHarness(t)
+			h.mineIndexedBlocks(20)
+			h.hasNoPeer, h.otherPeerChains = true, []observer.PeerChain{{Tip: h.chain.GetTipNode(), IsComplete: true}}
+			require.ErrorIs(t, h.trackAndCheck(), errkind.ErrUnavailable, "before firstTipTimeout")
+			h.scanner.startTime = h.scanner.startTime.Add(-firstTipTimeout)
+			require.NoError(t, h.trackAndCheck())
+
+			if staleBlockCount > 0 {
+				h.chain.ReplaceBlocks(staleBlockCount)
+			}
+			h.chain.MineEmptyBlocks(20)
+			if h.hasNoPeer = false; isIndexedAtOnce {
+				h.indexedTip = h.chain.Tip.Ref
+			}
+			require.ErrorIs(t, h.trackAndCheck(), errkind.ErrUnavailable, "after the late announcement")
+			h.mineIndexedBlocks(0)
+			require.NoError(t, h.trackAndCheck())
+		}
+	}
+}
+
+func TestLaterBlocksInterruptANodeOnlyIfItsPeerWasSyncing(t *testing.T) {
+	for _, isPeerSyncing := range []bool{false, true} {
+		h := newHarness(t)
+		h.isPeerSyncing, h.scanner.startTime = isPeerSyncing, h.scanner.startTime.Add(-firstTipTimeout)
+		h.otherPeerChains = []observer.PeerChain{{Tip: h.Headers().Genesis()}} // It is unreachable.
+		h.mineIndexedBlocks(20)
+		require.NoError(t, h.trackAndCheck())
+		h.isPeerSyncing = false
+		h.chain.MineEmptyBlocks(128)
+		require.Equal(t, isPeerSyncing, h.trackAndCheck() != nil)
+	}
+}
+
+func TestBranchWithoutBodiesDelaysAStartOnlyOnce(t *testing.T) {
+	h := newHarness(t)
+	h.chain.MineEmptyBlocks(128)
+	h.otherPeerChains = []observer.PeerChain{{Tip: h.chain.GetTipNode(), IsComplete: true}}
+	h.chain.Tip = h.chain.Tip.Ancestor(20)
+	h.mineIndexedBlocks(1)
+	require.ErrorIs(t, h.trackAndCheck(), errkind.ErrUnavailable)
+	h.scanner.downloads[1].progressTime = h.scanner.downloads[1].progressTime.Add(-indexStallTimeout)
+	for range 3 {
+		h.chain.MineEmptyBlocks(20)
+		require.NoError(t, h.trackAndCheck())
+		h.mineIndexedBlocks(0)
+	}
+}
+
+func TestStartingNodeFollowsAGrowingChainOnlyWhileItsBacklogShrinks(t *testing.T) {
+	h := newHarness(t)
+	h.mineIndexedBlocks(20)
+	h.chain.MineEmptyBlocks(128)
+	for _, blockCount := range []int{40, 20, 20} {
+		require.ErrorIs(t, h.trackAndCheck(), errkind.ErrUnavailable)
+		h.mineIndexedBlocks(0)
+		h.chain.MineEmptyBlocks(blockCount)
+	}
+	require.NoError(t, h.trackAndCheck())
 }

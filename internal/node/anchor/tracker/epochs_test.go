@@ -36,3 +36,15 @@ func TestEndAnchorsAreClaimedInOrderAndRetiredKeysAreIgnored(t *testing.T) {
 	require.Nil(t, h.selectClaim())
 	require.EqualValues(t, 50, h.tracker.FindLatestAnchor(h.GetTipNode()).Height)
 }
+
+func TestEndAnchorIsClaimedAfterItsBlockIsPruned(t *testing.T) {
+	h := newHarness(t)
+	end := h.AppendEpoch(t, 30, 4)
+	h.isPruned = true
+	h.MineEmptyBlocks(2 * retentionBlocks)
+	h.executeUpTo(20_000)
+	claim := h.mineDeepAndScan(end)
+	require.Equal(t, claim, h.selectClaim())
+	h.executeClaim(claim)
+	require.Equal(t, end.Height, h.tracker.FindLatestAnchor(h.GetTipNode()).Height)
+}

@@ -15,6 +15,7 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,13 +83,21 @@ type Status struct {
 	// HeaderHeight is the height of the highest known header.
 	HeaderHeight external.Height
 	Tip          external.BlockRef
-	// AnnouncedHeight is the height to which a connected peer's chain extends Tip, without blocks that are known to be invalid.
-	AnnouncedHeight external.Height
+	// PeerChains has one element for each configured external peer.
+	PeerChains []PeerChain
 	// TipAge is the time since Tip last changed, or since Open.
 	TipAge time.Duration
 	// PeerCount is the number of connected external peers.
 	PeerCount    int
 	PeerProblems []pinapi.PeerProblem
+}
+
+// PeerChain is the last chain that an external peer has announced since Open, also if it has disconnected since.
+type PeerChain struct {
+	// Tip excludes the blocks that are known to be invalid. It is the genesis block before the first announcement.
+	Tip *headertree.Node
+	// IsComplete means that the peer is connected, has sent all its headers, and is not known to be syncing.
+	IsComplete bool
 }
 
 // Observer is one validator's view of the external chain. It is safe for concurrent use.
@@ -214,13 +223,24 @@ func (o *Observer) Tip() *watch.Value[*headertree.Node] { return &o.tip }
 // GetStatus returns the observer's progress.
 func (o *Observer) GetStatus() Status {
 	tip := o.tip.Load()
-	o.mutex.Lock()
-	announcedHeight := o.scheduler.getAnnouncedHeight(tip)
-	o.mutex.Unlock()
 	return Status{
-		HeaderHeight: o.headers.getHeight(), Tip: tip.Ref(), AnnouncedHeight: announcedHeight, TipAge: time.Since(o.tipChangeTime.Load()),
+		HeaderHeight: o.headers.getHeight(), Tip: tip.Ref(), PeerChains: o.listPeerChains(), TipAge: time.Since(o.tipChangeTime.Load()),
 		PeerCount: o.peers.CountConnected(), PeerProblems: o.listPeerProblems(),
 	}
+}
+
+func (o *Observer) listPeerChains() []PeerChain {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	chains := make([]PeerChain, len(o.scheduler.peers))
+	for index, peer := range o.scheduler.peers {
+		hasAllHeaders := peer.lastHeader != nil && peer.lastHeader.Height() > 0 && !peer.hasMoreHeaders
+		chains[index] = PeerChain{
+			Tip:        o.scheduler.findValidPrefix(cmp.Or(peer.lastHeader, peer.previousLastHeader, o.Headers().Genesis())),
+			IsComplete: hasAllHeaders && o.peers.CheckSynced(sourceID(index), peer.lastHeader) == nil,
+		}
+	}
+	return chains
 }
 
 // updateScheduler applies one input to the scheduler and wakes all that depend on it.

@@ -1,7 +1,10 @@
 package observer
 
 import (
+	"context"
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -201,22 +204,35 @@ func TestRunRejectsGenesisPinWithWrongHeight(t *testing.T) {
 	require.NoError(t, observer.Close())
 }
 
-func TestAnnouncedHeightCountsOnlyValidChainsOfConnectedPeers(t *testing.T) {
+func TestPeerChainsHaveOnlyValidBlocksAnnouncedSinceOpen(t *testing.T) {
 	h := newHarness(t, 1)
+	var isReachable atomic.Bool
+	isReachable.Store(true)
+	h.nextConfig.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !isReachable.Load() {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
 	h.startObserver()
 	h.waitForTip(h.base)
+	require.True(t, h.GetStatus().PeerChains[0].IsComplete)
 	peer, invalid := h.fakePeers[0], h.chain.MineCustomBlock(h.base, func(block *wire.MsgBlock) { block.Transactions[0].TxOut[0].Value++ })
 	last := h.chain.MineEmptyBlocks(invalid, 100)
 	peer.SetBodyReply(invalid, nil)
 	peer.SetTip(last)
-	h.waitUntil("the chain is announced", func() bool { return h.GetStatus().AnnouncedHeight == last.Ref.Height })
+	h.waitUntil("the chain is announced", func() bool { return h.GetStatus().PeerChains[0].Tip.Height() == last.Ref.Height })
 	peer.SetBodyReply(invalid, invalid.MsgBlock)
 	h.failRequest(request{0, invalid.Ref.Hash})
-	h.waitUntil("the invalid chain is excluded", func() bool { return h.GetStatus().AnnouncedHeight == h.base.Ref.Height })
+	h.waitUntil("the invalid chain is excluded", func() bool { return h.GetStatus().PeerChains[0].Tip.Height() == h.base.Ref.Height })
+
+	isReachable.Store(false)
+	peer.CloseSockets()
+	h.waitUntil("the peer is disconnected", func() bool { return !h.GetStatus().PeerChains[0].IsComplete })
+	require.Equal(t, h.base.Ref.Hash, h.GetStatus().PeerChains[0].Tip.Hash())
 
 	h.stopObserver()
-	h.nextConfig.Peers = nil
 	h.startObserver()
 	require.Equal(t, last.Ref.Height, h.GetStatus().HeaderHeight)
-	require.Zero(t, h.GetStatus().AnnouncedHeight)
+	require.Equal(t, []PeerChain{{Tip: h.Headers().Genesis()}}, h.GetStatus().PeerChains)
 }

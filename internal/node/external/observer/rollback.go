@@ -12,6 +12,8 @@ type peerHistory struct {
 	heaviestBlock *headertree.Node
 	// abandonedTip is a block that the peer has left for a chain without more work, while that is so.
 	abandonedTip *headertree.Node
+	// previousLastHeader is the last header that the peer sent on an earlier connection, or nil.
+	previousLastHeader *headertree.Node
 }
 
 // isRollback reports whether the fork choice alone cannot have moved a node from previous, which may be nil, to tip.

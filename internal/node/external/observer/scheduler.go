@@ -153,7 +153,9 @@ func (s *scheduler) isBelowExecutedPin(hash chainhash.Hash) bool {
 
 // setPeerConnected forgets the requests and failures of the peer's previous connection.
 func (s *scheduler) setPeerConnected(peer sourceID, connected bool) {
-	s.peers[peer] = peerState{peerHistory: s.peers[peer].peerHistory, connected: connected}
+	history := s.peers[peer].peerHistory
+	history.previousLastHeader = cmp.Or(s.peers[peer].lastHeader, history.previousLastHeader)
+	s.peers[peer] = peerState{peerHistory: history, connected: connected}
 	for p := range s.iteratePipelines {
 		if p.source == peer {
 			*p = pipeline{source: peer}
@@ -193,17 +195,6 @@ func (s *scheduler) findValidPrefix(tip *headertree.Node) *headertree.Node {
 		}
 	}
 	return tip
-}
-
-// getAnnouncedHeight returns the height to which the valid chains of the connected peers extend tip.
-func (s *scheduler) getAnnouncedHeight(tip *headertree.Node) external.Height {
-	height := tip.Height()
-	for _, peer := range s.peers {
-		if peer.hasAnnounced(tip) {
-			height = max(height, s.findValidPrefix(peer.lastHeader).Height())
-		}
-	}
-	return height
 }
 
 // addCertifiedBranch requests the chain of hash until the caller removes the returned branch.
