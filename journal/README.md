@@ -89,7 +89,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
-- [Open: a lagging external peer ends the wait of a starting node](bug-lagging-peer-ends-startup-wait.md)
+- [A lagging external peer ended the wait of a starting node](bug-lagging-peer-ends-startup-wait.md)
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
 - [The runbook for a leaked key failed at its second use](bug-leaked-key-runbook-fails-twice.md)
@@ -160,7 +160,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
 - [Blocks had no proof if their certificates were lost and all peers had pruned](bug-pruned-peers-sign-nothing.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
-- [Open: a starting node does not wait for the last 64 announced blocks](bug-recent-end-anchor-not-awaited.md)
+- [A starting node did not wait for the last 64 announced blocks](bug-recent-end-anchor-not-awaited.md)
 - [A reconnection to the external peer made a returning node answer from a retired history](bug-reconnect-serves-retired-history.md)
 - [Refused batches of under 16 KiB bypassed the RPC limits](bug-refused-batches-bypass-limits.md)
 - [Every confirmation woke all refused sends](bug-refused-sends-wake-at-once.md)
