@@ -91,6 +91,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
 - [A lagging external peer ended the wait of a starting node](bug-lagging-peer-ends-startup-wait.md)
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
+- [Large transactions took the whole share of the oldest](bug-large-transactions-take-arrival-share.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
 - [The runbook for a leaked key failed at its second use](bug-leaked-key-runbook-fails-twice.md)
 - [`lend claim --wait` succeeded without a credit](bug-lend-claim-false-success.md)

@@ -23,7 +23,7 @@ func (m *Machine) prependArrivalShare(ranked []rankedEntry, exempt *entry, expec
 	if exempt != nil && exempt.account != nil && (len(share) == 0 || compareRanks(rank{sequence: exempt.getTurnSequence()}, share[0].rank) < 0) {
 		share = slices.Insert(share, 0, rankedEntry{entry: exempt, duration: m.estimateDuration(&exempt.offer), isPromoted: true})
 	}
-	return append(takeDuration(share, interval/arrivalShareDivisor-expected.shareDebt), ranked...)
+	return append(takeShare(share, interval/arrivalShareDivisor, expected.shareDebt), ranked...)
 }
 
 // recordLackOfRoom takes an entry that exceeds the gas or bytes that remain after selected, in the proposal at height.
@@ -68,26 +68,50 @@ func listOldest(ranked []rankedEntry, capacity time.Duration) (oldest []rankedEn
 		oldest = append(oldest, long)
 	}
 	sortRanked(oldest)
-	return takeDuration(oldest, capacity/arrivalShareDivisor)
+	return takeShare(oldest, capacity/arrivalShareDivisor, shareDebts{})
 }
 
-// takeDuration returns the entries of ranked that start within remaining.
-func takeDuration(ranked []rankedEntry, remaining time.Duration) []rankedEntry {
-	for index, next := range ranked {
-		if remaining <= 0 {
-			return ranked[:index]
+// takeShare returns the entries of ranked that start within share, less the debt of their size class.
+func takeShare(ranked []rankedEntry, share time.Duration, debts shareDebts) (taken []rankedEntry) {
+	for _, next := range ranked {
+		if class := next.getSizeClass(); debts[class] < share {
+			taken, debts[class] = append(taken, next), debts[class]+next.duration
 		}
-		remaining -= next.duration
 	}
-	return ranked
+	return taken
+}
+
+// sizeClass separates the entries that take at least a turn. One of those uses the share of many blocks.
+type sizeClass uint8
+
+const (
+	shortClass sizeClass = iota
+	longClass
+	sizeClassCount
+)
+
+func (r rankedEntry) getSizeClass() sizeClass {
+	if r.duration < turnDuration {
+		return shortClass
+	}
+	return longClass
+}
+
+type (
+	shareDebts   [sizeClassCount]time.Duration
+	promotedWork [sizeClassCount]*load
+)
+
+func (m *Machine) newPromotedWork() promotedWork {
+	return promotedWork{m.capacity.newLoad(), m.capacity.newLoad()}
 }
 
 // sumPromotedWork returns the executed work of the entries that this validator selected for the arrival share of block.
-func (m *Machine) sumPromotedWork(block *execution.Block) *load {
-	sum := m.capacity.newLoad()
+func (m *Machine) sumPromotedWork(block *execution.Block) promotedWork {
+	sum := m.newPromotedWork()
 	for index, work := range block.Works {
 		if e := m.table.entryByHash[block.Transactions()[index].Hash()]; e != nil && e.promotedHeight == block.Height() {
-			sum.addEntry(&e.offer, resourceUse{work, int64(block.Receipts[index].GasUsed)})
+			sum[e.promotedClass].addEntry(&e.offer, resourceUse{work, int64(block.Receipts[index].GasUsed)})
 		} else if block.Senders[index] != system.Sender {
 			break
 		}
@@ -95,8 +119,13 @@ func (m *Machine) sumPromotedWork(block *execution.Block) *load {
 	return sum
 }
 
-// computeShareDebt returns the debt after a block with the promoted work, which follows its parent by elapsedMilliseconds.
-func (m *Machine) computeShareDebt(debt time.Duration, promoted *load, elapsedMilliseconds int64) time.Duration {
-	debt += m.capacity.computeDuration(promoted.tally.Sum, promoted.entryCount, promoted.byteCount, promoted.gasUsed)
-	return max(debt-time.Duration(elapsedMilliseconds)*time.Millisecond/arrivalShareDivisor, 0)
+// computeShareDebt returns the debts after a block with the promoted work, which follows its parent by elapsedMilliseconds.
+// Each size class repays with half of the share, and with what the other leaves.
+func (m *Machine) computeShareDebt(debts shareDebts, promoted promotedWork, elapsedMilliseconds int64) shareDebts {
+	for class, sum := range promoted {
+		debts[class] += m.capacity.computeDuration(sum.tally.Sum, sum.entryCount, sum.byteCount, sum.gasUsed)
+	}
+	share := time.Duration(elapsedMilliseconds) * time.Millisecond / arrivalShareDivisor
+	shortRepayment := min(debts[shortClass], share-min(debts[longClass], share/2))
+	return shareDebts{shortClass: debts[shortClass] - shortRepayment, longClass: max(debts[longClass]-(share-shortRepayment), 0)}
 }

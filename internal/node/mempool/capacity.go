@@ -113,7 +113,7 @@ type capacityModel struct {
 	lastSlowdownPercent int64
 	blocks              []blockUsage
 	// shareDebt is that of the arrival share after the head.
-	shareDebt time.Duration
+	shareDebt shareDebts
 }
 
 func newCapacityModel(config Config) *capacityModel {

@@ -31,7 +31,7 @@ type forecast struct {
 	queued protocol.Work
 	// height is that of the proposal, and shareDebt the debt of the arrival share before it.
 	height    protocol.Height
-	shareDebt time.Duration
+	shareDebt shareDebts
 	// requiresAuthorities excludes the entries with unrecovered authorities, unless they are overdue.
 	requiresAuthorities bool
 }
@@ -134,15 +134,15 @@ func (m *Machine) forecastAncestors(parent *protocol.SealedPayload, timestamp pr
 }
 
 // forecastPayload advances f.nonces by the pooled transactions of payload, and returns their estimated work, and that of its arrival share.
-func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) (protocol.Work, *load) {
-	sum, promoted := m.capacity.newLoad(), m.capacity.newLoad()
+func (m *Machine) forecastPayload(f *forecast, payload *protocol.SealedPayload) (protocol.Work, promotedWork) {
+	sum, promoted := m.capacity.newLoad(), m.newPromotedWork()
 	for _, raw := range payload.Transactions {
 		if e := m.table.findEncoding(raw); e != nil && e.nonce == f.getNonce(e.account) {
 			f.nonces[e.account] = e.nonce + 1
 			m.forecastAuthorizations(f, e)
 			work := m.estimator.estimateWork(&e.offer)
 			if sum.addEntry(&e.offer, work); e.promotedHeight == payload.Height {
-				promoted.addEntry(&e.offer, work)
+				promoted[e.promotedClass].addEntry(&e.offer, work)
 			}
 		}
 	}
@@ -181,13 +181,13 @@ func (m *Machine) fillPayload(ranked []rankedEntry, expected *forecast, maxTime 
 			sum.addEntry(&e.offer, m.estimator.estimateWork(&e.offer))
 			isFull = !hasTime || !allowance.Subtract(sum.tally.Sum).IsPositive()
 			// A long entry of the arrival share would keep all higher tips waiting while the budget accrues.
-			isLongPromoted := next.isPromoted && next.duration >= turnDuration && expected.budget.IsPositive()
+			isLongPromoted := next.isPromoted && next.getSizeClass() == longClass && expected.budget.IsPositive()
 			if isFull && (!hasTime || (!mayOverdraw && !isLongPromoted)) && !e.isOverdue() {
 				continue
 			}
 		}
 		if next.isPromoted {
-			e.promotedHeight = expected.height
+			e.promotedHeight, e.promotedClass = expected.height, next.getSizeClass()
 		}
 		selected, remainingBytes, expected.nonces[e.account] = append(selected, e), remainingBytes-e.byteCount, e.nonce+1
 		m.forecastAuthorizations(expected, e)

@@ -158,3 +158,18 @@ func TestUnfundedTransactionsWithAHighTipCauseNoRefusalOfFundedOnes(t *testing.T
 		})
 	}
 }
+
+func TestOlderLargeTransactionsLeaveSmallOnesAPartOfTheArrivalShare(t *testing.T) {
+	t.Parallel()
+	const walletCount = 32
+	n, users := newTestNetwork(t, 4), newClient(10, 1, time.Millisecond/2)
+	for index := range uint64(4 * walletCount) {
+		n.submitTransaction(int(index%4), mempooltest.Transaction{
+			Sender: 1<<20 + index%walletCount, Nonce: index / walletCount, Callee: 1, Tip: 10, GasLimit: params.MaxTxGas, Work: computeWork(175 * time.Millisecond),
+		})
+	}
+	n.runClients(10*time.Second, users)
+	require.Less(t, users.maxLatency, 1500*time.Millisecond)
+	require.Zero(t, users.refusedCount)
+	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
+}

@@ -40,6 +40,7 @@ type entry struct {
 	wasDeferred bool
 	// promotedHeight is that of the last proposal of this validator that holds the entry in its arrival share.
 	promotedHeight protocol.Height
+	promotedClass  sizeClass
 	// hasLackedRoom means that the remaining gas or bytes of a proposal of this validator were too few for the entry.
 	hasLackedRoom bool
 	// skippedVariantCount counts the variants from other origins that execution has rejected while the entry waited.
