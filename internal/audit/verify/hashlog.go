@@ -10,9 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -149,17 +151,33 @@ func (v *Verifier) ExtendHashLog(ctx context.Context, log HashLog, source Header
 		}
 		anchorHeight = max(anchorHeight, v.Accepted[count-1].Height)
 	}
+	isStartAllowed := func(height protocol.Height) bool { return height <= anchorHeight || anchorHeight == 0 }
 	startAt := func(height protocol.Height) { r.firstHeight, r.nextHeight = height, height }
-	if r.isEmpty() {
+	// A log from before the first anchor can start at any height, where no anchor would ever contradict it.
+	if r.isEmpty() || !isStartAllowed(r.firstHeight) {
 		startAt(max(anchorHeight, initialHashLogDepth+1) - initialHashLogDepth)
 	}
 	for range maxPagesPerExtension {
 		isFull, err := r.appendPage(ctx, source)
-		if retainedHeight := protocol.Height(client.GetFirstRetainedHeight(err)); retainedHeight > r.nextHeight && (retainedHeight <= anchorHeight || anchorHeight == 0) {
+		if retainedHeight := protocol.Height(client.GetFirstRetainedHeight(err)); retainedHeight > r.nextHeight && isStartAllowed(retainedHeight) {
 			startAt(retainedHeight)
 		} else if err != nil || !isFull {
 			return err
 		}
 	}
 	return nil
+}
+
+// IsHashLogObsolete reports whether log has neither the last accepted anchor that is depthBlocks external blocks deep,
+// nor a later one. It can then link no anchors unless a reorg is deeper. It is false until an anchor has that depth.
+func (v *Verifier) IsHashLogObsolete(log HashLog, depthBlocks external.Height) bool {
+	r := log.readRange()
+	for _, accepted := range slices.Backward(v.Accepted) {
+		if r.containsBlock(accepted.Checkpoint) {
+			return false
+		} else if accepted.ExternalHeight+depthBlocks <= v.TipHeight {
+			return true
+		}
+	}
+	return false
 }

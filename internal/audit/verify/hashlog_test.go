@@ -12,7 +12,6 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/audit/verify"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 type retainedHeightError struct {
@@ -112,5 +111,9 @@ func TestHashLogThatStartsAboveEveryAnchorStopsGrowing(t *testing.T) {
 	require.NoError(t, err)
 	_ = prover.ExtendHashLog(t.Context(), log, pruningNode{forged, 1000})
 	after, _ := os.ReadFile(string(log))
-	knownbug.ExpectFailure(t, "size of the log", func(t testing.TB) { require.LessOrEqual(t, len(after), len(before), "size of the log") })
+	require.LessOrEqual(t, len(after), len(before), "size of the log")
+
+	require.True(t, prover.IsHashLogObsolete(log, 0))
+	require.NoError(t, prover.ExtendHashLog(t.Context(), log, honest))
+	require.False(t, prover.IsHashLogObsolete(log, 0), "true headers replace the log")
 }

@@ -54,6 +54,8 @@ const (
 	warningInterval = time.Minute
 	// anchorIntervalBlocks is the number of old external blocks for which the state keeps one anchor.
 	anchorIntervalBlocks = 256
+	// hashLogPrefix starts the file name of each verify.HashLog.
+	hashLogPrefix = "hashes-"
 )
 
 // Node is the part of *client.Client that the custodian uses.
@@ -115,6 +117,8 @@ type custodian struct {
 	searchedBlockCounts map[external.OutputID]external.Height
 	// failedFetchHeights holds the scanned height at which no peer delivered the block with the payment of a payout.
 	failedFetchHeights map[external.OutputID]external.Height
+	// formerHashLogs holds the logs in Directory that belong to none of RPCURLs.
+	formerHashLogs []verify.HashLog
 	// trustedCheckpoint is the last argument of TrustCheckpoint.
 	trustedCheckpoint []byte
 	// hasUnsavedFees means that a payment was sent since the last save.
@@ -195,7 +199,7 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	}
 	for _, url := range c.RPCURLs {
 		c.progressByURL[url] = &nodeProgress{
-			hashLog: verify.HashLog(filepath.Join(c.Directory, fmt.Sprintf("hashes-%.16x", crypto.Keccak256([]byte(url))))),
+			hashLog: verify.HashLog(filepath.Join(c.Directory, fmt.Sprintf("%s%.16x", hashLogPrefix, crypto.Keccak256([]byte(url))))),
 			book:    lend.NewBook(nil), affectedAccounts: make(map[common.Address]common.Hash), affectedPayouts: make(map[external.OutputID]common.Hash),
 		}
 	}
@@ -217,6 +221,9 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	c.verifier.TrustedBlock = c.TrustedBlock
 	for _, progress := range c.progressByURL {
 		c.verifier.HashLogs = append(c.verifier.HashLogs, progress.hashLog)
+	}
+	if err := c.listFormerHashLogs(); err != nil {
+		return nil, err
 	}
 	if pages := c.state.RecordedPages; len(pages) > 0 && pages[0].Block.Height < c.TrustedBlock.Height {
 		c.state.RecordedPages = nil

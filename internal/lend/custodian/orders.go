@@ -5,6 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -118,7 +123,29 @@ func (c *custodian) resolveAnchors(ctx context.Context, s session) error {
 
 // recordBlockHashes also runs while the external chain is unreachable, because the nodes continue to prune.
 func (c *custodian) recordBlockHashes(ctx context.Context, s session) error {
-	return c.verifier.ExtendHashLog(ctx, s.hashLog, s.node)
+	return errors.Join(c.verifier.ExtendHashLog(ctx, s.hashLog, s.node), c.removeFormerHashLogs())
+}
+
+func (c *custodian) listFormerHashLogs() error {
+	names, err := fs.Glob(os.DirFS(c.Directory), hashLogPrefix+strings.Repeat("[0-9a-f]", 32))
+	for _, name := range names {
+		if log := verify.HashLog(filepath.Join(c.Directory, name)); !slices.Contains(c.verifier.HashLogs, log) {
+			c.formerHashLogs = append(c.formerHashLogs, log)
+		}
+	}
+	return err
+}
+
+// removeFormerHashLogs keeps a log while it may be the only link between two anchors, in case its URL is configured again.
+func (c *custodian) removeFormerHashLogs() (err error) {
+	c.formerHashLogs = slices.DeleteFunc(c.formerHashLogs, func(log verify.HashLog) bool {
+		isObsolete := c.verifier.IsHashLogObsolete(log, anchorIntervalBlocks)
+		if isObsolete {
+			err = errors.Join(err, os.Remove(string(log)))
+		}
+		return isObsolete
+	})
+	return err
 }
 
 // verifyPayouts appends the new payouts that are superfinal to the state. If no node proves the
