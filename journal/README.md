@@ -57,7 +57,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A deep reorg rebuilt the output index](bug-deep-reorg-rebuilds-index.md)
 - [A healthy leader timed out at 50,000 queries a block](bug-dense-window-leader-timeout.md)
 - [One flipped bit deleted all certificates](bug-discarded-certificates.md)
-- [A payment from before the upgrade was credited twice (partly open)](bug-earlier-payment-credited-twice.md)
+- [A payment from before the upgrade was credited twice (open above the default fee limit)](bug-earlier-payment-credited-twice.md)
+- [A paused contract cost the custodian two transactions in each round](bug-paused-contract-costs-registrations.md)
 - [The checker reported forged receipts shortly before their lie began](bug-early-agreement-violations.md)
 - [Two archive validators with emptied disks ignored their cold files](bug-empty-archives-wait-for-each-other.md)
 - [A leader with two signed proposals kept its term](bug-equivocating-leader-keeps-term.md)
@@ -126,7 +127,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`lend wait-payout` never ended beside one dead node of two](bug-lend-wait-payout-never-ends.md)
 - [A witness version 1 address was paid as version 0](bug-lend-witness-version.md)
 - [An estimate of 0 gas failed `lend claim --wait`](bug-lend-zero-estimate.md)
-- [Open: a lying node makes its hash log grow without end](bug-liar-grows-hash-log.md)
+- [A lying node made its hash log grow without end](bug-liar-grows-hash-log.md)
 - [A test liar told no lie about proposals after a network change](bug-liar-honest-after-network-change.md)
 - [One lying node prevented a payment, and raised its fee](bug-liar-suppresses-payment.md)
 - [With a lost orphaned branch, one restart prevented the replacement of a dead validator](bug-lost-branch-blocks-replacement.md)

@@ -11,6 +11,7 @@ import (
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -46,7 +47,17 @@ func (c *Client) Address() common.Address {
 
 // ClaimDeposit credits outpoint, which pays the deposit address of account for keyVersion.
 func (c *Client) ClaimDeposit(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackClaimDeposit(account, keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index))
+	return c.sendClaim(ctx, outpoint, lendBinding.PackClaimDeposit(account, keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index))
+}
+
+// CheckClaimsResumed returns the EnforcedPause or StalePin with which the node would refuse every claim. It sends no transaction.
+func (c *Client) CheckClaimsResumed(ctx context.Context) error {
+	// Both checks precede the lookup of the output.
+	_, err := c.node.CallContract(ctx, ethereum.CallMsg{To: &c.Deployment.Lend, Data: lendBinding.PackClaimDeposit(c.Address(), 0, common.Hash{}, 0)}, nil)
+	if err = convertRevert(err); IsRevert(err, "EnforcedPause", "StalePin") {
+		return err
+	}
+	return nil
 }
 
 // ReinstateDeposit returns an evicted deposit to its position.
@@ -99,7 +110,7 @@ func (c *Client) AuditInBatches(ctx context.Context, accounts []common.Address, 
 // ReleaseSmallOutput irrevocably orders the payout of an output that pays a deposit address of c, and is too
 // small for a claim. The contract refuses a larger one as an UnknownDeposit.
 func (c *Client) ReleaseSmallOutput(ctx context.Context, keyVersion uint8, outpoint wire.OutPoint, payeeScript []byte) (*types.Receipt, error) {
-	receipt, err := c.sendToLend(ctx, lendBinding.PackReleaseSmallOutput(keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
+	receipt, err := c.sendClaim(ctx, outpoint, lendBinding.PackReleaseSmallOutput(keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
 	if IsRevert(err, "") {
 		return nil, fmt.Errorf("%w, and a contract below version %d cannot release an output below min-deposit: for that, run `pinchain lend upgrade`", newRevertError("UnknownDeposit", nil), replaceParametersVersion)
 	}

@@ -3,15 +3,41 @@ package lend
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // Every claimed version of a payment keeps its deposit record and its payout, but only one has the credit.
+
+// sendClaim sends input, which credits outpoint. If the contract requires it, the search for outpoint comes first.
+func (c *Client) sendClaim(ctx context.Context, outpoint wire.OutPoint, input []byte) (*types.Receipt, error) {
+	receipt, err := c.sendToLend(ctx, input)
+	if !IsRevert(err, "SearchRequired") {
+		return receipt, err
+	}
+	if err := c.searchPayments(ctx, external.NewOutputID(outpoint)); err != nil {
+		return nil, err
+	}
+	return c.sendToLend(ctx, input)
+}
+
+// searchPayments repeats the contract's function of that name until its verified receipt has no SearchSuspended event.
+func (c *Client) searchPayments(ctx context.Context, id external.OutputID) error {
+	for {
+		receipt, err := c.sendToLend(ctx, lendBinding.PackSearchPayments(id))
+		if err != nil {
+			return fmt.Errorf("search the payments from before the upgrade: %w", err)
+		} else if len(receipt.Logs) == 0 {
+			return nil
+		}
+	}
+}
 
 // GetCredit returns the output that has the credit which id shares with the other versions of its payment.
 // It is zero if id has no registered payment, or none of its versions is credited.

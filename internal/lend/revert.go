@@ -108,6 +108,7 @@ var reasonTemplates = map[string]string{
 	"PriceChangeTooLarge":              "the change from $referencePrice to $price exceeds max-price-change: if the price is right, an admin sets it with `lend price --force`",
 	"RepaymentAboveMaximum":            "the liquidation costs $repayment, above the maximum of $maxRepayment",
 	"ScriptMismatch":                   "the output does not pay the deposit address of $account for key version $keyVersion",
+	"SearchRequired":                   "the output may pay a payout from before the contract's upgrade, and searchPayments has not completed for it",
 	"StalePin":                         "the pin last moved $age s ago, and the limit is $maxAge s",
 	"StalePrice":                       "the price was set $age s ago, and the limit is $maxAge s: the price feed must set it again",
 	"UnexpectedDepositState":           "the deposit is $state",

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // UpgradeContract deploys the implementation that is compiled into this program, and points the
@@ -57,8 +58,10 @@ func (c *Client) completeUpgrade(ctx context.Context, receipt *types.Receipt, kn
 			return err
 		}
 	}
-	_, err = c.sendToLend(ctx, lendBinding.PackCompleteUpgrade())
-	return err
+	if _, err := c.sendToLend(ctx, lendBinding.PackCompleteUpgrade()); err != nil {
+		return err
+	}
+	return c.searchPayments(ctx, external.OutputID{})
 }
 
 // listCreditedAccounts returns the accounts in the node's events. It fails unless a verified receipt credits each.

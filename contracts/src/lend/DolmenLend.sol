@@ -105,7 +105,12 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
 
     /// @notice Irrevocably orders the payout of an output that pays the caller's deposit address, and is too small
     /// for a claim. The output never counts as collateral.
-    function releaseSmallOutput(uint8 keyVersion, bytes32 txid, uint32 vout, bytes calldata payeeScript) external whenNotPaused {
+    function releaseSmallOutput(
+        uint8 keyVersion,
+        bytes32 txid,
+        uint32 vout,
+        bytes calldata payeeScript
+    ) external whenNotPaused delegatesToModule {
         (bytes32 outputId, uint64 value, ) = _recordClaim(msg.sender, keyVersion, txid, vout, 0);
         require(value < _parameters.minDepositValue, UnknownDeposit(outputId));
         emit DepositCredited(msg.sender, outputId, txid, vout, value);

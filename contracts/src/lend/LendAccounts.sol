@@ -6,18 +6,11 @@ import {LendCollateral} from "./LendCollateral.sol";
 /// @notice The append-only list of accounts, by which the loan book is enumerated without its events.
 abstract contract LendAccounts is LendCollateral {
     /// @notice Lists accounts that version 1 credited. An account that is already listed is skipped.
-    function addAccounts(address[] calldata accounts) external onlyRole(UPGRADER_ROLE) {
-        for (uint256 index; index < accounts.length; ++index) _addAccount(accounts[index]);
-    }
+    // solhint-disable-next-line no-empty-blocks
+    function addAccounts(address[] calldata accounts) external onlyRole(UPGRADER_ROLE) delegatesToModule {}
 
     /// @notice Ends the upgrade from version 1, after `addAccounts` has listed all of its accounts.
     function completeUpgrade() external onlyRole(UPGRADER_ROLE) {
         if (_version == 0) _initializeVersion();
-    }
-
-    function _addAccount(address account) internal {
-        if (_isListed[account]) return;
-        _isListed[account] = true;
-        _accounts.push(account);
     }
 }

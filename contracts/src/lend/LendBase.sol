@@ -13,12 +13,21 @@ abstract contract LendBase is LendStorage {
     event KeyRetirementUpdated(uint8 indexed keyVersion, bool retired);
     event MaxPriceChangeUpdated(uint16 maxChangeBps);
     event PriceUpdated(uint256 price);
+    /// @notice The search for `outputId` needs another call of `searchPayments`.
+    event SearchSuspended(bytes32 indexed outputId);
 
     error InvalidParameter(string name);
     error ParametersChanged();
     error InvalidCustodianKey();
     error PriceChangeTooLarge(uint256 price, uint256 referencePrice);
+    error SearchRequired();
     error UnknownKeyVersion(uint8 keyVersion);
+
+    function _addAccount(address account) internal {
+        if (_isListed[account]) return;
+        _isListed[account] = true;
+        _accounts.push(account);
+    }
 
     /// @dev The interest rate integrated up to now, in basis points times seconds.
     function _getCumulativeRate() internal view returns (uint64) {

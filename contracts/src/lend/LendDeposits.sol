@@ -41,7 +41,7 @@ abstract contract LendDeposits is LendAccounts {
 
     /// @notice Credits an output that pays the deposit address of `account`. Anyone may call it. If another version
     /// of the same payment has the credit, the output takes its position or a copy of its payout.
-    function claimDeposit(address account, uint8 keyVersion, bytes32 txid, uint32 vout) external whenNotPaused {
+    function claimDeposit(address account, uint8 keyVersion, bytes32 txid, uint32 vout) external whenNotPaused delegatesToModule {
         require(account != address(0), ZeroAccount());
         uint64 minValue = _parameters.minDepositValue;
         (bytes32 outputId, uint64 value, bytes32 replacedId) = _recordClaim(account, keyVersion, txid, vout, minValue);

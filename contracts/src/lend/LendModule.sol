@@ -4,14 +4,13 @@ pragma solidity ^0.8.28;
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
-import {LendBase} from "./LendBase.sol";
-import {BPS_SCALE, DepositState, MIN_OUTPUT_VALUE, PRICE_RANGE_COUNT, PaymentVersion, RiskParameters} from "./LendTypes.sol";
-import {PaymentEncoding} from "./PaymentEncoding.sol";
+import {LendPaymentVersions} from "./LendPaymentVersions.sol";
+import {BPS_SCALE, PRICE_RANGE_COUNT, RiskParameters} from "./LendTypes.sol";
 
 /// @notice Functions of `DolmenLend` that write its storage, and exceed its limit of code size.
 /// @dev The constructor of each implementation creates one. The implementation checks the sender's role, and then uses
 /// DELEGATECALL. A direct call changes only the module's own storage, which nothing reads.
-contract LendModule is LendBase {
+contract LendModule is LendPaymentVersions {
     /// @dev The time for which the bound on a price change holds, however many updates it has.
     uint256 private constant PRICE_PERIOD = 1 hours;
 
@@ -19,8 +18,13 @@ contract LendModule is LendBase {
         require(operator != address(0), InvalidParameter("operator"));
         require(address(token).code.length != 0, InvalidParameter("token"));
         _token = token;
+        _indexNextPayout();
         addCustodianKey(publicKey);
         setParameters(parameters);
+    }
+
+    function addAccounts(address[] calldata accounts) external {
+        for (uint256 index; index < accounts.length; ++index) _addAccount(accounts[index]);
     }
 
     function replaceParameters(bytes32 expectedHash, RiskParameters calldata parameters) external {
@@ -56,10 +60,6 @@ contract LendModule is LendBase {
         delete _priceRanges;
     }
 
-    function registerPayments(PaymentVersion[] calldata versions) external {
-        for (uint256 index; index < versions.length; ++index) _registerPayment(versions[index]);
-    }
-
     function setParameters(RiskParameters calldata parameters) public {
         uint256 threshold = parameters.liquidationThresholdBps;
         require(parameters.loanToValueBps <= threshold, InvalidParameter("loanToValueBps"));
@@ -81,50 +81,6 @@ contract LendModule is LendBase {
         require(publicKey.length == 33 && (publicKey[0] == 0x02 || publicKey[0] == 0x03), InvalidCustodianKey());
         emit CustodianKeyAdded(SafeCast.toUint8(_custodianKeys.length), publicKey);
         _custodianKeys.push(publicKey);
-    }
-
-    function _registerPayment(PaymentVersion calldata version) private {
-        bytes32 inputId = version.outputId;
-        Payout storage payout = _payouts[inputId];
-        require(
-            payout.depositState == DepositState.RELEASED || payout.depositState == DepositState.SEIZED,
-            InvalidParameter("outputId")
-        );
-        // Whatever the fee, a surplus that external nodes relay is the last output.
-        bool hasSurplus = payout.surplusValue >= MIN_OUTPUT_VALUE;
-        bytes memory lastScript = payout.payeeScript;
-        if (hasSurplus) lastScript = _buildDepositScript(_deposits[inputId].account, payout.surplusKeyVersion);
-        uint8 lastVout = hasSurplus && version.secondOutputValue != 0 ? 1 : 0;
-        bytes memory outputs = lastVout == 0
-            ? PaymentEncoding.encodeOutput(version.firstOutputValue, lastScript)
-            : bytes.concat(
-                PaymentEncoding.encodeOutput(version.firstOutputValue, payout.payeeScript),
-                PaymentEncoding.encodeOutput(version.secondOutputValue, lastScript)
-            );
-        bytes32 txid = PaymentEncoding.computeTxid(_getTxid(inputId), uint32(uint256(inputId)), lastVout + 1, outputs);
-        // The payouts of conflicting outputs are copies of one payout, so they have the same shares.
-        bytes32 parentId = _shareIds[inputId] == 0 ? inputId : _shareIds[inputId];
-        if (_earlierCreditIds[parentId] != 0) parentId = _earlierCreditIds[parentId];
-        for (uint256 vout; vout <= lastVout; ++vout) {
-            bytes32 outputId = bytes32(bytes28(txid)) | bytes32(vout);
-            bytes32 shareId = keccak256(abi.encode(parentId, hasSurplus && vout == lastVout));
-            if (_deposits[outputId].account == address(0)) _shareIds[outputId] = shareId;
-            else if (_creditedOutputIds[shareId] == 0) _linkEarlierCredit(outputId, shareId);
-        }
-    }
-
-    /// @dev Gives the credit of `shareId` to an output that was claimed before its registration, or to its last successor.
-    /// A second such output stays an independent deposit, because a loan may already depend on it.
-    function _linkEarlierCredit(bytes32 outputId, bytes32 shareId) private {
-        while (_payouts[outputId].depositState == DepositState.MIGRATED) {
-            Payout storage migration = _payouts[outputId];
-            uint256 value = _deposits[outputId].value - migration.migrationFee;
-            bytes memory output = PaymentEncoding.encodeOutput(value, migration.payeeScript);
-            bytes32 successorId = bytes28(PaymentEncoding.computeTxid(_getTxid(outputId), uint32(uint256(outputId)), 1, output));
-            (_shareIds[outputId], _successorIds[outputId]) = (shareId, successorId);
-            outputId = successorId;
-        }
-        (_shareIds[outputId], _creditedOutputIds[shareId], _earlierCreditIds[shareId]) = (shareId, outputId, outputId);
     }
 
     function _setPrice(uint256 price) private {

@@ -41,6 +41,11 @@ abstract contract LendPayouts is LendDeposits {
     // solhint-disable-next-line no-empty-blocks
     function registerPayments(PaymentVersion[] calldata versions) external delegatesToModule {}
 
+    /// @notice Continues the search for which a claim of `outputId` reverts with `SearchRequired`, and emits `SearchSuspended`
+    /// unless that completes it. For an `outputId` of 0 it only indexes the payouts from before the upgrade. Anyone may call it.
+    // solhint-disable-next-line no-empty-blocks
+    function searchPayments(bytes32 outputId) external delegatesToModule {}
+
     function getPayoutCount() external view returns (uint256) {
         return _payoutOutputIds.length;
     }

@@ -35,7 +35,7 @@ abstract contract LendStorage {
         uint8 keyVersion;
     }
 
-    /// @dev Only `externalBlockHash` ever changes.
+    /// @dev Only `isIndexed` and `externalBlockHash` ever change.
     struct Payout {
         /// RELEASED, SEIZED or MIGRATED; NONE if the output has no payout.
         DepositState depositState;
@@ -43,6 +43,8 @@ abstract contract LendStorage {
         uint64 surplusValue;
         uint8 surplusKeyVersion;
         uint56 migrationFee;
+        /// Whether `_earlierPayoutIds` has the payout.
+        bool isIndexed;
         /// The block in which the contract last saw the output, or else its nearest predecessor.
         bytes32 externalBlockHash;
         bytes payeeScript;
@@ -102,4 +104,13 @@ abstract contract LendStorage {
     /// @dev The output that had the credit of a share before its registration, or 0. The payments of its payout
     /// may already have shares, which are derived from its id.
     mapping(bytes32 shareId => bytes32 outputId) internal _earlierCreditIds;
+    /// @dev The first payouts, which `_earlierPayoutIds` covers. Once it is complete, they include all from before the upgrade.
+    uint64 internal _earlierPayoutCount;
+    bool internal _isPayoutIndexComplete;
+    /// @dev The releases and seizures among those, by the SHA-256 hash of each P2WSH script that they pay.
+    mapping(bytes32 scriptHash => bytes32[]) internal _earlierPayoutIds;
+    /// @dev The index in `_earlierPayoutIds` at which the search for the payout of `outputId` continues.
+    mapping(bytes32 outputId => uint256) internal _payoutCursors;
+    /// @dev The index of the version at which `_registerNextVersion` continues.
+    mapping(bytes32 inputId => mapping(bytes32 targetId => uint256)) internal _versionCursors;
 }

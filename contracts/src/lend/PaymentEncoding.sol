@@ -12,7 +12,16 @@ library PaymentEncoding {
 
     /// @return The txid of the transaction that spends `txid:vout`. Both txids are in display order.
     function computeTxid(bytes32 txid, uint32 vout, uint8 outputCount, bytes memory outputs) internal pure returns (bytes32) {
-        bytes memory transaction = abi.encodePacked(
+        return hashTransaction(encodeTransaction(txid, vout, outputCount, outputs));
+    }
+
+    function encodeTransaction(
+        bytes32 txid,
+        uint32 vout,
+        uint8 outputCount,
+        bytes memory outputs
+    ) internal pure returns (bytes memory transaction) {
+        transaction = abi.encodePacked(
             hex"02000000_01",
             Bytes.reverseBytes32(txid),
             Bytes.reverseBytes4(bytes4(vout)),
@@ -21,6 +30,19 @@ library PaymentEncoding {
             outputs,
             hex"00000000"
         );
+    }
+
+    /// @param transaction A result of `encodeTransaction`, whose first value is the 8 bytes at offset 47.
+    function setFirstOutputValue(bytes memory transaction, uint64 value) internal pure {
+        bytes32 encodedValue = Bytes.reverseBytes32(bytes32(uint256(value)));
+        assembly ("memory-safe") {
+            let pointer := add(add(transaction, 32), 47)
+            mstore(pointer, or(encodedValue, shr(64, shl(64, mload(pointer)))))
+        }
+    }
+
+    /// @return The txid in display order.
+    function hashTransaction(bytes memory transaction) internal pure returns (bytes32) {
         return Bytes.reverseBytes32(sha256(abi.encodePacked(sha256(transaction))));
     }
 }

@@ -160,6 +160,9 @@ func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (is
 		if s.pin.Height < uint32(d.Height+lend.MinConfirmations-1) || s.isPinOnAnotherBranch() {
 			return false, nil // Each attempt would cost transactions.
 		}
+		if err := s.lend.CheckClaimsResumed(ctx); err != nil {
+			return false, err
+		}
 		if err := c.registerBeforeClaim(ctx, s, d); err != nil {
 			return false, fmt.Errorf("register its payment: %w", err)
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // upgradeFixture has two versions of a liquidation's payment that were signed under contract version 2. The surplus
@@ -165,10 +164,8 @@ func TestUnknownVersionThatIsClaimedBeforeTheCustodianSeesItIsCreditedOnce(t *te
 	f.exchangeVersions()
 	f.claimOtherVersion()
 	f.runRounds()
-	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(f.unmined, 1))
-	knownbug.ExpectFailure(t, "DepositCredited events", func(t testing.TB) {
-		require.Equal(t, f.creditCount, f.countCredits(), "DepositCredited events")
-	})
+	require.Equal(t, f.creditCount, f.countCredits(), "DepositCredited events")
+	f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
 }
 
 func TestDepositWithTheFormOfAPaymentIsClaimed(t *testing.T) {
@@ -190,4 +187,20 @@ func TestOrphanedCreditIsFoundIfTheCustodianSeesTheReorgBeforeThePin(t *testing.
 	f.MineBranch(tip, 1)
 	f.runRounds()
 	f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
+}
+
+func TestPausedContractCostsNoRegistrations(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployVersion2)
+	_, outpoint := f.creditDeposit()
+	f.liquidateDeposit(outpoint)
+	payment := f.runRounds()[0]
+	f.requireSuccess(f.operator.Pause(t.Context()))
+	f.MineBlocks(lend.MinConfirmations, payment)
+	f.runRounds()
+	height := f.GetHeadPayload().Height
+	f.runRounds()
+	require.Equal(t, height, f.GetHeadPayload().Height, "each transaction adds a block")
+	f.requireSuccess(f.operator.Unpause(t.Context()))
+	f.runRounds()
+	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(payment, 1))
 }
