@@ -11,6 +11,7 @@ Once a node reports version 3, the custodian registers, for each existing payout
 It claims nothing in a round in which that failed.
 
 **Second cause.** That left the order to the custodian. Anyone could claim a version before it had registered that one, or the credited one. It could not find an evicted credit that its state file lacked.
+An independent model tester (lending fixes) made the custodian itself claim too early in two ways: with a deposit from an older state file while no external peer answered, and with a pin that moved between its search and its claim.
 
 **Second fix.** The contract enforces the order. `lend upgrade` indexes the earlier payouts by the scripts that they pay. If a reorg has followed such a payout, a claim for its script first searches for the claimed version, and then for a credited one.
 The value of a first output gives its fee. Otherwise the contract hashes the payment for each fee up to 50,000 satoshis, and looks its outputs up among the deposits, which also finds evicted ones.
