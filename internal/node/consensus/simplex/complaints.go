@@ -23,6 +23,8 @@ type leaderState struct {
 	monitoredTerm leadership.Term
 	endCause      consensus.Cause
 	resignedTerm  leadership.Term
+	// invalidTerm is the highest term with an invalid proposal, which can arrive before the term starts.
+	invalidTerm leadership.Term
 	// broadcastAt is the last start of a term or of a wait, around which every working validator sends to everyone.
 	broadcastAt time.Duration
 }
@@ -38,7 +40,9 @@ func (m *Machine) observeCertificate(certificate *Certificate, finalizedCount in
 	}
 	if term := m.getTerm(); term != l.monitoredTerm {
 		l.monitoredTerm, l.broadcastAt = term, m.now
-		l.monitor.StartTerm(m.now)
+		if l.monitor.StartTerm(m.now); l.invalidTerm == term {
+			l.monitor.RecordCause(consensus.CauseInvalid)
+		}
 	}
 	if certificate.View.Term() != l.monitoredTerm || !certificate.Kind.isForBlock() {
 		return
@@ -46,6 +50,7 @@ func (m *Machine) observeCertificate(certificate *Certificate, finalizedCount in
 	if m.findCandidate(certificate.BlockRef) == nil {
 		l.monitor.RecordProposal(m.now)
 	}
+	m.checkSupportedBlock(certificate.BlockRef)
 	if l.monitor.RecordNotarization(m.now); certificate.Kind == Finalize {
 		l.monitor.RecordFinalization(m.now, finalizedCount)
 	}
@@ -93,7 +98,15 @@ func (m *Machine) resignTerm() {
 	}
 }
 
+// checkSupportedBlock takes a block with f+1 votes. One signer is honest, and so has seen the leader propose it.
+func (m *Machine) checkSupportedBlock(ref BlockRef) {
+	if r := m.getRound(ref.View); len(r.candidates) > 0 && r.candidates[0].ref != ref {
+		m.reportInvalidProposal(ref.View)
+	}
+}
+
 func (m *Machine) reportInvalidProposal(view View) {
+	m.leaders.invalidTerm = max(m.leaders.invalidTerm, view.Term())
 	if view.Term() == m.leaders.monitoredTerm {
 		m.leaders.monitor.RecordCause(consensus.CauseInvalid)
 		m.scheduleRules()
@@ -148,10 +161,14 @@ func (m *Machine) checkLeader() {
 }
 
 // isUnableToLead reports whether this validator leads, but has restarted since its first proposal or may not vote yet.
+// A notarization above its last proposal means that its key also runs elsewhere, which not every voter may have seen.
 func (m *Machine) isUnableToLead() bool {
 	first := GetFirstView(m.getTerm())
-	if !m.isExpectedLeader(Header{View: first, Leader: m.self}) || m.pace.lastProposal.View >= first {
+	if !m.isExpectedLeader(Header{View: first, Leader: m.self}) {
 		return false
+	}
+	if lastView := m.pace.lastProposal.View; lastView >= first {
+		return m.notarized.View > lastView
 	}
 	return m.notarized.View >= first || m.hasSigned(Ballot{Notarize, BlockRef{View: first}}) || (m.recovery.isActive && m.recovery.barrierView > 0)
 }

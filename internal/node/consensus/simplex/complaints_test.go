@@ -51,6 +51,12 @@ func TestFaultyLeaderCausesAComplaintAtOnce(t *testing.T) {
 			require.Empty(t, h.listSentBallots(Complain), "complaints after the equivocation of a voter")
 			h.receiveVotes(Ballot{Notarize, second}, h.peers[0])
 		}},
+		"a notarization of a second proposal": {consensus.CauseInvalid, func(h *harness) {
+			h.receiveProposal(firstView, genesisRef, "a")
+			block, second := h.newBlock(firstView, genesisRef, "b")
+			h.receiveCertificate(Ballot{Notarize, second})
+			h.receiveMessage(h.peers[1], block)
+		}},
 		"changed seed": {consensus.CauseInvalid, func(h *harness) {
 			block, _ := h.newBlock(firstView+1, h.receiveProposal(firstView, genesisRef, "a"), "b")
 			block.Header.Seed.Signature[0]++
@@ -66,6 +72,62 @@ func TestFaultyLeaderCausesAComplaintAtOnce(t *testing.T) {
 			require.Equal(t, test.expected, h.endTerm())
 		})
 	}
+}
+
+func TestInvalidProposalThatOvertakesTheStartOfItsTermCausesAComplaint(t *testing.T) {
+	h := newHarness(t, 4)
+	h.receiveCertificate(NewComplainBallot(2))
+	h.receiveProposal(secondTermView, genesisRef, "a")
+	h.receiveProposal(secondTermView, genesisRef, "b")
+	h.startTerm(2)
+	require.Equal(t, []Ballot{NewComplainBallot(3)}, h.listSentBallots(Complain))
+	h.startTerm(3)
+	require.Len(t, h.listSentBallots(Complain), 1, "complaints after the start of the successor's term")
+}
+
+func TestLeaderWithEarlierEvidenceCausesAComplaintByItsVote(t *testing.T) {
+	h := newHarness(t, 4)
+	_, first := h.newBlock(firstView, genesisRef, "a")
+	_, second := h.newBlock(firstView, genesisRef, "b")
+	h.receiveVotes(Ballot{Notarize, first}, h.peers[1])
+	h.receiveVotes(Ballot{Notarize, second}, h.peers[1])
+	h.startTerm(2)
+	h.receiveProposal(secondTermView, genesisRef, "a")
+	require.Empty(t, h.listSentBallots(Complain))
+	_, second = h.newBlock(secondTermView, genesisRef, "b")
+	h.receiveVotes(Ballot{Notarize, second}, h.peers[1])
+	require.Equal(t, []Ballot{NewComplainBallot(3)}, h.listSentBallots(Complain))
+	require.Len(t, listEffects[ReportEvidence](h), 1)
+}
+
+// A validator that was paused during the first views of the term has seen no conflict, and the quorum of complaints may need it.
+func TestLeaderResignsOnceTheChainOfItsTwinIsLonger(t *testing.T) {
+	h := newHarness(t, 4)
+	h.startTerm(4)
+	require.Len(t, listSent[*Proposal](h), 1)
+	_, first := h.newBlock(GetFirstView(4), genesisRef, "a")
+	block, second := h.newBlock(first.View+1, first, "b")
+	h.receiveCertificate(Ballot{Notarize, second})
+	h.receiveMessage(h.peers[0], block)
+	require.Equal(t, []Ballot{NewComplainBallot(5)}, h.listSentBallots(Complain))
+	require.True(t, h.hasResigned(4))
+}
+
+func TestLeaderResignsAfterASegmentOfItsTwin(t *testing.T) {
+	h := newHarness(t, 4)
+	h.startTerm(4)
+	firstBlock, first := h.newBlock(GetFirstView(4), genesisRef, "a")
+	secondBlock, second := h.newBlock(first.View+1, first, "b")
+	finalization := h.signCertificate(Ballot{Finalize, second})
+	h.receiveMessage(h.peers[0], &Update{DeliveredHeight: second.Height, Certificates: []*Certificate{finalization}})
+	h.advanceClock(syncDelay)
+	h.receiveMessage(h.peers[0], &Segment{HeaderList{firstBlock.Header, secondBlock.Header}, finalization, PayloadList{firstBlock.Payload, secondBlock.Payload}})
+	require.Equal(t, []string{"a", "b"}, h.listDelivered())
+	require.True(t, h.hasResigned(4))
+}
+
+func (h *harness) hasResigned(term leadership.Term) bool {
+	return slices.ContainsFunc(listSent[*Update](h), func(update *Update) bool { return update.ResignedTerm == term })
 }
 
 func TestEachStageOfAProposalHasItsOwnTimeout(t *testing.T) {

@@ -43,6 +43,10 @@ func (m *Machine) deliverBlocks() {
 		if segment == nil {
 			break
 		}
+		// Otherwise a validator that gets its blocks only from segments would never learn the leader.
+		if header := segment.Headers[0]; header.View <= m.finalized.View {
+			m.succession.recordLeader(header)
+		}
 		m.queueSegment(segment)
 	}
 	segment, missing := m.collectFinalized()

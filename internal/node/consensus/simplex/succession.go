@@ -70,14 +70,21 @@ func (m *Machine) hasValidLeaderAndSeed(header Header) bool {
 	}
 }
 
+// recordLeader takes the header of a certified block.
+func (s *successionState) recordLeader(header Header) {
+	if term := header.View.Term(); term > s.leaderTerm {
+		s.leader, s.leaderTerm, s.hasChanged = header.Leader, term, true
+	}
+}
+
 // observeCertifiedBlock does nothing while the header of ref is missing.
 func (m *Machine) observeCertifiedBlock(ref BlockRef) {
 	s, header, term := &m.succession, m.findHeader(ref), ref.View.Term()
 	if header == nil && term > 0 {
 		return
 	}
-	if term > s.leaderTerm {
-		s.leader, s.leaderTerm, s.hasChanged = header.Leader, term, true
+	if header != nil {
+		s.recordLeader(*header)
 	}
 	if ref.View > s.finalizedView && ref.View <= m.finalized.View {
 		s.finalizedView, s.hasChanged = ref.View, true

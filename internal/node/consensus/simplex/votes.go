@@ -76,28 +76,33 @@ func (m *Machine) tallyVote(signer quorum.ValidatorIndex, vote *Vote) {
 	}
 	if vote.Kind == Notarize && tally.VoteCount() == m.set.WeakQuorum() {
 		m.recovery.supportedView = max(m.recovery.supportedView, vote.View)
-		// One of f+1 signers is honest, and so has seen a second proposal of the leader.
-		if r := m.getRound(vote.View); len(r.candidates) > 0 && r.candidates[0].ref != vote.BlockRef {
-			m.reportInvalidProposal(r.view)
-		}
+		m.checkSupportedBlock(vote.BlockRef)
 	}
 }
 
 func (m *Machine) checkEquivocation(signer quorum.ValidatorIndex, earlierVotes [voteKindCount]*Vote, vote *Vote) {
 	for _, earlier := range earlierVotes {
 		switch {
-		case earlier == nil || !earlier.conflictsWith(vote.Ballot) || m.peers[signer].hasEquivocated:
+		case earlier == nil || !earlier.conflictsWith(vote.Ballot):
+		case m.peers[signer].hasEquivocated && !m.isProposalOfUnreportedTerm(signer, vote.Ballot):
 		case m.verifyVote(signer, earlier) && m.verifyVote(signer, vote):
-			m.peers[signer].hasEquivocated = true
-			m.emit(ReportEvidence{Evidence{Signer: signer, First: *earlier, Second: *vote}})
-			// A leader's notarize vote is the signature of its proposal.
-			if leader, isKnown := m.findLeader(vote.View.Term()); isKnown && leader == signer && vote.Kind == Notarize {
+			if !m.peers[signer].hasEquivocated {
+				m.peers[signer].hasEquivocated = true
+				m.emit(ReportEvidence{Evidence{Signer: signer, First: *earlier, Second: *vote}})
+			}
+			if m.isProposalOfUnreportedTerm(signer, vote.Ballot) {
 				m.reportInvalidProposal(vote.View)
 			}
 		default:
 			m.banPeer(signer)
 		}
 	}
+}
+
+// isProposalOfUnreportedTerm reports whether ballot is that of a proposal of signer in a term above invalidTerm.
+// A leader's notarize vote is the signature of its proposal.
+func (m *Machine) isProposalOfUnreportedTerm(signer quorum.ValidatorIndex, ballot Ballot) bool {
+	return ballot.Kind == Notarize && ballot.View.Term() > m.leaders.invalidTerm && m.isExpectedLeader(Header{View: ballot.View, Leader: signer})
 }
 
 func (m *Machine) verifyVote(signer quorum.ValidatorIndex, vote *Vote) bool {
