@@ -49,6 +49,7 @@ An independent review of changed tests left these open.
 - `TestHonestValidatorsTolerateEachLie` repeats a term with an unexpected outcome until most terms are right, because a busy machine causes timeouts. `-max-failed-terms 1` allows no repetition.
   An honest leader must keep two more terms than it loses, so a liar that removes it in 4 of 5 terms passes in 6% of the runs, against 20% with a single term.
   With four networks on 5 cores, 26 of 27 single terms were right, and a timeout ended that of `extreme_payloads` before its payload was rejected. Repeating a term only after a stall of the machine failed: a probe that sleeps and syncs lost just 6 ms in it.
+  The single-term form runs on the simulated clock instead, for the lies that the simulator has: see below.
 - `mission-faults.toml` has no invalid proposals or empty disk.
 - On several machines, an invalid receipt proof is [not held against a validator](bug-early-agreement-violations.md) within 200 ms before its own lie starts.
 - `mission-faults.toml` was cut from 675 to 480 s. It requires 2 junk payloads instead of 10, and lost the 16-block reorg. Its power loss and partition are 5 s shorter, their steady windows last 13 s instead of 18, and the healthy one 30 s instead of 40.
@@ -78,12 +79,35 @@ An expected failure uses `knownbug.ExpectFailure`, and the weaker test remains b
 | On one machine, an invalid proof just before a lie is a violation | `TestAgreement` | Passes. |
 | An older offer is not sent after its replacement | `TestOlderOfferIsNotSentAfterItsReplacement` | Passes. |
 | Each planted consensus bug is caught within the seeds that the real code gets | `TestPlantedBugsAreCaught` | Passes: both now get 999. |
+| The first term under each consensus lie has the expected outcome | `TestHonestLeaderKeepsItsFirstTermBesideEachLiar`, `TestFirstTermOfALyingLeaderEndsWithTheExpectedCause` | Pass in the simulator. They fail if a validator joins a single complaint, or ignores an invalid proposal. |
+| A validator loses power directly after the first blocks | `TestEngineSurvivesDiskLossAndFullRestart` | Passes without the added wait, with keys that start as unused. |
+| A validator with an emptied disk votes while another is down | `TestEngineSurvivesDiskLossWhileAnotherValidatorIsDown` | Expected failure. Of its two peers one may lie and the other may have been cut off, so their replies cannot bound its lost votes. The test also requires blocks once the third returns. |
+| The wait for a header has its own timeout | `TestHeadersAreFollowedWhileIndexingIsSuspended` | Passes. |
+| f faulty leaders at most double the timeout | `TestFaultyLeadersAtMostDoubleTheTimeout` | Expected failure: see below. |
 
-## A stricter form that was not restored
+## A stricter backoff that the product does not meet
 
 A test once required that f faulty leaders at most double the timeout, and only after 8 failed terms. That was a tuning, and no promise. With it, 150 machines under load kept changing leaders, and each change added to the load.
 The earlier backoff has a cost: 4 of 1,008 simulated onsets have a block gap above 5 s, up to 7.1 s. No tuning bounds that gap, because any number of faulty leaders can follow each other.
 `TestFaultyLeadersAtMostQuadrupleTheTimeout` fixes every factor, and `TestTimeoutsOfSixFaultyLeadersTotalUnderFiveSeconds` bounds their sum.
+
+## Changed tests that are as strict
+
+A model reviewer that wrote neither change compared these with their earlier forms.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestSendEndsWithAConfirmedErrorABadRouteOrClose` | A confirmed error takes a request to each of 3 nodes, where `171c36d` asked 2. | The old count asserted the bug, by which two lying nodes end a send. With that rule back, this test and `TestOneHonestNodeDeliversTheReceiptWhateverTheOthersAnswer` fail. The count is still exact, and the test now also requires the error code and no delay. The cost is a request to every node for each refusal, and the error's text has a suffix, which breaks a comparison of the whole string. The file's other changes add cases or keep their bounds. |
+| `TestEmptyOrRestoredLogUsesTheColdFilesThatContinueIt` | The test adopts the cold files, where `Open` did. | Alone it is weaker, but the old form asserted what halted a restored network. `TestColdPayloadsThatPeersClaimButDoNotServeAreReplayed` requires that the node adopts and executes them by itself, for the same two logs. Both cases fail with `adoptColdPayloads` disabled. |
+
+## Regression tests, with their fixes reverted
+
+| Reverted | Result |
+|---|---|
+| The refusal of a sole validator's partial restore | `TestCorruptionOutsideDerivedDataDoesNotDiscardIt` hung until the package's timeout. `runFailingProgram` now has a timeout, at which the test fails. |
+| The default of `--valid-for` | `TestOperatorsChangeARunningNetwork` fails on the expiry `never`. |
+| `BacklogMeter.ObserveTerm` | `TestCostlyBlocksOfAnEarlierTermDelayNoVoteOnceExecuted` fails. |
+| Only the local or only the network reset of `BacklogMeter` | That test passed. The new `TestCostlyBlocksOfAnEarlierTermDoNotConfirmOneSlowMeasurement` fails for each. No test asserts the node's call of `ObserveTerm`. |
 
 ## Slow disks
 

@@ -68,7 +68,9 @@ func runProgram(t *testing.T, program string, args ...string) string {
 // runFailingProgram returns the output of a program that must exit with status 1.
 func runFailingProgram(t *testing.T, program string, args ...string) string {
 	t.Helper()
-	command := newCommand(program, args...)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, filepath.Join(binaryDirectory, program), args...)
 	output, _ := command.CombinedOutput()
 	require.Equal(t, 1, command.ProcessState.ExitCode(), "%s %v:\n%s", program, args, output)
 	return string(output)

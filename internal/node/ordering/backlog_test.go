@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 const testBlockInterval = 100 * time.Millisecond
@@ -83,14 +84,22 @@ func (h *backlogHarness) runLeader(duration time.Duration, isFaulty bool) (fille
 	return filledCount, withheldCount
 }
 
+func (h *backlogHarness) checkBacklogOfFaultyLeader(t testing.TB) {
+	for range 100 {
+		h.runLeader(testBlockInterval, true)
+		pendingCount, blockTime := len(h.payloads)-1-h.peerNetwork.executedHeight, h.peerNetwork.blockTime
+		require.LessOrEqual(t, time.Duration(pendingCount)*blockTime, 2500*time.Millisecond, "backlog of blocks of %s", blockTime)
+	}
+}
+
+func TestVotersBoundAFaultyLeadersBacklogOnSlowMachines(t *testing.T) {
+	knownbug.ExpectFailure(t, "backlog of blocks", newBacklogHarness(t, time.Second, time.Second).checkBacklogOfFaultyLeader)
+}
+
 func TestVotersBoundTheExecutionTimeOfAFaultyLeadersBacklog(t *testing.T) {
 	for _, blockTime := range []time.Duration{200 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
 		h := newBacklogHarness(t, blockTime, blockTime)
-		for range 100 {
-			h.runLeader(testBlockInterval, true)
-			pendingCount := len(h.payloads) - 1 - h.peerNetwork.executedHeight
-			require.LessOrEqual(t, time.Duration(pendingCount)*blockTime, 2500*time.Millisecond, "backlog of blocks of %s", blockTime)
-		}
+		h.checkBacklogOfFaultyLeader(t)
 		filledCount, withheldCount := h.runLeader(5*time.Second, false)
 		require.Zero(t, withheldCount, "votes withheld from the honest successor")
 		require.Positive(t, filledCount)
@@ -110,6 +119,23 @@ func TestCostlyBlocksOfAnEarlierTermDelayNoVoteOnceExecuted(t *testing.T) {
 		h.localExecution.blockTime, h.peerNetwork.blockTime = ordinaryTime, ordinaryTime
 		_, withheldCount := h.runLeader(spanLifetime, true)
 		require.Equal(t, expectsWithheldVotes, withheldCount > 0, "%d votes withheld in term %d", withheldCount, term)
+	}
+}
+
+// The backlog is the lower of two measurements, so each must forget the earlier term by itself.
+func TestCostlyBlocksOfAnEarlierTermDoNotConfirmOneSlowMeasurement(t *testing.T) {
+	const costlyTime = time.Second
+	for _, isLocalSlow := range []bool{true, false} {
+		h := newBacklogHarness(t, costlyTime, costlyTime)
+		h.runLeader(testBlockInterval, true)
+		h.Backlog.ObserveTerm(1)
+		if h.now = h.now.Add(costlyTime); isLocalSlow {
+			h.peerNetwork.blockTime = 2 * testBlockInterval
+		} else {
+			h.localExecution.blockTime = 2 * testBlockInterval
+		}
+		_, withheldCount := h.runLeader(spanLifetime, true)
+		require.Zero(t, withheldCount, "votes withheld with isLocalSlow=%t", isLocalSlow)
 	}
 }
 

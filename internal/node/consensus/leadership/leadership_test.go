@@ -10,6 +10,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestSeedBindsItsLeaderAndTermAndShufflesTheSuccessors(t *testing.T) {
@@ -50,6 +51,12 @@ func checkTimeoutFactors(t testing.TB, earlierFailedCount int, expectedFactors m
 
 func TestFaultyLeadersAtMostQuadrupleTheTimeout(t *testing.T) {
 	checkTimeoutFactors(t, 2, map[int]time.Duration{2: 1, 3: 2, 11: 2, 12: 4, 49: 4, 50: 8, 100: 32})
+}
+
+func TestFaultyLeadersAtMostDoubleTheTimeout(t *testing.T) {
+	knownbug.ExpectFailure(t, "failed terms", func(t testing.TB) {
+		checkTimeoutFactors(t, 7, map[int]time.Duration{7: 1, 8: 2, 49: 2, 50: 4, 100: 32})
+	})
 }
 
 // With 49 faulty validators of 150, about one change of leader in 1,000 meets six faulty leaders in a row.

@@ -22,6 +22,7 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 const (
@@ -87,6 +88,8 @@ type testValidator struct {
 	disk     *vfs.MemFS
 	engine   *Engine
 	recovery recoveryRecorder
+	// isKeyUnused holds until the first start, as after `pinchain init`.
+	isKeyUnused bool
 	// stop returns the result of Run, and stopped is closed once Run has returned.
 	stop    func() error
 	stopped chan struct{}
@@ -104,15 +107,15 @@ func newTestCluster(t *testing.T, validatorCount int) *testCluster {
 	fixture := protocoltest.NewFixture(t, validatorCount)
 	c := &testCluster{Cluster: p2ptest.NewCluster(t, fixture), t: t, fixture: fixture}
 	for range validatorCount {
-		c.validators = append(c.validators, &testValidator{chain: &hashChain{}, disk: vfs.NewCrashableMem()})
+		c.validators = append(c.validators, &testValidator{chain: &hashChain{}, disk: vfs.NewCrashableMem(), isKeyUnused: true})
 	}
 	return c
 }
 
 func (c *testCluster) openEngine(index int) *Engine {
 	engine, err := Open(Config{
-		Recovery: &c.validators[index].recovery,
-		Network:  c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
+		Recovery: &c.validators[index].recovery, IsKeyUnused: c.validators[index].isKeyUnused,
+		Network: c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
 		Directory: testDirectory, Application: c.validators[index].chain, Hints: &c.validators[index].hints, Logger: discardLogger,
 		RetainedBlocks: testRetainedBlocks, Settings: leadership.Settings{BlockInterval: 10 * time.Millisecond, TermDuration: 100 * time.Millisecond},
 		GetTopology:    func() collectors.Topology { return collectors.NewTopology(len(c.validators)) },
@@ -137,7 +140,7 @@ func (c *testCluster) startValidators(indexes ...int) {
 			return errors.Join(runErr, engine.Close())
 		})
 		v := c.validators[index]
-		v.engine, v.stop, v.stopped = engine, stop, stopped
+		v.engine, v.stop, v.stopped, v.isKeyUnused = engine, stop, stopped, false
 		c.t.Cleanup(func() { _ = stop() })
 		c.StartMesh(index)
 	}
@@ -178,7 +181,6 @@ func TestEngineSurvivesDiskLossAndFullRestart(t *testing.T) {
 	c := newTestCluster(t, 4)
 	c.startValidators(0, 1, 2, 3)
 	c.waitForBlocks(5, 0, 1, 2, 3)
-	c.waitForRecovery()
 
 	c.cutPower(3)
 	c.waitForBlocks(3*retainedBlocks, 0, 1, 2)
@@ -193,6 +195,43 @@ func TestEngineSurvivesDiskLossAndFullRestart(t *testing.T) {
 	c.startValidators(0, 1, 2, 3)
 	c.waitForBlocks(5, 0, 1, 2, 3)
 	require.Len(t, c.validators[0].engine.NextLeaders(2), 2)
+}
+
+// expectHaltUntilRestart starts validator 3, whose store is empty, while validator 2 is down.
+func (c *testCluster) expectHaltUntilRestart() {
+	c.startValidators(3)
+	knownbug.ExpectFailure(c.t, "recovery of validator 3", func(t testing.TB) {
+		require.Eventually(t, func() bool { return !c.validators[3].recovery.hasLostData.Load() }, 3*time.Second, time.Millisecond, "recovery of validator 3")
+	})
+	c.startValidators(2)
+	c.waitForRecovery()
+	c.waitForBlocks(5, 0, 1, 2, 3)
+}
+
+func TestEngineSurvivesDiskLossWhileAnotherValidatorIsDown(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.startValidators(0, 1, 2, 3)
+	c.waitForBlocks(5, 0, 1, 2, 3)
+	c.cutPower(2, 3)
+	c.validators[3] = &testValidator{chain: &hashChain{}, disk: vfs.NewCrashableMem()}
+	c.expectHaltUntilRestart()
+}
+
+func TestFirstStartOfAKeyCompletesAQuorum(t *testing.T) {
+	for name, isKeyUnused := range map[string]bool{"with a record of the unused key": true, "without that record": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 4)
+			c.startValidators(0, 1, 2)
+			c.waitForBlocks(5, 0, 1, 2)
+			c.cutPower(2)
+			if c.validators[3].isKeyUnused = isKeyUnused; !isKeyUnused {
+				c.expectHaltUntilRestart()
+				return
+			}
+			c.startValidators(3)
+			c.waitForBlocks(5, 0, 1, 3)
+		})
+	}
 }
 
 func TestBlockIsDeliveredOnlyAfterItsFinalizationIsOnDisk(t *testing.T) {

@@ -115,7 +115,9 @@ func TestHeadersAreFollowedWhileIndexingIsSuspended(t *testing.T) {
 	tip := h.minePaymentBlocks(h.base, 1)
 	// The peer announces the tip after the first check, so only an event can end the wait.
 	announceTip := sync.OnceFunc(func() { h.fakePeers[0].SetTip(tip) })
-	_, err := h.events.WaitUntil(t.Context(), func(struct{}) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err := h.events.WaitUntil(ctx, func(struct{}) bool {
 		defer announceTip()
 		return h.Headers().Get(tip.Ref.Hash) != nil
 	})

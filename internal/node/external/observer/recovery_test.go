@@ -36,6 +36,11 @@ func (h *harness) countFirstBlockRequestsInDeepReorg(firstRetainedPin external.H
 	h.startObserver()
 	h.SetFirstRetainedPin(firstRetainedPin)
 	h.executePastUndoData()
+	return h.countFirstBlockRequestsInReorgAtBase()
+}
+
+// countFirstBlockRequestsInReorgAtBase replaces the chain of executePastUndoData.
+func (h *harness) countFirstBlockRequestsInReorgAtBase() int {
 	first := h.base.Ancestor(1)
 	h.waitUntil("block 1 is pruned", func() bool { return !h.holdsBody(first) })
 	requestCount := h.fakePeers[0].CountRequests(first)
