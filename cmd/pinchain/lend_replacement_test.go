@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // registerPayment returns the unmined payment of the payout of outpoint with fee.
@@ -109,4 +110,33 @@ func (n claimRefuser) EstimateGas(ctx context.Context, message ethereum.CallMsg)
 		return 0, &lend.RevertError{Name: "AlreadyCredited"}
 	}
 	return n.Node.EstimateGas(ctx, message)
+}
+
+func TestRetirementAcceptsASurplusThatPaidTheFee(t *testing.T) {
+	f := newLendFixture(t)
+	reduced, seized := wire.NewTxOut(3_999_000, f.getDepositScript()), f.creditDeposit()
+	for _, commandLine := range []string{"borrow 32000", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
+		f.requireOutput(commandLine, "receipt verified")
+	}
+	equalDeposit, payment := f.External.NewPayment(f.Pin, reduced), lend.BuildPayment(seized, reduced)
+	f.MineBlocks(lend.MinConfirmations, equalDeposit, payment)
+	f.requireOutput("claim "+equalDeposit.TxID()+":0", "DepositCredited")
+	f.addKey()
+	_, err := f.runCommand("retire-custodian-key 0")
+	require.ErrorContains(t, err, "1 liquidations owe a surplus")
+	f.requireOutput("claim --key-version 0 "+payment.TxID()+":0", "DepositCredited")
+	f.requireOutput("migrate", "migrations ordered: 2")
+	f.requireOutput("retire-custodian-key 0", "retired=true")
+}
+
+func TestRetirementIgnoresASurplusThatTheFeeMadeTooSmall(t *testing.T) {
+	f := newLendFixture(t)
+	reduced, seized := wire.NewTxOut(600, f.getDepositScript()), f.creditDeposit()
+	for _, commandLine := range []string{"borrow 33333", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
+		f.requireOutput(commandLine, "receipt verified")
+	}
+	f.addKey()
+	f.MineBlocks(lend.MinConfirmations, lend.BuildPayment(seized, reduced))
+	_, err := f.runCommand("retire-custodian-key 0")
+	knownbug.ExpectFailure(t, "1 liquidations owe a surplus", func(t testing.TB) { require.NoError(t, err) })
 }

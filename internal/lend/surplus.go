@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -49,7 +50,7 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 			return 0, err
 		}
 		isExcluded := func(deposit contracts.DepositView) bool {
-			return isMatched[deposit.OutputId] || deposit.KeyVersion != scheme.KeyVersion || deposit.Value != payout.SurplusValue
+			return isMatched[deposit.OutputId] || deposit.KeyVersion != scheme.KeyVersion || !canBeSurplus(payout, deposit)
 		}
 		candidates := slices.DeleteFunc(slices.Concat(position.Deposits, formerDeposits[payout.Deposit.Account]), isExcluded)
 		index, err := r.findSurplus(ctx, payout, candidates)
@@ -67,6 +68,12 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 		}
 	}
 	return count, nil
+}
+
+// canBeSurplus reports whether deposit has the value of the surplus of payout, or is the only output of its payment, which pays the fee.
+func canBeSurplus(payout contracts.PayoutView, deposit contracts.DepositView) bool {
+	payment := BuildPayment(GetOutpoint(payout.Deposit), wire.NewTxOut(int64(deposit.Value), payout.SurplusScript))
+	return deposit.Value == payout.SurplusValue || GetOutpoint(deposit) == wire.OutPoint{Hash: payment.TxHash()}
 }
 
 // listEvictedDeposits returns the deposits of account that verified receipts evict from the block at firstHeight on.
