@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 )
 
@@ -166,4 +167,14 @@ func TestExecutedSendDoesNotWaitForReadWorkers(t *testing.T) {
 	require.False(t, node.server.isReplyCheap(execution.TransactionLocation{Height: block.Height(), Index: 1}, maxInlineLogBytes))
 	require.Empty(t, mustSucceed(waitForTransfer())(t).Logs)
 	require.Len(t, mustSucceed(waitForLogs())(t).Logs, 1)
+}
+
+func TestReadThatTimesOutInAPauseIsRetryable(t *testing.T) {
+	t.Parallel()
+	node := startNode(t)
+	node.registerScan(func(context.Context, snapshot) (any, error) {
+		node.currentError.Store(errkind.Unavailablef("the lease has expired"))
+		return nil, context.DeadlineExceeded
+	})
+	requireCode(t, pinapi.CodeSyncing, "the lease has expired", getError(node.callMethod("test_scan")))
 }
