@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,6 +63,7 @@ func runReplay(command *cobra.Command, options replayOptions) (err error) {
 	if options.tracesQueries {
 		options.QueryTrace, summaryOutput = command.OutOrStdout(), command.ErrOrStderr()
 	}
+	signal.Ignore(syscall.SIGPIPE) // A closed pipe then fails the write, so the scratch files are deleted.
 	result, err := replay.Run(command.Context(), options.Config)
 	if err == nil {
 		printReplaySummary(summaryOutput, result)

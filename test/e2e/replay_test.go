@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -54,6 +55,16 @@ func TestReplayOfAKilledValidatorThroughOrphanedPinsAndPrunedBodies(t *testing.T
 	require.NoError(t, configfile.ReadJSON(reportPath, &result))
 	require.Equal(t, expected.CertifiedHash, result.BlockHash)
 	require.NotZero(t, result.ReorgCount)
+
+	require.NoError(t, os.Remove(reportPath))
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, reader.Close())
+	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "pinchain"), buildArguments("--trace-queries")...)
+	command.Stdout = writer
+	require.EqualError(t, command.Run(), "exit status 1", "replay with a closed standard output")
+	require.FileExists(t, reportPath)
 
 	require.NoError(t, devnet.stop(syscall.SIGTERM))
 	require.Contains(t, runFailingProgram(t, "pinchain", buildArguments("--fetch-timeout", "1s")...), "does not hold external block "+pruned.String())
