@@ -86,15 +86,18 @@ func (s *verifySession) runCheck(command *cobra.Command, check func(context.Cont
 	if err != nil {
 		return err
 	}
-	var sources []verify.HeaderSource
-	for index, url := range append([]string{url}, s.headerURLs...) {
-		node, err := client.Dial(ctx, url, s.getGenesisPath())
+	if s.node, err = client.Dial(ctx, url, s.getGenesisPath()); err != nil {
+		return err
+	}
+	defer s.node.Close()
+	sources := []verify.HeaderSource{s.node}
+	for _, url := range s.headerURLs {
+		node, isConnected, err := dialHeaderNode(ctx, url, s.node.Verifier(), headerNodeTimeout, command.ErrOrStderr())
 		if err != nil {
 			return err
-		}
-		defer node.Close()
-		if sources = append(sources, node); index == 0 {
-			s.node = node
+		} else if isConnected {
+			defer node.Close()
+			sources = append(sources, node)
 		}
 	}
 	s.headers = verify.PrunedSource{HeaderSource: s.node, Fallbacks: sources[1:]}
