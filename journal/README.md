@@ -58,7 +58,6 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A healthy leader timed out at 50,000 queries a block](bug-dense-window-leader-timeout.md)
 - [One flipped bit deleted all certificates](bug-discarded-certificates.md)
 - [A payment from before the upgrade was credited twice (open above the default fee limit)](bug-earlier-payment-credited-twice.md)
-- [A paused contract cost the custodian two transactions in each round](bug-paused-contract-costs-registrations.md)
 - [The checker reported forged receipts shortly before their lie began](bug-early-agreement-violations.md)
 - [Two archive validators with emptied disks ignored their cold files](bug-empty-archives-wait-for-each-other.md)
 - [A leader with two signed proposals kept its term](bug-equivocating-leader-keeps-term.md)
@@ -155,6 +154,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A node refused a light load as an overload during an outage](bug-outage-refusals-after-congestion.md)
 - [A custodian without its state missed old payments](bug-partial-payout-list.md)
 - [A partly synced regtest peer passed for current](bug-partly-synced-regtest-peer.md)
+- [A pause gave a short read the final error of a timeout](bug-pause-makes-read-error-final.md)
+- [A paused contract cost the custodian two transactions in each round](bug-paused-contract-costs-registrations.md)
 - [The pin stayed on the dead branch after a reorg of over 32,768 blocks](bug-pin-frozen-after-deep-reorg.md)
 - [The pin never moved with a pin_lag of 1024](bug-pin-lag-1024.md)
 - [Disk replacements lost the bodies that a later reorg orphaned](bug-pinned-bodies-not-backfilled.md)
@@ -175,6 +176,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Restarts during an epoch's end halted the network for good](bug-repetitions-inflate-height.md)
 - [One equivocator, one replaced disk and a partition forked the chain](bug-replaced-disk-votes-twice.md)
 - [Replacing every validator halted the network for good](bug-replaced-validators-halt.md)
+- [A closed pipe left the scratch files of a replay](bug-replay-sigpipe-leaves-scratch.md)
 - [One reply of a lying node hung the custodian](bug-reply-exhausts-memory.md)
 - [A resend of an earlier epoch's transaction can time out (open)](bug-resend-downloads-headers.md)
 - [Faulty leaders between resignations stopped blocks for 25 s](bug-resignations-keep-backoff.md)
@@ -190,6 +192,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Resubmitting one executed transaction took all cores of a node](bug-resubmission-flood.md)
 - [A resumed devnet could not reach a validator whose key had been replaced](bug-resumed-devnet-loses-replaced-validator.md)
 - [`retire-custodian-key` counted an evicted surplus as uncredited](bug-retire-refuses-evicted-surplus.md)
+- [A surplus that paid a part of the fee blocked a key's retirement](bug-retirement-refuses-reduced-surplus.md)
 - [Reverting calls took unbounded memory](bug-revert-reason-memory.md)
 - [The observer kept an invalidated tip after its last peer disconnected](bug-rollback-before-disconnect.md)
 - [A key rotation skipped deposits for good](bug-rotation-skips-deposits.md)
@@ -236,6 +239,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Unread `/metrics` replies refused all other scrapes](bug-unread-metrics-block-scrapes.md)
 - [Announced blocks that no peer served kept a restarted node from answering](bug-unserved-blocks-block-restart.md)
 - [The unused gas of a few transfers halved the capacity](bug-unused-gas-serializes-block.md)
+- [One unresponsive header node stopped `pinchain verify`](bug-verify-hangs-on-header-node.md)
 - [verify --header-rpc failed an honest pruned node](bug-verify-ignores-header-rpc.md)
 - [The anchor wallet lost coins of skipped blocks](bug-wallet-empty-after-snapshot.md)
 - [A backup from before a key replacement made the node exit](bug-wallet-file-of-replaced-key.md)
