@@ -27,8 +27,9 @@ groups:
           summary: The node finalizes no blocks.
           runbook: docs/operations.md#not-ready
 
+      # Followers do not export pinchain_term.
       - alert: PinchainQuorumAtRisk
-        expr: pinchain_validator_peers + 1 <= pinchain_quorum_validators and pinchain_validator_peers + 1 < pinchain_validators
+        expr: pinchain_validator_peers + 1 <= pinchain_quorum_validators and pinchain_validator_peers + 1 < pinchain_validators and pinchain_term
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -101,7 +102,7 @@ groups:
           runbook: docs/operations.md#empty-anchor-wallet
 
       - alert: PinchainAnchorWalletLow
-        expr: pinchain_anchor_wallet_satoshis < 1000000
+        expr: pinchain_anchor_wallet_satoshis < 1000000 and pinchain_term
         for: 10m
         labels: { severity: warning }
         annotations:

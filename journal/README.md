@@ -74,6 +74,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A few megabytes of transactions made a follower refuse all requests](bug-follower-relay-burst.md)
 - [A healthy follower refused reads with slow blocks or a distant upstream](bug-follower-timing-refuses-reads.md)
 - [A follower ignored its healthy upstream validators](bug-follower-upstreams.md)
+- [Followers fired two alerts permanently](bug-followers-fire-validator-alerts.md)
 - [A successor called history lost that the replaced validator held](bug-former-holder-history-called-lost.md)
 - [Some offline former validators did not count as holders of history](bug-former-holder-not-counted.md)
 - [The fourth Byzantine leader in a row could censor](bug-fourth-leader-censors.md)

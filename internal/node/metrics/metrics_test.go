@@ -203,3 +203,14 @@ func TestUnreadRepliesDoNotRefuseAScrape(t *testing.T) {
 		require.Contains(t, scrapeMetrics(t, handler), "\npinchain_ready 1\n")
 	})
 }
+
+func TestValidatorAlertsNeedAMetricThatFollowersLack(t *testing.T) {
+	namePattern := regexp.MustCompile(`\bpinchain_\w+`)
+	followerNames := namePattern.FindAllString(scrapeMetrics(t, NewHandler(NewRecorder(time.Now), &fakeNode{}, "test")), -1)
+	rules, err := os.ReadFile("../../../deploy/alerts.yml")
+	require.NoError(t, err)
+	for _, alert := range []string{"PinchainQuorumAtRisk", "PinchainAnchorWalletLow"} {
+		expression := regexp.MustCompile(alert + `\s+expr: .*`).FindString(string(rules))
+		require.NotSubset(t, followerNames, namePattern.FindAllString(expression, -1), alert)
+	}
+}
