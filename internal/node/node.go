@@ -38,7 +38,7 @@ func RunWithHooks(ctx context.Context, config Config, logger *slog.Logger, hooks
 	}
 	repairer := storeRepairer{config: config, logger: logger, isRepaired: make(map[error]bool)}
 	for {
-		err := runValidator(ctx, config, logger, hooks)
+		err := runValidator(ctx, config, logger, hooks, &repairer)
 		if err == nil {
 			logger.Info("node stopped", "cause", context.Cause(ctx))
 		}
@@ -51,9 +51,14 @@ func RunWithHooks(ctx context.Context, config Config, logger *slog.Logger, hooks
 	}
 }
 
-func runValidator(ctx context.Context, config Config, logger *slog.Logger, hooks Hooks) (err error) {
+func runValidator(ctx context.Context, config Config, logger *slog.Logger, hooks Hooks, repairer *storeRepairer) (err error) {
 	v := &validator{config: config, logger: logger, hooks: hooks, storeMonitor: kvstore.NewMonitor()}
-	defer func() { err = errors.Join(err, v.closeStores()) }()
+	defer func() {
+		if errors.Is(err, errkind.ErrCorrupt) && v.payloads != nil && !v.mayHaveHistoryPeers() {
+			repairer.replayError = v.checkSoleReplay(0)
+		}
+		err = errors.Join(err, v.closeStores())
+	}()
 	for _, step := range []func() error{v.loadIdentity, v.openStores, v.enterLatestEpoch, v.wireServer, v.wireMonitoring} {
 		if err := step(); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,7 +14,9 @@ import (
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/shardstore"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
+	"github.com/pinchain/pinchain/internal/node/statesync"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -31,21 +34,28 @@ type storeRepairer struct {
 	logger *slog.Logger
 	// isRepaired has the kinds of store that this process has repaired. Damage that recurs indicates failing hardware.
 	isRepaired map[error]bool
+	// replayError is why the last run's payloads do not allow a recomputation of the chain, or nil.
+	replayError error
 }
 
 // repairStore returns nil if the node can run again after cause, and otherwise the error with which it exits.
 func (r storeRepairer) repairStore(ctx context.Context, cause error) error {
 	storeKind, repair := errDerivedCorrupt, r.quarantineDerivedData
 	switch {
+	case (errors.Is(cause, payloadlog.ErrLogCorrupt) || errors.Is(cause, errkind.ErrIrreplaceable)) && r.isOnlyValidator():
+		return r.config.describeSoleRestore(errkind.MarkIrreplaceable(cause))
 	case errors.Is(cause, payloadlog.ErrLogCorrupt):
 		storeKind, repair = payloadlog.ErrLogCorrupt, r.salvagePayloads
 	case errors.Is(cause, errkind.ErrIrreplaceable):
-		return fmt.Errorf("%w; check the disk, move %s and %s aside, and restart the node to catch up from its peers",
+		return fmt.Errorf("%w; check the disk, move %s and %s aside, and restart the node to catch up from its peers; "+
+			"if no other validator holds the chain, keep both, and restore a backup instead",
 			cause, r.config.DataDirectory, r.config.DerivedDirectory)
 	case errors.Is(cause, checkpoint.ErrStoreCorrupt):
 		storeKind, repair = checkpoint.ErrStoreCorrupt, r.salvageCertificates
 	case errors.Is(cause, shardstore.ErrTableCorrupt):
 		storeKind, repair = shardstore.ErrTableCorrupt, r.quarantineIndex
+	case r.replayError != nil:
+		return fmt.Errorf("%w; %w", cause, r.replayError)
 	}
 	if r.isRepaired[storeKind] {
 		return fmt.Errorf("%w; the damage recurred after a repair, so check the disk", cause)
@@ -54,9 +64,6 @@ func (r storeRepairer) repairStore(ctx context.Context, cause error) error {
 	network, err := protocol.LoadNetwork(r.config.GenesisFile)
 	if err != nil {
 		return errors.Join(cause, err)
-	}
-	if errors.Is(storeKind, payloadlog.ErrLogCorrupt) && r.isOnlyValidator(network) {
-		return r.config.describeSoleRestore(errkind.MarkIrreplaceable(cause))
 	}
 	r.logger.Error("discarding corrupt data, to restore it", "store", storeKind, "cause", cause)
 	damagedDirectory, err := repair(ctx, network)
@@ -68,24 +75,57 @@ func (r storeRepairer) repairStore(ctx context.Context, cause error) error {
 }
 
 func (c Config) describeSoleRestore(cause error) error {
-	return fmt.Errorf("%w; the network has no other validator, so restore %s, %s, %s.epochs and any sync.cold_directory from one backup, which loses the later blocks",
+	return fmt.Errorf("%w; the network has no other validator, so restore %s, %s, %s.epochs and any sync.cold_directory from one backup, which loses the later blocks; "+
+		"keep the current ones, which may be the only copy, and do not start with empty ones, which begins a second history",
 		cause, c.DataDirectory, c.DerivedDirectory, c.KeyFile)
 }
 
 // checkSoleValidatorLog refuses a partial restore, after which no peer could supply the missing payloads.
 func (v *validator) checkSoleValidatorLog() error {
-	latest, logHeight, executedHeight := v.network.Epochs.Latest().Load(), v.payloads.Last().Load().Height, v.chain.Head().Load().Height()
-	if executedHeight <= logHeight || v.config.isFollower() || len(latest.Validators) > 1 {
+	logHeight, executedHeight := v.payloads.Last().Load().Height, v.chain.Head().Load().Height()
+	if executedHeight > logHeight && v.isSoleValidator() {
+		return v.config.describeSoleRestore(fmt.Errorf("the payload log ends at height %d, below the executed block %d", logHeight, executedHeight))
+	}
+	err := v.checkSoleReplay(executedHeight)
+	if err != nil && v.mayHaveHistoryPeers() {
+		v.logger.Warn("this node catches up only if a follower or former validator supplies payloads", "otherwise", err)
 		return nil
 	}
-	if _, signer, err := v.keyring.selectKeys(latest); err != nil || signer == nil {
-		return err
-	}
-	return v.config.describeSoleRestore(fmt.Errorf("the payload log ends at height %d, below the executed block %d", logHeight, executedHeight))
+	return err
 }
 
-func (r storeRepairer) isOnlyValidator(network *protocol.Network) bool {
-	return !r.config.isFollower() && epochs.LoadEnds(r.config.GetEpochDirectory(), network) == nil && len(network.Epochs.Latest().Load().Validators) == 1
+// mayHaveHistoryPeers reports whether a node outside the validator set can connect and supply payloads.
+func (v *validator) mayHaveHistoryPeers() bool {
+	return len(v.config.Follower.AllowedKeys) > 0 ||
+		slices.ContainsFunc(v.listFormerValidators(v.network.Epochs.Latest().Load()), func(former statesync.FormerValidator) bool { return !former.IsOwn })
+}
+
+// checkSoleReplay fails if this node is the only validator, and lacks a payload above executedHeight in its log and its cold files.
+func (v *validator) checkSoleReplay(executedHeight protocol.Height) error {
+	hasColdPayload := func(height protocol.Height) bool {
+		foundHeight, _ := v.payloads.FindColdPayload(gaps.Range{First: height, Last: height})
+		return foundHeight == height
+	}
+	for _, gap := range v.payloads.ListGaps().RemoveRange(gaps.Range{First: 1, Last: executedHeight}) {
+		if v.isSoleValidator() && (!hasColdPayload(gap.First) || !hasColdPayload(gap.Last)) {
+			return v.config.describeSoleRestore(fmt.Errorf("the chain cannot be recomputed without the pruned or lost payloads %d to %d", gap.First, gap.Last))
+		}
+	}
+	return nil
+}
+
+func (v *validator) isSoleValidator() bool {
+	latest := v.network.Epochs.Latest().Load()
+	if v.config.isFollower() || len(latest.Validators) > 1 {
+		return false
+	}
+	_, signer, err := v.keyring.selectKeys(latest)
+	return err == nil && signer != nil
+}
+
+func (r storeRepairer) isOnlyValidator() bool {
+	v := &validator{config: r.config, logger: r.logger}
+	return v.loadIdentity() == nil && epochs.LoadEnds(r.config.GetEpochDirectory(), v.network) == nil && v.isSoleValidator()
 }
 
 func (r storeRepairer) salvagePayloads(ctx context.Context, network *protocol.Network) (string, error) {

@@ -109,7 +109,10 @@ func (s *Store) checkIdentity(genesisHash chainhash.Hash) error {
 	if err == nil && !bytes.Equal(stored, genesisHash[:]) {
 		return fmt.Errorf("the data belongs to an external chain whose genesis block is not %s", genesisHash)
 	}
-	return errkind.MarkIrreplaceable(err)
+	if errors.Is(err, errkind.ErrCorrupt) {
+		return fmt.Errorf("%w; first delete only the file %s and restart, which loses nothing", errkind.MarkIrreplaceable(err), s.rootDirectory.joinPath(identityFileName))
+	}
+	return err
 }
 
 // Close makes all writes durable and releases the store.

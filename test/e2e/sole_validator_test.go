@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node"
+)
+
+func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) {
+	runInParallel(t)
+	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) {
+		config.Sync.RetainedBlocks, config.Consensus.BlockInterval.Duration = 512, 10*time.Millisecond
+	})
+	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return status.Sync.MissingBlockCount > 0 })
+	receipt := n.sendTransfer(0) // Its payload makes the pruning durable.
+	n.killValidator(0)
+	requireExit := func(expectedCause string) {
+		output := runFailingProgram(t, "pinchain", "node", "--config", n.getPath(0, "node.toml"))
+		require.Contains(t, output, expectedCause)
+		require.Contains(t, output, "the network has no other validator")
+		require.NotContains(t, output, "aside")
+	}
+	for _, store := range []struct{ directory, expectedCause string }{
+		{"data/consensus", "cannot recompute this data"}, {"derived/chain/blocks", "pruned or lost payloads 1 to"},
+	} {
+		paths, err := filepath.Glob(n.getPath(0, store.directory, "MANIFEST-*"))
+		require.NoError(t, err)
+		path := paths[len(paths)-1]
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		flipBit := func() {
+			content[0] ^= 1
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+		flipBit()
+		requireExit(store.expectedCause)
+		flipBit()
+	}
+	require.NoError(t, os.Rename(n.getPath(0, "derived"), n.getPath(0, "saved")))
+	requireExit("pruned or lost payloads 1 to")
+	require.NoError(t, os.RemoveAll(n.getPath(0, "derived")))
+	require.NoError(t, os.Rename(n.getPath(0, "saved"), n.getPath(0, "derived")))
+	n.startValidator(0)
+	require.Greater(t, n.sendTransfer(0).BlockNumber.Uint64(), receipt.BlockNumber.Uint64())
+}
