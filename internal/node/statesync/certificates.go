@@ -16,7 +16,12 @@ func (s *Syncer) trackLostCertificates(ctx context.Context) error {
 		var poll gapPoll
 		unprovable := s.config.Checkpoints.ListUnprovableBlocks().LimitHeights(s.getUnsignableHeight(s.getExecutedHeight()))
 		if len(unprovable.RemoveSet(s.listUnreadableBlocks())) > 0 {
-			poll = s.combineGapReports(s.fetchGapReports(ctx))
+			reports := s.fetchGapReports(ctx)
+			// A poll without a validator's report has no result, so a sole validator counts its own.
+			if s.config.Signer != nil && s.countOtherValidators() == 0 {
+				reports[s.config.Signer.Index()] = s.buildGapReport(0)
+			}
+			poll = s.combineGapReports(reports)
 		}
 		s.certificatePoll.Store(poll)
 		if interval = pollInterval; poll.peerCount > 0 {
@@ -27,7 +32,7 @@ func (s *Syncer) trackLostCertificates(ctx context.Context) error {
 }
 
 // getUnsignableHeight returns the height up to which validators that have pruned up to pruneLimit cannot sign a block again.
-// They sign only blocks of the current epoch that they hold, or whose hash is in their state.
+// They sign a checkpoint only for a block of the current epoch that they hold, or whose hash is in their state.
 func (s *Syncer) getUnsignableHeight(pruneLimit protocol.Height) protocol.Height {
 	previousEpochEnd, executedHeight := s.config.Network.GetFirstHeight()-1, s.getExecutedHeight()
 	if rules, err := protocol.GetRules(s.config.Network.GetRulesVersion()); err != nil || rules.ArchivesBlockHashes {
