@@ -129,7 +129,7 @@ func (c *Client) requestReceipt(ctx context.Context, transaction *types.Transact
 		return nil, err
 	}
 	knownEpoch := quorum.Epoch(c.verifier.Epoch())
-	proof, err := c.callForProof(ctx, "pin_sendRawTransactionWithProof", raw)
+	proof, err := c.requestProof(ctx, "pin_sendRawTransactionWithProof", raw, transaction.Hash())
 	if err != nil && !errors.Is(err, ethereum.NotFound) { // a null result fails as an empty proof
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (c *Client) requestReceipt(ctx context.Context, transaction *types.Transact
 // GetVerifiedReceipt returns the verified receipt of a transaction, or ethereum.NotFound if the
 // node reports that no finalized block holds it. Absence is not proven.
 func (c *Client) GetVerifiedReceipt(ctx context.Context, transactionHash common.Hash) (*types.Receipt, error) {
-	proof, err := c.callForProof(ctx, "pin_getReceiptProof", transactionHash[:])
+	proof, err := c.requestProof(ctx, "pin_getReceiptProof", transactionHash[:], transactionHash)
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func (c *Client) GetVerifiedReceipt(ctx context.Context, transactionHash common.
 // GetReceiptProof returns the unverified proof of a transaction's receipt, or ethereum.NotFound.
 // Anyone with the genesis file can check it offline with Verifier.VerifyReceipt.
 func (c *Client) GetReceiptProof(ctx context.Context, transactionHash common.Hash) ([]byte, error) {
-	proof, err := c.callForProof(ctx, "pin_getReceiptProof", transactionHash[:])
+	proof, err := c.requestProof(ctx, "pin_getReceiptProof", transactionHash[:], transactionHash)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -40,30 +42,76 @@ func (c *Client) fetchEpochs(ctx context.Context, trust *trustState, epoch quoru
 	return err
 }
 
-// verifyReceipt accepts the signers of an epoch below firstEpoch only if the node links their block to the end of that epoch.
-func (c *Client) verifyReceipt(ctx context.Context, firstEpoch quorum.Epoch, transactionHash common.Hash, encoding []byte) (*types.Receipt, error) {
+const recertifiedProofMethod = "pin_getRecertifiedReceiptProof"
+
+// requestProof is callForProof. If the certificates of the block are lost, it requests one of the current validators.
+func (c *Client) requestProof(ctx context.Context, method string, parameter []byte, transactionHash common.Hash) ([]byte, error) {
+	proof, err := c.callForProof(ctx, method, parameter)
+	if IsSyncing(err) && strings.Contains(err.Error(), pinapi.MissingCertificateText) {
+		if recertified, err := c.callForProof(ctx, recertifiedProofMethod, transactionHash[:]); err == nil {
+			return recertified, nil
+		}
+	}
+	return proof, err
+}
+
+// verifyProof returns the receipt that encoding proves, and the epoch of its signers.
+func (c *Client) verifyProof(ctx context.Context, trust *trustState, transactionHash common.Hash, encoding []byte) (*types.Receipt, quorum.Epoch, error) {
 	proof, err := receiptproof.Decode(encoding)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
+		return nil, 0, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
-	trust := c.verifier.trust.Load()
 	if err := c.fetchEpochs(ctx, trust, proof.Epoch); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	receipt, err := trust.proofs.VerifyProof(transactionHash, proof)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
+		return nil, 0, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
-	if proof.Epoch < firstEpoch {
-		// A concurrent TrustCheckpoint may have removed firstEpoch from trust.
-		if err := c.fetchEpochs(ctx, trust, proof.Epoch+1); err != nil {
-			return nil, err
+	return receipt, proof.Epoch, nil
+}
+
+// verifyReceipt accepts the signers of an epoch below firstEpoch only if the node links their block to the end of that epoch.
+// If that takes more than one page of headers, it first requests a proof by the current validators.
+func (c *Client) verifyReceipt(ctx context.Context, firstEpoch quorum.Epoch, transactionHash common.Hash, encoding []byte) (*types.Receipt, error) {
+	trust := c.verifier.trust.Load()
+	receipt, epoch, err := c.verifyProof(ctx, trust, transactionHash, encoding)
+	if err != nil || epoch >= firstEpoch {
+		return receipt, err
+	}
+	// A concurrent TrustCheckpoint may have removed firstEpoch from trust.
+	if err := c.fetchEpochs(ctx, trust, epoch+1); err != nil {
+		return nil, err
+	}
+	last := trust.network.Epochs.List()[epoch+1].ParentCheckpoint.Checkpoint
+	lowest, _ := trust.ancestors.findLowestAncestor(ancestorKey{uint64(last.Height), uint64(last.Height)}, last.BlockHash, receipt.BlockNumber.Uint64())
+	if lowest.height > receipt.BlockNumber.Uint64()+pinapi.MaxPageLength {
+		if recertified := c.findRecertifiedReceipt(ctx, trust, firstEpoch, transactionHash); recertified != nil {
+			return recertified, nil
 		}
-		if err := c.checkAncestry(ctx, &trust.ancestors, receipt, trust.network.Epochs.List()[proof.Epoch+1].ParentCheckpoint.Checkpoint); err != nil {
-			return nil, err
-		}
+	}
+	if err := c.checkAncestry(ctx, &trust.ancestors, receipt, last); err != nil {
+		return nil, err
 	}
 	return receipt, nil
+}
+
+// findRecertifiedReceipt returns the receipt that validators of firstEpoch or a later one certify, or nil.
+// It leaves half of the remaining time of ctx for the download of headers.
+func (c *Client) findRecertifiedReceipt(ctx context.Context, trust *trustState, firstEpoch quorum.Epoch, transactionHash common.Hash) *types.Receipt {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	encoding, err := c.callForProof(ctx, recertifiedProofMethod, transactionHash[:])
+	if err != nil {
+		return nil
+	}
+	if receipt, epoch, err := c.verifyProof(ctx, trust, transactionHash, encoding); err == nil && epoch >= firstEpoch {
+		return receipt
+	}
+	return nil
 }
 
 // ancestorCache holds every pinapi.MaxPageLength-th verified ancestor of the last block of an epoch. So a

@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
@@ -22,12 +23,15 @@ type epochNode struct {
 	proof   []byte
 	headers []*types.Header
 	epochs  []*protocoltest.Fixture
-	// servedHeaderCount may be nil.
+	// recertifiedProof and servedHeaderCount may be nil.
+	recertifiedProof  []byte
 	servedHeaderCount *atomic.Int64
 }
 
 func (n epochNode) GetReceiptProof(common.Hash) []byte               { return n.proof }
 func (n epochNode) SendRawTransactionWithProof(hexutil.Bytes) []byte { return n.proof }
+
+func (n epochNode) GetRecertifiedReceiptProof(common.Hash) []byte { return n.recertifiedProof }
 
 func (n epochNode) GetHeaders(firstHeight, count uint64) []hexutil.Bytes {
 	encodings := []hexutil.Bytes{}
@@ -103,15 +107,57 @@ func endEpochAtHeader(t *testing.T, genesis *protocoltest.Fixture, header *types
 	return next
 }
 
+// proveAncestor returns the proof of the receipt of block that names epoch, with the votes of signers.
+func proveAncestor(t *testing.T, block *prooftest.Block, epoch quorum.Epoch, signers *protocoltest.Fixture) []byte {
+	claim := protocol.BlockClaim{Checkpoint: protocol.Checkpoint{Height: protocol.Height(block.Header.Number.Uint64()), BlockHash: block.Header.Hash()}, IsAncestor: true}
+	proof := block.ProveBlock(signers, 0)
+	proof.Epoch, proof.Certificate = epoch, signers.SignCertificate(claim.Statement(), signers.Network.ValidatorSet.WeakQuorum())
+	return block.NewProver(t).ProveReceipt(proof, 0)
+}
+
+func TestCachedAncestorCertificateProvesOnlyItsOwnEpoch(t *testing.T) {
+	genesis := protocoltest.NewFixture(t, 4)
+	first := genesis.EndEpoch(t, 10, protocoltest.DeriveKeys(10, 4))
+	second := first.EndEpoch(t, 20, protocoltest.DeriveKeys(20, 4))
+	block, _ := proveBlock(t, genesis, 7)
+	hash, verifier := block.Transactions[0].Hash(), newVerifier(genesis.Network)
+	node := epochNode{proof: proveAncestor(t, block, 1, first), epochs: []*protocoltest.Fixture{first, second}}
+	_, err := node.dialClient(t, verifier).GetVerifiedReceipt(t.Context(), hash)
+	require.NoError(t, err)
+	node.proof = proveAncestor(t, block, 2, first)
+	_, err = node.dialClient(t, verifier).GetVerifiedReceipt(t.Context(), hash)
+	require.ErrorIs(t, err, ErrInvalidProof)
+}
+
 func TestResendOfAnEarlierEpochDoesNotDownloadEveryLaterHeader(t *testing.T) {
-	const laterBlockCount = 200
+	const laterBlockCount = 2 * pinapi.MaxPageLength
 	genesis := protocoltest.NewFixture(t, 4)
 	block, proof := proveBlock(t, genesis, 7)
 	headers, verifier := block.BuildHeaders(laterBlockCount), newVerifier(genesis.Network)
 	next := endEpochAtHeader(t, genesis, headers[laterBlockCount])
 	require.NoError(t, verifier.TrustCheckpoint(protocol.EncodeTrustedCheckpoint([]*protocol.Network{genesis.Network, next})))
 	node := epochNode{proof: proof, headers: headers[1:], servedHeaderCount: new(atomic.Int64)}
-	_, err := node.dialClient(t, verifier).SendTransactionVerified(t.Context(), block.Transactions[0])
+	current := &protocoltest.Fixture{Network: next}
+	for _, keys := range protocoltest.DeriveKeys(10, 4) {
+		signer, err := next.ValidatorSet.NewSigner(keys.BLS)
+		require.NoError(t, err)
+		current.Signers = append(current.Signers, signer)
+	}
+	node.recertifiedProof = proveAncestor(t, block, 1, current)
+	receipt, err := node.dialClient(t, verifier).SendTransactionVerified(t.Context(), block.Transactions[0])
+	require.NoError(t, err)
+	require.Equal(t, block.Header.Hash(), receipt.BlockHash)
+	require.Zero(t, node.servedHeaderCount.Load())
+
+	// The verifier caches the checkpoint of forgedProof before it reads the second proof.
+	forged, forgedProof := proveBlock(t, genesis, 8)
+	for _, recertifiedProof := range [][]byte{forgedProof, proveAncestor(t, forged, 1, genesis)} {
+		_, err := epochNode{proof: forgedProof, recertifiedProof: recertifiedProof}.dialClient(t, verifier).SendTransactionVerified(t.Context(), block.Transactions[0])
+		require.ErrorIs(t, err, ErrRetiredEpoch)
+	}
+
+	node.recertifiedProof = nil // The node cannot obtain f+1 new votes.
+	_, err = node.dialClient(t, verifier).SendTransactionVerified(t.Context(), block.Transactions[0])
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "downloaded headers", func(t testing.TB) {
 		require.Less(t, node.servedHeaderCount.Load(), int64(laterBlockCount/2), "downloaded headers")

@@ -31,6 +31,10 @@ const (
 	CodeInternal = -32603
 )
 
+// MissingCertificateText is in the message of an error with CodeSyncing if the node has a receipt, but no certificate
+// for its proof. pin_getRecertifiedReceiptProof may prove it.
+const MissingCertificateText = "the nearest certificate for block"
+
 const (
 	// MaxQueries bounds the list parameter of pin_getOutputs and pin_getConfirmations.
 	MaxQueries = 10_000

@@ -24,6 +24,10 @@ func (c currentEpoch) FindCertificate(height protocol.Height) (protocol.Certifie
 	return c.getEpoch().checkpoints.FindCertificate(height)
 }
 
+func (c currentEpoch) CertifyAncestor(height protocol.Height) (protocol.CertifiedCheckpoint, quorum.Epoch, error) {
+	return c.getEpoch().checkpoints.CertifyAncestor(height)
+}
+
 func (c currentEpoch) ListConnectedPeers() []quorum.ValidatorIndex {
 	return c.getEpoch().mesh.ListConnectedPeers()
 }

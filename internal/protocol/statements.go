@@ -53,6 +53,22 @@ func (c Checkpoint) Statement() quorum.Statement {
 	return quorum.Statement{Domain: "pinchain/checkpoint", Body: body}
 }
 
+// BlockClaim is what the signers of a receipt proof state.
+type BlockClaim struct {
+	Checkpoint Checkpoint
+	// IsAncestor is set if the signers are of a later epoch than the block.
+	IsAncestor bool
+}
+
+// Statement returns that of the checkpoint. An ancestor has its own domain, so its votes make no anchor and no end of an epoch.
+func (c BlockClaim) Statement() quorum.Statement {
+	statement := c.Checkpoint.Statement()
+	if c.IsAncestor {
+		statement.Domain = "pinchain/ancestor"
+	}
+	return statement
+}
+
 // CertifiedCheckpoint is a checkpoint with its votes. With f+1 signers it proves the finality
 // and result of the block and its ancestors; an anchor needs q signers.
 type CertifiedCheckpoint struct {

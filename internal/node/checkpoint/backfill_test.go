@@ -10,7 +10,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestCertificatesBelowALostRangeAreCopied(t *testing.T) {
@@ -75,9 +74,29 @@ func TestLostCertificateOfAnEarlierEpochIsReplaced(t *testing.T) {
 	first := protocoltest.NewFixture(t, 4)
 	second := first.EndEpoch(t, 3*SpanBlocks, protocoltest.DeriveKeys(1, 4))
 	require.NoError(t, first.Network.Epochs.Append(second.Network.PreviousEnd, nil))
-	tracker := Tracker{config: Config{Network: second.Network, Signer: second.Signers[0], GetFinalized: second.Network.GetParentPayload, GetHeader: new(validator).getHeader}}
-	_, err := tracker.signBlock(SpanBlocks)
-	knownbug.ExpectFailure(t, errOtherEpoch.Error(), func(t testing.TB) { require.NoError(t, err) })
+	v := new(validator)
+	tracker := Tracker{certifiedState: new(certifiedState), config: Config{
+		Network: second.Network, Signer: second.Signers[0], GetFinalized: second.Network.GetParentPayload,
+		GetHeader: v.getHeader, ListGaps: v.missing.Load, FindRecordedBlock: v.findRecordedBlock,
+	}}
+	tracker.certified.Store(second.Network.ParentCheckpoint)
+	requireAncestorVote := func() {
+		vote, err := tracker.signCertifiedBlock(SpanBlocks)
+		require.NoError(t, err)
+		for _, isAncestor := range []bool{false, true} {
+			claim := protocol.BlockClaim{Checkpoint: vote.Checkpoint, IsAncestor: isAncestor}
+			require.Equal(t, isAncestor, second.Network.ValidatorSet.VerifyVote(claim.Statement(), 0, vote.Signature))
+		}
+	}
+	requireAncestorVote()
+	for _, gap := range []gaps.Range{{First: 1, Last: SpanBlocks}, {First: SpanBlocks + 1, Last: SpanBlocks + 1}} {
+		v.missing.Store(gaps.Set{gap})
+		v.hasHashArchive.Store(false)
+		_, err := tracker.signCertifiedBlock(SpanBlocks)
+		require.ErrorContains(t, err, "link block")
+		v.hasHashArchive.Store(true)
+		requireAncestorVote()
+	}
 }
 
 func TestCertificatesBelowManyUnobtainableOnesAreCopied(t *testing.T) {

@@ -22,6 +22,26 @@ const (
 // recertifyBlock builds a certificate from new votes of f+1 validators that hold the block at height.
 // So a certificate that every node has lost can be replaced.
 func (t *Tracker) recertifyBlock(ctx context.Context, height protocol.Height) (protocol.CertifiedCheckpoint, error) {
+	if height < t.config.Network.GetFirstHeight() {
+		return protocol.CertifiedCheckpoint{}, errkind.Unavailablef("no peer has a certificate near block %d, which is of an earlier epoch", height)
+	}
+	return t.collectVotes(ctx, height)
+}
+
+// CertifyAncestor returns f+1 new votes for a block of an earlier epoch, and the epoch of
+// their signers. They are not stored. Every error wraps errkind.ErrUnavailable.
+func (t *Tracker) CertifyAncestor(height protocol.Height) (certified protocol.CertifiedCheckpoint, epoch quorum.Epoch, err error) {
+	if firstHeight := t.config.Network.GetFirstHeight(); height >= firstHeight {
+		return certified, 0, errkind.Unavailablef("block %d is not below this node's epoch, which starts at height %d", height, firstHeight)
+	}
+	if !t.ancestorLimiter.Allow() {
+		return certified, 0, errkind.Unavailablef("clients requested new certificates for more than %v blocks a second", t.ancestorLimiter.Limit())
+	}
+	certified, err = t.collectVotes(context.Background(), height)
+	return certified, t.config.Network.Epoch(), err
+}
+
+func (t *Tracker) collectVotes(ctx context.Context, height protocol.Height) (protocol.CertifiedCheckpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	peers, set := t.config.Mesh.ListConnectedPeers(), t.config.Network.ValidatorSet
@@ -35,14 +55,15 @@ func (t *Tracker) recertifyBlock(ctx context.Context, height protocol.Height) (p
 	for _, peer := range peers {
 		go func() { replies <- receivedVote{peer, t.requestVote(ctx, peer, height)} }()
 	}
-	votes := quorum.NewPool[protocol.Checkpoint](set, 1)
+	votes := quorum.NewPool[protocol.BlockClaim](set, 1)
 	for range replyCount {
 		reply := <-replies
 		checkpoint := reply.vote.Checkpoint
-		if checkpoint.Height != height || !votes.AddVote(checkpoint, reply.signer, reply.vote.Signature) {
+		claim := protocol.BlockClaim{Checkpoint: checkpoint, IsAncestor: height < t.config.Network.GetFirstHeight()}
+		if checkpoint.Height != height || !votes.AddVote(claim, reply.signer, reply.vote.Signature) {
 			continue
 		}
-		if certificate, isCertified := votes.Certify(checkpoint, set.WeakQuorum()); isCertified {
+		if certificate, isCertified := votes.Certify(claim, set.WeakQuorum()); isCertified {
 			return protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate}, nil
 		}
 	}
@@ -75,5 +96,28 @@ func (t *Tracker) signCertifiedBlock(height protocol.Height) (Vote, error) {
 	if certifiedHeight := t.certified.Load().Height; height == 0 || height > certifiedHeight {
 		return Vote{}, errkind.Unavailablef("block %d is outside the certified heights 1..%d", height, certifiedHeight)
 	}
+	if height < t.config.Network.GetFirstHeight() {
+		return t.signAncestor(height)
+	}
 	return t.signBlock(height)
+}
+
+// signAncestor signs a hash that parent hashes link to the head, or that the state records.
+// The only evidence for a header below a gap may be a certificate of retired keys.
+func (t *Tracker) signAncestor(height protocol.Height) (_ Vote, err error) {
+	var block protocol.Checkpoint
+	if t.config.ListGaps().GetHighest().Last < height {
+		block.Height = height
+		block.BlockHash, err = t.getBlockHash(height)
+	} else if t.config.FindRecordedBlock != nil {
+		block, err = t.config.FindRecordedBlock(height)
+	}
+	if err != nil {
+		return Vote{}, err
+	}
+	if block.Height != height {
+		return Vote{}, errkind.Unavailablef("neither the stored headers nor the state link block %d to the head", height)
+	}
+	claim := protocol.BlockClaim{Checkpoint: protocol.Checkpoint{Height: height, BlockHash: block.BlockHash}, IsAncestor: true}
+	return Vote{Checkpoint: claim.Checkpoint, Signature: t.config.Signer.Sign(claim.Statement())}, nil
 }

@@ -87,6 +87,10 @@ func (n *testNode) FindCertificate(protocol.Height) (protocol.CertifiedCheckpoin
 	return n.certified.Load(), n.certificateError.Load()
 }
 
+func (*testNode) CertifyAncestor(protocol.Height) (protocol.CertifiedCheckpoint, quorum.Epoch, error) {
+	panic("testNode has no earlier epoch")
+}
+
 func (n *testNode) GetView(pinHash chainhash.Hash) (external.View, error) {
 	if err := n.viewError.Load(); err != nil {
 		return nil, err

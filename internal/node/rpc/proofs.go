@@ -8,9 +8,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
 )
 
@@ -27,6 +29,57 @@ func (api pinAPI) GetReceiptProof(ctx context.Context, hash common.Hash) (json.R
 		}
 		return api.server.waitForProof(ctx, location)
 	})
+}
+
+// GetRecertifiedReceiptProof implements pin_getRecertifiedReceiptProof. It holds no worker while the validators sign.
+func (api pinAPI) GetRecertifiedReceiptProof(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	s := api.server
+	var location *execution.TransactionLocation
+	reply, err := s.serveImmutable(ctx, func(_ context.Context, chain snapshot) (any, error) {
+		found, err := chain.locateTransaction(hash)
+		if err == nil {
+			location = &found
+		}
+		return nil, err
+	})
+	if err != nil || location == nil {
+		return reply, err
+	}
+	return s.admitRequest(ctx, func(ctx context.Context) (any, error) {
+		blockProof, err := s.getAncestorProof(location.Height)
+		if err != nil {
+			return nil, err
+		}
+		return s.runOnWorker(ctx, func(context.Context) (any, error) {
+			prover, err := s.provers.getValue(location.Height)
+			if err != nil {
+				return nil, err
+			}
+			return prover.ProveReceipt(blockProof, uint32(location.Index)), nil
+		})
+	})
+}
+
+// getAncestorProof replaces a cached proof whose epoch has ended.
+func (s *Server) getAncestorProof(height protocol.Height) (receiptproof.BlockProof, error) {
+	current := s.config.Network.Epochs.Latest().Load()
+	if height >= current.GetFirstHeight() {
+		return receiptproof.BlockProof{}, newError(codeRefused, "block %d is of the current epoch %d: use pin_getReceiptProof", height, current.Epoch())
+	}
+	proof, err := s.ancestorProofs.getValue(height)
+	if err != nil || proof.Epoch >= current.Epoch() {
+		return proof, err
+	}
+	s.ancestorProofs.evictValue(height)
+	return s.ancestorProofs.getValue(height)
+}
+
+func (s *Server) buildAncestorProof(height protocol.Height) (proof receiptproof.BlockProof, err error) {
+	certified, epoch, err := s.config.Checkpoints.CertifyAncestor(height)
+	if err != nil {
+		return proof, err
+	}
+	return s.linkBlockProof(height, certified, epoch)
 }
 
 // waitForProof returns the proof of an executed transaction, once its block is certified.
@@ -63,10 +116,14 @@ func (s *Server) buildBlockProof(height protocol.Height) (proof receiptproof.Blo
 		return proof, err
 	}
 	if certified.Height-height >= receiptproof.MaxHeaders {
-		return proof, errkind.Unavailablef("the nearest certificate for block %d is at height %d", height, certified.Height)
+		return proof, errkind.Unavailablef("%s %d is at height %d", pinapi.MissingCertificateText, height, certified.Height)
 	}
-	proof.Certificate, proof.ChangeHash = certified.Certificate, certified.ChangeHash
-	proof.Epoch = s.config.Network.Epochs.GetByHeight(certified.Height).Epoch()
+	return s.linkBlockProof(height, certified, s.config.Network.Epochs.GetByHeight(certified.Height).Epoch())
+}
+
+// linkBlockProof returns the headers from height up to certified, which the validators of epoch have signed.
+func (s *Server) linkBlockProof(height protocol.Height, certified protocol.CertifiedCheckpoint, epoch quorum.Epoch) (proof receiptproof.BlockProof, err error) {
+	proof.Certificate, proof.ChangeHash, proof.Epoch = certified.Certificate, certified.ChangeHash, epoch
 	for ; height <= certified.Height; height++ {
 		header, err := s.config.Chain.GetHeader(height)
 		if err != nil {
@@ -103,9 +160,13 @@ func (c *heightCache[Value]) getValue(height protocol.Height) (Value, error) {
 func (c *heightCache[Value]) buildOrEvict(height protocol.Height) (Value, error) {
 	value, err := c.build(height)
 	if err != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.entries.Remove(height)
+		c.evictValue(height)
 	}
 	return value, err
+}
+
+func (c *heightCache[Value]) evictValue(height protocol.Height) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries.Remove(height)
 }

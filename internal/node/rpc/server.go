@@ -50,6 +50,7 @@ const DefaultListenAddress = "127.0.0.1:8545"
 type Checkpoints interface {
 	Certified() *watch.Value[protocol.CertifiedCheckpoint]
 	FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error)
+	CertifyAncestor(height protocol.Height) (protocol.CertifiedCheckpoint, quorum.Epoch, error)
 	CheckCurrent() error
 	WaitForConfirmation(ctx context.Context, arrivalTime time.Time) error
 	GetLeaseDuration() time.Duration
@@ -125,6 +126,7 @@ type Server struct {
 	certifiedWaiters *heightWaiters
 	provers          *heightCache[*receiptproof.Prover]
 	blockProofs      *heightCache[receiptproof.BlockProof]
+	ancestorProofs   *heightCache[receiptproof.BlockProof]
 	// receiptWorkers encodes the large reply to the first send of an executed transaction. Its fee pays for that work, and
 	// the budget of a block bounds it, so it does not queue behind reads.
 	receiptWorkers *fairshare.Pool
@@ -162,6 +164,7 @@ func New(config Config) (*Server, error) {
 		failure:          make(chan error, 1),
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
+	s.ancestorProofs = newHeightCache(s.buildAncestorProof)
 	s.confirmationWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
 	s.refusalWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
 	s.workers.SetYieldCondition(s.observeBacklog)

@@ -30,7 +30,13 @@ type Verifier struct {
 	hashes hashCache
 
 	mutex       sync.Mutex
-	checkpoints lru.BasicLRU[protocol.Checkpoint, *checkpointState]
+	checkpoints lru.BasicLRU[checkpointKey, *checkpointState]
+}
+
+// checkpointKey includes the epoch of the signers, so that a certificate of retired keys cannot prove a later epoch's.
+type checkpointKey struct {
+	claim protocol.BlockClaim
+	epoch quorum.Epoch
 }
 
 // checkpointState serializes the pairing checks for one checkpoint. Only success is shared between
@@ -40,14 +46,14 @@ type checkpointState struct {
 	verifySlot, certified chan struct{}
 }
 
-// NewVerifier returns a verifier that trusts f+1 validators of the epoch of each block. It reads and
+// NewVerifier returns a verifier that trusts f+1 validators of the epoch of each block, or of a later one. It reads and
 // extends network.Epochs.
 func NewVerifier(network *protocol.Network) *Verifier {
 	return &Verifier{
 		epochs:      network.Epochs,
 		signer:      types.LatestSignerForChainID(new(big.Int).SetUint64(network.ChainID)),
 		hashes:      hashCache{seed: maphash.MakeSeed()},
-		checkpoints: lru.NewBasicLRU[protocol.Checkpoint, *checkpointState](checkpointCacheLength),
+		checkpoints: lru.NewBasicLRU[checkpointKey, *checkpointState](checkpointCacheLength),
 	}
 }
 
@@ -130,20 +136,22 @@ func (v *Verifier) verifyHeaders(proof *Proof) (first *types.Header, firstHash c
 		return nil, firstHash, errkind.Invalidf("%w: its epoch is %d, and the latest known one is %d", ErrUnknownEpoch, proof.Epoch, latest)
 	}
 	epoch := v.epochs.GetByHeight(last.Height)
-	if proof.Epoch != epoch.Epoch() {
+	if proof.Epoch < epoch.Epoch() {
 		return nil, firstHash, errkind.Invalidf("block %d is certified by epoch %d, expected epoch %d", last.Height, proof.Epoch, epoch.Epoch())
 	}
 	last.ChangeHash = proof.ChangeHash
-	return first, firstHash, v.verifyCheckpoint(epoch.ValidatorSet, last, proof.Certificate)
+	claim := protocol.BlockClaim{Checkpoint: last, IsAncestor: proof.Epoch > epoch.Epoch()}
+	return first, firstHash, v.verifyCheckpoint(v.epochs.List()[proof.Epoch].ValidatorSet, claim, proof.Certificate)
 }
 
-// verifyCheckpoint ignores certificate if an earlier one has proven checkpoint.
-func (v *Verifier) verifyCheckpoint(validators *quorum.Set, checkpoint protocol.Checkpoint, certificate quorum.Certificate) error {
+// verifyCheckpoint ignores certificate if an earlier one of validators has proven claim.
+func (v *Verifier) verifyCheckpoint(validators *quorum.Set, claim protocol.BlockClaim, certificate quorum.Certificate) error {
+	key := checkpointKey{claim, validators.Epoch()}
 	v.mutex.Lock()
-	state, exists := v.checkpoints.Get(checkpoint)
+	state, exists := v.checkpoints.Get(key)
 	if !exists {
 		state = &checkpointState{verifySlot: make(chan struct{}, 1), certified: make(chan struct{})}
-		v.checkpoints.Add(checkpoint, state)
+		v.checkpoints.Add(key, state)
 	}
 	v.mutex.Unlock()
 
@@ -152,7 +160,7 @@ func (v *Verifier) verifyCheckpoint(validators *quorum.Set, checkpoint protocol.
 		return nil
 	case state.verifySlot <- struct{}{}:
 	}
-	err := validators.VerifyCertificate(checkpoint.Statement(), certificate, validators.WeakQuorum())
+	err := validators.VerifyCertificate(claim.Statement(), certificate, validators.WeakQuorum())
 	if err == nil {
 		close(state.certified) // The slot stays taken, so nothing closes it again.
 	} else {
