@@ -212,7 +212,10 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A snapshot abandoned receipts that only this node could derive](bug-snapshot-abandons-last-copy.md)
 - [Faulty validators could keep every fresh snapshot from being built](bug-snapshot-queue-starves.md)
 - [The snapshot route waited for a snapshot that peers refused](bug-snapshot-route-waits-for-quota.md)
+- [Lost certificates blocked every change of a sole validator](bug-sole-validator-keeps-backfilling.md)
 - [The documented restore of a sole validator did not resume it](bug-sole-validator-partial-restore.md)
+- [An exit message made a sole validator restart its chain](bug-sole-validator-told-to-start-empty.md)
+- [A sole pruning validator hung after damage to its blocks](bug-sole-validator-waits-for-pruned-payloads.md)
 - [Restarted peers granted a lease to a stale validator](bug-stale-lease-after-peer-restart.md)
 - [One stalled block made a node refuse transactions](bug-stalled-block-causes-refusals.md)
 - [A state read at a pruned height had the wrong error code](bug-state-read-at-pruned-height.md)
