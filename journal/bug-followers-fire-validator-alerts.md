@@ -8,6 +8,6 @@
 
 **Fix.** Both rules also require `pinchain_term`, which only a validator exports.
 
-**Cost.** They do not fire before a validator's consensus has started. `PinchainNotReady` covers that time.
+**Cost.** They do not fire before a validator's consensus has started. `PinchainNodeNotReady` covers that time.
 
 **Test.** `TestValidatorAlertsNeedAMetricThatFollowersLack`.
