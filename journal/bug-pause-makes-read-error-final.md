@@ -6,8 +6,10 @@
 
 **Cause.** The timeout of a read counts wall-clock time, and every expired one was reported as final.
 
-**Fix.** A node whose lease has ended when a read times out returns the retryable error of its state. The lease is as long as the timeout.
+**Failed.** Making the error retryable if the node's lease had ended. A second tester showed that a block interval of 1 s makes the lease longer than the timeout, and that a sole validator can renew it first.
 
-**Cost.** An endless call on such a node is retried once elsewhere.
+**Fix.** A timer in the middle of the timeout shows whether the process was running. If it is over 1.25 s late, the error is retryable.
+
+**Cost.** One more timer for each read.
 
 **Test.** `TestReadThatTimesOutInAPauseIsRetryable`.

@@ -84,10 +84,6 @@ func (s *Server) convertError(err error) *rpcError {
 	case errors.Is(err, errkind.ErrUnavailable):
 		return convertUnavailable(err, s.config.GetSyncStatus())
 	case errors.Is(err, context.DeadlineExceeded):
-		// A pause of the node uses up the timeout of any read, and ends the lease.
-		if err := s.config.Checkpoints.CheckCurrent(); errors.Is(err, errkind.ErrUnavailable) {
-			return convertUnavailable(err, s.config.GetSyncStatus())
-		}
 		return newError(codeRefused, "execution aborted (timeout = %v)", readTimeout)
 	case isRefusal, isFailedCall, errors.Is(err, execution.ErrStatePruned), errors.Is(err, context.Canceled):
 		return newError(codeRefused, "%v", err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -45,11 +46,24 @@ func (s *Server) runOnWorker(ctx context.Context, handle handler) (json.RawMessa
 
 func runInPool(ctx context.Context, workers *fairshare.Pool, handle handler) (encoding json.RawMessage, err error) {
 	err = workers.RunTask(ctx, jsonrpc.GetClient(ctx), func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, readTimeout)
-		defer cancel()
-		encoding, err = encodeResult(ctx, handle)
+		encoding, err = encodeWithTimeout(ctx, handle)
 		return err
 	})
+	return encoding, err
+}
+
+// encodeWithTimeout applies readTimeout. Its error is final unless a pause of the process used up that time,
+// which a late timer in the middle shows.
+func encodeWithTimeout(ctx context.Context, handle handler) (json.RawMessage, error) {
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var wasRunning atomic.Bool
+	defer time.AfterFunc(readTimeout/2, func() { wasRunning.Store(time.Since(startTime) < readTimeout*3/4) }).Stop()
+	encoding, err := encodeResult(ctx, handle)
+	if errors.Is(err, context.DeadlineExceeded) && time.Since(startTime) >= readTimeout && !wasRunning.Load() {
+		return nil, errkind.Unavailablef("this node was paused during the request")
+	}
 	return encoding, err
 }
 

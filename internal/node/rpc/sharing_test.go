@@ -3,7 +3,10 @@ package rpc
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/netip"
+	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"testing"
@@ -19,7 +22,6 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 )
 
@@ -169,12 +171,15 @@ func TestExecutedSendDoesNotWaitForReadWorkers(t *testing.T) {
 	require.Len(t, mustSucceed(waitForLogs())(t).Logs, 1)
 }
 
+// It stops the whole test process, so it must not run in parallel.
 func TestReadThatTimesOutInAPauseIsRetryable(t *testing.T) {
-	t.Parallel()
 	node := startNode(t)
-	node.registerScan(func(context.Context, snapshot) (any, error) {
-		node.currentError.Store(errkind.Unavailablef("the lease has expired"))
-		return nil, context.DeadlineExceeded
+	node.registerScan(func(ctx context.Context, chain snapshot) (any, error) {
+		script := fmt.Sprintf("kill -STOP %d; sleep %.0f; kill -CONT %[1]d", os.Getpid(), readTimeout.Seconds())
+		if err := exec.CommandContext(t.Context(), "sh", "-c", script).Run(); err != nil {
+			return nil, err
+		}
+		return waitForCancellation(ctx, chain)
 	})
-	requireCode(t, pinapi.CodeSyncing, "the lease has expired", getError(node.callMethod("test_scan")))
+	requireCode(t, pinapi.CodeSyncing, "was paused", getError(node.callMethod("test_scan")))
 }
