@@ -200,6 +200,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Idle connections made a validator exit](bug-rpc-connections-exhaust-descriptors.md)
 - [Garbage could double the memory of RPC](bug-rpc-garbage-exceeds-budget.md)
 - [The runbook destroyed a key that controlled coins](bug-runbook-destroys-wallet-key.md)
+- [A suspended search skipped payouts, which gave a second credit](bug-search-cursor-skips-payouts.md)
 - [One faulty validator slowed a catch-up from 9 s to over 2 minutes](bug-short-segments-slow-catch-up.md)
 - [Payouts that a signer had not approved blocked all later ones](bug-signer-blocks-payouts.md)
 - [A snapshot onto an epoch's last payload could stop the node](bug-skip-to-last-payload-exits.md)

@@ -100,9 +100,8 @@ func TestClaimFindsAnUnregisteredVersionWithOtherOutputs(t *testing.T) {
 	}
 }
 
-func TestClaimFindsAReleaseToADepositAddressAmongManyEarlierPayouts(t *testing.T) {
-	f := newVersion2Fixture(t)
-	var deposits payment
+// releaseManyDeposits orders more payouts to one deposit address than a transaction can compare, and returns the last deposits.
+func (f *fixture) releaseManyDeposits() (deposits payment) {
 	for range 7 {
 		deposits = f.creditDeposits(slices.Repeat([]int64{coin}, lend.MaxPositionDeposits)...)
 		var inputs [][]byte
@@ -111,7 +110,26 @@ func TestClaimFindsAReleaseToADepositAddressAmongManyEarlierPayouts(t *testing.T
 		}
 		f.ExecuteCalls(1, &f.deployment.Lend, inputs...)
 	}
-	id := deposits.getID(lend.MaxPositionDeposits - 1)
+	return deposits
+}
+
+func TestSearchBeforeAReorgSkipsNoPayoutAfterIt(t *testing.T) {
+	f := newVersion2Fixture(t)
+	f.reorganizeChain(f.confirmPayment(coin).parent)
+	id := f.releaseManyDeposits().getID(0)
+	first, second := f.registerPayment(id, 350), f.registerPayment(id, 700)
+	f.upgradeContract()
+	f.MineBlocks(lend.MinConfirmations, first.MsgTx)
+	f.ExecuteCalls(2, &f.deployment.Lend, binding.PackSearchPayments(first.getID(0)))
+	f.reorganizeChain(first.parent, second.MsgTx)
+	f.requireSuccess(f.claimDeposit(f.borrower, second.getOutpoint(0)))
+	f.reorganizeChain(first.parent, first.MsgTx)
+	f.requireReplacement(0, first.getOutpoint(0), second.getID(0))
+}
+
+func TestClaimFindsAReleaseToADepositAddressAmongManyEarlierPayouts(t *testing.T) {
+	f := newVersion2Fixture(t)
+	id := f.releaseManyDeposits().getID(lend.MaxPositionDeposits - 1)
 	first, second := f.registerPayment(id, 777), f.registerPayment(id, 999)
 	f.creditOutput(first, 0)
 	f.upgradeContract()

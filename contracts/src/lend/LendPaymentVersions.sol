@@ -100,8 +100,10 @@ abstract contract LendPaymentVersions is LendBase {
         bytes32[] storage inputIds = _earlierPayoutIds[output.scriptHash];
         for (uint256 index = _payoutCursors[output.outputId]; index < inputIds.length; ++index) {
             bytes32 inputId = inputIds[index];
+            // The heights never fall. The cursor must not pass a payout that a later reorg can affect.
+            if (_payouts[inputId].localHeight > reorgHeight) break;
             budget.stepCount -= STEPS_PER_COMPARED_PAYOUT;
-            bool isFound = _payouts[inputId].localHeight <= reorgHeight && _registerOutput(inputId, output, budget);
+            bool isFound = _registerOutput(inputId, output, budget);
             if (isFound || budget.stepCount <= 0) {
                 _payoutCursors[output.outputId] = index;
                 return isFound ? inputId : bytes32(0);
