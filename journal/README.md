@@ -219,6 +219,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A sole pruning validator hung after damage to its blocks](bug-sole-validator-waits-for-pruned-payloads.md)
 - [Restarted peers granted a lease to a stale validator](bug-stale-lease-after-peer-restart.md)
 - [One stalled block made a node refuse transactions](bug-stalled-block-causes-refusals.md)
+- [A request whose body timed out got a final error](bug-stalled-body-is-final-error.md)
 - [A state read at a pruned height had the wrong error code](bug-state-read-at-pruned-height.md)
 - [A subscription on a pruning node stayed open and silent](bug-subscription-stops-on-pruned-block.md)
 - [Successive clock errors moved the chain's time ahead](bug-successive-clock-errors.md)

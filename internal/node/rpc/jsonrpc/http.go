@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 
@@ -38,7 +39,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch reply, err := m.answerBody(request.Body); {
 	case errors.Is(err, errRequestTooLarge):
 		http.Error(writer, err.Error(), http.StatusRequestEntityTooLarge)
-	case errors.Is(err, ErrOutOfMemory), errors.Is(err, errOutOfCPUTime), errors.Is(err, fairshare.ErrQueueTimeout):
+	case errors.Is(err, ErrOutOfMemory), errors.Is(err, errOutOfCPUTime), errors.Is(err, fairshare.ErrQueueTimeout), errors.Is(err, os.ErrDeadlineExceeded):
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusBadRequest)
