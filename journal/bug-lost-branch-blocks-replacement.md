@@ -8,6 +8,6 @@
 
 **Fix.** The node saves the lost branches, and loads them at each start and epoch.
 
-**Cost.** The file `lost-branches.json`. A node with a new disk still needs every validator connected.
+**Cost.** The file `lost-branches.json`. A node with a new disk needs every validator connected, or [a quorum for a change](bug-offline-validator-blocks-upgrade.md).
 
 **Test.** `TestBranchThatNoValidatorHoldsStopsCountingAsMissing`.

@@ -25,7 +25,7 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 		upstreamCount = len(slices.DeleteFunc(slices.Clone(v.config.listUpstreamAddresses(e.roster)), func(address string) bool { return address == "" }))
 	}
 	return statesync.New(statesync.Config{
-		HasFormerValidators: len(v.omitRefusedKeys(epochs.ListFormerKeys(e.network))) > 0, FormerValidators: v.listFormerValidators(e.network), AddressByKey: v.mapAddresses(e.network),
+		HasFormerValidators: len(v.omitRefusedKeys(epochs.ListFormerKeys(e.network))) > 0, FormerValidators: v.listFormerValidators(e.network), AddressesByKey: v.mapAddresses(e.network),
 		UpstreamCount: upstreamCount, RetentionFile: v.config.JoinDataDirectory("retention.json"), LostBranchFile: v.config.JoinDataDirectory("lost-branches.json"),
 		Settings: settings, Network: e.network, Signer: e.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		Mesh: e.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: e.checkpoints, Readiness: v.readiness,
@@ -50,13 +50,15 @@ func (v *validator) listFormerValidators(network *protocol.Network) (validators 
 	return validators
 }
 
-// mapAddresses returns statesync.Config.AddressByKey.
-func (v *validator) mapAddresses(network *protocol.Network) map[string]string {
-	addressByKey := make(map[string]string)
+// mapAddresses returns statesync.Config.AddressesByKey.
+func (v *validator) mapAddresses(network *protocol.Network) map[string][]string {
+	addressesByKey := make(map[string][]string)
 	for _, epoch := range network.Epochs.List()[:network.Epoch()+1] {
 		for index, address := range v.locator.GetRoster(epoch).Addresses {
-			addressByKey[string(epoch.Validators[index].IdentityKey)] = address
+			if key := string(epoch.Validators[index].IdentityKey); address != "" {
+				addressesByKey[key] = slices.Compact(append(addressesByKey[key], address))
+			}
 		}
 	}
-	return addressByKey
+	return addressesByKey
 }

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -58,17 +59,30 @@ func (s *Syncer) estimateRetainedBlocks(offset int, reports, allReports gapRepor
 }
 
 // isReportedByAnotherKey reports whether the former key at index belongs to this node or to a sender of reports.
-// Only a node at the address of that key is believed, so no other operator can hide a holder.
 func (s *Syncer) isReportedByAnotherKey(index quorum.ValidatorIndex, reports gapReports) bool {
 	for sender, report := range reports {
-		if report.getRetention(index) != ownKeyRetention {
-			continue
-		}
-		if address := s.config.AddressByKey[string(s.getIdentityKey(index))]; address != "" && address == s.config.AddressByKey[string(s.getIdentityKey(sender))] {
+		if report.getRetention(index) == ownKeyRetention && slices.Contains(s.listKeysOfNode(sender, report), index) {
 			return true
 		}
 	}
 	return s.retentions.known.Load()[index] == ownKeyRetention
+}
+
+// listKeysOfNode returns sender and the indexes of the former keys that its report claims. A claim is accepted only if
+// sender or another accepted key has had the last address of that key, so no other operator can hide a holder.
+func (s *Syncer) listKeysOfNode(sender quorum.ValidatorIndex, report gapReport) []quorum.ValidatorIndex {
+	accepted := []quorum.ValidatorIndex{sender}
+	for position := 0; position < len(accepted); position++ {
+		nodeAddresses := s.config.AddressesByKey[string(s.getIdentityKey(accepted[position]))]
+		for offset, former := range s.config.FormerValidators {
+			index, addresses := s.getFormerIndex(offset), s.config.AddressesByKey[string(former.IdentityKey)]
+			isNewClaim := report.getRetention(index) == ownKeyRetention && !slices.Contains(accepted, index)
+			if isNewClaim && len(addresses) > 0 && slices.Contains(nodeAddresses, addresses[len(addresses)-1]) {
+				accepted = append(accepted, index)
+			}
+		}
+	}
+	return accepted
 }
 
 // getIdentityKey returns the key at an index of gapReport.Retentions.

@@ -70,7 +70,7 @@ func TestBlocksThatAFormerValidatorMayHoldAreNotLost(t *testing.T) {
 func TestFormerKeyIsAHolderUnlessTheNodeAtItsAddressClaimsIt(t *testing.T) {
 	t.Parallel()
 	s, pruned := newSyncerWithFormerValidator(t, FormerValidator{IdentityKey: []byte("former"), LastHeight: 25})
-	s.config.AddressByKey = map[string]string{"former": "reused:1", string(s.getIdentityKey(1)): "reused:1", string(s.getIdentityKey(2)): "other:1"}
+	s.config.AddressesByKey = map[string][]string{"former": {"reused:1"}, string(s.getIdentityKey(1)): {"reused:1"}, string(s.getIdentityKey(2)): {"other:1"}}
 	require.EqualValues(t, 20, s.countMissingBlocks(pruned), "another node has the address")
 	require.EqualValues(t, 20, s.countMissingBlocks(pruned, 2), "a node at another address claims the key")
 	require.Zero(t, s.countMissingBlocks(pruned, 1))
@@ -81,6 +81,21 @@ func TestFormerKeyIsAHolderUnlessTheNodeAtItsAddressClaimsIt(t *testing.T) {
 		require.Equal(t, ownKeyRetention, s.listRetentions()[s.getFormerIndex(0)])
 		require.Zero(t, s.countMissingBlocks(pruned))
 	}
+}
+
+func TestNodeThatHasMovedStillClaimsItsFormerKeys(t *testing.T) {
+	t.Parallel()
+	s, pruned := newSyncerWithFormerValidator(t, FormerValidator{IdentityKey: []byte("first"), LastHeight: 25})
+	currentKey := string(s.getIdentityKey(1))
+	s.config.AddressesByKey = map[string][]string{"first": {"other:1", "a:1"}, currentKey: {"a:1", "b:1"}, string(s.getIdentityKey(2)): {"other:1"}}
+	require.Zero(t, s.countMissingBlocks(pruned, 1))
+	require.EqualValues(t, 20, s.countMissingBlocks(pruned, 2), "the key had left the address of the sender")
+
+	// The node moved between two replacements of its key.
+	s.config.FormerValidators = append(s.config.FormerValidators, FormerValidator{IdentityKey: []byte("second")})
+	s.config.AddressesByKey["second"], s.config.AddressesByKey[currentKey] = []string{"a:1", "b:1"}, []string{"b:1"}
+	require.True(t, s.isReportedByAnotherKey(4, gapReports{1: {Retentions: []retention{4: ownKeyRetention, 5: ownKeyRetention}}}))
+	require.False(t, s.isReportedByAnotherKey(4, gapReports{1: {Retentions: []retention{4: ownKeyRetention, 5: fullRetention}}}))
 }
 
 func TestNewValidatorLearnsTheRetentionOfAFormerOne(t *testing.T) {

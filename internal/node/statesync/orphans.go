@@ -41,12 +41,16 @@ type orphanBackfill struct {
 	retry                backoff
 	// failureCounts is keyed by the local height of a reorg. The requests for a lost branch continue.
 	failureCounts map[protocol.Height]int
+	// quorumFailureCounts is failureCounts for the attempts with at least a quorum connected. It is not saved.
+	quorumFailureCounts map[protocol.Height]int
 	// savedLostHeights is the content of Config.LostBranchFile.
 	savedLostHeights []protocol.Height
 	// incomplete has those of the first listedCount reorgs whose bodies may be missing.
 	incomplete    []system.Reorg
 	listedCount   uint64
 	completeCount atomic.Uint64
+	// quorumCompleteCount is completeCount plus the branches that a quorum lacks.
+	quorumCompleteCount atomic.Uint64
 	// complete has the others, while their blocks are retained.
 	complete    []system.Reorg
 	recheckTime time.Time
@@ -56,7 +60,23 @@ type orphanBackfill struct {
 
 // countMissingBranches counts the pinned chain as one branch, unless no source has its next body. It omits lost branches.
 func (b *orphanBackfill) countMissingBranches() uint64 {
-	completeCount := b.completeCount.Load()
+	return b.countBranchesBeyond(b.completeCount.Load())
+}
+
+// countObtainableBranches is countMissingBranches without those that a quorum lacks while the other validators are offline.
+// A network change waits only for these, because it must succeed with f validators destroyed.
+func (b *orphanBackfill) countObtainableBranches() uint64 {
+	if b.countOfflineValidators() == 0 {
+		return b.countMissingBranches()
+	}
+	return b.countBranchesBeyond(b.quorumCompleteCount.Load())
+}
+
+func (b *orphanBackfill) countOfflineValidators() int {
+	return b.countOtherValidators() - len(b.config.Mesh.ListConnectedPeers())
+}
+
+func (b *orphanBackfill) countBranchesBeyond(completeCount uint64) uint64 {
 	pin := b.config.Chain.Head().Load().Payload.Pin
 	if b.config.Observer.HoldsPinnedBodies(pin.Hash) || b.config.Observer.IsPinnedBackfillBlocked() {
 		completeCount++
@@ -81,9 +101,13 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		if err := b.recheckBranches(ctx, head.Payload.Pin); err != nil {
 			return err
 		}
-		isFullyConnected := len(b.config.Mesh.ListConnectedPeers()) == b.countOtherValidators()
+		offlineCount, validators := b.countOfflineValidators(), b.config.Network.ValidatorSet
+		isFullyConnected, isQuorumConnected := offlineCount == 0, validators.Size()-offlineCount >= validators.Quorum()
 		if !isFullyConnected {
 			maps.DeleteFunc(b.failureCounts, func(_ protocol.Height, count int) bool { return count < exhaustiveAttemptCount })
+		}
+		if !isQuorumConnected {
+			clear(b.quorumFailureCounts)
 		}
 		if head.Payload.Pin.ReorgCount > b.listedCount {
 			b.retry.resetInterval()
@@ -93,7 +117,7 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 		if err := b.listReorgs(head); err != nil && !errors.Is(err, execution.ErrStatePruned) {
 			return err
 		}
-		if err := b.fetchBranches(ctx, head.Payload.Pin, isFullyConnected); err != nil {
+		if err := b.fetchBranches(ctx, head.Payload.Pin, isFullyConnected, isQuorumConnected); err != nil {
 			return err
 		}
 		b.saveLostBranches()
@@ -107,7 +131,7 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 }
 
 // fetchBranches makes one attempt for each incomplete branch.
-func (b *orphanBackfill) fetchBranches(ctx context.Context, pin protocol.Pin, isFullyConnected bool) error {
+func (b *orphanBackfill) fetchBranches(ctx context.Context, pin protocol.Pin, isFullyConnected, isQuorumConnected bool) error {
 	var incomplete []system.Reorg
 	for _, reorg := range slices.Backward(b.incomplete) { // A branch can fork from one that a later reorg removed.
 		if err := b.storeBranch(ctx, reorg, pin); errors.Is(err, errkind.ErrUnavailable) {
@@ -115,11 +139,15 @@ func (b *orphanBackfill) fetchBranches(ctx context.Context, pin protocol.Pin, is
 			if isFullyConnected {
 				b.failureCounts[reorg.LocalHeight]++
 			}
+			if isQuorumConnected {
+				b.quorumFailureCounts[reorg.LocalHeight]++
+			}
 		} else if err != nil {
 			return err
 		} else {
 			b.complete = append(b.complete, reorg)
 			delete(b.failureCounts, reorg.LocalHeight)
+			delete(b.quorumFailureCounts, reorg.LocalHeight)
 		}
 	}
 	slices.Reverse(incomplete)
@@ -193,18 +221,22 @@ func (b *orphanBackfill) saveLostBranches() {
 }
 
 func (b *orphanBackfill) isLossUnconfirmed(reorg system.Reorg) bool {
-	count := b.failureCounts[reorg.LocalHeight]
+	count := cmp.Or(b.failureCounts[reorg.LocalHeight], b.quorumFailureCounts[reorg.LocalHeight])
 	return count > 0 && count < exhaustiveAttemptCount
 }
 
 func (b *orphanBackfill) publishCompleteCount() {
-	count := b.listedCount
+	count, quorumCount := b.listedCount, b.listedCount
 	for _, reorg := range b.incomplete {
 		if b.failureCounts[reorg.LocalHeight] < exhaustiveAttemptCount {
 			count--
+			if b.quorumFailureCounts[reorg.LocalHeight] < exhaustiveAttemptCount {
+				quorumCount--
+			}
 		}
 	}
 	b.completeCount.Store(count)
+	b.quorumCompleteCount.Store(quorumCount)
 }
 
 // pruneUndoLog does nothing while the first retained block is in a gap.

@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,4 +72,31 @@ func TestCompleteBranchThatLosesABodyIsMissingAgain(t *testing.T) {
 	b.completeCount.Store(1)
 	startOrphanBackfill(h)
 	require.Eventually(t, func() bool { return b.completeCount.Load() == 0 }, time.Minute, 20*time.Millisecond)
+}
+
+func TestBranchThatAQuorumLacksDelaysNoChangeWhileTheOtherValidatorsAreOffline(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	s := h.servers[0]
+	var offlineCount atomic.Int64
+	offlineCount.Store(1)
+	s.orphans.countOtherValidators = func() int { return len(h.servers) + int(offlineCount.Load()) }
+	s.orphans.incomplete = []system.Reorg{{LocalHeight: 1, OldPinHeight: 1, OldPinHash: chainhash.Hash{1}}}
+	s.orphans.quorumFailureCounts[1] = exhaustiveAttemptCount - 2
+	h.cluster.Start()
+	require.Eventually(t, func() bool { return s.orphans.countOfflineValidators() == 1 }, waitTimeout, 20*time.Millisecond)
+	startOrphanBackfill(h)
+	// The pinned chain counts as a further branch, because the harness has no bodies.
+	countBranches := func() uint64 {
+		_, branchCount := s.CountMissingHistory()
+		return branchCount
+	}
+	require.Eventually(t, func() bool { return countBranches() == 1 }, time.Minute, 20*time.Millisecond)
+	require.EqualValues(t, 2, s.GetStatus().MissingBranchCount, "the offline validator may hold the branch")
+	require.NoFileExists(t, s.config.LostBranchFile)
+
+	offlineCount.Store(0)
+	require.EqualValues(t, 2, countBranches(), "the validator has returned")
+	offlineCount.Store(2)
+	require.Eventually(t, func() bool { return countBranches() == 2 }, time.Minute, 20*time.Millisecond, "no quorum is connected")
 }

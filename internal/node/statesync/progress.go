@@ -97,7 +97,7 @@ func (s *Syncer) listUnreadableBlocks() (missing gaps.Set) {
 // CountMissingHistory returns the retained blocks and the external branches that this node has yet to fetch, in any stage.
 // A follower may become a validator, so this includes the blocks that only its upstream validators are known to lack.
 func (s *Syncer) CountMissingHistory() (blockCount, branchCount uint64) {
-	return s.listUnfetchedBlocks(s.listIncompleteBlocks(), s.countOtherValidators()).CountHeights(), s.orphans.countMissingBranches()
+	return s.listUnfetchedBlocks(s.listIncompleteBlocks(), s.countOtherValidators()).CountHeights(), s.orphans.countObtainableBranches()
 }
 
 // GetStatus returns the state and the stage that this node is in.

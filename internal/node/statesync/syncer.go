@@ -73,8 +73,8 @@ type Config struct {
 	HasFormerValidators bool
 	// FormerValidators has those keys, in the same order on every node.
 	FormerValidators []FormerValidator
-	// AddressByKey has the last address of each current or former identity key.
-	AddressByKey map[string]string
+	// AddressesByKey has the addresses of each current or former identity key, oldest first.
+	AddressesByKey map[string][]string
 	// LostBranchFile holds the local heights of the reorgs whose branches no validator has.
 	LostBranchFile string
 	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.
@@ -130,7 +130,7 @@ func New(config Config) *Syncer {
 	s.reporter.logger, s.orphans.config, s.orphans.getPruneLimit = config.Logger, config, s.getPruneLimit
 	s.guard.startHeight = config.Payloads.Last().Load().Height
 	s.orphans.countOtherValidators, s.orphans.failureCounts = s.countOtherValidators, make(map[protocol.Height]int)
-	s.orphans.orphanedHeights = make(map[external.Height]bool)
+	s.orphans.orphanedHeights, s.orphans.quorumFailureCounts = make(map[external.Height]bool), make(map[protocol.Height]int)
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{
 			ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve,
