@@ -86,6 +86,8 @@ type staleUpstream struct {
 
 func (*staleUpstream) ListConnectedPeers() []quorum.ValidatorIndex { return []quorum.ValidatorIndex{0} }
 
+func (*staleUpstream) IsReceivingResponse(quorum.ValidatorIndex) bool { return false }
+
 func (u *staleUpstream) Request(context.Context, quorum.ValidatorIndex, []byte) (reply []byte, err error) {
 	if reply, u.reply = u.reply, nil; reply == nil {
 		u.stop()

@@ -87,6 +87,11 @@ func (m *Mesh) FindPeer(identityKey hexutil.Bytes) (index quorum.ValidatorIndex,
 // Followers is a mesh's links to its followers, for a service with IsServedByFollowers.
 type Followers struct{ Mesh *Mesh }
 
+// IsReceivingResponse is Mesh.IsReceivingResponse.
+func (f Followers) IsReceivingResponse(from quorum.ValidatorIndex) bool {
+	return f.Mesh.IsReceivingResponse(from)
+}
+
 // ListConnectedPeers is Mesh.ListConnectedPeers for followers.
 func (f Followers) ListConnectedPeers() []quorum.ValidatorIndex {
 	return listConnected(f.Mesh.peers[len(f.Mesh.config.PeerAddresses):])

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -42,6 +43,8 @@ type link struct {
 	sendQueue frameQueue
 	window    followerWindow
 	requests  requestTable
+	// isReceivingResponse is set between the header of a response and the end of its body.
+	isReceivingResponse atomic.Bool
 }
 
 func (m *Mesh) newLink(ctx context.Context, peer *peer, lane lane, stream io.ReadWriter) *link {

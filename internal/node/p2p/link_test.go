@@ -3,9 +3,12 @@ package p2p
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"io"
 	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -130,4 +133,34 @@ func TestQueueCountsFramesUntilTheyAreConsumed(t *testing.T) {
 	close(release)
 	queue.close()
 	require.False(t, queue.push(frame{}))
+}
+
+func TestRequestTimeoutGrowsWithTheResponsesThatShareTheBandwidth(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 2)
+	reply := encodeFrames(t, newFrame(frameReply, ChannelExternalBlock, 1, []byte("reply")))
+	for name, test := range map[string]struct {
+		arrivedByteCount int
+		otherLinkCount   int32
+		expectedTimeout  time.Duration
+	}{
+		"silent peer":   {1, 3, requestTimeout},
+		"one slow peer": {len(reply) - 1, 0, requestTimeout},
+		"four copies":   {len(reply) - 1, 3, 4 * requestTimeout},
+		"many peers":    {len(reply) - 1, 100, maxTimeoutPeriods * requestTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			reader, writer := io.Pipe()
+			link := newTestLink(t, newTestMesh(t, fixture), laneBulk, reader, io.Discard)
+			link.mesh.receivingLinkCount.Store(test.otherLinkCount)
+			go func() { _ = link.readFrames() }()
+			time.AfterFunc(time.Second, func() { _, _ = writer.Write(reply[:test.arrivedByteCount]) })
+			startTime := time.Now()
+			_, err := link.exchangeFrames(t.Context(), ChannelExternalBlock, nil, testMaxBytes, time.Tick(requestTimeout))
+			require.NoError(t, writer.Close())
+			synctest.Wait()
+			require.ErrorIs(t, err, context.DeadlineExceeded, name)
+			require.Equal(t, test.expectedTimeout, time.Since(startTime), name)
+			require.Equal(t, test.otherLinkCount, link.mesh.receivingLinkCount.Load(), name)
+		})
+	}
 }

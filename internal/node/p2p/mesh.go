@@ -102,6 +102,8 @@ type Mesh struct {
 	publicService *PublicService
 	// openPublicCount is the number of connections for HasOpenPublicRequest.
 	openPublicCount atomic.Int64
+	// receivingLinkCount is the number of links with isReceivingResponse.
+	receivingLinkCount atomic.Int32
 
 	channels                            map[ChannelID]*Channel
 	services                            map[ChannelID]*Service

@@ -20,6 +20,8 @@ const (
 	maxConcurrentServes = 16
 	// requestTimeout frees the slot of a request that the peer never answers.
 	requestTimeout = 30 * time.Second
+	// maxTimeoutPeriods bounds the multiple of requestTimeout for which a request stays open. A fetch asks as many peers.
+	maxTimeoutPeriods = 8
 	// maxFailureBytes bounds the error text in a response.
 	maxFailureBytes = 256
 )
@@ -74,8 +76,6 @@ func (s *Service) Request(ctx context.Context, to quorum.ValidatorIndex, request
 	if link == nil {
 		return nil, errkind.Unavailablef("validator %d is not connected", to)
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	response, err := s.exchangeFrames(ctx, link, request)
 	switch {
 	case err != nil:
@@ -91,29 +91,47 @@ func (s *Service) Request(ctx context.Context, to quorum.ValidatorIndex, request
 }
 
 func (s *Service) exchangeFrames(ctx context.Context, link *link, request []byte) (frame, error) {
-	if err := link.peer.requestSlots.Acquire(ctx, 1); err != nil {
+	timeouts := time.NewTicker(requestTimeout)
+	defer timeouts.Stop()
+	slotCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := link.peer.requestSlots.Acquire(slotCtx, 1); err != nil {
 		return frame{}, err
 	}
 	defer link.peer.requestSlots.Release(1)
-	return link.exchangeFrames(ctx, s.config.ID, request, s.config.MaxReplyBytes)
+	return link.exchangeFrames(ctx, s.config.ID, request, s.config.MaxReplyBytes, timeouts.C)
 }
 
-func (l *link) exchangeFrames(ctx context.Context, id ChannelID, request []byte, maxReplyBytes int) (frame, error) {
+// exchangeFrames fails at the first tick of timeouts, which may be nil. While l is one of n links that are transferring
+// a response, it waits for n ticks, because they may share this node's bandwidth.
+func (l *link) exchangeFrames(ctx context.Context, id ChannelID, request []byte, maxReplyBytes int, timeouts <-chan time.Time) (frame, error) {
 	open := &openRequest{maxReplyBytes: maxReplyBytes, response: make(chan frame, 1)}
 	requestID := l.requests.addRequest(open)
 	defer l.requests.removeRequest(requestID)
 	if !l.sendQueue.push(newFrame(frameRequest, id, requestID, request)) && l.ctx.Err() == nil {
 		return frame{}, errSendQueueFull
 	}
-	select {
-	case response := <-open.response:
-		return response, nil
-	case <-l.ctx.Done():
-		// The cause is quoted, not wrapped: its kind describes the link and not this request.
-		return frame{}, fmt.Errorf("link closed: %s", context.Cause(l.ctx).Error())
-	case <-ctx.Done():
-		return frame{}, ctx.Err()
+	for periodCount := int32(1); ; periodCount++ {
+		select {
+		case response := <-open.response:
+			return response, nil
+		case <-l.ctx.Done():
+			// The cause is quoted, not wrapped: its kind describes the link and not this request.
+			return frame{}, fmt.Errorf("link closed: %s", context.Cause(l.ctx).Error())
+		case <-ctx.Done():
+			return frame{}, ctx.Err()
+		case <-timeouts:
+			if !l.isReceivingResponse.Load() || periodCount >= min(l.mesh.receivingLinkCount.Load(), maxTimeoutPeriods) {
+				return frame{}, context.DeadlineExceeded
+			}
+		}
 	}
+}
+
+// IsReceivingResponse reports whether a response of any service has partly arrived from a peer.
+func (m *Mesh) IsReceivingResponse(from quorum.ValidatorIndex) bool {
+	link := m.getLink(from, laneBulk)
+	return link != nil && link.isReceivingResponse.Load()
 }
 
 // serveRequest returns the kind and body of the response.
@@ -171,6 +189,12 @@ func (l *link) sendResponse(request frameHeader, kind frameKind, body []byte) {
 }
 
 func (l *link) receiveResponse(header frameHeader) error {
+	if l.lane == laneBulk { // A peer must not count twice.
+		l.isReceivingResponse.Store(true)
+		defer l.isReceivingResponse.Store(false)
+		l.mesh.receivingLinkCount.Add(1)
+		defer l.mesh.receivingLinkCount.Add(-1)
+	}
 	request := l.requests.removeRequest(header.requestID)
 	if request == nil {
 		return header.skipBody(l.stream) // The request was canceled.

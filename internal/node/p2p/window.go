@@ -30,7 +30,7 @@ func (l *link) releaseMessages(frames []frame) {
 		if l.window.unreadBytes >= maxUnreadFollowerBytes {
 			// A validator drops the response if its own queue is full. The messages then continue after the timeout.
 			ctx, cancel := context.WithTimeout(l.ctx, l.mesh.linkTimeout)
-			_, _ = l.exchangeFrames(ctx, pingServiceID, nil, 0)
+			_, _ = l.exchangeFrames(ctx, pingServiceID, nil, 0, nil)
 			cancel()
 			l.window.unreadBytes = 0
 		}

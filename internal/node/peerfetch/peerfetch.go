@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -37,9 +38,14 @@ const (
 	MaxPollWait = time.Second
 )
 
+// ErrPartialReply is the result of a verify function for a valid reply with less data than a holder of all of it sends.
+// FetchReply returns that reply, but ranks its sender as if the request were unanswered.
+var ErrPartialReply = errors.New("partial reply")
+
 // Mesh is the part of p2p.Mesh that a Fetcher needs.
 type Mesh interface {
 	ListConnectedPeers() []quorum.ValidatorIndex
+	IsReceivingResponse(from quorum.ValidatorIndex) bool
 }
 
 // Service is the part of p2p.Service that a Fetcher needs.
@@ -66,7 +72,7 @@ type Fetcher struct {
 	// latencies is oldest first.
 	latencies [latencySampleCount]time.Duration
 	// peerLatencies holds the latency of each validator's last valid reply, or the longest time for
-	// which a later request was open when it was canceled.
+	// which a later request was open when it was canceled or its unused reply arrived.
 	peerLatencies map[quorum.ValidatorIndex]time.Duration
 }
 
@@ -110,18 +116,19 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 			f.startRequest(ctx, peers[0], request, responses)
 			peers, openCount = peers[1:], openCount+1
 		}
-		select {
-		case <-time.After(f.getHedgeDelay()):
-		case received := <-responses:
-			if received.err == nil {
-				received.err = verify(received.reply)
-			}
-			if received.err == nil {
-				f.recordValidReply(requestHash, received)
-				return received.reply, nil
-			}
-			openCount, lastFailure = openCount-1, received.err.Error()
+		received, isHedgeDeferred := f.waitForResponse(responses, rankedPeers[:len(rankedPeers)-len(peers)], len(peers) > 0)
+		if received == nil {
+			continue
 		}
+		if received.err == nil {
+			received.err = verify(received.reply)
+		}
+		if received.err == nil || errors.Is(received.err, ErrPartialReply) {
+			// After a deferred hedge the sender has not proved faster than the others, so later fetches must measure those.
+			f.recordValidReply(requestHash, *received, received.err == nil && !isHedgeDeferred)
+			return received.reply, nil
+		}
+		openCount, lastFailure = openCount-1, received.err.Error()
 	}
 	f.recordFailure(requestHash, rankedPeers[:len(rankedPeers)-len(peers)])
 	if f.fallback != nil {
@@ -130,6 +137,21 @@ func (f *Fetcher) FetchReply(ctx context.Context, request []byte, verify func(re
 		}
 	}
 	return nil, errkind.Unavailablef("no validator sent a valid reply: %.*s", maxFailureLength, lastFailure)
+}
+
+// waitForResponse returns nil when one more validator is to be asked. If canHedge is set, it defers that while one of
+// asked is transferring a response, for up to getTransferDelay, because a duplicate would share a slow link with it.
+func (f *Fetcher) waitForResponse(responses <-chan response, asked []quorum.ValidatorIndex, canHedge bool) (_ *response, isHedgeDeferred bool) {
+	for startTime := time.Now(); ; isHedgeDeferred = true {
+		select {
+		case received := <-responses:
+			return &received, isHedgeDeferred
+		case <-time.After(f.getHedgeDelay()):
+			if !canHedge || time.Since(startTime) >= f.getTransferDelay() || !slices.ContainsFunc(asked, f.mesh.IsReceivingResponse) {
+				return nil, isHedgeDeferred
+			}
+		}
+	}
 }
 
 // rankPeers returns the validators to ask, fewest unanswered requests first, in random order among equals.
@@ -161,7 +183,7 @@ func (f *Fetcher) startRequest(ctx context.Context, peer quorum.ValidatorIndex, 
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.openCounts[peer]--
-		if ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil {
 			f.peerLatencies[peer] = max(f.peerLatencies[peer], time.Since(startTime))
 		}
 		responses <- response{peer, reply, err, time.Since(startTime)}
@@ -176,16 +198,24 @@ func (f *Fetcher) recordFailure(requestHash [sha256.Size]byte, asked []quorum.Va
 	f.failedPeers.Add(requestHash, append(failed, asked...))
 }
 
-func (f *Fetcher) recordValidReply(requestHash [sha256.Size]byte, received response) {
+func (f *Fetcher) recordValidReply(requestHash [sha256.Size]byte, received response, restoresRank bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.failedPeers.Remove(requestHash)
-	f.unansweredCounts[received.peer] = f.openCounts[received.peer]
+	if restoresRank {
+		f.unansweredCounts[received.peer] = f.openCounts[received.peer]
+	}
 	f.peerLatencies[received.peer] = received.latency
 	f.latencies = [latencySampleCount]time.Duration(append(f.latencies[1:], received.latency))
 }
 
-func (f *Fetcher) getHedgeDelay() time.Duration {
+func (f *Fetcher) getHedgeDelay() time.Duration { return f.computeDelay(latencySampleCount) }
+
+// getTransferDelay rises after one fetch for which most validators were slow.
+func (f *Fetcher) getTransferDelay() time.Duration { return f.computeDelay(1) }
+
+// computeDelay uses the latencies of the last sampleCount valid replies.
+func (f *Fetcher) computeDelay(sampleCount int) time.Duration {
 	peers := f.mesh.ListConnectedPeers()
 	peerLatencies := make([]time.Duration, max(len(peers), 1))
 	f.mutex.Lock()
@@ -194,7 +224,7 @@ func (f *Fetcher) getHedgeDelay() time.Duration {
 		peerLatencies[index] = f.peerLatencies[peer]
 	}
 	f.mutex.Unlock()
-	return max(minHedgeDelay, hedgeLatencyFactor*min(findMedian(latencies[:]), findMedian(peerLatencies)))
+	return max(minHedgeDelay, hedgeLatencyFactor*min(findMedian(latencies[latencySampleCount-sampleCount:]), findMedian(peerLatencies)))
 }
 
 // findMedian sorts durations. Of two middle values it returns the lower.

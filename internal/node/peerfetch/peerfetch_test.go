@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
@@ -30,6 +31,8 @@ func (p *splitPeers) ListConnectedPeers() (peers []quorum.ValidatorIndex) {
 	}
 	return peers
 }
+
+func (*splitPeers) IsReceivingResponse(quorum.ValidatorIndex) bool { return false }
 
 func (p *splitPeers) Request(ctx context.Context, to quorum.ValidatorIndex, _ []byte) ([]byte, error) {
 	p.requestCount.Add(1)
@@ -163,4 +166,46 @@ func TestRepeatedRequestReachesTheOnlyHolderDespiteItsEarlierFailures(t *testing
 			require.LessOrEqual(t, failureCount, holder/(maxAttempts-1))
 		}
 	})
+}
+
+// transferringPeers holds the duration of each validator's replies. They start at once unless isSilent is set.
+type transferringPeers struct {
+	splitPeers
+	durations []time.Duration
+	isSilent  bool
+}
+
+func (p *transferringPeers) IsReceivingResponse(quorum.ValidatorIndex) bool { return !p.isSilent }
+
+func (p *transferringPeers) Request(ctx context.Context, to quorum.ValidatorIndex, _ []byte) ([]byte, error) {
+	p.requestCount.Add(1)
+	concurrency.Sleep(ctx, p.durations[to])
+	return nil, ctx.Err()
+}
+
+func measureFetches(t *testing.T, fetcher *Fetcher, fetchCount int) time.Duration {
+	startTime := time.Now()
+	for range fetchCount {
+		_, err := fetcher.FetchReply(t.Context(), nil, func([]byte) error { return nil })
+		require.NoError(t, err)
+		synctest.Wait()
+	}
+	return time.Since(startTime)
+}
+
+func TestArrivingReplyDefersTheHedgeOnlyWhileMostValidatorsAreSlow(t *testing.T) {
+	const slowDuration = 20 * time.Second
+	for isSilent, maxDuration := range map[bool]time.Duration{false: 3 * slowDuration, true: slowDuration} {
+		synctest.Test(t, func(t *testing.T) {
+			peers := &transferringPeers{splitPeers: splitPeers{peerCount: 4}, durations: []time.Duration{slowDuration, slowDuration, slowDuration, slowDuration}}
+			fetcher := New(peers, peers)
+			measureFetches(t, fetcher, 3)
+			require.EqualValues(t, 4+1+1, peers.requestCount.Load())
+
+			// The link recovers, and the first validator in rank stays slow.
+			peers.durations, peers.isSilent = []time.Duration{slowDuration, roundTrip, roundTrip, roundTrip}, isSilent
+			fetcher.unansweredCounts[0] = 0
+			require.Less(t, measureFetches(t, fetcher, 20), maxDuration)
+		})
+	}
 }

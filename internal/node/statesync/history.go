@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/peerfetch"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -101,11 +102,15 @@ func collectHistoryItems(heights gaps.Range, readItem func(protocol.Height) ([]b
 			break // the next request reports it
 		}
 		items, byteCount = append(items, item), byteCount+len(item)
-		if byteCount >= targetChunkBytes || len(items) == maxHistoryItems {
+		if isHistoryReplyFull(len(items), byteCount) {
 			break
 		}
 	}
 	return items, nil
+}
+
+func isHistoryReplyFull(itemCount, byteCount int) bool {
+	return byteCount >= targetChunkBytes || itemCount == maxHistoryItems
 }
 
 func (s *server) readHistoryItem(kind itemKind, height protocol.Height) ([]byte, error) {
@@ -198,8 +203,9 @@ func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash c
 func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyRequest, lastHash common.Hash,
 	decodeItem func(encoding []byte, height protocol.Height, hash common.Hash) (Item, common.Hash, error),
 ) (items []Item, err error) {
+	byteCount := 0
 	decodeReply := func(reply []byte) error {
-		items = nil
+		items, byteCount = nil, 0
 		remainder, _, err := rlp.SplitList(reply)
 		for height, hash := request.Heights.Last, lastHash; err == nil; height-- {
 			var (
@@ -209,13 +215,21 @@ func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyReq
 			if encoding, remainder, err = rlp.SplitString(remainder); err == nil {
 				item, hash, err = decodeItem(encoding, height, hash)
 			}
+			byteCount += len(encoding)
 			if items = append(items, item); len(remainder) == 0 || height == request.Heights.First || len(items) == maxHistoryItems {
 				break
 			}
 		}
 		return err
 	}
-	if _, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), decodeReply); err == nil {
+	verifyReply := func(reply []byte) error {
+		err := decodeReply(reply)
+		if err == nil && !isHistoryReplyFull(len(items), byteCount) && request.Heights.Last >= max(request.Heights.First, 1)+protocol.Height(len(items)) {
+			return peerfetch.ErrPartialReply
+		}
+		return err
+	}
+	if _, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), verifyReply); err == nil {
 		return items, nil
 	}
 	if cold := s.readColdItems(ctx, request, lastHash); len(cold) > 0 && decodeReply(protocol.MustEncodeRLP(cold)) == nil {

@@ -1,9 +1,11 @@
 package statesync
 
 import (
+	"context"
 	"flag"
 	"math/big"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,9 +20,11 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/peerfetch"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 var loggingTransactionCount = flag.Uint64("history.transactions", 4, "transactions of 2 MB of logs in one block; the default gas limit fits 71")
@@ -71,4 +75,53 @@ func TestBlockThatSpendsAllGasOnLogsIsServedWithinTheLimits(t *testing.T) {
 func TestFrameFitsTheLargestBlockOfTheDefaultGenesis(t *testing.T) {
 	network := protocoltest.NewFixture(t, executiontest.ValidatorCount).Network
 	require.Less(t, getMaxHistoryReplyBytes(network), p2p.MaxFrameBytes)
+}
+
+// truncatingService has a validator 0 that sends one item for each request, and a validator 1 that sends all.
+type truncatingService struct {
+	peerfetch.Mesh
+	items         [][]byte
+	isHonestReady bool
+}
+
+func (*truncatingService) ListConnectedPeers() []quorum.ValidatorIndex {
+	return []quorum.ValidatorIndex{0, 1}
+}
+
+func (s *truncatingService) Request(_ context.Context, to quorum.ValidatorIndex, _ []byte) ([]byte, error) {
+	if to == 0 {
+		return protocol.MustEncodeRLP(s.items[:1]), nil
+	}
+	if !s.isHonestReady {
+		return nil, errkind.ErrUnavailable
+	}
+	return protocol.MustEncodeRLP(s.items), nil
+}
+
+func TestValidatorThatSendsShortHistoryRepliesLosesItsRank(t *testing.T) {
+	t.Parallel()
+	const blockCount = 5
+	h := newHarness(t, 1)
+	h.extendSource(blockCount)
+	heights := gaps.Range{First: 1, Last: blockCount}
+	items, err := h.servers[0].server.readHistoryItems(historyRequest{kindHeader, heights})
+	require.NoError(t, err)
+	service := &truncatingService{Mesh: h.joiner.config.Mesh, items: items}
+	// The simulated clock prevents hedged requests.
+	synctest.Test(t, func(t *testing.T) {
+		h.joiner.historyFetcher = peerfetch.New(service, service)
+		countFetchedHeaders := func() int {
+			headers, err := h.joiner.fetchHeaders(t.Context(), heights, h.source.Chain.Head().Load().Hash())
+			require.NoError(t, err)
+			return len(headers)
+		}
+		for range 20 {
+			require.Equal(t, 1, countFetchedHeaders())
+		}
+		service.isHonestReady = true
+		countFetchedHeaders() // The ranks may be equal.
+		for range 20 {
+			require.Equal(t, blockCount, countFetchedHeaders())
+		}
+	})
 }

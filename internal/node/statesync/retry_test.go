@@ -22,6 +22,8 @@ type refusingPeer struct {
 
 func (*refusingPeer) ListConnectedPeers() []quorum.ValidatorIndex { return []quorum.ValidatorIndex{0} }
 
+func (*refusingPeer) IsReceivingResponse(quorum.ValidatorIndex) bool { return false }
+
 func (p *refusingPeer) Request(context.Context, quorum.ValidatorIndex, []byte) ([]byte, error) {
 	if p.remainingCount--; p.remainingCount == 0 {
 		p.stop()
