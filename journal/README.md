@@ -81,6 +81,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A node served old state after a pause in which both clocks stopped](bug-frozen-clocks-keep-lease.md)
 - [Full blocks did not count as full with a low gas limit or a long interval](bug-full-blocks-not-recognized.md)
 - [A genesis time in the future throttled the chain](bug-future-genesis-time.md)
+- [On a slow link, a follower with four upstreams did not catch up](bug-hedging-saturates-slow-link.md)
 - [A signature with a high S blocked a payout for good](bug-high-s-signature.md)
 - [A transaction behind a nonce gap locked its sender out](bug-higher-nonce-reserves-balance.md)
 - [After a partition at a boundary, blocks waited for a backoff of minutes](bug-history-backoff-delays-blocks.md)
@@ -140,12 +141,14 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Sustained lies missed the bounds on latency](bug-lying-leaders-miss-bounds.md)
 - [A validator without its cold files reported complete history](bug-missing-cold-files-read-current.md)
 - [A database without its marker file opened as a new one](bug-missing-database-file.md)
+- [The replaced key of a validator that later moved counted as an offline holder](bug-moved-validator-counts-as-holder.md)
 - [A validator that had moved to another address never became ready](bug-moved-validator-not-dialed.md)
 - [Deeply nested JSON exceeded the CPU share for decoding](bug-nested-json-exceeds-cpu-share.md)
 - [The custodian reported `no gas` only at a balance of 0](bug-no-gas-needs-zero.md)
 - [No superfinality proof was valid once the genesis pin was orphaned](bug-no-proof-after-genesis-pin-reorg.md)
 - [A node under nohup exited silently at SIGHUP](bug-nohup-hangup.md)
 - [Unconnected validators flooded each other with offers](bug-offers-flood-unconnected-validators.md)
+- [With a lost orphaned branch, one destroyed validator blocked the upgrade and its own removal](bug-offline-validator-blocks-upgrade.md)
 - [`MultiClient` moved a sender with an old backlog to a second node](bug-old-backlog-moves.md)
 - [One wallet with a higher tip limited all others to a fifth of the capacity](bug-one-wallet-outbids-all.md)
 - [The runbook retired the only unpruned validator before its successor had the history](bug-only-unpruned-validator-retired.md)
@@ -201,6 +204,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Garbage could double the memory of RPC](bug-rpc-garbage-exceeds-budget.md)
 - [The runbook destroyed a key that controlled coins](bug-runbook-destroys-wallet-key.md)
 - [A suspended search skipped payouts, which gave a second credit](bug-search-cursor-skips-payouts.md)
+- [One faulty validator limited a history download to 4 blocks a second](bug-short-history-replies.md)
 - [One faulty validator slowed a catch-up from 9 s to over 2 minutes](bug-short-segments-slow-catch-up.md)
 - [Payouts that a signer had not approved blocked all later ones](bug-signer-blocks-payouts.md)
 - [A snapshot onto an epoch's last payload could stop the node](bug-skip-to-last-payload-exits.md)
