@@ -6,7 +6,7 @@
 
 **Cause.** The wait tolerated 64 unindexed blocks, and counted confirmations from the indexed tip. All but the last 8 announced blocks can hold a deep end anchor.
 
-**Fix.** The node scans up to the highest block that the announced headers make deep. That block rises during the download, so the wait has rounds, each with a fixed end. A further round follows only if it is at most half as long as the last.
+**Fix.** The node scans up to the highest block that the announced headers make deep. That block rises during the download, so the wait has rounds, each with a fixed end. [A later fix](bug-recovering-peer-ends-startup-wait.md) defines the last round.
 
 | Rejected | Why |
 |---|---|
@@ -15,4 +15,4 @@
 
 **Cost.** The wait of 20 s for bodies that no peer serves begins at 9 such blocks, not at 65.
 
-**Test.** `TestStartingNodeWaitsForExactlyTheAnnouncedBlocksThatAreDeep`, `TestAnnouncedHeadersMakeAnEndAnchorDeepForAStartingNode` and `TestStartingNodeFollowsAGrowingChainOnlyWhileItsBacklogShrinks`.
+**Test.** `TestStartingNodeWaitsForExactlyTheAnnouncedBlocksThatAreDeep`, `TestAnnouncedHeadersMakeAnEndAnchorDeepForAStartingNode` and `TestStartingNodeFollowsAGrowingChainUntilItsBacklogIsConstant`.

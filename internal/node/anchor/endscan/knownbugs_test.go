@@ -43,3 +43,9 @@ func TestStartingNodeDoesNotAnswerWithoutTheBlocksThatItMissed(t *testing.T) {
 	h.scanner.startTime = h.scanner.startTime.Add(-firstTipTimeout)
 	knownbug.ExpectFailure(t, "unscanned end anchor", func(t testing.TB) { require.Error(t, h.scanner.CheckEpochs(), "unscanned end anchor") })
 }
+
+func TestStartingNodeWaitsForAPeerThatCatchesUpAtTheDownloadRate(t *testing.T) {
+	h := newHarness(t)
+	h.completeRounds([]int{40})
+	knownbug.ExpectFailure(t, "unscanned deep blocks", func(t testing.TB) { require.Error(t, h.trackAndCheck(), "unscanned deep blocks") })
+}

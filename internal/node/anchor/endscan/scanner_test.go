@@ -30,6 +30,8 @@ type harness struct {
 	tip     watch.Value[*headertree.Node]
 	// indexedTip, unless zero, replaces the tip of chain in the status.
 	indexedTip external.BlockRef
+	// indexedBranchTip, unless zero, is the highest indexed block of an announced branch that has less work than indexedTip up to it.
+	indexedBranchTip external.BlockRef
 	// The first peer announces the tip of chain, unless hasNoPeer is set. announcedTip is its last announcement.
 	hasNoPeer, isPeerSyncing bool
 	announcedTip             *headertree.Node
@@ -56,6 +58,9 @@ func (h *harness) GetStatus() observer.Status {
 		h.announcedTip = h.chain.GetTipNode()
 	}
 	status.PeerChains = append([]observer.PeerChain{{Tip: h.announcedTip, IsComplete: !h.hasNoPeer && !h.isPeerSyncing && h.announcedTip.Height() > 0}}, h.otherPeerChains...)
+	for index, chain := range status.PeerChains {
+		status.PeerChains[index].ConnectedBlock = headertree.FindFork(chain.Tip, h.Headers().Get(cmp.Or(h.indexedBranchTip, status.Tip).Hash))
+	}
 	return status
 }
 

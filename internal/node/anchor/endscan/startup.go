@@ -3,6 +3,7 @@ package endscan
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,27 +50,48 @@ type startup struct {
 type initialDownload struct {
 	// indexedHeight is the highest of them that the observer's tip has contained.
 	indexedHeight external.Height
-	// progressTime is when indexedHeight last rose or blocks became missing. It is zero while none is missing.
+	// connectedBlocks has the highest observer.PeerChain.ConnectedBlock of each branch.
+	connectedBlocks []*headertree.Node
+	// progressTime is when connectedBlocks last changed or blocks became missing. It is zero while none is missing.
 	progressTime time.Time
 	// The peer's chain grows, so the download has rounds. The current one ends at roundEndHeight, and began with roundBlockCount missing blocks.
 	roundEndHeight, roundBlockCount external.Height
-	isDone                          bool
+	// isGrowing is set if roundBlockCount exceeds that of the previous round, and hasPeaked once such a rise has ended.
+	isGrowing, hasPeaked bool
+	isDone               bool
 }
 
-// recordProgress takes the highest deep block of chain. A further round follows only if it is at most half
-// as long as the last, so the download ends even if all bodies arrive with a constant delay.
+// startRound continues the download while its backlog rises, as it does from a peer that is catching up, and then while it falls.
+// Delayed bodies of a growing chain leave a backlog forever, so the download also ends if that is constant or peaks a second time.
+func (d *initialDownload) startRound(endHeight, missingCount external.Height) {
+	isPeak := d.isGrowing && missingCount <= d.roundBlockCount
+	isConstant := !d.isGrowing && missingCount == d.roundBlockCount
+	d.isDone = missingCount == 0 || isConstant || isPeak && d.hasPeaked
+	d.isGrowing, d.hasPeaked = d.roundBlockCount > 0 && missingCount > d.roundBlockCount, d.hasPeaked || isPeak
+	d.roundEndHeight, d.roundBlockCount = endHeight, missingCount
+}
+
+// recordConnectedBlock reports whether block is new, so that a peer cannot renew its timeout by alternating between branches.
+func (d *initialDownload) recordConnectedBlock(block *headertree.Node) bool {
+	if slices.ContainsFunc(d.connectedBlocks, func(known *headertree.Node) bool { return known.Contains(block) }) {
+		return false
+	}
+	d.connectedBlocks = append(slices.DeleteFunc(d.connectedBlocks, block.Contains), block)
+	return true
+}
+
+// recordProgress takes the highest deep block of chain.
 func (d *initialDownload) recordProgress(chain observer.PeerChain, deep, tip *headertree.Node) {
 	indexedHeight, missingCount := headertree.FindFork(tip, deep).Height(), external.Height(0)
 	if chain.Tip.HasMoreWork(tip) {
 		missingCount = deep.Height() - indexedHeight
 	}
 	if chain.IsComplete && (missingCount == 0 || indexedHeight >= d.roundEndHeight) {
-		d.isDone = missingCount == 0 || d.roundBlockCount > 0 && missingCount > d.roundBlockCount/2
-		d.roundEndHeight, d.roundBlockCount = deep.Height(), missingCount
+		d.startRound(deep.Height(), missingCount)
 	}
 	if missingCount == 0 || d.isDone {
 		d.progressTime = time.Time{}
-	} else if indexedHeight > d.indexedHeight || d.progressTime.IsZero() {
+	} else if d.recordConnectedBlock(chain.ConnectedBlock) || d.progressTime.IsZero() {
 		d.progressTime = time.Now()
 	}
 	d.indexedHeight = max(d.indexedHeight, indexedHeight)

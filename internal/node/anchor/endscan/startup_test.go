@@ -194,7 +194,7 @@ func TestBranchWithoutBodiesDelaysAStartOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestStartingNodeFollowsAGrowingChainOnlyWhileItsBacklogShrinks(t *testing.T) {
+func TestStartingNodeFollowsAGrowingChainUntilItsBacklogIsConstant(t *testing.T) {
 	h := newHarness(t)
 	h.mineIndexedBlocks(20)
 	h.chain.MineEmptyBlocks(128)
@@ -204,4 +204,58 @@ func TestStartingNodeFollowsAGrowingChainOnlyWhileItsBacklogShrinks(t *testing.T
 		h.chain.MineEmptyBlocks(blockCount)
 	}
 	require.NoError(t, h.trackAndCheck())
+}
+
+func TestStartingNodeWaitsWhileTheBlocksOfAHeavierBranchArrive(t *testing.T) {
+	h := newHarness(t)
+	h.mineIndexedBlocks(70)
+	h.chain.MineEmptyBlocks(20)
+	oldTip := h.chain.Tip
+	h.chain.ReplaceBlocks(80)
+	h.chain.MineEmptyBlocks(100)
+	newTip := h.chain.Tip
+	checkAfterTimeout := func() error {
+		h.scanner.downloads[0].progressTime = h.scanner.downloads[0].progressTime.Add(-indexStallTimeout)
+		return h.trackAndCheck()
+	}
+	h.chain.Tip = oldTip
+	require.ErrorIs(t, h.trackAndCheck(), errkind.ErrUnavailable)
+	h.chain.Tip, h.indexedBranchTip = newTip, newTip.Ancestor(20).Ref
+	for range 3 {
+		h.indexedBranchTip = newTip.Ancestor(h.indexedBranchTip.Height + 1).Ref
+		require.ErrorIs(t, checkAfterTimeout(), errkind.ErrUnavailable)
+	}
+	for range 2 {
+		h.chain.Tip = oldTip
+		require.NoError(t, checkAfterTimeout())
+		h.chain.Tip = newTip
+		require.NoError(t, checkAfterTimeout(), "a change of branch without a new body is no progress")
+	}
+}
+
+// completeRounds requires a refusal in each round of the download, during which the peer announces the next of blockCounts.
+func (h *harness) completeRounds(blockCounts []int) {
+	h.mineIndexedBlocks(20)
+	h.chain.MineEmptyBlocks(40)
+	for index, blockCount := range blockCounts {
+		require.ErrorIs(h.t, h.trackAndCheck(), errkind.ErrUnavailable, "round %d of %v", index, blockCounts)
+		h.mineIndexedBlocks(0)
+		h.chain.MineEmptyBlocks(blockCount)
+	}
+}
+
+func TestStartingNodeWaitsForAPeerThatIsCatchingUp(t *testing.T) {
+	for _, blockCounts := range [][]int{{250, 0}, {60, 90, 135, 120, 20, 0}, {90, 90, 0}, {32, 26, 21, 0}, {20, 90, 80, 0}} {
+		h := newHarness(t)
+		h.completeRounds(blockCounts)
+		require.NoError(t, h.trackAndCheck())
+	}
+}
+
+func TestStartingNodeAnswersWithAConstantOrOscillatingBacklog(t *testing.T) {
+	for _, blockCounts := range [][]int{{40}, {50, 50, 50}, {41, 40, 41, 40}, {90, 20, 90, 20}} {
+		h := newHarness(t)
+		h.completeRounds(blockCounts)
+		require.NoError(t, h.trackAndCheck())
+	}
 }

@@ -96,6 +96,8 @@ type Status struct {
 type PeerChain struct {
 	// Tip excludes the blocks that are known to be invalid. It is the genesis block before the first announcement.
 	Tip *headertree.Node
+	// ConnectedBlock is the highest indexed block on the chain of Tip, also if the observer's tip is on another branch.
+	ConnectedBlock *headertree.Node
 	// IsComplete means that the peer is connected, has sent all its headers, and is not known to be syncing.
 	IsComplete bool
 }
@@ -235,8 +237,9 @@ func (o *Observer) listPeerChains() []PeerChain {
 	chains := make([]PeerChain, len(o.scheduler.peers))
 	for index, peer := range o.scheduler.peers {
 		hasAllHeaders := peer.lastHeader != nil && peer.lastHeader.Height() > 0 && !peer.hasMoreHeaders
+		tip := o.scheduler.findValidPrefix(cmp.Or(peer.lastHeader, peer.previousLastHeader, o.Headers().Genesis()))
 		chains[index] = PeerChain{
-			Tip:        o.scheduler.findValidPrefix(cmp.Or(peer.lastHeader, peer.previousLastHeader, o.Headers().Genesis())),
+			Tip: tip, ConnectedBlock: o.scheduler.index.FindConnectedAncestor(tip),
 			IsComplete: hasAllHeaders && o.peers.CheckSynced(sourceID(index), peer.lastHeader) == nil,
 		}
 	}

@@ -222,6 +222,7 @@ func TestPeerChainsHaveOnlyValidBlocksAnnouncedSinceOpen(t *testing.T) {
 	peer.SetBodyReply(invalid, nil)
 	peer.SetTip(last)
 	h.waitUntil("the chain is announced", func() bool { return h.GetStatus().PeerChains[0].Tip.Height() == last.Ref.Height })
+	require.Equal(t, h.base.Ref, h.GetStatus().PeerChains[0].ConnectedBlock.Ref())
 	peer.SetBodyReply(invalid, invalid.MsgBlock)
 	h.failRequest(request{0, invalid.Ref.Hash})
 	h.waitUntil("the invalid chain is excluded", func() bool { return h.GetStatus().PeerChains[0].Tip.Height() == h.base.Ref.Height })
@@ -234,5 +235,5 @@ func TestPeerChainsHaveOnlyValidBlocksAnnouncedSinceOpen(t *testing.T) {
 	h.stopObserver()
 	h.startObserver()
 	require.Equal(t, last.Ref.Height, h.GetStatus().HeaderHeight)
-	require.Equal(t, []PeerChain{{Tip: h.Headers().Genesis()}}, h.GetStatus().PeerChains)
+	require.Equal(t, []PeerChain{{Tip: h.Headers().Genesis(), ConnectedBlock: h.Headers().Genesis()}}, h.GetStatus().PeerChains)
 }
