@@ -92,6 +92,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
 - [A lagging external peer ended the wait of a starting node](bug-lagging-peer-ends-startup-wait.md)
+- [An external peer that was catching up ended the wait of a starting node](bug-recovering-peer-ends-startup-wait.md)
+- [A starting node took the download of a heavier branch for stalled](bug-fork-download-counts-as-stalled.md)
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [Large transactions took the whole share of the oldest](bug-large-transactions-take-arrival-share.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
