@@ -47,7 +47,16 @@ func (c *Client) Address() common.Address {
 
 // ClaimDeposit credits outpoint, which pays the deposit address of account for keyVersion.
 func (c *Client) ClaimDeposit(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
-	return c.sendClaim(ctx, outpoint, lendBinding.PackClaimDeposit(account, keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index))
+	return c.sendClaim(ctx, outpoint, packClaimDeposit(account, keyVersion, outpoint))
+}
+
+// ClaimWithoutSearch is ClaimDeposit, except that it returns SearchRequired. The caller then uses AdvanceSearch.
+func (c *Client) ClaimWithoutSearch(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
+	return c.sendToLend(ctx, packClaimDeposit(account, keyVersion, outpoint))
+}
+
+func packClaimDeposit(account common.Address, keyVersion uint8, outpoint wire.OutPoint) []byte {
+	return lendBinding.PackClaimDeposit(account, keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index)
 }
 
 // CheckClaimsResumed returns the EnforcedPause or StalePin with which the node would refuse every claim. It sends no transaction.

@@ -27,16 +27,22 @@ func (c *Client) sendClaim(ctx context.Context, outpoint wire.OutPoint, input []
 	return c.sendToLend(ctx, input)
 }
 
-// searchPayments repeats the contract's function of that name until its verified receipt has no SearchSuspended event.
+// searchPayments completes the search for id.
 func (c *Client) searchPayments(ctx context.Context, id external.OutputID) error {
 	for {
-		receipt, err := c.sendToLend(ctx, lendBinding.PackSearchPayments(id))
-		if err != nil {
-			return fmt.Errorf("search the payments from before the upgrade: %w", err)
-		} else if len(receipt.Logs) == 0 {
-			return nil
+		if isComplete, err := c.AdvanceSearch(ctx, id); err != nil || isComplete {
+			return err
 		}
 	}
+}
+
+// AdvanceSearch sends one transaction of the search for id. That is complete if its verified receipt has no SearchSuspended event.
+func (c *Client) AdvanceSearch(ctx context.Context, id external.OutputID) (isComplete bool, err error) {
+	receipt, err := c.sendToLend(ctx, lendBinding.PackSearchPayments(id))
+	if err != nil {
+		return false, fmt.Errorf("search the payments from before the upgrade: %w", err)
+	}
+	return len(receipt.Logs) == 0, nil
 }
 
 // GetCredit returns the output that has the credit which id shares with the other versions of its payment.

@@ -153,6 +153,15 @@ func (s session) isBlockPinned(ctx context.Context, height external.Height) bool
 	return err == nil && pin.ReorgCount == s.pin.ReorgCount
 }
 
+func (s session) isBelowMinDeposit(ctx context.Context, outpoint wire.OutPoint) bool {
+	output, err := s.lend.GetOutput(ctx, outpoint)
+	if err != nil || output.Value == 0 { // An output that a reorg has removed has no value.
+		return false
+	}
+	parameters, err := s.lend.GetParameters(ctx)
+	return err == nil && output.Value < parameters.MinDepositValue
+}
+
 // claimDeposit reports whether d needs no further attempt. A refusal is unverified, so it takes
 // that of every node.
 func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (isDone bool, err error) {
@@ -167,11 +176,17 @@ func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (is
 			return false, fmt.Errorf("register its payment: %w", err)
 		}
 	}
-	receipt, err := s.lend.ClaimDeposit(ctx, d.Owner.Account, d.Owner.KeyVersion, d.Outpoint)
+	receipt, err := s.lend.ClaimWithoutSearch(ctx, d.Owner.Account, d.Owner.KeyVersion, d.Outpoint)
 	switch {
 	case err == nil:
 		c.Logger.Info("claimed a deposit", "output", d.Outpoint, "account", d.Owner.Account, "transaction", receipt.TxHash)
 		return true, nil
+	case lend.IsRevert(err, "SearchRequired"):
+		// Only a payment can replace a credit, so any other small output is refused after its search too.
+		if d.Payment != nil || !s.isBelowMinDeposit(ctx, d.Outpoint) {
+			_, err := s.lend.AdvanceSearch(ctx, external.NewOutputID(d.Outpoint)) // One step in a round delays no other deposit.
+			return false, err
+		}
 	case lend.IsRevert(err, "OutputNotFound") && s.isBlockPinned(ctx, d.Height):
 		// Its spend has left the spent window.
 	case lend.IsRevert(err, "OutputNotFound", "InsufficientConfirmations"):

@@ -204,3 +204,27 @@ func TestPausedContractCostsNoRegistrations(t *testing.T) {
 	f.runRounds()
 	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(payment, 1))
 }
+
+func TestOutputsThatResembleAnEarlierSurplusDelayNoOtherDeposit(t *testing.T) {
+	for name, isClaimable := range map[string]bool{"claimable": true, "below the minimum deposit": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newUpgradeFixture(t, firstFee, 777)
+			f.exchangeVersions()
+			f.runRounds()
+			surplus, expectedSearchCount := f.unmined.TxOut[1], len(f.config.RPCURLs)
+			if !isClaimable {
+				parameters, err := f.operator.GetParameters(t.Context())
+				require.NoError(t, err)
+				parameters.MinDepositValue, expectedSearchCount = uint64(surplus.Value)+1, 0
+				f.requireSuccess(f.operator.SetParameters(t.Context(), parameters))
+			}
+			f.MineBlocks(1, f.External.NewPayment(f.Pin, wire.NewTxOut(coin, payeeScript), surplus, wire.NewTxOut(coin, payeeScript)))
+			_, outpoint := f.mineDeposit(f.borrower, coin, lend.MinConfirmations)
+			height := f.GetHeadPayload().Height
+			f.runRounds()
+			require.EqualValues(t, expectedSearchCount+1, f.GetHeadPayload().Height-height, "each transaction adds a block")
+			f.requireState(lend.DepositCredited, outpoint)
+			require.Equal(t, isClaimable, len(f.custodian.state.Deposits) > 0, "the output stays queued")
+		})
+	}
+}
