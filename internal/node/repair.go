@@ -102,16 +102,21 @@ func (v *validator) mayHaveHistoryPeers() bool {
 
 // checkSoleReplay fails if this node is the only validator, and lacks a payload above executedHeight in its log and its cold files.
 func (v *validator) checkSoleReplay(executedHeight protocol.Height) error {
-	hasColdPayload := func(height protocol.Height) bool {
-		foundHeight, _ := v.payloads.FindColdPayload(gaps.Range{First: height, Last: height})
-		return foundHeight == height
-	}
 	for _, gap := range v.payloads.ListGaps().RemoveRange(gaps.Range{First: 1, Last: executedHeight}) {
-		if v.isSoleValidator() && (!hasColdPayload(gap.First) || !hasColdPayload(gap.Last)) {
+		if v.isSoleValidator() && !v.hasColdPayloads(gap) {
 			return v.config.describeSoleRestore(fmt.Errorf("the chain cannot be recomputed without the pruned or lost payloads %d to %d", gap.First, gap.Last))
 		}
 	}
 	return nil
+}
+
+func (v *validator) hasColdPayloads(gap gaps.Range) bool {
+	for height := gap.First; height <= gap.Last; height++ {
+		if foundHeight, _ := v.payloads.FindColdPayload(gaps.Range{First: height, Last: height}); foundHeight != height {
+			return false
+		}
+	}
+	return true
 }
 
 func (v *validator) isSoleValidator() bool {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
 
 func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) {
@@ -48,4 +49,26 @@ func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) 
 	require.NoError(t, os.Rename(n.getPath(0, "saved"), n.getPath(0, "derived")))
 	n.startValidator(0)
 	require.Greater(t, n.sendTransfer(0).BlockNumber.Uint64(), receipt.BlockNumber.Uint64())
+}
+
+func TestPruningSoleValidatorRecomputesItsChainFromColdFiles(t *testing.T) {
+	runInParallel(t)
+	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) {
+		config.Sync.ColdDirectory, config.Sync.ColdAfter.Duration, config.Consensus.BlockInterval.Duration = "data", 0, 10*time.Millisecond
+	})
+	n.waitForBlocks(0, 1500)
+	n.waitForColdFiles(0)
+	height := n.sendTransfer(0).BlockNumber.Uint64()
+	n.killValidator(0)
+	config, err := node.LoadConfig(n.getPath(0, "node.toml"))
+	require.NoError(t, err)
+	config.Sync.RetainedBlocks, config.Consensus.BlockInterval.Duration = height-300, 100*time.Millisecond
+	require.NoError(t, configfile.WriteTOML(n.getPath(0, "node.toml"), config, 0o644))
+	n.startValidator(0)
+	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return status.Sync.MissingBlockCount > 0 })
+	n.sendTransfer(0) // Its payload makes the pruning durable.
+	n.killValidator(0, "derived")
+	n.startValidator(0)
+	n.waitUntil(0, isCurrent)
+	require.Greater(t, n.sendTransfer(0).BlockNumber.Uint64(), height)
 }

@@ -142,7 +142,7 @@ func (s *Syncer) findNextSourceHeight(kind itemKind, failed gaps.Range, reports 
 // It is only for payloads that no peer serves, because the files may be of a history that a restore of all validators has discarded.
 func (s *Syncer) adoptColdPayloads() bool {
 	head, isWaitingForPin := s.config.Chain.Head().Load(), false
-	heights, parentHash := gaps.Range{First: head.Height() + 1, Last: s.config.Readiness.GetHeights().Network}, head.MixDigest()
+	heights, parentHash := gaps.Range{First: head.Height() + 1, Last: s.getFinalHeight()}, head.MixDigest()
 	if head.Height() == 0 {
 		parentHash = s.config.Network.Epochs.List()[0].GenesisPayload().Hash
 	}

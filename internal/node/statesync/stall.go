@@ -70,6 +70,12 @@ func (s *Syncer) resolveStalls(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// getFinalHeight returns the highest height that is known to be final. If no validator has its state, only the payload log shows it.
+func (s *Syncer) getFinalHeight() protocol.Height {
+	heights := s.config.Readiness.GetHeights()
+	return max(heights.Network, heights.Finalized)
+}
+
 // payloadWait is the state of measurePayloadWait.
 type payloadWait struct {
 	nextHeight   protocol.Height
@@ -80,7 +86,7 @@ type payloadWait struct {
 // measurePayloadWait updates wait, and returns the time for which execution has lacked a finalized payload while backfill made no progress.
 func (s *Syncer) measurePayloadWait(wait *payloadWait) time.Duration {
 	nextHeight, missingCount := s.getExecutedHeight()+1, s.config.Payloads.ListGaps().CountHeights()
-	isWaiting := nextHeight <= s.config.Readiness.GetHeights().Network && !s.isPayloadStored(nextHeight)
+	isWaiting := nextHeight <= s.getFinalHeight() && !s.isPayloadStored(nextHeight)
 	if !isWaiting || nextHeight != wait.nextHeight || missingCount != wait.missingCount {
 		*wait = payloadWait{nextHeight, missingCount, time.Now()}
 	}
