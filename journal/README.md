@@ -75,6 +75,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A healthy follower refused reads with slow blocks or a distant upstream](bug-follower-timing-refuses-reads.md)
 - [A follower ignored its healthy upstream validators](bug-follower-upstreams.md)
 - [Followers fired two alerts permanently](bug-followers-fire-validator-alerts.md)
+- [A starting node took the download of a heavier branch for stalled](bug-fork-download-counts-as-stalled.md)
 - [A successor called history lost that the replaced validator held](bug-former-holder-history-called-lost.md)
 - [Some offline former validators did not count as holders of history](bug-former-holder-not-counted.md)
 - [The fourth Byzantine leader in a row could censor](bug-fourth-leader-censors.md)
@@ -92,8 +93,6 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
 - [A lagging external peer ended the wait of a starting node](bug-lagging-peer-ends-startup-wait.md)
-- [An external peer that was catching up ended the wait of a starting node](bug-recovering-peer-ends-startup-wait.md)
-- [A starting node took the download of a heavier branch for stalled](bug-fork-download-counts-as-stalled.md)
 - [With a low gas limit, a large transaction starved behind equal tips](bug-large-transaction-lacks-room.md)
 - [Large transactions took the whole share of the oldest](bug-large-transactions-take-arrival-share.md)
 - [A late first start beside one crashed validator halted the chain](bug-late-first-start-halts.md)
@@ -171,6 +170,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
 - [A starting node did not wait for the last 64 announced blocks](bug-recent-end-anchor-not-awaited.md)
 - [A reconnection to the external peer made a returning node answer from a retired history](bug-reconnect-serves-retired-history.md)
+- [An external peer that was catching up ended the wait of a starting node](bug-recovering-peer-ends-startup-wait.md)
 - [Refused batches of under 16 KiB bypassed the RPC limits](bug-refused-batches-bypass-limits.md)
 - [Every confirmation woke all refused sends](bug-refused-sends-wake-at-once.md)
 - [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
@@ -206,6 +206,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Garbage could double the memory of RPC](bug-rpc-garbage-exceeds-budget.md)
 - [The runbook destroyed a key that controlled coins](bug-runbook-destroys-wallet-key.md)
 - [A suspended search skipped payouts, which gave a second credit](bug-search-cursor-skips-payouts.md)
+- [Outputs that resemble an earlier surplus delayed other deposits](bug-searches-delay-other-deposits.md)
 - [One faulty validator limited a history download to 4 blocks a second](bug-short-history-replies.md)
 - [One faulty validator slowed a catch-up from 9 s to over 2 minutes](bug-short-segments-slow-catch-up.md)
 - [Payouts that a signer had not approved blocked all later ones](bug-signer-blocks-payouts.md)
@@ -219,6 +220,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A snapshot abandoned receipts that only this node could derive](bug-snapshot-abandons-last-copy.md)
 - [Faulty validators could keep every fresh snapshot from being built](bug-snapshot-queue-starves.md)
 - [The snapshot route waited for a snapshot that peers refused](bug-snapshot-route-waits-for-quota.md)
+- [A sole pruning validator did not use its cold files](bug-sole-validator-ignores-cold-files.md)
 - [Lost certificates blocked every change of a sole validator](bug-sole-validator-keeps-backfilling.md)
 - [The documented restore of a sole validator did not resume it](bug-sole-validator-partial-restore.md)
 - [An exit message made a sole validator restart its chain](bug-sole-validator-told-to-start-empty.md)
