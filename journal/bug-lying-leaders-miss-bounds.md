@@ -39,3 +39,15 @@ One start of `failover.toml` failed on a directory with another dataset, and one
 
 The key `terms` is a minimum that `pinbench` counts by polling, and only from its first handover on. So 16 validators get 10 to 15 terms of liars for `terms = 5`, and 15 to 20 for `terms = 10`, with 11 resignations between two rounds of five.
 The steady windows start 10 s after the fault, and a round of five timeouts can exceed their bound on any machine. They pass only if the last round ends within about a second of that, which depends on the free CPU time.
+
+## Later runs
+
+Every promise held in each.
+
+| Commit | Scenario | Machine | Result |
+|---|---|---|---|
+| `f89a836` | `overload.toml --cores 1` at 2,600 tx/s | Idle | Passed |
+| `f89a836` | `hostile.toml --cores 4` | Idle | `all` had a p99 of 3.0 s, and 7 failed transactions. |
+| `f89a836` | The same | Shared with builds | `all` had 1.7 s and 4 failed transactions, and no transaction of `slow-wallet` executed. |
+| `e0d8015` | `hostile.toml --cores 3` | 16 cores of its own | Passed, with 337 ms in `all`, after the fixes of the [arrival share](bug-large-transactions-take-arrival-share.md) and of [large receipts](bug-executed-send-waits-for-reads.md) |
+| `dd85e9c` | `failover.toml --validators 16` at its own 3,000 tx/s | 22 cores beside other jobs | Missed the bounds of `invalid`, `costly-2` and seven of the eight `deadline` windows. 12,500 transactions failed, and the longest gap was 8.3 s. |

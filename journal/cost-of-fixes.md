@@ -44,3 +44,18 @@ The same method. The VM waited 0.4 to 2.9 s for its host's CPUs, and 8.6 s in th
 | | `07f6ef0` | 201, 178, 189 | 312, 275, 311 | 2.90, 2.72, 2.85 |
 
 At 12,000 tx/s the median p99 is again 15% higher. A whole run, with its setup and its check, takes 102 s instead of 95 s; we did not find out which part grew.
+
+## At 714ba35
+
+The same method, on a contended host. The VM waited 123, 6 and 118 s for its host's CPUs in the runs of `171c36d`, and 106, 13 and 26 s in the others.
+
+| Load | Commit | p50, ms | p99, ms | Cores for each validator |
+|---|---|---|---|---|
+| 3,000 tx/s with queries | `171c36d` | 110, 101, 98 | 176, 157, 154 | 1.60, 1.39, 1.27 |
+| | `714ba35` | 109, 104, 107 | 166, 162, 163 | 1.66, 1.51, 1.60 |
+| 7,000 tx/s with queries | `171c36d` | 191, 164, 183 | 485, 269, 387 | 3.08, 2.71, 2.92 |
+| | `714ba35` | 282, 173, 164 | 799, 298, 293 | 3.29, 2.82, 2.85 |
+| 12,000 tx/s with few queries | `171c36d` | 302, 179, 293 | 2,152, 291, 464 | 3.04, 2.72, 3.25 |
+| | `714ba35` | 282, 195, 235 | 516, 343, 451 | 3.31, 2.91, 3.35 |
+
+In the first pair 842 transactions failed at `171c36d`, and 7 at `714ba35`. Only the second pair is comparable: the p99 rose by 3, 11 and 18%, and the CPU time by 4 to 9%.

@@ -19,3 +19,20 @@ At `1476bda`, seed 7919, `--cores 3`, on 16 cores of a 32-core VM whose other co
 
 The hostile wallets' failures equal 0.85 s of the load. They are probably refusals from before the suggested tip rose, but the run kept no report that would show it.
 The dense windows had no leader timeout.
+
+## 150 processes at a light load
+
+| Commit, seed | Machine | Result |
+|---|---|---|
+| `f89a836`, 7919 | 16 cores at a load of 500, data in memory | Canceled after 8 of 13 minutes of load, when the free memory fell below 8 GB. Starved leaders timed out, and blocks stopped for over 30 s under lying proposals. No record was checked. |
+| `96376cd`, 104729 | 32 cores at the lowest priority beside other jobs, with 100 instead of 500 transactions in an external block. The host took 2% of the CPU time, and at most 16% in 10 s. | **Failed**, as follows |
+
+`agreement`, `no_loss`, `pin_monotonic`, `pin_recovery`, `credit_once`, `reorg_visible`, `superfinal` and the replay of 787 blocks held. The longest gap between the 1 s blocks was 1.5 s
+in both 105/45 splits and the reorgs, and 1.7 s with 49 validators killed or paused.
+
+| Failure | Cause |
+|---|---|
+| `blocks_continue` and `read_freshness`: no block for 13.6 s and 14.5 s, against 10 s | The faults select 10 and 5 lying leaders in a row. The log shows ten terms of 0.4 to 2.8 s, and later five of 1.7 to 4.0 s. A leader's timeouts grow with the block interval, which is ten times the default here, but the checker's bound does not. |
+| The returning validator voted after 12.7 s, against 8 s | It waits for 10 blocks, which take 10 s here. |
+
+The bounds were not changed, so this form cannot pass. It does not show whether 150 validators keep them at the default interval.

@@ -12,3 +12,5 @@ All 99 scripts that show a bug of `171c36d` ran once at `3f43ab1`, on 32 cores w
 | `history-lost-after-turnover`, `known-d21-small-amounts-stuck`, `upgrade-omits-borrower`, `future-genesis-time-throttles-chain` | Error | Each expects a step that its fix changed. The file of each bug names the replacement. |
 
 `overload.toml --cores 1 --set phase.0.load.rate=2600` passed in one run at `0886fea`, with one change of leader, while other cores were in use.
+
+At `bbffec2` all 99 ran again, on 16 cores. 93 passed, and the six in the last three rows above did not.

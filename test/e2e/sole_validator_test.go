@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) {
@@ -71,4 +73,17 @@ func TestPruningSoleValidatorRecomputesItsChainFromColdFiles(t *testing.T) {
 	n.startValidator(0)
 	n.waitUntil(0, isCurrent)
 	require.Greater(t, n.sendTransfer(0).BlockNumber.Uint64(), height)
+}
+
+func TestSoleValidatorWithAnEmptyDiskStartsNoSecondHistory(t *testing.T) {
+	runInParallel(t)
+	n := startSyncNetwork(t, 1, 1000, func(*node.Config) {})
+	receipt := n.sendTransfer(0)
+	n.killValidator(0, "data", "derived")
+	n.startValidator(0)
+	n.waitUntil(0, isCurrent)
+	_, err := n.Validators[0].Client.GetVerifiedReceipt(t.Context(), receipt.TxHash)
+	knownbug.ExpectFailure(t, "verified receipt is missing", func(t testing.TB) {
+		require.NotErrorIs(t, err, ethereum.NotFound, "the verified receipt is missing")
+	})
 }

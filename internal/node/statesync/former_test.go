@@ -118,3 +118,10 @@ func TestBlocksOfADestroyedFormerValidatorAreGivenUp(t *testing.T) {
 	s, pruned := newSyncerWithFormerValidator(t, FormerValidator{LastHeight: 25})
 	knownbug.ExpectFailure(t, "blocks to backfill", func(t testing.TB) { require.Zero(t, s.countMissingBlocks(pruned), "blocks to backfill") })
 }
+
+func TestNodeThatChangedItsKeyAndAddressAtOnceClaimsItsFormerKey(t *testing.T) {
+	t.Parallel()
+	s, pruned := newSyncerWithFormerValidator(t, FormerValidator{IdentityKey: []byte("former"), LastHeight: 25})
+	s.config.AddressesByKey = map[string][]string{"former": {"a:1"}, string(s.getIdentityKey(1)): {"b:1"}}
+	knownbug.ExpectFailure(t, "blocks to backfill", func(t testing.TB) { require.Zero(t, s.countMissingBlocks(pruned, 1), "blocks to backfill") })
+}
