@@ -13,6 +13,7 @@ tests:
       - { series: pinchain_external_tip_height, values: 103+7x60 }
       - { series: pinchain_pin_height, values: 100+7x60 }
       - { series: pinchain_external_peers, values: 3x60 }
+      - { series: pinchain_term, values: 1x60 }
       - { series: pinchain_validator_peers, values: 3x60 }
       - { series: pinchain_quorum_validators, values: 3x60 }
       - { series: pinchain_validators, values: 4x60 }
@@ -58,6 +59,7 @@ tests:
       - { series: pinchain_external_block_interval_seconds, values: 2x60 }
       - { series: pinchain_external_tip_height, values: 103+7x60 }
       - { series: pinchain_pin_height, values: 100x60 }
+      - { series: pinchain_term, values: 1x60 }
       - { series: pinchain_validator_peers, values: 2x60 }
       - { series: pinchain_quorum_validators, values: 3x60 }
       - { series: pinchain_validators, values: 4x60 }
@@ -70,6 +72,18 @@ tests:
           - { labels: '{alertname="PinchainPinStalled"}', value: 1 }
           - { labels: '{alertname="PinchainQuorumAtRisk"}', value: 1 }
           - { labels: '{alertname="PinchainAnchorWalletLow"}', value: 1 }
+
+  - name: a follower with one upstream and no wallet fires nothing
+    interval: 15s
+    input_series:
+      - { series: pinchain_validator_peers, values: 1x60 }
+      - { series: pinchain_quorum_validators, values: 3x60 }
+      - { series: pinchain_validators, values: 4x60 }
+      - { series: pinchain_anchor_wallet_satoshis, values: 0x60 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 14m
+        exp_samples: []
 
   - name: on Bitcoin a gap of 100 minutes fires nothing, and one of 130 minutes fires
     interval: 1m

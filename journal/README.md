@@ -53,6 +53,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`missingBranchCount` was 0 without a usable copy of a branch](bug-damaged-orphaned-body-counts-as-held.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)
 - [The dashboard and `pinchain status` showed wrong heights, badges and texts](bug-dashboard-wrong-values.md)
+- [A stopped validator makes lost blocks count as missing again](bug-dead-validator-revives-lost-blocks.md)
 - [A reorg deeper than the spent window made replay impossible](bug-deep-reorg-breaks-replay.md)
 - [A deep reorg rebuilt the output index](bug-deep-reorg-rebuilds-index.md)
 - [A healthy leader timed out at 50,000 queries a block](bug-dense-window-leader-timeout.md)

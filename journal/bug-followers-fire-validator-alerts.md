@@ -10,4 +10,4 @@
 
 **Cost.** They do not fire before a validator's consensus has started. `PinchainNodeNotReady` covers that time.
 
-**Test.** `TestValidatorAlertsNeedAMetricThatFollowersLack`.
+**Test.** `TestValidatorAlertsNeedAMetricThatFollowersLack`, and the follower in `deploy/alerts_test.yml`.

@@ -8,6 +8,8 @@
 
 **Fix.** The custodian sends one step of a search in a round. It sends none for a small output whose transaction is no payment, because the claim would be refused anyway.
 
+**Failed.** The first form took a payment whose registration was complete for another transaction, and so dropped a small version that replaces a credit. A second tester found that by reading.
+
 **Cost.** The longest search takes 32 rounds. A claimable output with the value of an earlier surplus still costs the custodian that many transactions, once.
 
-**Test.** `TestOutputsThatResembleAnEarlierSurplusDelayNoOtherDeposit`.
+**Tests.** `TestSmallVersionIsClaimedAfterItsSearch` and `TestOutputsThatResembleAnEarlierSurplusDelayNoOtherDeposit`.

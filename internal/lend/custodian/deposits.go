@@ -40,6 +40,8 @@ type deposit struct {
 	Height   external.Height
 	// Payment is the deposit's transaction while that may be an unregistered payment, and otherwise nil.
 	Payment *contracts.PaymentVersion
+	// IsRegistered is set once Payment is nil because its registration is complete.
+	IsRegistered bool
 
 	// refusingNodes holds the RPC URLs that reported a permanent refusal of the claim.
 	refusingNodes []string
@@ -183,7 +185,7 @@ func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (is
 		return true, nil
 	case lend.IsRevert(err, "SearchRequired"):
 		// Only a payment can replace a credit, so any other small output is refused after its search too.
-		if d.Payment != nil || !s.isBelowMinDeposit(ctx, d.Outpoint) {
+		if d.Payment != nil || d.IsRegistered || !s.isBelowMinDeposit(ctx, d.Outpoint) {
 			_, err := s.lend.AdvanceSearch(ctx, external.NewOutputID(d.Outpoint)) // One step in a round delays no other deposit.
 			return false, err
 		}

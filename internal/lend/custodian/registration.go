@@ -119,7 +119,7 @@ func (c *custodian) registerBeforeClaim(ctx context.Context, s session, d *depos
 	}
 	delete(c.state.UnregisteredVersions, id)
 	if confirmations > 0 {
-		d.Payment = nil
+		d.Payment, d.IsRegistered = nil, true
 	}
 	return nil
 }

@@ -213,10 +213,8 @@ func TestOutputsThatResembleAnEarlierSurplusDelayNoOtherDeposit(t *testing.T) {
 			f.runRounds()
 			surplus, expectedSearchCount := f.unmined.TxOut[1], len(f.config.RPCURLs)
 			if !isClaimable {
-				parameters, err := f.operator.GetParameters(t.Context())
-				require.NoError(t, err)
-				parameters.MinDepositValue, expectedSearchCount = uint64(surplus.Value)+1, 0
-				f.requireSuccess(f.operator.SetParameters(t.Context(), parameters))
+				f.setMinDeposit(surplus.Value + 1)
+				expectedSearchCount = 0
 			}
 			f.MineBlocks(1, f.External.NewPayment(f.Pin, wire.NewTxOut(coin, payeeScript), surplus, wire.NewTxOut(coin, payeeScript)))
 			_, outpoint := f.mineDeposit(f.borrower, coin, lend.MinConfirmations)
@@ -227,4 +225,30 @@ func TestOutputsThatResembleAnEarlierSurplusDelayNoOtherDeposit(t *testing.T) {
 			require.Equal(t, isClaimable, len(f.custodian.state.Deposits) > 0, "the output stays queued")
 		})
 	}
+}
+
+func TestSmallVersionIsClaimedAfterItsSearch(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployVersion2)
+	_, outpoint := f.creditDeposit()
+	f.liquidateDeposit(outpoint)
+	fork, first, second := f.Pin, f.runRounds()[0], f.RegisterPayment(f.operator, external.NewOutputID(outpoint), 777)
+	f.MineBlocks(lend.MinConfirmations, first)
+	f.runRounds()
+	// The claim of second must search the payments of this release.
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(externaltest.GetOutpoint(first, 1)), first.TxOut[1].PkScript))
+	f.requireSuccess(f.operator.UpgradeContract(t.Context()))
+	f.setMinDeposit(coin)
+	f.MineBranch(fork, lend.MinConfirmations+1, second)
+	for range 35 {
+		f.MineBlocks(1) // The pin must not become stale.
+		f.runRounds()
+	}
+	f.requireState(lend.DepositReleased, externaltest.GetOutpoint(second, 1))
+}
+
+func (f *fixture) setMinDeposit(value int64) {
+	parameters, err := f.operator.GetParameters(f.t.Context())
+	require.NoError(f.t, err)
+	parameters.MinDepositValue = uint64(value)
+	f.requireSuccess(f.operator.SetParameters(f.t.Context(), parameters))
 }

@@ -125,3 +125,14 @@ func TestNodeThatChangedItsKeyAndAddressAtOnceClaimsItsFormerKey(t *testing.T) {
 	s.config.AddressesByKey = map[string][]string{"former": {"a:1"}, string(s.getIdentityKey(1)): {"b:1"}}
 	knownbug.ExpectFailure(t, "blocks to backfill", func(t testing.TB) { require.Zero(t, s.countMissingBlocks(pruned, 1), "blocks to backfill") })
 }
+
+func TestLostBlocksStayLostWhileAValidatorIsOffline(t *testing.T) {
+	t.Parallel()
+	s, pruned := newSyncerWithFormerValidator(t, FormerValidator{})
+	s.savePeerRetentions([]retention{3: fullRetention, 4: 0})
+	require.Zero(t, s.countMissingBlocks(pruned))
+	report := gapReport{20, pruned, pruned, pruned, pruned, []retention{3: fullRetention, 4: 0}}
+	s.lastPoll.Store(s.combineGapReports(gapReports{1: report, 2: report}))
+	blockCount, _ := s.CountMissingHistory()
+	knownbug.ExpectFailure(t, "blocks to backfill", func(t testing.TB) { require.Zero(t, blockCount, "blocks to backfill") })
+}
