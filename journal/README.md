@@ -169,6 +169,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
 - [Blocks had no proof if their certificates were lost and all peers had pruned](bug-pruned-peers-sign-nothing.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
+- [The download before a rebuild of the index counted as stalled](bug-rebuild-download-counts-as-stalled.md)
 - [A starting node did not wait for the last 64 announced blocks](bug-recent-end-anchor-not-awaited.md)
 - [A reconnection to the external peer made a returning node answer from a retired history](bug-reconnect-serves-retired-history.md)
 - [An external peer that was catching up ended the wait of a starting node](bug-recovering-peer-ends-startup-wait.md)
@@ -223,6 +224,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The snapshot route waited for a snapshot that peers refused](bug-snapshot-route-waits-for-quota.md)
 - [A sole pruning validator did not use its cold files](bug-sole-validator-ignores-cold-files.md)
 - [Lost certificates blocked every change of a sole validator](bug-sole-validator-keeps-backfilling.md)
+- [A sole validator waits for a lost cold file](bug-sole-validator-lost-cold-file.md)
 - [The documented restore of a sole validator did not resume it](bug-sole-validator-partial-restore.md)
 - [An exit message made a sole validator restart its chain](bug-sole-validator-told-to-start-empty.md)
 - [A sole pruning validator hung after damage to its blocks](bug-sole-validator-waits-for-pruned-payloads.md)

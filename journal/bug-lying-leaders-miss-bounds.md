@@ -51,3 +51,4 @@ Every promise held in each.
 | `f89a836` | The same | Shared with builds | `all` had 1.7 s and 4 failed transactions, and no transaction of `slow-wallet` executed. |
 | `e0d8015` | `hostile.toml --cores 3` | 16 cores of its own | Passed, with 337 ms in `all`, after the fixes of the [arrival share](bug-large-transactions-take-arrival-share.md) and of [large receipts](bug-executed-send-waits-for-reads.md) |
 | `dd85e9c` | `failover.toml --validators 16` at its own 3,000 tx/s | 22 cores beside other jobs | Missed the bounds of `invalid`, `costly-2` and seven of the eight `deadline` windows. 12,500 transactions failed, and the longest gap was 8.3 s. |
+| `72ada33` | `hostile.toml --cores 3` | 16 cores of its own | Passed, with 425 ms in `all` |

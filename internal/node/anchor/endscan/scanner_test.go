@@ -32,6 +32,7 @@ type harness struct {
 	indexedTip external.BlockRef
 	// indexedBranchTip, unless zero, is the highest indexed block of an announced branch that has less work than indexedTip up to it.
 	indexedBranchTip external.BlockRef
+	downloadedHeight external.Height
 	// The first peer announces the tip of chain, unless hasNoPeer is set. announcedTip is its last announcement.
 	hasNoPeer, isPeerSyncing bool
 	announcedTip             *headertree.Node
@@ -58,6 +59,7 @@ func (h *harness) GetStatus() observer.Status {
 		h.announcedTip = h.chain.GetTipNode()
 	}
 	status.PeerChains = append([]observer.PeerChain{{Tip: h.announcedTip, IsComplete: !h.hasNoPeer && !h.isPeerSyncing && h.announcedTip.Height() > 0}}, h.otherPeerChains...)
+	status.PeerChains[0].DownloadedHeight = h.downloadedHeight
 	for index, chain := range status.PeerChains {
 		status.PeerChains[index].ConnectedBlock = headertree.FindFork(chain.Tip, h.Headers().Get(cmp.Or(h.indexedBranchTip, status.Tip).Hash))
 	}

@@ -52,7 +52,9 @@ type initialDownload struct {
 	indexedHeight external.Height
 	// connectedBlocks has the highest observer.PeerChain.ConnectedBlock of each branch.
 	connectedBlocks []*headertree.Node
-	// progressTime is when connectedBlocks last changed or blocks became missing. It is zero while none is missing.
+	// downloadedHeight is the highest observer.PeerChain.DownloadedHeight.
+	downloadedHeight external.Height
+	// progressTime is when connectedBlocks or downloadedHeight last changed, or blocks became missing. It is zero while none is missing.
 	progressTime time.Time
 	// The peer's chain grows, so the download has rounds. The current one ends at roundEndHeight, and began with roundBlockCount missing blocks.
 	roundEndHeight, roundBlockCount external.Height
@@ -91,10 +93,10 @@ func (d *initialDownload) recordProgress(chain observer.PeerChain, deep, tip *he
 	}
 	if missingCount == 0 || d.isDone {
 		d.progressTime = time.Time{}
-	} else if d.recordConnectedBlock(chain.ConnectedBlock) || d.progressTime.IsZero() {
+	} else if d.recordConnectedBlock(chain.ConnectedBlock) || chain.DownloadedHeight > d.downloadedHeight || d.progressTime.IsZero() {
 		d.progressTime = time.Now()
 	}
-	d.indexedHeight = max(d.indexedHeight, indexedHeight)
+	d.indexedHeight, d.downloadedHeight = max(d.indexedHeight, indexedHeight), max(d.downloadedHeight, chain.DownloadedHeight)
 }
 
 // scanTarget is what a starting node must scan before it answers.

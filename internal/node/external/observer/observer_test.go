@@ -237,3 +237,16 @@ func TestPeerChainsHaveOnlyValidBlocksAnnouncedSinceOpen(t *testing.T) {
 	require.Equal(t, last.Ref.Height, h.GetStatus().HeaderHeight)
 	require.Equal(t, []PeerChain{{Tip: h.Headers().Genesis(), ConnectedBlock: h.Headers().Genesis()}}, h.GetStatus().PeerChains)
 }
+
+func TestPeerChainShowsTheDownloadBeforeARebuild(t *testing.T) {
+	h := newHarness(t, 1)
+	h.startObserver()
+	h.executePastUndoData()
+	tip, servedHeight := h.chain.MineEmptyBlocks(h.base, 610), h.base.Ref.Height+300
+	for height := servedHeight + 1; height <= tip.Ref.Height; height++ {
+		h.fakePeers[0].SetBodyReply(tip.Ancestor(height), nil)
+	}
+	h.fakePeers[0].SetTip(tip)
+	h.waitUntil("the served bodies are stored", func() bool { return h.GetStatus().PeerChains[0].DownloadedHeight == servedHeight })
+	require.Zero(t, h.GetStatus().PeerChains[0].ConnectedBlock.Height())
+}
