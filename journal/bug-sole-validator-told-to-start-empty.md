@@ -7,7 +7,7 @@
 **Cause.** Only a damaged payload log checked whether another validator exists.
 
 **Fix.** Every store that cannot be recomputed does. The message says to keep the directories and restore a backup, and the general one has that condition too, for a node that cannot read its epochs. For `external/identity` it names the one file to delete.
-A start with empty directories is not refused, because a key from `171c36d` has no record that tells it from a first start.
+A [later fix](bug-sole-validator-lost-votes.md) refuses a start with empty directories.
 
 **Cost.** None.
 

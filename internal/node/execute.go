@@ -20,7 +20,7 @@ func (v *validator) executePayloads(ctx context.Context) error {
 	for ctx.Err() == nil {
 		payload, err := v.payloads.WaitPayload(ctx, v.chain.Head().Load().Height()+1)
 		if err != nil {
-			return err
+			return v.checkSoleColdRead(err)
 		}
 		if isLong := v.payloads.Last().Load().Height >= payload.Height+v.readiness.CountBlocks(minLongReplay); isLong != isLongReplay {
 			isLongReplay = isLong

@@ -76,6 +76,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	config.Recovery = parts.Readiness
 	config.HasEarlierEpoch = parts.Readiness.HasDataOnlyBelow(parts.Network.GetFirstHeight()) && parts.Config.hasConsensusStoreBelow(parts.Network.Epoch())
 	config.IsKeyUnused = parts.Config.IsKeyUnused(parts.Keys)
+	config.HasFinalizedBlock = parts.Config.hasStartMarker(parts.Network)
 	return simplex.Open(config)
 }
 

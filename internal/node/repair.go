@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
+	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/shardstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
@@ -101,13 +102,35 @@ func (v *validator) mayHaveHistoryPeers() bool {
 }
 
 // checkSoleReplay fails if this node is the only validator, and lacks a payload above executedHeight in its log and its cold files.
+// The services must not be running.
 func (v *validator) checkSoleReplay(executedHeight protocol.Height) error {
-	for _, gap := range v.payloads.ListGaps().RemoveRange(gaps.Range{First: 1, Last: executedHeight}) {
-		if v.isSoleValidator() && !v.hasColdPayloads(gap) {
-			return v.config.describeSoleRestore(fmt.Errorf("the chain cannot be recomputed without the pruned or lost payloads %d to %d", gap.First, gap.Last))
+	if !v.isSoleValidator() {
+		return nil
+	}
+	if err := v.payloads.CheckColdFiles(); err != nil {
+		return err
+	}
+	for _, gap := range v.payloads.ListGaps().AddSet(v.payloads.GetColdLoss().Heights).RemoveRange(gaps.Range{First: 1, Last: executedHeight}) {
+		if !v.hasColdPayloads(gap) {
+			return v.config.describeMissingPayloads(gap)
 		}
 	}
 	return nil
+}
+
+// checkSoleColdRead replaces a failed read of a cold file, which the syncer would retry, by a fatal error if no peer can supply the payloads.
+func (v *validator) checkSoleColdRead(err error) error {
+	if unreadable, isUnreadable := errors.AsType[*coldstore.UnreadableError](err); isUnreadable && v.isSoleValidator() && !v.mayHaveHistoryPeers() {
+		return v.config.describeMissingPayloads(unreadable.Heights)
+	}
+	return err
+}
+
+// describeMissingPayloads names the cold files first, because an unmounted disk cannot be distinguished from deleted files.
+func (c Config) describeMissingPayloads(heights gaps.Range) error {
+	return c.describeSoleRestore(fmt.Errorf("the chain cannot be recomputed without the pruned or lost payloads %d to %d; "+
+		"if sync.cold_directory (%q) had them, mount its disk or copy its files from a backup, and restart the node, which loses no block; "+
+		"continue only if no cold file has them", heights.First, heights.Last, c.Sync.ColdDirectory))
 }
 
 func (v *validator) hasColdPayloads(gap gaps.Range) bool {

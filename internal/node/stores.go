@@ -24,6 +24,8 @@ func (c Config) GetCheckpointDirectory() string { return c.JoinDataDirectory("ch
 // GetEpochDirectory returns the directory of the proofs that epochs have ended.
 func (c Config) GetEpochDirectory() string { return c.JoinDataDirectory("epochs") }
 
+func (c Config) getEpochCopyDirectory() string { return c.KeyFile + ".epochs" }
+
 func (c Config) getConsensusDirectory(epoch quorum.Epoch) string {
 	if epoch == 0 {
 		return c.JoinDataDirectory("consensus")

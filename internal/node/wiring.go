@@ -84,7 +84,7 @@ func (v *validator) loadIdentity() (err error) {
 }
 
 func (v *validator) getEpochStore() epochs.Store {
-	return epochs.Store{FS: vfs.Default, Directory: v.config.GetEpochDirectory(), CopyDirectory: v.config.KeyFile + ".epochs", Logger: v.getLogger("epochs")}
+	return epochs.Store{FS: vfs.Default, Directory: v.config.GetEpochDirectory(), CopyDirectory: v.config.getEpochCopyDirectory(), Logger: v.getLogger("epochs")}
 }
 
 // loadEpochs follows the opening of the payload log.

@@ -53,13 +53,18 @@ func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) 
 	require.Greater(t, n.sendTransfer(0).BlockNumber.Uint64(), receipt.BlockNumber.Uint64())
 }
 
-func TestPruningSoleValidatorRecomputesItsChainFromColdFiles(t *testing.T) {
-	runInParallel(t)
+func startSoleValidatorWithColdFiles(t *testing.T) *syncNetwork {
 	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) {
 		config.Sync.ColdDirectory, config.Sync.ColdAfter.Duration, config.Consensus.BlockInterval.Duration = "data", 0, 10*time.Millisecond
 	})
 	n.waitForBlocks(0, 1500)
 	n.waitForColdFiles(0)
+	return n
+}
+
+func TestPruningSoleValidatorRecomputesItsChainFromColdFiles(t *testing.T) {
+	runInParallel(t)
+	n := startSoleValidatorWithColdFiles(t)
 	height := n.sendTransfer(0).BlockNumber.Uint64()
 	n.killValidator(0)
 	config, err := node.LoadConfig(n.getPath(0, "node.toml"))
@@ -75,15 +80,61 @@ func TestPruningSoleValidatorRecomputesItsChainFromColdFiles(t *testing.T) {
 	require.Greater(t, n.sendTransfer(0).BlockNumber.Uint64(), height)
 }
 
+// requireSoleValidatorExit starts the validator without the named paths, and then restores them.
+func (n *syncNetwork) requireSoleValidatorExit(expectedCause string, missingPaths ...string) {
+	for _, path := range missingPaths {
+		require.NoError(n.t, os.Rename(path, path+".saved"))
+	}
+	for range 2 { // The stores that the first start creates must not permit the second.
+		output := runFailingProgram(n.t, "pinchain", "node", "--config", n.getPath(0, "node.toml"))
+		require.Regexp(n.t, expectedCause+".*the network has no other validator", output)
+	}
+	for _, path := range missingPaths {
+		require.NoError(n.t, os.RemoveAll(path))
+		require.NoError(n.t, os.Rename(path+".saved", path))
+	}
+}
+
 func TestSoleValidatorWithAnEmptyDiskStartsNoSecondHistory(t *testing.T) {
 	runInParallel(t)
 	n := startSyncNetwork(t, 1, 1000, func(*node.Config) {})
 	receipt := n.sendTransfer(0)
-	n.killValidator(0, "data", "derived")
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(n.getPath(0, "key.json.epochs", "*.started"))
+		return len(paths) == 1
+	}, waitTimeout, pollInterval)
+	n.killValidator(0)
+	n.requireSoleValidatorExit("lacks this validator's vote for block 1,", n.getPath(0, "data"), n.getPath(0, "derived"))
+	n.requireSoleValidatorExit("lacks this validator's vote for block", n.getPath(0, "data", "consensus"))
+	n.startValidator(0)
+	n.waitUntil(0, isCurrent)
+	requireProvable(t, n.Validators[0].Client, receipt)
+}
+
+func TestSoleValidatorWithOnlyItsKeyStartsNoSecondHistory(t *testing.T) {
+	runInParallel(t)
+	n := startSyncNetwork(t, 1, 1000, func(*node.Config) {})
+	receipt := n.sendTransfer(0)
+	n.killValidator(0, "data", "derived", "key.json.epochs")
 	n.startValidator(0)
 	n.waitUntil(0, isCurrent)
 	_, err := n.Validators[0].Client.GetVerifiedReceipt(t.Context(), receipt.TxHash)
 	knownbug.ExpectFailure(t, "verified receipt is missing", func(t testing.TB) {
 		require.NotErrorIs(t, err, ethereum.NotFound, "the verified receipt is missing")
 	})
+}
+
+func TestSoleValidatorWithoutItsStateAndAColdFileExits(t *testing.T) {
+	runInParallel(t)
+	n := startSoleValidatorWithColdFiles(t)
+	n.sendTransfer(0) // Its payload makes the move durable.
+	n.killValidator(0)
+	paths, err := filepath.Glob(n.getPath(0, "data", "*", "payloads", "000000", "000000000001-*.zip"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	const expectedCause = "lost payloads 1 to .*mount its disk"
+	n.requireSoleValidatorExit(expectedCause, n.getPath(0, "derived"), paths[0])
+	// Only a read detects the damage.
+	require.NoError(t, os.WriteFile(paths[0], nil, 0o600))
+	n.requireSoleValidatorExit(expectedCause, n.getPath(0, "derived"))
 }

@@ -31,7 +31,9 @@ type Config struct {
 	HasEarlierEpoch bool
 	// IsKeyUnused states that Signer has never voted, which explains it too.
 	IsKeyUnused bool
-	Recovery    RecoveryObserver
+	// HasFinalizedBlock states that the epoch has a finalized block, even if Application has none.
+	HasFinalizedBlock bool
+	Recovery          RecoveryObserver
 	leadership.Settings
 	GetTopology func() collectors.Topology
 	// RetainedBlocks is how many delivered blocks keep their header and finalization. 0 keeps all.

@@ -197,3 +197,24 @@ func TestOldLogThatNoCertificateExposesDoesNotCountInItsOwnPoll(t *testing.T) {
 	replyCount := h.countRepliesUntilRecovery()
 	knownbug.ExpectFailure(t, "required replies", func(t testing.TB) { require.Equal(t, 3, replyCount, "required replies") })
 }
+
+func TestSoleValidatorResumesOnlyWithItsLastVotes(t *testing.T) {
+	c := newTestCluster(t, 1)
+	v := c.validators[0]
+	var disks []*vfs.MemFS
+	for range 2 {
+		disks = append(disks, v.disk.CrashClone(vfs.CrashCloneCfg{}))
+		c.startValidators(0)
+		c.waitForBlocks(pruneStepViews+retainedBlocks, 0)
+		c.cutPower(0)
+	}
+	for _, v.disk = range disks { // The first is empty, and the second old.
+		c.startValidators(0)
+		select {
+		case <-v.stopped:
+		case <-time.After(testTimeout):
+		}
+		require.ErrorContains(t, v.stop(), "lacks this validator's vote for block")
+		c.StopMesh(0)
+	}
+}

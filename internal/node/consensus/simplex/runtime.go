@@ -52,6 +52,9 @@ func (r *runtime) run(ctx context.Context) error {
 		return fmt.Errorf("read the write-ahead log: %w", err)
 	}
 	deliveredHeight, _ := r.config.Application.LastDelivered()
+	if err := r.checkSoleValidatorVotes(records, deliveredHeight); err != nil {
+		return err
+	}
 	if deliveredHeight > 0 && len(records) == 0 {
 		r.config.Logger.Warn("the consensus store is empty but the payload log is not: this validator needs the certificates of its peers to continue",
 			"directory", r.config.Directory, "height", deliveredHeight)
@@ -76,6 +79,22 @@ func (r *runtime) run(ctx context.Context) error {
 	group.Go(func() error { return concurrency.ConsumeQueue(ctx, r.transport.segmentRequests, r.serveSegment) })
 	group.Go(func() error { return r.pollEnvironment(ctx) })
 	return group.Wait()
+}
+
+// checkSoleValidatorVotes fails if the only validator has lost votes, which no peer can return. It has voted
+// for every finalized block, and the log keeps the votes from the view of the last one.
+func (r *runtime) checkSoleValidatorVotes(records []Record, finalizedHeight protocol.Height) error {
+	if r.config.HasFinalizedBlock {
+		finalizedHeight = max(finalizedHeight, 1)
+	}
+	if r.config.Network.ValidatorSet.Size() > 1 || finalizedHeight == 0 || slices.ContainsFunc(records, func(record Record) bool {
+		return record.Vote != nil && record.Vote.Kind.isForBlock() && record.Vote.Height >= finalizedHeight
+	}) {
+		return nil
+	}
+	return errkind.MarkIrreplaceable(errkind.Corruptf("%s lacks this validator's vote for block %d, which is finalized; "+
+		"if its disk is not mounted or data_directory is wrong, correct that and restart the node, which loses no block; continue only if the store is lost",
+		r.config.Directory, r.config.Network.GetFirstHeight()-1+finalizedHeight))
 }
 
 // pollEnvironment reports the oldest duty and each change of a link. It has its own goroutine,
