@@ -13,6 +13,9 @@ const (
 	// A congestion lasts for congestionHoldTime after full blocks have kept a submission waiting for congestionWait.
 	congestionWait     = maxQueueDelay / 2
 	congestionHoldTime = 2 * maxQueueDelay
+	// congestionBlockCount is the number of proposals that a submission must also have missed before a congestion starts. At a long
+	// interval, a burst of maxQueueDelay fills two blocks, and missing one of them already takes longer than congestionWait.
+	congestionBlockCount = 3
 	// slowLeaderWait replaces congestionWait while blocks are not full. It outlasts two leaders that censor this node.
 	slowLeaderWait = 4 * maxQueueDelay
 	// outageTime without an executed transaction is an outage, and not a slow network.

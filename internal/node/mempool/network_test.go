@@ -60,7 +60,9 @@ type testNetwork struct {
 	ledger  *mempooltest.Ledger
 	nodes   []*networkNode
 	now     time.Time
-	leaders []quorum.ValidatorIndex
+	// blockInterval separates the proposals.
+	blockInterval time.Duration
+	leaders       []quorum.ValidatorIndex
 	// tip is the newest proposal.
 	tip, finalized *protocol.SealedPayload
 	messages       []testMessage
@@ -76,7 +78,11 @@ type testNetwork struct {
 }
 
 func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
-	n := &testNetwork{t: t, now: time.UnixMilli(1_700_000_000_000), maxWaits: make([]time.Duration, validatorCount)}
+	return newTestNetworkWithInterval(t, validatorCount, blockInterval)
+}
+
+func newTestNetworkWithInterval(t testing.TB, validatorCount int, interval time.Duration) *testNetwork {
+	n := &testNetwork{t: t, blockInterval: interval, now: time.UnixMilli(1_700_000_000_000), maxWaits: make([]time.Duration, validatorCount)}
 	set, _ := quorumtest.NewSet(validatorCount)
 	genesis := protocol.NewGenesis(1, n.getTimestamp(), external.Regtest, externaltest.NewChain(0).Genesis.Ref, nil)
 	n.network = &protocol.Network{Genesis: *genesis, ValidatorSet: set}
@@ -91,7 +97,7 @@ func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
 func (n *testNetwork) newNode(self quorum.ValidatorIndex) *networkNode {
 	chain := n.ledger.NewChain()
 	return &networkNode{chain: chain, Machine: NewMachine(Config{
-		Network: n.network, Self: self, BlockInterval: blockInterval, Now: func() time.Time { return n.now }, Logger: slog.New(slog.DiscardHandler),
+		Network: n.network, Self: self, BlockInterval: n.blockInterval, Now: func() time.Time { return n.now }, Logger: slog.New(slog.DiscardHandler),
 		NextLeaders:      func(count int) []quorum.ValidatorIndex { return n.leaders[:count] },
 		GetNetworkHeight: func() protocol.Height { return chain.Head().Load().Height() },
 	}, Environment{
@@ -120,7 +126,7 @@ func (n *testNetwork) runFor(duration time.Duration) {
 				require.NotErrorIs(n.t, n.nodes[message.to].ReceiveMessage(message.from, message.encoding), errkind.ErrInvalid)
 			}
 		}
-		if n.now.UnixMilli()%blockInterval.Milliseconds() == 0 && !n.isStalled {
+		if n.now.UnixMilli()%n.blockInterval.Milliseconds() == 0 && !n.isStalled {
 			n.proposePayload()
 		}
 		for index, node := range n.nodes {

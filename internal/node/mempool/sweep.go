@@ -165,7 +165,8 @@ func (s *sweep) detectCongestion(e *entry) {
 		if isFull {
 			s.highestWaitingTip = max(s.highestWaitingTip, tip)
 		}
-		if age >= s.computeCongestionWait(tip, isFull) {
+		hasMissedBlocks := s.now.Sub(e.submission.admittedAt) >= congestionBlockCount*s.config.BlockInterval
+		if age >= s.computeCongestionWait(tip, isFull) && (hasMissedBlocks || s.isCongested(s.now)) {
 			s.congestedAt = s.now
 		}
 	}
