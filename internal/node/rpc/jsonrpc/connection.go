@@ -3,8 +3,10 @@ package jsonrpc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -58,9 +60,9 @@ type connection struct {
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// isHeaderRead and requestBytes describe the current HTTP request. requestBytes excludes its body.
-	isHeaderRead atomic.Bool
-	requestBytes atomic.Int64
+	// isHeaderRead, hasReadTimedOut and requestBytes describe the current HTTP request. requestBytes excludes its body.
+	isHeaderRead, hasReadTimedOut atomic.Bool
+	requestBytes                  atomic.Int64
 }
 
 type connectionKey struct{}
@@ -76,6 +78,7 @@ func (c *connection) addRequestBytes(byteCount int) bool {
 func (c *connection) observeState(state http.ConnState) {
 	c.isHeaderRead.Store(state != http.StateNew && state != http.StateIdle)
 	if state == http.StateIdle {
+		c.hasReadTimedOut.Store(false)
 		c.requestBytes.Store(0)
 		c.addRequestBytes(0)
 	}
@@ -93,6 +96,13 @@ func (c *connection) chargeTransfer(byteCount int, byteCost time.Duration) bool 
 // Read accounts for the header lines, which net/http stores before it calls a handler.
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer[:min(len(buffer), readChunkBytes)])
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// net/http reports a timeout inside a line of the header or the trailer as a syntax error.
+		if c.hasReadTimedOut.Store(true); !c.isHeaderRead.Load() {
+			_ = c.Close() // Otherwise it answers HTTP 400, which clients do not retry.
+			return 0, err
+		}
+	}
 	if count > 0 && !c.chargeTransfer(count, receivedByteCost) {
 		return 0, net.ErrClosed
 	}

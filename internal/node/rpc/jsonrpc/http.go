@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"os"
 	"slices"
 	"strconv"
 
@@ -39,8 +38,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch reply, err := m.answerBody(request.Body); {
 	case errors.Is(err, errRequestTooLarge):
 		http.Error(writer, err.Error(), http.StatusRequestEntityTooLarge)
-	case errors.Is(err, ErrOutOfMemory), errors.Is(err, errOutOfCPUTime), errors.Is(err, fairshare.ErrQueueTimeout), errors.Is(err, os.ErrDeadlineExceeded):
+	case errors.Is(err, ErrOutOfMemory), errors.Is(err, errOutOfCPUTime), errors.Is(err, fairshare.ErrQueueTimeout):
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	case err != nil && peer.hasReadTimedOut.Load():
+		http.Error(writer, "timeout while reading the request body", http.StatusServiceUnavailable)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 	default:
