@@ -28,7 +28,7 @@
 
 **Cost.** One signature of each validator for each requested block, for at most 5 blocks a second from each node.
 
-**Still open.** The client downloads the headers if the node gets no f+1 votes: at a follower with fewer upstreams, for a pruned block from before rules version 3, or while other clients use up the rate.
+**Still open.** The client downloads the headers if the node gets no f+1 votes: at a follower with fewer upstreams, for a pruned block from before rules version 3, or after 5 s in the [queue for the rate](bug-one-client-takes-all-recertifications.md).
 
 **Tests.** `TestResendOfAnEarlierEpochDoesNotDownloadEveryLaterHeader` downloads no header with a new certificate. Its part without one is expected to fail.
 `TestCachedAncestorCertificateProvesOnlyItsOwnEpoch` failed without the epoch in the key.

@@ -19,6 +19,12 @@ const (
 	signatureBurstCount = 256
 )
 
+// The caller of CertifyAncestor keeps to this rate, which leaves half of this node's signatures at each peer to the backfill.
+const (
+	AncestorsPerSecond = signaturesPerSecond / 2
+	AncestorBurstCount = signatureBurstCount / 2
+)
+
 // recertifyBlock builds a certificate from new votes of f+1 validators that hold the block at height.
 // So a certificate that every node has lost can be replaced.
 func (t *Tracker) recertifyBlock(ctx context.Context, height protocol.Height) (protocol.CertifiedCheckpoint, error) {
@@ -33,9 +39,6 @@ func (t *Tracker) recertifyBlock(ctx context.Context, height protocol.Height) (p
 func (t *Tracker) CertifyAncestor(height protocol.Height) (certified protocol.CertifiedCheckpoint, epoch quorum.Epoch, err error) {
 	if firstHeight := t.config.Network.GetFirstHeight(); height >= firstHeight {
 		return certified, 0, errkind.Unavailablef("block %d is not below this node's epoch, which starts at height %d", height, firstHeight)
-	}
-	if !t.ancestorLimiter.Allow() {
-		return certified, 0, errkind.Unavailablef("clients requested new certificates for more than %v blocks a second", t.ancestorLimiter.Limit())
 	}
 	certified, err = t.collectVotes(context.Background(), height)
 	return certified, t.config.Network.Epoch(), err

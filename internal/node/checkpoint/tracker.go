@@ -20,7 +20,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/gaps"
@@ -106,8 +105,6 @@ type Tracker struct {
 	stopped             chan struct{}
 
 	voteLimiters, signatureLimiters peerLimiters
-	// ancestorLimiter leaves half of this node's signatures at each peer to the backfill.
-	ancestorLimiter *rate.Limiter
 
 	// certifier belongs to the goroutine that publishes certificates.
 	certifier *Certifier
@@ -134,7 +131,6 @@ func newTracker(config Config, state *certifiedState) *Tracker {
 	t.prober, t.readProber = newProber(config), newReadProber(config)
 	t.voteLimiters = newPeerLimiters(config.Network, voteRateFactor*int(config.Readiness.CountBlocks(time.Second)), votesPerValidator)
 	t.signatureLimiters = newPeerLimiters(config.Network, signaturesPerSecond, signatureBurstCount)
-	t.ancestorLimiter = rate.NewLimiter(signaturesPerSecond/2, signatureBurstCount/2)
 	t.signedHeights = make([]atomic.Uint64, config.Network.ValidatorSet.Size())
 	certifierConfig := CertifierConfig{
 		Set: config.Network.ValidatorSet, GetBlockHash: t.getBlockHash, GetTopology: config.GetTopology, Send: t.sendMessage,

@@ -4,12 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -19,6 +23,9 @@ import (
 // proofCacheBlocks bounds the blocks whose tries stay in memory. The tries of a block are about as
 // large as its transactions and receipts.
 const proofCacheBlocks = 64
+
+// ancestorInterval is the cost of one call of CertifyAncestor in Server.ancestorThrottle.
+const ancestorInterval = time.Second / checkpoint.AncestorsPerSecond
 
 // GetReceiptProof implements pin_getReceiptProof.
 func (api pinAPI) GetReceiptProof(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
@@ -46,7 +53,7 @@ func (api pinAPI) GetRecertifiedReceiptProof(ctx context.Context, hash common.Ha
 		return reply, err
 	}
 	return s.admitRequest(ctx, func(ctx context.Context) (any, error) {
-		blockProof, err := s.getAncestorProof(location.Height)
+		blockProof, err := s.getAncestorProof(ctx, jsonrpc.GetClient(ctx), location.Height)
 		if err != nil {
 			return nil, err
 		}
@@ -61,16 +68,31 @@ func (api pinAPI) GetRecertifiedReceiptProof(ctx context.Context, hash common.Ha
 }
 
 // getAncestorProof replaces a cached proof whose epoch has ended.
-func (s *Server) getAncestorProof(height protocol.Height) (receiptproof.BlockProof, error) {
+func (s *Server) getAncestorProof(ctx context.Context, client *fairshare.Client, height protocol.Height) (receiptproof.BlockProof, error) {
 	current := s.config.Network.Epochs.Latest().Load()
 	if height >= current.GetFirstHeight() {
 		return receiptproof.BlockProof{}, newError(codeRefused, "block %d is of the current epoch %d: use pin_getReceiptProof", height, current.Epoch())
 	}
-	proof, err := s.ancestorProofs.getValue(height)
+	proof, err := s.loadAncestorProof(ctx, client, height)
 	if err != nil || proof.Epoch >= current.Epoch() {
 		return proof, err
 	}
 	s.ancestorProofs.evictValue(height)
+	return s.loadAncestorProof(ctx, client, height)
+}
+
+func newAncestorThrottle() *fairshare.Throttle {
+	return fairshare.NewThrottleWithBurst(1, checkpoint.AncestorBurstCount*ancestorInterval)
+}
+
+// loadAncestorProof waits for the share of client, unless the proof is cached or being built.
+func (s *Server) loadAncestorProof(ctx context.Context, client *fairshare.Client, height protocol.Height) (receiptproof.BlockProof, error) {
+	if getProof, exists := s.ancestorProofs.findEntry(height); exists {
+		return getProof()
+	}
+	if err := s.ancestorThrottle.ChargeTime(ctx, client, ancestorInterval); err != nil {
+		return receiptproof.BlockProof{}, err
+	}
 	return s.ancestorProofs.getValue(height)
 }
 
@@ -155,6 +177,13 @@ func (c *heightCache[Value]) getValue(height protocol.Height) (Value, error) {
 	}
 	c.mutex.Unlock()
 	return buildOnce()
+}
+
+// findEntry is getValue without a new build. Its result waits for a running one.
+func (c *heightCache[Value]) findEntry(height protocol.Height) (getValue func() (Value, error), exists bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries.Get(height)
 }
 
 func (c *heightCache[Value]) buildOrEvict(height protocol.Height) (Value, error) {

@@ -127,6 +127,8 @@ type Server struct {
 	provers          *heightCache[*receiptproof.Prover]
 	blockProofs      *heightCache[receiptproof.BlockProof]
 	ancestorProofs   *heightCache[receiptproof.BlockProof]
+	// ancestorThrottle divides the rate at which ancestorProofs builds values among the clients.
+	ancestorThrottle *fairshare.Throttle
 	// receiptWorkers encodes the large reply to the first send of an executed transaction. Its fee pays for that work, and
 	// the budget of a block bounds it, so it does not queue behind reads.
 	receiptWorkers *fairshare.Pool
@@ -164,7 +166,7 @@ func New(config Config) (*Server, error) {
 		failure:          make(chan error, 1),
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
-	s.ancestorProofs = newHeightCache(s.buildAncestorProof)
+	s.ancestorProofs, s.ancestorThrottle = newHeightCache(s.buildAncestorProof), newAncestorThrottle()
 	s.confirmationWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
 	s.refusalWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
 	s.workers.SetYieldCondition(s.observeBacklog)

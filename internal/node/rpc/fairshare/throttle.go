@@ -33,8 +33,11 @@ type Throttle struct {
 }
 
 // NewThrottle returns a Throttle that admits the CPU time of coreCount cores.
-func NewThrottle(coreCount int) *Throttle {
-	return &Throttle{nanoseconds: rate.NewLimiter(rate.Limit(coreCount*int(time.Second)), coreCount*int(throttleBurst)), queue: &scheduler{freeCount: 1}}
+func NewThrottle(coreCount int) *Throttle { return NewThrottleWithBurst(coreCount, throttleBurst) }
+
+// NewThrottleWithBurst is NewThrottle for a Throttle that saves its rate for burst, which is at least throttleBurst.
+func NewThrottleWithBurst(coreCount int, burst time.Duration) *Throttle {
+	return &Throttle{nanoseconds: rate.NewLimiter(rate.Limit(coreCount*int(time.Second)), coreCount*int(burst)), queue: &scheduler{freeCount: 1}}
 }
 
 // ChargeTime returns once client may use cost. The error is the cause of ctx, or ErrQueueTimeout.
