@@ -8,9 +8,11 @@
 
 **Fix.** The guard also accepts a deposit whose txid is that of the payment with this single output.
 
-**Cost.** None.
+**Second cause.** A surplus that the fee reduces below 721 satoshis can be neither claimed nor released, so no deposit records it, and the command still needed `--force`.
+That stayed open at first, on the wrong estimate of one paid read for each of the 175 possible values.
 
-**Still open.** A surplus that the fee reduces below 721 satoshis can be neither claimed nor released, so no deposit records it and the command needs `--force`.
-Finding it takes up to 175 verified reads for each small surplus, each a paid transaction, and anyone can create such surpluses. That was not built.
+**Second fix.** The guard computes those 175 txids, and queries them with one `getOutputBatch`. It ignores the surplus if one is pinned.
 
-**Tests.** `TestRetirementAcceptsASurplusThatPaidTheFee`, and the expected failure `TestRetirementIgnoresASurplusThatTheFeeMadeTooSmall`.
+**Cost.** One more verified read for each paid surplus without a deposit.
+
+**Tests.** `TestRetirementAcceptsASurplusThatPaidTheFee`, `TestRetirementIgnoresASurplusThatTheFeeMadeTooSmall` and `TestRetirementWaitsForAReducedSurplusThatCanBeRecorded`.

@@ -12,7 +12,6 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // registerPayment returns the unmined payment of the payout of outpoint with fee.
@@ -129,14 +128,30 @@ func TestRetirementAcceptsASurplusThatPaidTheFee(t *testing.T) {
 	f.requireOutput("retire-custodian-key 0", "retired=true")
 }
 
-func TestRetirementIgnoresASurplusThatTheFeeMadeTooSmall(t *testing.T) {
-	f := newLendFixture(t)
-	reduced, seized := wire.NewTxOut(600, f.getDepositScript()), f.creditDeposit()
+// payReducedSurplus mines the payment of a liquidation whose only output is a surplus of value, and adds a key.
+func (f *lendFixture) payReducedSurplus(value int64) {
+	reduced, seized := wire.NewTxOut(value, f.getDepositScript()), f.creditDeposit()
 	for _, commandLine := range []string{"borrow 33333", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
 		f.requireOutput(commandLine, "receipt verified")
 	}
 	f.addKey()
 	f.MineBlocks(lend.MinConfirmations, lend.BuildPayment(seized, reduced))
-	_, err := f.runCommand("retire-custodian-key 0")
-	knownbug.ExpectFailure(t, "1 liquidations owe a surplus", func(t testing.TB) { require.NoError(t, err) })
+}
+
+func TestRetirementIgnoresASurplusThatTheFeeMadeTooSmall(t *testing.T) {
+	for _, value := range []int64{546, 600, 720} {
+		f := newLendFixture(t)
+		f.payReducedSurplus(value)
+		f.requireOutput("retire-custodian-key 0", "retired=true")
+	}
+}
+
+func TestRetirementWaitsForAReducedSurplusThatCanBeRecorded(t *testing.T) {
+	for value, minDeposit := range map[int64]string{721: "0.0001", 600: "0.000006", 546: "0.000005"} {
+		f := newLendFixture(t)
+		f.payReducedSurplus(value)
+		f.requireOutput("configure --min-deposit "+minDeposit, "receipt verified")
+		_, err := f.runCommand("retire-custodian-key 0")
+		require.ErrorContains(t, err, "1 liquidations owe a surplus", "surplus of %d satoshis", value)
+	}
 }

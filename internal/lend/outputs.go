@@ -35,20 +35,34 @@ func (r *Reader) GetConfirmations(ctx context.Context, txid chainhash.Hash) (uin
 // ListPinnedOutputs returns the outputs of txid that are not absent at the pin. No query tells their count,
 // so it asks for every index that a transaction can have.
 func (r *Reader) ListPinnedOutputs(ctx context.Context, txid chainhash.Hash) (outpoints []wire.OutPoint, _ error) {
-	displayTxid := external.ToDisplayOrder(txid)
 	for firstVout := uint32(0); firstVout < maxTransactionOutputs; firstVout += outputBatchLength {
-		var queries []byte
-		for offset := range uint32(outputBatchLength) {
-			queries = binary.BigEndian.AppendUint32(append(queries, displayTxid[:]...), firstVout+offset)
+		candidates := make([]wire.OutPoint, outputBatchLength)
+		for offset := range candidates {
+			candidates[offset] = wire.OutPoint{Hash: txid, Index: firstVout + uint32(offset)}
 		}
-		words, err := readContract(ctx, r.node, system.Address, externalBinding.PackGetOutputBatch(queries), externalBinding.UnpackGetOutputBatch)
+		pinned, err := r.filterPinnedOutputs(ctx, candidates)
 		if err != nil {
 			return nil, err
 		}
-		for offset := range min(len(words)/2, outputBatchLength) {
-			if external.Status(words[2*offset][summaryStatusOffset]) != external.StatusAbsent {
-				outpoints = append(outpoints, wire.OutPoint{Hash: txid, Index: firstVout + uint32(offset)})
-			}
+		outpoints = append(outpoints, pinned...)
+	}
+	return outpoints, nil
+}
+
+// filterPinnedOutputs returns, with one read, those of at most outputBatchLength candidates that are not absent at the pin.
+func (r *Reader) filterPinnedOutputs(ctx context.Context, candidates []wire.OutPoint) (outpoints []wire.OutPoint, _ error) {
+	var queries []byte
+	for _, candidate := range candidates {
+		displayTxid := external.ToDisplayOrder(candidate.Hash)
+		queries = binary.BigEndian.AppendUint32(append(queries, displayTxid[:]...), candidate.Index)
+	}
+	words, err := readContract(ctx, r.node, system.Address, externalBinding.PackGetOutputBatch(queries), externalBinding.UnpackGetOutputBatch)
+	if err != nil {
+		return nil, err
+	}
+	for index := range min(len(words)/2, len(candidates)) {
+		if external.Status(words[2*index][summaryStatusOffset]) != external.StatusAbsent {
+			outpoints = append(outpoints, candidates[index])
 		}
 	}
 	return outpoints, nil

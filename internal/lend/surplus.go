@@ -29,6 +29,7 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 	}); err != nil {
 		return 0, err
 	}
+	minRecordableValue := max(MinOutputValue, min(parameters.MinDepositValue, minReleaseValue))
 	isMatched := make(map[[32]byte]bool)
 	for _, payout := range liquidations {
 		if status := PayoutStatus(payout.Status); status.HasOrphanedBlock() {
@@ -42,7 +43,7 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 		} else if status != PayoutPaid {
 			count++
 			continue
-		} else if payout.SurplusValue < max(MinOutputValue, min(parameters.MinDepositValue, minReleaseValue)) {
+		} else if payout.SurplusValue < minRecordableValue {
 			continue
 		}
 		position, err := r.GetPosition(ctx, payout.Deposit.Account)
@@ -61,10 +62,12 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 		if err != nil {
 			return 0, err
 		}
-		if index < 0 {
-			count++
-		} else {
+		if index >= 0 {
 			isMatched[candidates[index].OutputId] = true
+		} else if isTooSmall, err := r.isSurplusReducedBelow(ctx, payout, minRecordableValue); err != nil {
+			return 0, err
+		} else if !isTooSmall {
+			count++
 		}
 	}
 	return count, nil
@@ -72,8 +75,22 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 
 // canBeSurplus reports whether deposit has the value of the surplus of payout, or is the only output of its payment, which pays the fee.
 func canBeSurplus(payout contracts.PayoutView, deposit contracts.DepositView) bool {
-	payment := BuildPayment(GetOutpoint(payout.Deposit), wire.NewTxOut(int64(deposit.Value), payout.SurplusScript))
-	return deposit.Value == payout.SurplusValue || GetOutpoint(deposit) == wire.OutPoint{Hash: payment.TxHash()}
+	return deposit.Value == payout.SurplusValue || GetOutpoint(deposit) == computeReducedSurplus(payout, deposit.Value)
+}
+
+// computeReducedSurplus returns the output of the payment of payout whose only output is a surplus of value.
+func computeReducedSurplus(payout contracts.PayoutView, value uint64) wire.OutPoint {
+	return wire.OutPoint{Hash: BuildPayment(GetOutpoint(payout.Deposit), wire.NewTxOut(int64(value), payout.SurplusScript)).TxHash()}
+}
+
+// isSurplusReducedBelow reports whether the fee of the pinned payment of payout has left a surplus below limit, which is at most minReleaseValue.
+func (r *Reader) isSurplusReducedBelow(ctx context.Context, payout contracts.PayoutView, limit uint64) (bool, error) {
+	var candidates []wire.OutPoint
+	for value := uint64(MinOutputValue); value < limit; value++ {
+		candidates = append(candidates, computeReducedSurplus(payout, value))
+	}
+	pinned, err := r.filterPinnedOutputs(ctx, candidates)
+	return len(pinned) > 0, err
 }
 
 // listEvictedDeposits returns the deposits of account that verified receipts evict from the block at firstHeight on.
