@@ -100,6 +100,46 @@ func TestClaimFindsAnUnregisteredVersionWithOtherOutputs(t *testing.T) {
 	}
 }
 
+func TestThirdVersionReplacesOneOfTwoCreditsOfVersion2(t *testing.T) {
+	for name, fees := range map[string][2]int64{"lower fee first": {350, 700}, "higher fee first": {700, 350}} {
+		t.Run(name, func(t *testing.T) {
+			f := newVersion2Fixture(t)
+			id := f.creditDeposits(coin).getID(0)
+			f.seizeCollateral(id)
+			first, second, third := f.registerPayment(id, fees[0]), f.registerPayment(id, fees[1]), f.registerPayment(id, 500)
+			f.creditOutput(first, 1)
+			f.reorganizeChain(first.parent, second.MsgTx)
+			f.requireSuccess(f.claimDeposit(f.borrower, second.getOutpoint(1)))
+			f.upgradeContract()
+			for _, version := range []payment{third, first, second, third} {
+				f.reorganizeChain(first.parent, version.MsgTx)
+				if receipt, err := f.claimDeposit(f.borrower, version.getOutpoint(1)); !lend.IsRevert(err, "AlreadyCredited") {
+					require.Empty(t, listEvents(f.requireSuccess(receipt, err), binding.UnpackDepositCreditedEvent))
+				}
+				require.Len(t, f.getPosition().Deposits, 2)
+				require.EqualValues(t, version.TxOut[1].Value, f.getPosition().Collateral)
+			}
+		})
+	}
+}
+
+func TestThirdVersionCopiesThePayoutOfTheLaterCreditOfVersion2(t *testing.T) {
+	f := newVersion2Fixture(t)
+	id := f.creditDeposits(coin).getID(0)
+	f.seizeCollateral(id)
+	first, second, third := f.registerPayment(id, 350), f.registerPayment(id, 700), f.registerPayment(id, 500)
+	f.creditOutput(first, 1)
+	f.reorganizeChain(first.parent, second.MsgTx)
+	f.requireSuccess(f.claimDeposit(f.borrower, second.getOutpoint(1)))
+	f.seizeCollateral(second.getID(1))
+	f.upgradeContract()
+	f.reorganizeChain(first.parent, third.MsgTx)
+	receipt := f.requireSuccess(f.claimDeposit(f.borrower, third.getOutpoint(1)))
+	knownbug.ExpectFailure(t, "DepositSeized events", func(t testing.TB) {
+		require.Len(t, listEvents(receipt, binding.UnpackDepositSeizedEvent), 1, "DepositSeized events")
+	})
+}
+
 // releaseManyDeposits orders more payouts to one deposit address than a transaction can compare, and returns the last deposits.
 func (f *fixture) releaseManyDeposits() (deposits payment) {
 	for range 7 {
