@@ -8,6 +8,8 @@ type PublisherStatus struct {
 	// Address is where the operator sends funds, in outputs of at least MinCoinValue.
 	Address      string `json:"address"`
 	MinCoinValue int64  `json:"minCoinValue"`
+	// IsKeyReplaced is set if a network change has replaced the key of Address. That key may have leaked, so Address must not be funded.
+	IsKeyReplaced bool `json:"keyReplaced,omitempty"`
 	// Balance is the sum of the spendable coins at the live tip.
 	Balance int64 `json:"balance"`
 	// Pending is nil unless an anchor waits to be mined.

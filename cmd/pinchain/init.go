@@ -26,10 +26,15 @@ func newInitCommand() *cobra.Command {
 				return err
 			}
 			table := newTable(command)
-			fmt.Fprintf(table, "Secret key\t%s\t(back it up, and send it to nobody)\n", filepath.Join(options.Directory, node.DefaultConfig().KeyFile))
+			keyPath := filepath.Join(options.Directory, node.DefaultConfig().KeyFile)
+			fmt.Fprintf(table, "Secret key\t%s\t(back it up, and send it to nobody)\n", keyPath)
 			fmt.Fprintf(table, "Validator file\t%s\t(send it to whoever runs `pinchain genesis` or `pinchain network propose`)\n", filepath.Join(options.Directory, setup.ValidatorFileName))
 			fmt.Fprintf(table, "Configuration\t%s\n", filepath.Join(options.Directory, setup.ConfigFileName))
-			fmt.Fprintf(table, "Anchor wallet\t%s (fund it once the genesis file exists)\n", validator.AnchorAddress)
+			if keys, err := node.LoadNodeKeys(node.Config{KeyFile: keyPath}, false); err != nil || len(keys) > 1 {
+				fmt.Fprintf(table, "Anchor wallet\tsee `pinchain status` once the node is ready, because a %s.N may have replaced this key\n", keyPath)
+			} else {
+				fmt.Fprintf(table, "Anchor wallet\t%s (fund it once the genesis file exists)\n", validator.AnchorAddress)
+			}
 			return table.Flush()
 		},
 	}

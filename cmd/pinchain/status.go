@@ -136,7 +136,11 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 	printRow("External tip", "%d:%x (headers to %d)", status.ObserverTip.Height, status.ObserverTip.Hash[:], status.ObserverHeaderHeight)
 	printRow("Pin", "%s", formatIfKnown(status.IsCertifiedKnown(), "%d:%x (reorg count %d)", status.Pin.Height, status.Pin.Hash[:], status.Pin.ReorgCount))
 	publisher := status.AnchorPublisher
-	printRow("Anchor wallet", "%s, %d satoshis", publisher.Address, publisher.Balance)
+	if publisher.IsKeyReplaced {
+		printRow("Anchor wallet", "of a replaced key, %d satoshis: do not fund it, and once it is empty make the current key the key_file", publisher.Balance)
+	} else {
+		printRow("Anchor wallet", "%s, %d satoshis", publisher.Address, publisher.Balance)
+	}
 	printRow("Anchors", "%d published, %d confirming, %d skipped for lack of funds", publisher.PublishedCount, publisher.ConfirmingCount, publisher.UnfundedCount)
 	if publisher.Rejection != nil {
 		printRow("Anchor refused", "by %s: %q", publisher.Rejection.Peer, publisher.Rejection.Reason)

@@ -159,7 +159,7 @@ func (v *validator) wireAnchoring(e *epoch) (err error) {
 	e.anchors, err = anchoring.New(anchoring.Config{
 		Network: e.network, Self: e.self, Key: v.keyring.original.Anchor, Settings: v.config.Anchor, FS: vfs.Default, Directory: v.config.JoinDataDirectory("anchor"),
 		Observer: v.observer, Mesh: e.mesh, Chain: v.chain, ImportedCoins: e.importedCoins, Logger: v.getLogger("anchor"),
-		Checkpoints: cmp.Or(v.hooks.AnchorCheckpoints, e.checkpoints.QuorumCertified()),
+		Checkpoints: cmp.Or(v.hooks.AnchorCheckpoints, e.checkpoints.QuorumCertified()), IsKeyReplaced: !e.keys.Identity.Equal(v.keyring.original.Identity),
 	})
 	return err
 }

@@ -31,14 +31,14 @@ func getReplacementKeyPath(keyPath string, number int) string {
 }
 
 // GenerateNextKeyFile writes a replacement key beside config.KeyFile. The node uses it, without a restart, once
-// a network change names it.
-func GenerateNextKeyFile(config Config, isDevnet bool) (path string, keys protocol.ValidatorKeys, err error) {
+// a network change names it. Its number exceeds the epoch of network, so it differs from that of an earlier epoch's key that was renamed to config.KeyFile.
+func GenerateNextKeyFile(config Config, network *protocol.Network) (path string, keys protocol.ValidatorKeys, err error) {
 	numbers, err := listKeyNumbers(config.KeyFile)
 	if err != nil {
 		return "", keys, err
 	}
-	path = getReplacementKeyPath(config.KeyFile, slices.Max(append(numbers, 0))+1)
-	keys, err = keyFile{Seed: generateSeed(), IsProduction: !isDevnet}.write(path)
+	path = getReplacementKeyPath(config.KeyFile, slices.Max(append(numbers, int(network.Epoch())))+1)
+	keys, err = keyFile{Seed: generateSeed(), IsProduction: !network.IsDevnet()}.write(path)
 	return path, keys, err
 }
 

@@ -155,7 +155,9 @@ func TestRunningNodesChangeEpochs(t *testing.T) {
 func (n *epochNetwork) replaceKey() {
 	n.killValidator(5) // It returns three epochs later, and needs the orphaned pin.
 	n.orphanPin()
-	_, keys, err := node.GenerateNextKeyFile(n.loadConfig(6), true)
+	network, err := protocol.LoadNetwork(n.Directory.GenesisPath())
+	require.NoError(n.t, err)
+	_, keys, err := node.GenerateNextKeyFile(n.loadConfig(6), network)
 	require.NoError(n.t, err)
 	replacement := n.describeNode(6, keys)
 	edits := netchange.Edits{Replaced: map[string]protocol.NamedValidator{replacement.Name: replacement}, Limits: protocol.BlockLimits{Gas: 1 << 28}}

@@ -174,12 +174,21 @@ func replaceLeakedKey(t *testing.T, alice, bob, carol *operator) {
 		require.Contains(t, alice.runNetworkCommand(change.listSubmitArguments()...), "started epoch 1")
 	}
 	require.Zero(t, alice.waitForEpoch(1).ValidatorIndex)
+	status, _ := newCommand("pinchain", "status", "--config", alice.configPath).CombinedOutput()
+	require.Regexp(t, `Anchor wallet +of a replaced key`, string(status))
+	restoredDirectory := t.TempDir()
+	for _, name := range []string{"key.json", "key.json.1"} {
+		require.NoError(t, os.WriteFile(filepath.Join(restoredDirectory, name), []byte(alice.readFile(name)), 0o600))
+	}
+	require.NotContains(t, runProgram(t, "pinchain", "init", "--dir", restoredDirectory, "--name", "alice", "--address", "127.0.0.1:1",
+		"--external-network", "regtest", "--external-peer", "127.0.0.1:1"), "fund it")
 
 	process.Stop(alice.node)
 	require.NoError(t, os.RemoveAll(alice.joinPath("data/anchor")))
 	require.NoError(t, os.Rename(alice.joinPath("key.json.1"), alice.joinPath("key.json")))
 	alice.restartNode()
 	require.Regexp(t, `Epoch +1,(?s).*`+alice.anchorAddress, runProgram(t, "pinchain", "status", "--config", alice.configPath))
+	require.Contains(t, alice.runNetworkCommand("new-key", alice.joinPath("alice-next.json")), "key.json.2")
 
 	copied := &operator{t: t, directory: t.TempDir()}
 	copied.configPath = copied.joinPath("node.toml")

@@ -101,7 +101,7 @@ func (o *Operator) CreateNextKey(path string) (keyPath string, file *setup.Valid
 	if err != nil {
 		return "", nil, err
 	}
-	keyPath, keys, err := node.GenerateNextKeyFile(o.config, o.Network.IsDevnet())
+	keyPath, keys, err := node.GenerateNextKeyFile(o.config, o.Network)
 	if err != nil {
 		return "", nil, err
 	}

@@ -95,8 +95,15 @@ func newDriver(config Config, chain executedChain, links validatorLinks, inbox *
 	if d.publisher, err = publisher.New(identity, saved); err != nil {
 		return nil, err
 	}
-	d.status.Store(d.publisher.GetStatus())
+	d.publishStatus()
 	return d, nil
+}
+
+func (d *driver) publishStatus() pinapi.PublisherStatus {
+	status := d.publisher.GetStatus()
+	status.IsKeyReplaced = d.config.IsKeyReplaced
+	d.status.Store(status)
+	return status
 }
 
 // runStep feeds the current inputs to both state machines and performs their effects. It returns
@@ -136,9 +143,7 @@ func (d *driver) runStep(now time.Time) (time.Time, error) {
 	if err := d.performEffects(now, effects); err != nil {
 		return time.Time{}, err
 	}
-	status := d.publisher.GetStatus()
-	d.status.Store(status)
-	d.reporter.reportStatus(now, status)
+	d.reporter.reportStatus(now, d.publishStatus())
 	if hasMoreBlocks || hasMorePinnedBlocks {
 		return now, nil
 	}

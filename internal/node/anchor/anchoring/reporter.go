@@ -22,7 +22,9 @@ type reporter struct {
 }
 
 func (r *reporter) reportStatus(now time.Time, status pinapi.PublisherStatus) {
-	if status.UnfundedCount > r.unfundedCount {
+	if status.IsKeyReplaced {
+		r.logWarning(now, "anchor wallet belongs to a replaced key; do not fund it, and once it is empty make the current key the key_file", "balance_satoshis", status.Balance)
+	} else if status.UnfundedCount > r.unfundedCount {
 		r.unfundedCount = status.UnfundedCount
 		r.logWarning(now, "anchor wallet is empty; this validator skips its turns until the address is funded",
 			"address", status.Address, "balance_satoshis", status.Balance)

@@ -52,7 +52,9 @@ type Config struct {
 	Network *protocol.Network
 	Self    quorum.ValidatorIndex
 	// Key controls the coins that pay for anchors.
-	Key           *btcec.PrivateKey
+	Key *btcec.PrivateKey
+	// IsKeyReplaced is pinapi.PublisherStatus.IsKeyReplaced.
+	IsKeyReplaced bool
 	Settings      publisher.Settings
 	ImportedCoins *ImportedCoins
 	// FS holds Directory, the directory of the wallet file. A node passes vfs.Default.

@@ -75,7 +75,11 @@ function listDegradedStates(overview) {
 function listOtherWarnings({ status, throughputError }) {
   const warnings = [];
   if (!status.syncing && status.validatorIndex >= 0 && status.anchorPublisher.balance === 0) {
-    warnings.push(`The anchor wallet is empty. Fund ${status.anchorPublisher.address} on the external chain.`);
+    const { address, keyReplaced } = status.anchorPublisher;
+    const action = keyReplaced
+      ? "Its key was replaced, so make the current key the key_file."
+      : `Fund ${address} on the external chain.`;
+    warnings.push(`The anchor wallet is empty. ${action}`);
   }
   if (status.anchoredHeight < status.superfinalHeight) {
     warnings.push("A deep reorg removed anchors, and may have removed credited deposits. Superfinal blocks stay superfinal.");

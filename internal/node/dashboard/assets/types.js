@@ -45,7 +45,7 @@
  * @property {number} [nextLeader]
  * @property {string} [termEndCause]
  * @property {number} clockMs
- * @property {{address: string, balance: number}} anchorPublisher
+ * @property {{address: string, balance: number, keyReplaced?: boolean}} anchorPublisher
  */
 
 /**
