@@ -27,7 +27,8 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 	return statesync.New(statesync.Config{
 		HasFormerValidators: len(v.omitRefusedKeys(epochs.ListFormerKeys(e.network))) > 0, FormerValidators: v.listFormerValidators(e.network), AddressesByKey: v.mapAddresses(e.network),
 		UpstreamCount: upstreamCount, RetentionFile: v.config.JoinDataDirectory("retention.json"), LostBranchFile: v.config.JoinDataDirectory("lost-branches.json"),
-		Settings: settings, Network: e.network, Signer: e.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
+		PeerLossFile: v.config.JoinDataDirectory("lost-blocks.json"),
+		Settings:     settings, Network: e.network, Signer: e.signer, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		Mesh: e.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: e.checkpoints, Readiness: v.readiness,
 		ExecutePayloads: v.executePayloads, ObserveOutputs: e.importedCoins.ObserveOutputs, Logger: v.getLogger("sync"),
 	})

@@ -158,8 +158,14 @@ func (s *Syncer) getUnretainedHeight() protocol.Height {
 func (s *Syncer) listUnfetchedBlocks(missing gaps.Set, sourceCount int) gaps.Set {
 	poll := s.lastPoll.Load()
 	lost := poll.excludeOfflineHistory(s.listLostBlocks(poll.gapReport), sourceCount)
-	uncertifiable := poll.Certificates.LimitHeights(lost.GetHighest().Last).AddSet(s.listLostCertificates(sourceCount)).RemoveSet(s.listUnreadableBlocks())
+	uncertifiable := poll.excludeOfflineHistory(s.listCertificatesBelowLoss(poll, lost), sourceCount).
+		AddSet(s.listLostCertificates(sourceCount).RemoveSet(s.listUnreadableBlocks()))
 	return missing.RemoveSet(lost).RemoveSet(uncertifiable).RemoveRange(gaps.Range{First: 1, Last: s.getPruneLimit()})
+}
+
+// listCertificatesBelowLoss returns the readable blocks up to the highest of lost for which no node of poll has a certificate.
+func (s *Syncer) listCertificatesBelowLoss(poll gapPoll, lost gaps.Set) gaps.Set {
+	return poll.Certificates.LimitHeights(lost.GetHighest().Last).RemoveSet(s.listUnreadableBlocks())
 }
 
 // listOwnGaps omits the records of a cold directory that is not mounted, and of files that cannot be opened.
@@ -208,6 +214,7 @@ func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, failure err
 		switch {
 		case err == nil:
 			hasFetched = true
+			s.deletePeerLosses(gap)
 			s.lastPoll.Store(gapPoll{})
 		case !errors.Is(err, errkind.ErrUnavailable) || ctx.Err() != nil || gap.Last > s.getExecutedHeight():
 			return hasFetched, err

@@ -50,7 +50,7 @@ func (s *Syncer) listLostCertificates(sourceCount int) gaps.Set {
 // excludeOfflineHistory removes the heights of lost that a validator without a report may retain, unless p had sourceCount validators.
 func (p *gapPoll) excludeOfflineHistory(lost gaps.Set, sourceCount int) gaps.Set {
 	if p.peerCount < sourceCount {
-		return lost.LimitHeights(p.offlinePruneLimit)
+		return lost.IntersectSet(p.offlineGaps)
 	}
 	return lost
 }

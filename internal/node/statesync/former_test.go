@@ -10,6 +10,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
@@ -126,13 +127,39 @@ func TestNodeThatChangedItsKeyAndAddressAtOnceClaimsItsFormerKey(t *testing.T) {
 	knownbug.ExpectFailure(t, "blocks to backfill", func(t testing.TB) { require.Zero(t, s.countMissingBlocks(pruned, 1), "blocks to backfill") })
 }
 
+// pollMissingBlocks returns the number of blocks to backfill after a poll with reports.
+func (s *Syncer) pollMissingBlocks(reports gapReports) uint64 {
+	s.storePoll(reports, s.losses.countConnections())
+	blockCount, _ := s.CountMissingHistory()
+	return blockCount
+}
+
 func TestLostBlocksStayLostWhileAValidatorIsOffline(t *testing.T) {
 	t.Parallel()
 	s, pruned := newSyncerWithFormerValidator(t, FormerValidator{})
 	s.savePeerRetentions([]retention{3: fullRetention, 4: 0})
-	require.Zero(t, s.countMissingBlocks(pruned))
 	report := gapReport{20, pruned, pruned, pruned, pruned, []retention{3: fullRetention, 4: 0}}
-	s.lastPoll.Store(s.combineGapReports(gapReports{1: report, 2: report}))
-	blockCount, _ := s.CountMissingHistory()
-	knownbug.ExpectFailure(t, "blocks to backfill", func(t testing.TB) { require.Zero(t, blockCount, "blocks to backfill") })
+	complete, partial := gapReports{1: report, 2: report, 3: report}, gapReports{1: report, 2: report}
+	require.EqualValues(t, 20, s.pollMissingBlocks(partial), "the validator has never reported")
+	require.Zero(t, s.pollMissingBlocks(complete))
+	s.pollMissingBlocks(gapReports{1: report, 2: report, 3: {}}) // A request fails before the link does.
+	require.Zero(t, s.pollMissingBlocks(partial))
+
+	// The entry outlasts a restart, and also applies to the key as a former one.
+	config := s.config
+	config.FormerValidators = []FormerValidator{{IdentityKey: s.getIdentityKey(3), LastHeight: 25}}
+	config.Mesh = p2ptest.NewCluster(t, protocoltest.NewFixture(t, 4)).Meshes[0]
+	require.Zero(t, New(config).pollMissingBlocks(partial))
+
+	s.deletePeerLosses(gaps.Range{First: 21, Last: 30})
+	require.Zero(t, s.pollMissingBlocks(partial), "a peer has served other blocks")
+	s.deletePeerLosses(gaps.Range{First: 15, Last: 20})
+	require.EqualValues(t, 20, s.pollMissingBlocks(partial), "a peer has served some of the blocks")
+
+	require.Zero(t, s.pollMissingBlocks(complete))
+	s.pollMissingBlocks(gapReports{1: report, 2: report, 3: {Retentions: report.Retentions}})
+	require.EqualValues(t, 20, s.pollMissingBlocks(partial), "the last report of the validator had the blocks")
+
+	s.storePoll(complete, s.losses.countConnections()+1)
+	require.EqualValues(t, 20, s.pollMissingBlocks(partial), "a validator connected during the poll")
 }

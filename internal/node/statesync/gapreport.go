@@ -112,6 +112,8 @@ type gapPoll struct {
 	peerCount int
 	// offlinePruneLimit is the result of findOfflinePruneLimit.
 	offlinePruneLimit protocol.Height
+	// offlineGaps is the result of listOfflineGaps.
+	offlineGaps gaps.Set
 	// confirmedPruneLimit is the highest height that f+1 prune limits reach.
 	confirmedPruneLimit protocol.Height
 	// offlineHolderKeys has the former validators without a report that may hold blocks which this node lacks.
@@ -132,6 +134,7 @@ func (s *Syncer) combineGapReports(allReports gapReports) gapPoll {
 	}
 	all := gaps.Set{{First: 1, Last: math.MaxInt64}}
 	poll := gapPoll{gapReport: gapReport{Payloads: all, Blocks: all, Headers: all, Certificates: all}, peerCount: len(reports), offlinePruneLimit: s.findOfflinePruneLimit(reports)}
+	poll.offlineGaps = s.listOfflineGaps(reports)
 	var limits []protocol.Height
 	for _, report := range reports {
 		limits = append(limits, report.PruneLimit)
@@ -141,9 +144,9 @@ func (s *Syncer) combineGapReports(allReports gapReports) gapPoll {
 		if report, hasReport := allReports[s.getFormerIndex(offset)]; hasReport {
 			poll.intersectGaps(report)
 		} else if retained := s.estimateRetainedBlocks(offset, reports, allReports); !retained.IsEmpty() {
-			missing := all.RemoveRange(retained)
+			missing := all.RemoveRange(retained).AddSet(s.getPeerLoss(s.getFormerIndex(offset)))
 			poll.intersectGaps(gapReport{Payloads: missing, Blocks: missing, Headers: missing, Certificates: missing})
-			if s.listIncompleteBlocks().CheckStored(retained.First, retained.Last) != nil {
+			if len(s.listIncompleteBlocks().RemoveSet(missing)) > 0 {
 				poll.offlineHolderKeys = append(poll.offlineHolderKeys, former.IdentityKey)
 			}
 		}

@@ -123,6 +123,7 @@ func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Gen
 	newSyncer := func(index int, config Config) *Syncer {
 		config.Mesh, config.Signer = h.cluster.Meshes[index], h.source.Signers[index]
 		config.RetentionFile = filepath.Join(t.TempDir(), "retention.json")
+		config.PeerLossFile = filepath.Join(t.TempDir(), "lost-blocks.json")
 		config.LostBranchFile = filepath.Join(t.TempDir(), "lost-branches.json")
 		return New(config)
 	}

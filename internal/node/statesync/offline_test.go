@@ -20,6 +20,13 @@ func TestStageIsNotCurrentWhileAnOfflineValidatorMayHoldMissingBlocks(t *testing
 	h.startSyncers(append(h.servers, h.joiner)...)
 	h.waitForStatus(func(status pinapi.SyncStatus) bool { return status.Stage == pinapi.StageCurrent })
 
+	// The validator may have been restored from a backup, and stops again before it reports.
+	connectionCount := h.joiner.losses.countConnections()
+	h.cluster.StopMesh(0)
+	h.cluster.StartMesh(0)
+	require.Eventually(t, func() bool {
+		return h.joiner.losses.countConnections() > connectionCount && len(h.joiner.getPeerLoss(0)) == 0
+	}, waitTimeout, 20*time.Millisecond)
 	h.cluster.StopMesh(0)
 	h.waitForStatus(func(status pinapi.SyncStatus) bool {
 		return h.joiner.pollPeerPruneLimit(t.Context()) == 10 && status.Stage == pinapi.StageBackfilling

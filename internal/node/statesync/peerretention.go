@@ -117,13 +117,20 @@ func (s *Syncer) savePeerRetentions(known []retention) {
 // findOfflinePruneLimit returns the height up to which no other validator without a report retains a block.
 func (s *Syncer) findOfflinePruneLimit(reports gapReports) protocol.Height {
 	limit := protocol.Height(math.MaxInt64)
-	for offline := range quorum.ValidatorIndex(s.config.Network.ValidatorSet.Size()) {
-		if _, hasReport := reports[offline]; hasReport || s.config.Signer != nil && offline == s.config.Signer.Index() {
-			continue
-		}
+	for _, offline := range s.listOfflineValidators(reports) {
 		limit = min(limit, s.findStatedPruneLimit(offline, reports))
 	}
 	return limit
+}
+
+// listOfflineValidators returns the other validators without a report.
+func (s *Syncer) listOfflineValidators(reports gapReports) (offline []quorum.ValidatorIndex) {
+	for index := range quorum.ValidatorIndex(s.config.Network.ValidatorSet.Size()) {
+		if _, hasReport := reports[index]; !hasReport && (s.config.Signer == nil || index != s.config.Signer.Index()) {
+			offline = append(offline, index)
+		}
+	}
+	return offline
 }
 
 // findStatedPruneLimit returns the height up to which the node at index offline of gapReport.Retentions retains no block.

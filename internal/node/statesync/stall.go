@@ -148,9 +148,8 @@ func (s *Syncer) isReplayImpossible() bool {
 // pollPeerPruneLimit updates lastPoll, and returns the height up to which every connected validator claims to
 // have pruned. One that does not reply counts as keeping all.
 func (s *Syncer) pollPeerPruneLimit(ctx context.Context) protocol.Height {
-	poll := s.combineGapReports(s.fetchGapReports(ctx))
-	s.lastPoll.Store(poll)
-	return poll.PruneLimit
+	connectionCount := s.losses.countConnections()
+	return s.storePoll(s.fetchGapReports(ctx), connectionCount).PruneLimit
 }
 
 // servePruneLimit replies with the RLP of the highest height that this node does not retain, that it has lost with a cold file, or that it

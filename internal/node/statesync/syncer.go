@@ -81,6 +81,8 @@ type Config struct {
 	Directory string
 	// RetentionFile is the path of the saved peerRetentions.
 	RetentionFile string
+	// PeerLossFile is the path of the saved peerLosses.
+	PeerLossFile string
 
 	Mesh        *p2p.Mesh
 	Payloads    *payloadlog.Log
@@ -122,6 +124,7 @@ type Syncer struct {
 	orphans                                       orphanBackfill
 	guard                                         skipGuard
 	retentions                                    peerRetentions
+	losses                                        peerLosses
 }
 
 // New registers with config.Mesh, which must not run yet.
@@ -143,6 +146,7 @@ func New(config Config) *Syncer {
 	history := openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory)
 	s.historyFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, history)
 	s.loadPeerRetentions()
+	s.loadPeerLosses()
 	s.orphans.loadLostBranches()
 	return s
 }
