@@ -19,8 +19,9 @@ groups:
           summary: The node is catching up or cut off, and refuses reads.
           runbook: docs/operations.md#not-ready
 
+      # With a scrape interval of 1m the first range has one sample, so idelta compares the last two.
       - alert: PinchainBlocksStalled
-        expr: changes(pinchain_finalized_height[1m]) == 0
+        expr: changes(pinchain_finalized_height[1m]) == 0 and idelta(pinchain_finalized_height[5m]) == 0
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -115,3 +115,26 @@ tests:
         exp_samples:
           - { labels: '{alertname="PinchainPinStalled"}', value: 1 }
           - { labels: '{alertname="PinchainSuperfinalityStalled"}', value: 1 }
+
+  # Prometheus 3 excludes the start of a range. Earlier versions include it, so these samples are over a minute apart.
+  - name: with one sample in a minute, only a node without new blocks fires
+    interval: 2m
+    input_series:
+      - { series: 'pinchain_finalized_height{instance="healthy"}', values: 0+1200x10 }
+      - { series: 'pinchain_finalized_height{instance="stalled"}', values: 0+1200x5 6000x4 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS)
+        eval_time: 16m30s
+        exp_samples:
+          - { labels: '{alertname="PinchainBlocksStalled",instance="stalled"}', value: 1 }
+
+  - name: a stall of blocks fires after 2 minutes
+    interval: 15s
+    input_series:
+      - { series: pinchain_finalized_height, values: 0+150x20 3000x20 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 6m30s, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="PinchainBlocksStalled"}', value: 1 }
