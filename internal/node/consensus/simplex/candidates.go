@@ -58,7 +58,7 @@ func (m *Machine) addShard(c *candidate, shard dispersal.Shard) {
 	payload, err := c.assembler.DecodePayload()
 	if err != nil {
 		c.assembler = nil
-		m.reportInvalidProposal(c.ref.View)
+		m.reportInvalidProposal(c.Header.Leader, c.ref.View)
 		return
 	}
 	m.completeCandidate(c, payload)
@@ -75,7 +75,7 @@ func (m *Machine) relayShard(c *candidate, shard dispersal.Shard) {
 func (m *Machine) completeCandidate(c *candidate, content []byte) {
 	payload, hints, isValid := c.Header.splitContent(content)
 	if c.assembler = nil; !isValid {
-		m.reportInvalidProposal(c.ref.View)
+		m.reportInvalidProposal(c.Header.Leader, c.ref.View)
 		return
 	}
 	c.block, c.hints = &Block{Header: c.Header, Payload: payload}, hints
@@ -104,8 +104,8 @@ func (m *Machine) admitCandidate(from quorum.ValidatorIndex, part proposalPart) 
 		m.banPeer(from)
 		return nil
 	}
-	if len(r.candidates) > 0 {
-		m.reportInvalidProposal(header.View)
+	if slices.ContainsFunc(r.candidates, func(c *candidate) bool { return c.Header.Leader == header.Leader }) {
+		m.reportInvalidProposal(header.Leader, header.View)
 	}
 	c := &candidate{SignedHeader: signed, ref: vote.BlockRef, assembler: m.codec.NewAssembler(header.getContentCommitment())}
 	r.candidates = append(r.candidates, c)
@@ -129,6 +129,18 @@ func (m *Machine) deferProposalPart(from quorum.ValidatorIndex, part proposalPar
 			return
 		}
 	}
+}
+
+// findDeferredHeader returns the header of ref if a deferred message has it, or nil.
+func (m *Machine) findDeferredHeader(ref BlockRef) *Header {
+	for _, peer := range m.peers {
+		for _, part := range peer.deferred {
+			if header := part.getSignedHeader().Header; header.View == ref.View && header.ComputeRef() == ref {
+				return &header
+			}
+		}
+	}
+	return nil
 }
 
 func (m *Machine) retryDeferredParts() {
@@ -187,7 +199,7 @@ func (m *Machine) requestVerification(c *candidate) {
 	}
 	c.verifyAt = noDeadline
 	if !m.hasValidLeaderAndSeed(c.Header) {
-		m.reportInvalidProposal(c.ref.View)
+		m.reportInvalidProposal(c.Header.Leader, c.ref.View)
 		return
 	}
 	m.applicationCallCount++
@@ -204,7 +216,7 @@ func (m *Machine) handlePayloadVerified(verified PayloadVerified) {
 	case verified.Err == nil:
 		c.isValid = true
 	case errors.Is(verified.Err, errkind.ErrInvalid):
-		m.reportInvalidProposal(verified.Ref.View)
+		m.reportInvalidProposal(c.Header.Leader, c.ref.View)
 	case !isClockError:
 		c.verifyAt = m.now + verifyRetryInterval
 		if errors.Is(verified.Err, consensus.ErrBacklog) && c.ref.View.Term() == m.leaders.monitoredTerm {

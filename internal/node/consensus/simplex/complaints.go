@@ -23,8 +23,6 @@ type leaderState struct {
 	monitoredTerm leadership.Term
 	endCause      consensus.Cause
 	resignedTerm  leadership.Term
-	// invalidTerm is the highest term with an invalid proposal, which can arrive before the term starts.
-	invalidTerm leadership.Term
 	// broadcastAt is the last start of a term or of a wait, around which every working validator sends to everyone.
 	broadcastAt time.Duration
 }
@@ -40,9 +38,7 @@ func (m *Machine) observeCertificate(certificate *Certificate, finalizedCount in
 	}
 	if term := m.getTerm(); term != l.monitoredTerm {
 		l.monitoredTerm, l.broadcastAt = term, m.now
-		if l.monitor.StartTerm(m.now); l.invalidTerm == term {
-			l.monitor.RecordCause(consensus.CauseInvalid)
-		}
+		l.monitor.StartTerm(m.now)
 	}
 	if certificate.View.Term() != l.monitoredTerm || !certificate.Kind.isForBlock() {
 		return
@@ -100,14 +96,22 @@ func (m *Machine) resignTerm() {
 
 // checkSupportedBlock takes a block with f+1 votes. One signer is honest, and so has seen the leader propose it.
 func (m *Machine) checkSupportedBlock(ref BlockRef) {
-	if r := m.getRound(ref.View); len(r.candidates) > 0 && r.candidates[0].ref != ref {
-		m.reportInvalidProposal(ref.View)
+	r := m.getRound(ref.View)
+	if len(r.candidates) == 0 || r.candidates[0].ref == ref {
+		return
+	}
+	// Validators that differ on the finalized seed expect different leaders, each of which may propose once.
+	leader := r.candidates[0].Header.Leader
+	if header := cmp.Or(m.findHeader(ref), m.findDeferredHeader(ref)); header == nil || header.Leader == leader {
+		m.reportInvalidProposal(leader, ref.View)
 	}
 }
 
-func (m *Machine) reportInvalidProposal(view View) {
-	m.leaders.invalidTerm = max(m.leaders.invalidTerm, view.Term())
-	if view.Term() == m.leaders.monitoredTerm {
+// reportInvalidProposal causes no complaint if another validator than proposer is known to lead the term of view.
+func (m *Machine) reportInvalidProposal(proposer quorum.ValidatorIndex, view View) {
+	term := view.Term()
+	m.peers[proposer].invalidTerm = max(m.peers[proposer].invalidTerm, term)
+	if leader, isKnown := m.findLeader(term); term == m.leaders.monitoredTerm && (!isKnown || leader == proposer) {
 		m.leaders.monitor.RecordCause(consensus.CauseInvalid)
 		m.scheduleRules()
 	}
@@ -135,7 +139,9 @@ func (m *Machine) checkLeader() {
 	}
 	monitor, term := m.leaders.monitor, m.getTerm()
 	if leader, isKnown := m.findLeader(term); isKnown {
-		monitor.RecordLeader(leader)
+		if monitor.RecordLeader(leader); m.peers[leader].invalidTerm == term {
+			monitor.RecordCause(consensus.CauseInvalid)
+		}
 	}
 	switch {
 	case m.isUnableToLead():

@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // endTerm returns the cause that the machine reports.
@@ -256,4 +257,71 @@ func TestBacklogDelaysTheVoteAndIsTheCauseOfItsTimeout(t *testing.T) {
 	h.advanceClock(verifyRetryInterval)
 	require.Equal(t, []Ballot{{Notarize, ref}}, h.listSentBallots(Notarize))
 	require.Equal(t, consensus.CauseTransaction, h.endTerm())
+}
+
+// splitTerm is a harness that holds the proposal for term 2 of the leader under the old seed.
+type splitTerm struct {
+	*harness
+	// parent has the new seed and is not finalized. proposal, which is not sent yet, is that of the leader under that seed.
+	parent, ref BlockRef
+	proposal    *Proposal
+}
+
+func newSplitTerm(t *testing.T) splitTerm {
+	h, parent := newHarness(t, 10), genesisRef
+	for view := firstView; view <= firstView+SeedRenewalPosition; view++ {
+		if parent != genesisRef {
+			h.receiveCertificate(Ballot{Finalize, parent})
+		}
+		parent = h.receiveProposal(view, parent, "a")
+		h.receiveCertificate(Ballot{Notarize, parent})
+		h.advanceClock(leadership.DefaultSettings().BlockInterval)
+	}
+	h.receiveCertificate(NewComplainBallot(2))
+	block, _ := h.newBlock(secondTermView, parent, "a")
+	block.Header.Seed = h.machine.getSeed(parent)
+	h.receiveMessage(block.Header.Leader, &Proposal{h.signHeader(block.Header), block.Payload})
+	require.Len(t, h.machine.rounds[secondTermView].candidates, 1)
+
+	leader := leadership.NewSuccession(len(h.signers), h.machine.succession.genesisHash, block.Header.Seed).GetLeader(2)
+	require.NotContains(t, []quorum.ValidatorIndex{h.self, block.Header.Leader}, leader)
+	block.Header.Leader = leader
+	return splitTerm{h, parent, block.Header.ComputeRef(), &Proposal{h.signHeader(block.Header), block.Payload}}
+}
+
+// The validator learns of the finalization of a new seed only after a proposal of the leader under the previous seed.
+func TestProposalOfAFormerlyExpectedLeaderDoesNotMakeTheLeaderInvalid(t *testing.T) {
+	for name, inject := range map[string]func(splitTerm){
+		"two proposals before the start of the term": func(h splitTerm) {
+			h.receiveProposal(secondTermView, h.parent, "b")
+			h.receiveCertificate(Ballot{Finalize, h.parent})
+			h.startTerm(2)
+		},
+		"the leader's proposal after the finalization": func(h splitTerm) {
+			h.startTerm(2)
+			h.receiveCertificate(Ballot{Finalize, h.parent})
+			h.receiveMessage(h.proposal.Header.Leader, h.proposal)
+			h.receiveCertificate(Ballot{Notarize, h.ref})
+		},
+		"f+1 votes for the leader's proposal before the finalization": func(h splitTerm) {
+			h.startTerm(2)
+			h.receiveMessage(h.proposal.Header.Leader, h.proposal)
+			h.receiveVotes(Ballot{Notarize, h.ref}, h.peers[2:6]...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSplitTerm(t)
+			inject(h)
+			require.Equal(t, consensus.CauseUnknown, h.endTerm())
+		})
+	}
+}
+
+func TestVotesThatOvertakeTheProposalOfAnotherLeaderProveNoEquivocation(t *testing.T) {
+	h := newSplitTerm(t)
+	h.startTerm(2)
+	h.receiveVotes(Ballot{Notarize, h.ref}, h.peers[2:6]...)
+	h.receiveMessage(h.proposal.Header.Leader, h.proposal)
+	cause := h.endTerm()
+	knownbug.ExpectFailure(t, "cause of the split term", func(t testing.TB) { require.NotEqual(t, consensus.CauseInvalid, cause, "cause of the split term") })
 }

@@ -3,6 +3,7 @@ package simplex
 import (
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -32,6 +33,8 @@ type peerState struct {
 	// repliesPaidAt is when the peer's share will have covered the replies so far.
 	repliesPaidAt  time.Duration
 	hasEquivocated bool
+	// invalidTerm is the highest term with an invalid proposal of the peer, which can arrive before the term starts.
+	invalidTerm leadership.Term
 }
 
 func (m *Machine) banPeer(peer quorum.ValidatorIndex) {

@@ -91,7 +91,7 @@ func (m *Machine) checkEquivocation(signer quorum.ValidatorIndex, earlierVotes [
 				m.emit(ReportEvidence{Evidence{Signer: signer, First: *earlier, Second: *vote}})
 			}
 			if m.isProposalOfUnreportedTerm(signer, vote.Ballot) {
-				m.reportInvalidProposal(vote.View)
+				m.reportInvalidProposal(signer, vote.View)
 			}
 		default:
 			m.banPeer(signer)
@@ -99,10 +99,10 @@ func (m *Machine) checkEquivocation(signer quorum.ValidatorIndex, earlierVotes [
 	}
 }
 
-// isProposalOfUnreportedTerm reports whether ballot is that of a proposal of signer in a term above invalidTerm.
+// isProposalOfUnreportedTerm reports whether ballot is that of a proposal of signer in a term above its invalidTerm.
 // A leader's notarize vote is the signature of its proposal.
 func (m *Machine) isProposalOfUnreportedTerm(signer quorum.ValidatorIndex, ballot Ballot) bool {
-	return ballot.Kind == Notarize && ballot.View.Term() > m.leaders.invalidTerm && m.isExpectedLeader(Header{View: ballot.View, Leader: signer})
+	return ballot.Kind == Notarize && ballot.View.Term() > m.peers[signer].invalidTerm && m.isExpectedLeader(Header{View: ballot.View, Leader: signer})
 }
 
 func (m *Machine) verifyVote(signer quorum.ValidatorIndex, vote *Vote) bool {
