@@ -180,6 +180,7 @@ func (v *validator) wireOrdering(e *epoch) (err error) {
 	})
 	e.duties = duty.NewTracker(duty.Config{
 		Self: e.self, Pins: e.pins, Anchors: e.anchors, Changes: e.changes, GetTransactionWait: v.pool.GetInclusionWait, NextLeaders: listNextLeaders,
+		GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
 	})
 	application := &ordering.Application{
 		Network: e.network, Log: v.payloads, Pins: e.pins, Anchors: e.anchors, Mempool: v.pool, Executor: measuredExecutor{v.chain, v.metrics}, Now: e.clock.Now,

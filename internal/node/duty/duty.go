@@ -5,8 +5,9 @@
 //
 //   - A pin or an anchor waits only while this validator holds a proof of it, and from the time at which
 //     it sends that proof to the leader. So input that is hidden from an honest leader causes no complaint.
-//   - A wait runs only up to the arrival of the last proposal whose result this validator knows. So
-//     its own lag in delivery or execution causes no complaint.
+//   - A wait runs only up to the last time at which this validator knew of no block but those whose result
+//     it now has. So its own lag in receipt, delivery or execution causes no complaint.
+//   - A wait includes neither a pause of this validator nor the term of an earlier leader.
 package duty
 
 import (
@@ -19,8 +20,12 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// maxProposals exceeds the number of proposals that a current validator has not executed.
-const maxProposals = 16
+const (
+	// maxProposals exceeds the number of proposals that a current validator has not executed.
+	maxProposals = 16
+	// maxPollInterval is twice the period of FindOldestDuty. For the rest of a longer interval this validator was not running.
+	maxPollInterval = 100 * time.Millisecond
+)
 
 // Backlog is the best pin or anchor that the block at SettledHeight lacks. The zero value means that there is none.
 type Backlog struct {
@@ -51,12 +56,18 @@ type Config struct {
 	Changes            Source
 	GetTransactionWait func() time.Duration
 	NextLeaders        func(count int) []quorum.ValidatorIndex
+	// GetNetworkHeight returns a height that an honest validator has reached.
+	GetNetworkHeight func() protocol.Height
 }
 
 // Tracker measures the waits of all duties.
 type Tracker struct {
 	config Config
 	timers []*timer
+	// polledAt is the last argument of FindOldestDuty, and runningTime the timers' clock at that call, which omits pauses.
+	polledAt, runningTime time.Duration
+	// leaders is the result of NextLeaders at that call.
+	leaders []quorum.ValidatorIndex
 
 	mutex sync.Mutex
 	// proposals holds the header, the claim and the change of the latest verified payloads, in ascending height.
@@ -90,16 +101,27 @@ func (t *Tracker) FindOldestDuty(now time.Duration) consensus.Duty {
 	t.mutex.Unlock()
 	oldest := consensus.Duty{Cause: consensus.CauseTransaction, Wait: t.config.GetTransactionWait()}
 	leaders := t.config.NextLeaders(1)
+	if !slices.Equal(leaders, t.leaders) {
+		for _, timer := range t.timers {
+			timer.leaderChangedAt = t.runningTime
+		}
+	}
+	t.runningTime += min(now-t.polledAt, maxPollInterval)
+	t.polledAt, t.leaders = now, leaders
+	knownHeight := t.config.GetNetworkHeight()
+	if len(proposals) > 0 {
+		knownHeight = max(knownHeight, proposals[len(proposals)-1].Height)
+	}
 	for _, timer := range t.timers {
 		backlog := timer.source.GetBacklog()
-		wait := timer.measureWait(now, backlog, proposals)
+		wait := timer.measureWait(t.runningTime, backlog, knownHeight)
 		// A leader selects from its own backlog.
 		if len(leaders) == 0 || leaders[0] == t.config.Self {
 			continue
 		}
-		if timer.isReportDue(now, backlog.TransferTime) && !slices.ContainsFunc(proposals, backlog.isPendingIn) {
+		if timer.isReportDue(t.runningTime, backlog.TransferTime) && !slices.ContainsFunc(proposals, backlog.isPendingIn) {
 			timer.source.SendReport(leaders[0], backlog.EncodeReport())
-			timer.reportedAt = now
+			timer.reportedAt = t.runningTime
 		}
 		if wait > oldest.Wait {
 			oldest = consensus.Duty{Cause: timer.cause, Wait: wait}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -37,6 +38,7 @@ type harness struct {
 	now             time.Duration
 	transactionWait time.Duration
 	proposal        protocol.Payload
+	networkHeight   protocol.Height
 	isStalled       bool
 }
 
@@ -44,7 +46,8 @@ func newHarness() *harness {
 	h := &harness{leader: 1}
 	h.tracker = NewTracker(Config{
 		Pins: &h.pins, Anchors: &h.anchors, GetTransactionWait: func() time.Duration { return h.transactionWait },
-		NextLeaders: func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{h.leader} },
+		NextLeaders:      func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{h.leader} },
+		GetNetworkHeight: func() protocol.Height { return h.networkHeight },
 	})
 	return h
 }
@@ -111,4 +114,46 @@ func TestLargeProofExtendsTheDeadlineAndIsNotRepeatedInTransfer(t *testing.T) {
 	h.pins.AvailableHeight, h.pins.TransferTime = 1, 3*time.Second
 	require.Zero(t, h.pollUntil(3*time.Second).Wait)
 	require.Len(t, h.pins.recipients, 1)
+}
+
+// The leader proposes the pin while this validator is stopped, and the first poll precedes the receipt of that proposal.
+func TestOwnPauseDoesNotCount(t *testing.T) {
+	for _, pausedAt := range []time.Duration{0, reportDelay} {
+		h := newHarness()
+		h.pins.AvailableHeight = 1
+		h.pollUntil(pausedAt)
+		h.now += time.Minute
+		require.LessOrEqual(t, h.tracker.FindOldestDuty(h.now).Wait, maxPollInterval, "pause at %s", pausedAt)
+		require.Greater(t, h.pollUntil(h.now+time.Second).Wait, leadership.InclusionDeadline, "wait for a leader that omits the pin")
+	}
+}
+
+func TestLongPollIntervalsDoNotExcuseALeader(t *testing.T) {
+	h := newHarness()
+	h.pins.AvailableHeight = 1
+	for range 10 {
+		h.now += time.Second
+		h.pollUntil(h.now)
+	}
+	require.Greater(t, h.pollUntil(h.now).Wait, leadership.InclusionDeadline)
+}
+
+// The validator holds the pin's proof, and stores old blocks from segments, which it does not verify as proposals.
+func TestCatchUpDoesNotCount(t *testing.T) {
+	h := newHarness()
+	h.pins.AvailableHeight, h.networkHeight = 1, 100
+	for ; h.pins.SettledHeight < h.networkHeight; h.pins.SettledHeight += 2 {
+		require.Zero(t, h.tracker.FindOldestDuty(h.now).Wait, "settled height %d", h.pins.SettledHeight)
+		h.now += pollInterval
+	}
+	require.Equal(t, h.now-reportDelay, h.tracker.FindOldestDuty(h.now).Wait, "wait for a leader that omits the pin")
+}
+
+// The successor's first proposal has the pin, and this validator's delivery is slow.
+func TestLagDoesNotChargeASuccessorWithTheWaitOfItsPredecessor(t *testing.T) {
+	h := newHarness()
+	h.pins.AvailableHeight = 1
+	require.Greater(t, h.pollUntil(time.Second).Wait, leadership.InclusionDeadline)
+	h.leader, h.proposal.Pin.Height, h.isStalled = 2, 1, true
+	require.Zero(t, h.pollUntil(2*time.Second).Wait)
 }

@@ -41,25 +41,23 @@ type timer struct {
 	// samples holds those above Backlog.SettledHeight, and settledAt is the time of the last other one.
 	samples   []sample
 	settledAt time.Duration
+	// leaderChangedAt is the time of the last poll that found another leader than the current one.
+	leaderChangedAt time.Duration
 }
 
-func (t *timer) measureWait(now time.Duration, backlog Backlog, proposals []*protocol.Payload) time.Duration {
+func (t *timer) measureWait(now time.Duration, backlog Backlog, knownHeight protocol.Height) time.Duration {
 	t.updateDuties(now, backlog)
 	if len(t.duties) == 0 {
 		t.samples = nil
 		return 0
 	}
-	latest := sample{at: now}
-	if len(proposals) > 0 {
-		latest.height = proposals[len(proposals)-1].Height
-	}
 	if len(t.samples) < maxSamples {
-		t.samples = append(t.samples, latest)
+		t.samples = append(t.samples, sample{now, knownHeight})
 	}
 	for len(t.samples) > 0 && t.samples[0].height <= backlog.SettledHeight {
 		t.settledAt, t.samples = t.samples[0].at, t.samples[1:]
 	}
-	return max(t.settledAt-t.duties[0].startAt, 0)
+	return max(t.settledAt-max(t.duties[0].startAt, t.leaderChangedAt), 0)
 }
 
 func (t *timer) updateDuties(now time.Duration, backlog Backlog) {

@@ -88,6 +88,7 @@ func (p *process) newDutyTracker() *duty.Tracker {
 	return duty.NewTracker(duty.Config{
 		Self: p.self, Pins: pinSource{p}, Anchors: emptySource{}, Changes: changeSource{p},
 		GetTransactionWait: p.pool.GetInclusionWait, NextLeaders: p.listNextLeaders,
+		GetNetworkHeight: func() protocol.Height { return p.receiptHeight },
 	})
 }
 
