@@ -10,4 +10,8 @@
 
 **Cost.** None. A node that replaces its key and its address in one change shares no address with the old key, which then needs `follower.refused_keys`.
 
-**Test.** `TestNodeThatHasMovedStillClaimsItsFormerKeys`.
+**Still open.** That case no longer affects [blocks that were lost before the change](bug-dead-validator-revives-lost-blocks.md). For the others, two designs were considered, and neither was built.
+Accepting the claim of a validator with the same name would let a faulty successor on another machine hide the only holder, which the operator might then destroy.
+A claim that the old key signs is sound, but needs a new field in the reports, and signatures that are stored and chained, because the runbook removes the old key.
+
+**Tests.** `TestNodeThatHasMovedStillClaimsItsFormerKeys`. `TestNodeThatChangedItsKeyAndAddressAtOnceClaimsItsFormerKey` is an expected failure.
