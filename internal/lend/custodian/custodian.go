@@ -44,8 +44,8 @@ import (
 const (
 	// roundInterval separates two rounds. Each round uses the next node.
 	roundInterval = time.Second
-	// dialTimeout and taskTimeout bound the time for which one node can delay a round. A task that
-	// times out continues in a later round.
+	// The sum of dialTimeout and taskTimeout bounds the time for which a node that stops answering delays
+	// a round. A task that times out continues in a later round.
 	dialTimeout = 5 * time.Second
 	taskTimeout = 30 * time.Second
 	// saveInterval bounds the work that is repeated after a kill.
@@ -278,15 +278,23 @@ func (c *custodian) runRound(ctx context.Context) error {
 }
 
 func (c *custodian) runTasks(ctx context.Context, s session) {
+	// A task can also fail for its backlog, a signer or an external peer, so only a failed dial skips the later ones.
+	isNodeResponsive := true
 	runTask := func(name string, timeout time.Duration, task func(context.Context, session) error) (succeeded bool) {
+		if !isNodeResponsive {
+			return false
+		}
 		taskCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		err := task(taskCtx, s)
 		if err != nil {
 			err = truncatedError{err}
 		}
-		c.status.recordOutcome(name, err)
+		c.status.recordOutcome(name, c.roundCount, err)
 		c.reportFailure(ctx, name+" at "+s.url, err)
+		if s.lend != nil && (err != nil || taskCtx.Err() != nil) {
+			isNodeResponsive = c.canDialNode(ctx, s.url)
+		}
 		return err == nil
 	}
 	if !runTask("connect", dialTimeout, func(ctx context.Context, _ session) (err error) { s.node, err = c.Dial(ctx, s.url); return err }) {
@@ -325,10 +333,20 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 	}
 }
 
+func (c *custodian) canDialNode(ctx context.Context, url string) bool {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	node, err := c.Dial(ctx, url)
+	if err == nil {
+		node.Close()
+	}
+	return err == nil
+}
+
 // scanChain returns the scanned tip, or nil if the scan could not start.
 func (c *custodian) scanChain(ctx context.Context) *headertree.Node {
 	reportOutcome := func(task string, err error) {
-		c.status.recordOutcome(task, err)
+		c.status.recordOutcome(task, c.roundCount, err)
 		c.reportFailure(ctx, task, err)
 	}
 	reportOutcome("read the registered accounts", c.reloadAccounts())

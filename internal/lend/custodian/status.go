@@ -43,8 +43,9 @@ type status struct {
 }
 
 type taskFailure struct {
-	startTime time.Time
-	lastErr   error
+	startTime  time.Time
+	startRound int
+	lastErr    error
 }
 
 type contractStatus struct {
@@ -85,15 +86,15 @@ func (s *status) listProblems(now time.Time) (problems []problem) {
 }
 
 // recordOutcome takes nil for a success of task.
-func (s *status) recordOutcome(task string, err error) {
+func (s *status) recordOutcome(task string, round int, err error) {
 	failure, exists := s.failures[task]
 	switch {
 	case err == nil:
 		delete(s.failures, task)
 	case exists:
-		s.failures[task] = taskFailure{failure.startTime, err}
+		s.failures[task] = taskFailure{failure.startTime, failure.startRound, err}
 	default:
-		s.failures[task] = taskFailure{time.Now(), err}
+		s.failures[task] = taskFailure{time.Now(), round, err}
 	}
 }
 
@@ -101,6 +102,8 @@ func (s *status) recordOutcome(task string, err error) {
 func (c *custodian) publishStatus() {
 	published := c.status
 	published.failures = maps.Clone(published.failures)
+	// A task has failed at every node only after a round with each.
+	maps.DeleteFunc(published.failures, func(_ string, failure taskFailure) bool { return c.roundCount-failure.startRound+1 < len(c.RPCURLs) })
 	c.publishedStatus.Store(&published)
 	for _, found := range published.listProblems(time.Now()) {
 		c.logWarning(found.name, "unhealthy", "problem", found.name, "description", found.description)
