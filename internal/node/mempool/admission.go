@@ -136,12 +136,12 @@ func (m *Machine) checkClientRules(candidate *entry, sender senderState) error {
 }
 
 func (m *Machine) checkReplacement(replaced, candidate *entry) error {
-	if m.isOrdered(replaced) {
-		return fmt.Errorf("%w: transaction %s with nonce %d is already in a block", core.ErrNonceTooLow, replaced.Hash(), replaced.nonce)
-	}
 	if !isFeeBumped(replaced.GasFeeCap(), candidate.GasFeeCap()) || !isFeeBumped(replaced.GasTipCap(), candidate.GasTipCap()) {
 		return fmt.Errorf("%w: maxFeePerGas and maxPriorityFeePerGas must both exceed those of %s by %d%%",
 			txpool.ErrReplaceUnderpriced, replaced.Hash(), replacementBumpPercent)
+	}
+	if m.isOrdered(replaced) {
+		return fmt.Errorf("%w: it has transaction %s with nonce %d; retry later", ErrNonceOrdered, replaced.Hash(), replaced.nonce)
 	}
 	return nil
 }

@@ -72,7 +72,8 @@ func TestFeeBumpReplacesUnlessOrdered(t *testing.T) {
 	node.submitTransaction(replacement)
 	requireOutcome(t, original, ErrReplaced)
 	require.Equal(t, [][]byte{replacement}, node.proposePayload(node.GetHeadPayload()).Transactions)
-	node.requireRefusal(node.signTransfer(0, 0, raiseFees(100)), core.ErrNonceTooLow)
+	node.requireRefusal(node.signTransfer(0, 0, raiseFees(100)), ErrNonceOrdered)
+	node.requireRefusal(node.signTransfer(0, 0, raiseFees(replacementBumpPercent+1)), txpool.ErrReplaceUnderpriced)
 }
 
 func TestExecutionDecidesTheOutcome(t *testing.T) {

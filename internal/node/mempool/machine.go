@@ -12,6 +12,7 @@ package mempool
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"math/big"
@@ -38,6 +39,9 @@ import (
 var (
 	// ErrOverloaded means that the same transaction may be submitted again later.
 	ErrOverloaded = errors.New("transaction pool is overloaded")
+	// ErrNonceOrdered refuses the replacement of a transaction in an unexecuted payload. The nonce stays unused if execution
+	// leaves that one out, or if the payload is not finalized.
+	ErrNonceOrdered = fmt.Errorf("%w: a payload awaits execution", ErrOverloaded)
 	// ErrReplaced means that a transaction with the same sender and nonce offered higher fees.
 	ErrReplaced = errors.New("transaction was replaced")
 	// ErrExpired means that the transaction was not ordered within its lifetime.

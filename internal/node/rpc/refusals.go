@@ -28,6 +28,7 @@ const maxBlockTimeLead = time.Second
 // stateDependentRefusals lists the errors of the mempool that a later block can make false.
 var stateDependentRefusals = []error{
 	core.ErrInsufficientFunds, core.ErrFeeCapTooLow, core.ErrNonceTooLow, txpool.ErrReplaceUnderpriced, txpool.ErrGasLimit, gaps.ErrMissing,
+	mempool.ErrNonceOrdered,
 }
 
 // errOutcomeUnknown marks an accepted transaction that left the mempool, but that another node's copy can still execute.
@@ -45,11 +46,12 @@ type acceptedSend struct {
 // A lease alone allows the state to be seconds older.
 func (s *Server) submitTransaction(ctx context.Context, raw []byte, timeout time.Duration) (*acceptedSend, error) {
 	accepted, err := s.submitOnce(ctx, raw)
+	isStateDependent := slices.ContainsFunc(stateDependentRefusals, func(target error) bool { return errors.Is(err, target) })
 	// No fee pays for the validation of a refused or repeated transaction.
-	if err == nil && accepted.IsRepeated() || err != nil && !errors.Is(err, mempool.ErrOverloaded) {
+	if isStateDependent || err == nil && accepted.IsRepeated() || err != nil && !errors.Is(err, mempool.ErrOverloaded) {
 		_ = jsonrpc.ChargeTime(ctx, unpaidSendCost) // A failure cancels ctx, and the reply must still report an acceptance.
 	}
-	if !slices.ContainsFunc(stateDependentRefusals, func(target error) bool { return errors.Is(err, target) }) {
+	if !isStateDependent {
 		return accepted, err
 	}
 	if s.waitForCurrentState(ctx, timeout) != nil {

@@ -114,6 +114,33 @@ func TestReplacedTransactionHasNoOutcomeUntilItsNonceIsUsed(t *testing.T) {
 	}
 }
 
+func TestNonceIsTooLowOnlyAfterItsExecution(t *testing.T) {
+	node := startNode(t)
+	for index, doesOriginalExecute := range []bool{true, false} {
+		original, replacement := node.signPayment(node.Accounts[index], common.Address{1}, 1, 1), node.signPayment(node.Accounts[index], common.Address{1}, 1, 2)
+		node.waitForConfirmation.Store(nil)
+		require.NoError(t, node.client.SendTransaction(t.Context(), original))
+		proposal := node.NewPayload(node.GetHeadPayload(), nil, mustSucceed(original.MarshalBinary())(t))
+		node.pool.ObservePayload(proposal.Seal())
+		err := node.client.SendTransaction(t.Context(), replacement)
+		requireCode(t, pinapi.CodeOverloaded, original.Hash().String(), err)
+		require.NotContains(t, err.Error(), "nonce too low")
+
+		// The height is executed while the request waits.
+		if !doesOriginalExecute {
+			proposal = node.NewPayload(node.GetHeadPayload(), nil)
+		}
+		executeProposal := sync.OnceFunc(func() { node.certifyBlock(node.executePayload(proposal)) })
+		node.waitForConfirmation.Store(func(context.Context, time.Time) error { executeProposal(); return nil })
+		if err = node.client.SendTransaction(t.Context(), replacement); doesOriginalExecute {
+			requireCode(t, codeRefused, "nonce too low", err)
+		} else {
+			require.NoError(t, err)
+			require.NotNil(t, node.commitBlock().Transaction(replacement.Hash()))
+		}
+	}
+}
+
 // startNodeWithClock returns a node whose clock stands at offset after the timestamp of its head.
 func startNodeWithClock(t *testing.T, offset time.Duration) (*testNode, time.Time) {
 	var clock watch.Value[time.Time]
