@@ -27,6 +27,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Transactions without a tip kept every higher tip out, and a large one never got a turn](bug-arrival-share-starves-high-tips.md)
 - [A failed flush or compaction was retried without end](bug-background-database-errors.md)
 - [The programs needed a processor with ADX](bug-binary-needs-adx.md)
+- [`PinchainBlocksStalled` fired on healthy nodes](bug-blocks-stalled-alert-at-default-scrape.md)
 - [An accepted change stopped blocks until a validator had caught up](bug-boundary-waits-for-catch-up.md)
 - [A returning validator with little memory never caught up](bug-catch-up-with-little-memory.md)
 - [One flipped bit in a cold file made all nodes give up its intact records](bug-cold-damage-hides-intact-records.md)
@@ -53,7 +54,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`missingBranchCount` was 0 without a usable copy of a branch](bug-damaged-orphaned-body-counts-as-held.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)
 - [The dashboard and `pinchain status` showed wrong heights, badges and texts](bug-dashboard-wrong-values.md)
-- [A stopped validator makes lost blocks count as missing again](bug-dead-validator-revives-lost-blocks.md)
+- [A stopped validator made lost blocks count as missing again](bug-dead-validator-revives-lost-blocks.md)
 - [A reorg deeper than the spent window made replay impossible](bug-deep-reorg-breaks-replay.md)
 - [A deep reorg rebuilt the output index](bug-deep-reorg-rebuilds-index.md)
 - [A healthy leader timed out at 50,000 queries a block](bug-dense-window-leader-timeout.md)
@@ -65,6 +66,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`eth_estimateGas` was too low for a delegated sender](bug-estimate-for-delegated-sender.md)
 - [An executed send failed behind a flood of calls](bug-executed-send-waits-for-reads.md)
 - [An honest validator on a replaced disk was reported as an equivocator](bug-false-equivocation.md)
+- [A fee replacement got `nonce too low` for an unused nonce](bug-false-nonce-too-low.md)
 - [A filter ignored a hash in its `fromBlock`](bug-filter-ignores-first-hash.md)
 - [`eth_newFilter` returned null for an unknown hash in `toBlock`](bug-filter-with-unknown-last-block.md)
 - [A send got a final error although its transaction executed](bug-final-error-for-executed-send.md)
@@ -91,6 +93,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [After a change of all validators by the runbook, none held the old blocks](bug-history-lost-after-turnover.md)
 - [One flipped bit in the output index took the last copy of receipts out of service](bug-index-damage-drops-chain.md)
 - [Headers of an invalid branch kept a restarted node from answering](bug-invalid-branch-blocks-restart.md)
+- [Another validator's proposal made a correct leader `invalid`](bug-invalid-proposal-of-another-leader.md)
 - [A joining validator missed coins that it received as a follower](bug-joiner-wallet-misses-funding.md)
 - [Uncertified anchors kept a restarted node from answering](bug-junk-anchors-block-restart.md)
 - [A lagging external peer ended the wait of a starting node](bug-lagging-peer-ends-startup-wait.md)
@@ -152,6 +155,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Unconnected validators flooded each other with offers](bug-offers-flood-unconnected-validators.md)
 - [With a lost orphaned branch, one destroyed validator blocked the upgrade and its own removal](bug-offline-validator-blocks-upgrade.md)
 - [`MultiClient` moved a sender with an old backlog to a second node](bug-old-backlog-moves.md)
+- [One client took every new certificate of a node](bug-one-client-takes-all-recertifications.md)
 - [One wallet with a higher tip limited all others to a fifth of the capacity](bug-one-wallet-outbids-all.md)
 - [The runbook retired the only unpruned validator before its successor had the history](bug-only-unpruned-validator-retired.md)
 - [A pruning validator waited for ever for an orphaned branch](bug-orphaned-branch-never-complete.md)
@@ -162,6 +166,8 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A partly synced regtest peer passed for current](bug-partly-synced-regtest-peer.md)
 - [A pause gave a short read the final error of a timeout](bug-pause-makes-read-error-final.md)
 - [A paused contract cost the custodian two transactions in each round](bug-paused-contract-costs-registrations.md)
+- [One paused node stopped the custodian for minutes](bug-paused-node-stalls-custodian.md)
+- [A paused or starved validator blamed a correct leader for its pin](bug-paused-validator-blames-pin.md)
 - [The pin stayed on the dead branch after a reorg of over 32,768 blocks](bug-pin-frozen-after-deep-reorg.md)
 - [The pin never moved with a pin_lag of 1024](bug-pin-lag-1024.md)
 - [Disk replacements lost the bodies that a later reorg orphaned](bug-pinned-bodies-not-backfilled.md)
@@ -193,6 +199,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A restart disconnected the admitted joiners](bug-restart-forgets-joiners.md)
 - [A node that restarted in a long split refused all requests](bug-restart-in-long-split.md)
 - [A network whose validators were all restored by the runbook did not resume](bug-restore-of-all-validators-halts.md)
+- [After a restore, the operator was told to fund the wallet of a leaked key](bug-restore-returns-to-leaked-wallet.md)
 - [A deep reorg sometimes requested the first external blocks](bug-restored-fork-requests-first-blocks.md)
 - [A node kept calling blocks lost after a peer had restored them](bug-restored-history-stays-lost.md)
 - [A restored genesis validator ran epoch 0 again](bug-restored-quorum-second-history.md)
@@ -224,13 +231,15 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The snapshot route waited for a snapshot that peers refused](bug-snapshot-route-waits-for-quota.md)
 - [A sole pruning validator did not use its cold files](bug-sole-validator-ignores-cold-files.md)
 - [Lost certificates blocked every change of a sole validator](bug-sole-validator-keeps-backfilling.md)
-- [A sole validator waits for a lost cold file](bug-sole-validator-lost-cold-file.md)
+- [A sole validator waited for a lost cold file](bug-sole-validator-lost-cold-file.md)
+- [A sole validator hung without its consensus store, and forked with an empty disk](bug-sole-validator-lost-votes.md)
 - [The documented restore of a sole validator did not resume it](bug-sole-validator-partial-restore.md)
 - [An exit message made a sole validator restart its chain](bug-sole-validator-told-to-start-empty.md)
 - [A sole pruning validator hung after damage to its blocks](bug-sole-validator-waits-for-pruned-payloads.md)
 - [Restarted peers granted a lease to a stale validator](bug-stale-lease-after-peer-restart.md)
 - [One stalled block made a node refuse transactions](bug-stalled-block-causes-refusals.md)
 - [A request whose body timed out got a final error](bug-stalled-body-is-final-error.md)
+- [A request whose header or trailer timed out got a final error](bug-stalled-header-is-final-error.md)
 - [A state read at a pruned height had the wrong error code](bug-state-read-at-pruned-height.md)
 - [A subscription on a pruning node stayed open and silent](bug-subscription-stops-on-pruned-block.md)
 - [Successive clock errors moved the chain's time ahead](bug-successive-clock-errors.md)
@@ -239,6 +248,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A surplus was credited twice after a deep reorg](bug-surplus-credited-twice.md)
 - [One lying node sent a surplus to a retired key](bug-surplus-to-retired-key.md)
 - [A validator called history lost that was in its own cold directory](bug-surviving-cold-files-ignored.md)
+- [A third version of a payment ignores one of two earlier credits (open)](bug-third-version-replaces-either-credit.md)
 - [A node that reported a timeout at once kept a sender for ever](bug-timeout-reply-captures-sender.md)
 - [A syncing node suggested a tip](bug-tip-while-syncing.md)
 - [A trace ran for minutes](bug-trace-ignores-timeout.md)
@@ -246,6 +256,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A tracer panicked, and flooded the log](bug-tracer-panic-log-flood.md)
 - [A table that was truncated under a running node was never repaired](bug-truncated-open-table.md)
 - [A truncated or missing table made the node exit at every start](bug-truncated-table-exit-loop.md)
+- [Two full blocks of a long interval caused a refusal](bug-two-full-blocks-cause-a-refusal.md)
 - [Two lying nodes made `MultiClient` report a final refusal](bug-two-liars-refuse-a-send.md)
 - [Each second an entry node sent its whole backlog again](bug-unbounded-retries.md)
 - [Unfunded transactions with a high tip made a node refuse funded ones](bug-unfunded-sends-block-admission.md)
