@@ -16,7 +16,7 @@ The same timer serves the causes `anchor` and `change`.
 `TestLongPollIntervalsDoNotExcuseALeader` and `TestOnlyALeaderThatOmitsCertifiedPinsIsReplaced` check that a leader that omits a pin is still replaced.
 
 **On real processes.** A devnet with terms of 4 s and an external block every 200 ms ran on saturated cores. One validator at a time ran for 1 to 8% of 2.5 s.
-Before the fix 1 of 23 such episodes led to the cause `pin`, and after it none of 25. Single pauses of 1 to 2 s gave no `pin` in 40 tries, even before the fix: a timeout usually fires first.
+Before the fix 2 of 72 such episodes led to the cause `pin`, and after it none of 75, which is too few to prove the fix. Single pauses of 1 to 2 s gave no `pin` in 40 tries, even before the fix: a timeout usually fires first.
 
 **Rejected, by reasoning.** Counting only blocks whose timestamp follows the report. The leader chooses the timestamps, so it could backdate them and keep its term.
 Restarting the wait after a long poll interval. A validator that is always slow would never complain.
