@@ -108,7 +108,8 @@ func TestOmittedChangeIsReportedToTheLeaderAndThenHeldAgainstIt(t *testing.T) {
 	voter, leader := services[0], services[1]
 	require.NoError(t, voter.receiveChange(protocol.MustEncodeRLP(signed))) // Its sender hides it from the leader.
 	tracker := duty.NewTracker(duty.Config{
-		Pins: idleSource{}, Anchors: idleSource{}, Changes: voter, GetTransactionWait: func() time.Duration { return 0 },
+		GetNetworkHeight: func() protocol.Height { return 0 },
+		Pins:             idleSource{}, Anchors: idleSource{}, Changes: voter, GetTransactionWait: func() time.Duration { return 0 },
 		NextLeaders: func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
 	})
 	finalizePayload := func(payload *protocol.Payload) consensus.Duty {
