@@ -67,6 +67,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [An executed send failed behind a flood of calls](bug-executed-send-waits-for-reads.md)
 - [An honest validator on a replaced disk was reported as an equivocator](bug-false-equivocation.md)
 - [A fee replacement got `nonce too low` for an unused nonce](bug-false-nonce-too-low.md)
+- [`pin_getMerkleProof` gave a final error for a body that the node was fetching](bug-fetched-body-is-final-error.md)
 - [A filter ignored a hash in its `fromBlock`](bug-filter-ignores-first-hash.md)
 - [`eth_newFilter` returned null for an unknown hash in `toBlock`](bug-filter-with-unknown-last-block.md)
 - [A send got a final error although its transaction executed](bug-final-error-for-executed-send.md)
@@ -177,6 +178,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)
 - [The download before a rebuild of the index counted as stalled](bug-rebuild-download-counts-as-stalled.md)
 - [A starting node did not wait for the last 64 announced blocks](bug-recent-end-anchor-not-awaited.md)
+- [Concurrent requests for one recertified proof each paid for a certificate](bug-recertification-charged-per-request.md)
 - [A reconnection to the external peer made a returning node answer from a retired history](bug-reconnect-serves-retired-history.md)
 - [An external peer that was catching up ended the wait of a starting node](bug-recovering-peer-ends-startup-wait.md)
 - [Refused batches of under 16 KiB bypassed the RPC limits](bug-refused-batches-bypass-limits.md)
@@ -203,6 +205,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A deep reorg sometimes requested the first external blocks](bug-restored-fork-requests-first-blocks.md)
 - [A node kept calling blocks lost after a peer had restored them](bug-restored-history-stays-lost.md)
 - [A restored genesis validator ran epoch 0 again](bug-restored-quorum-second-history.md)
+- [A read at an orphaned pin gave a final error while the node restored that view](bug-restored-view-is-final-error.md)
 - [Valid transactions of restricted senders were no longer forwarded](bug-restricted-entries-not-forwarded.md)
 - [Resubmitting one executed transaction took all cores of a node](bug-resubmission-flood.md)
 - [A resumed devnet could not reach a validator whose key had been replaced](bug-resumed-devnet-loses-replaced-validator.md)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
@@ -53,5 +54,28 @@ func TestClientsShareTheRateOfNewCertificates(t *testing.T) {
 			require.Zero(t, time.Since(requestTime), "wait for a cached proof")
 		}
 		require.LessOrEqual(t, buildCount.Load(), checkpoint.AncestorBurstCount+int64(time.Since(startTime)/ancestorInterval))
+	})
+}
+
+func TestConcurrentRequestsForOneBlockShareItsCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &Server{ancestorThrottle: newAncestorThrottle(), ancestorProofs: newHeightCache(func(protocol.Height) (receiptproof.BlockProof, error) {
+			return receiptproof.BlockProof{}, nil
+		})}
+		client := fairshare.NewRegistry().NewClient(netip.MustParseAddr("192.0.2.1"))
+		loadProof := func(height protocol.Height) error {
+			return getError(server.loadAncestorProof(t.Context(), client, height))
+		}
+		for height := range protocol.Height(checkpoint.AncestorBurstCount) {
+			require.NoError(t, loadProof(height))
+		}
+		startTime := time.Now()
+		var requests errgroup.Group
+		for range 100 {
+			requests.Go(func() error { return loadProof(checkpoint.AncestorBurstCount) })
+		}
+		require.NoError(t, requests.Wait())
+		require.NoError(t, loadProof(checkpoint.AncestorBurstCount+1))
+		require.LessOrEqual(t, time.Since(startTime), 3*ancestorInterval)
 	})
 }

@@ -26,7 +26,7 @@ func (api pinAPI) GetMerkleProof(ctx context.Context, txid common.Hash, height u
 			return nil, errNullResult
 		}
 		body, err := api.server.config.Observer.GetRawBlock(header.BlockHash())
-		if errors.Is(err, errkind.ErrUnavailable) {
+		if errors.Is(err, errkind.ErrUnavailable) && !api.server.config.Observer.ExpectsPinnedBody(external.Height(height)) {
 			return nil, newError(codeRefused, "this node does not hold the body of external block %d", height)
 		} else if err != nil {
 			return nil, err

@@ -10,17 +10,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
-// prunedHeight is the external block whose body a testNode does not hold.
-const prunedHeight = 1
+// A testNode has pruned the body of the external block at prunedHeight, and is fetching that at missingHeight.
+const prunedHeight, missingHeight = 1, 2
+
+func (*testNode) ExpectsPinnedBody(height external.Height) bool { return height > prunedHeight }
 
 func (n *testNode) GetRawBlock(hash chainhash.Hash) ([]byte, error) {
 	block := n.External.GetBlock(hash)
-	if block.Ref.Height == prunedHeight {
-		return nil, errkind.Unavailablef("pruned")
+	if block.Ref.Height == prunedHeight || block.Ref.Height == missingHeight {
+		return nil, errkind.Unavailablef("not held")
 	}
 	var body bytes.Buffer
 	err := block.Serialize(&body)
@@ -40,6 +43,7 @@ func TestMerkleProofCoversOnlyPinnedTransactions(t *testing.T) {
 	node.commitPin(paid)
 	require.ErrorIs(t, getError(getProof(100)), ethereum.NotFound)
 	requireCode(t, codeRefused, "does not hold the body", getError(getProof(prunedHeight)))
+	requireCode(t, pinapi.CodeSyncing, "not held", getError(getProof(missingHeight)))
 
 	proof, coinbaseHash := mustSucceed(getProof(101))(t), paid.Transactions[0].TxHash()
 	require.Equal(t, payment.TxHash(), chainhash.DoubleHashH(proof.Transaction))

@@ -53,8 +53,16 @@ func TestQueriesAnswerAtThePinOfTheSelectedBlock(t *testing.T) {
 	require.Empty(t, mustSucceed(node.client.GetOutputs(ctx, nil, before))(t).Outputs)
 
 	node.viewError.Store(errkind.Unavailablef("no view"))
-	requireCode(t, codeRefused, "no longer holds", getError(node.client.GetOutputs(ctx, queries, before)))
+	requireCode(t, pinapi.CodeSyncing, "has not restored", getError(node.client.GetOutputs(ctx, queries, before)))
 	requireCode(t, pinapi.CodeSyncing, "no view", getError(node.client.GetOutputs(ctx, queries, pinapi.AtLatest())))
+
+	node.viewError.Store(nil)
+	for range 2 * execution.RecentStateCount {
+		node.executeBlock()
+	}
+	node.commitBlock()
+	node.viewError.Store(errkind.Unavailablef("no view"))
+	requireCode(t, codeRefused, "no longer holds", getError(node.client.GetOutputs(ctx, queries, before)))
 }
 
 // commitAnchor mines an anchor of block 1 with blockHash on parent, and claims it at the

@@ -85,14 +85,24 @@ func newAncestorThrottle() *fairshare.Throttle {
 	return fairshare.NewThrottleWithBurst(1, checkpoint.AncestorBurstCount*ancestorInterval)
 }
 
-// loadAncestorProof waits for the share of client, unless the proof is cached or being built.
+// loadAncestorProof waits for the share of client, unless the proof is cached, or another request builds it meanwhile.
 func (s *Server) loadAncestorProof(ctx context.Context, client *fairshare.Client, height protocol.Height) (receiptproof.BlockProof, error) {
 	if getProof, exists := s.ancestorProofs.findEntry(height); exists {
 		return getProof()
 	}
-	if err := s.ancestorThrottle.ChargeTime(ctx, client, ancestorInterval); err != nil {
-		return receiptproof.BlockProof{}, err
+	chargeCtx, cancelCharge := context.WithCancel(ctx)
+	defer cancelCharge()
+	go func() {
+		defer cancelCharge()
+		_, _ = s.ancestorBuilt.WaitUntil(chargeCtx, func(struct{}) bool { _, exists := s.ancestorProofs.findEntry(height); return exists })
+	}()
+	err := s.ancestorThrottle.ChargeTime(chargeCtx, client, ancestorInterval)
+	if getProof, exists := s.ancestorProofs.findEntry(height); exists {
+		return getProof()
+	} else if err != nil { // Another build of the proof may have canceled the wait, and then failed.
+		return receiptproof.BlockProof{}, errkind.Unavailablef("no new certificate for block %d: %w", height, err)
 	}
+	defer s.ancestorBuilt.Store(struct{}{})
 	return s.ancestorProofs.getValue(height)
 }
 

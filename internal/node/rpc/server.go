@@ -61,6 +61,7 @@ type Checkpoints interface {
 type Observer interface {
 	GetView(pinHash chainhash.Hash) (external.View, error)
 	GetRawBlock(hash chainhash.Hash) ([]byte, error)
+	ExpectsPinnedBody(height external.Height) bool
 	GetStatus() observer.Status
 }
 
@@ -129,6 +130,8 @@ type Server struct {
 	ancestorProofs   *heightCache[receiptproof.BlockProof]
 	// ancestorThrottle divides the rate at which ancestorProofs builds values among the clients.
 	ancestorThrottle *fairshare.Throttle
+	// ancestorBuilt signals the end of each such build.
+	ancestorBuilt watch.Value[struct{}]
 	// receiptWorkers encodes the large reply to the first send of an executed transaction. Its fee pays for that work, and
 	// the budget of a block bounds it, so it does not queue behind reads.
 	receiptWorkers *fairshare.Pool

@@ -69,6 +69,14 @@ func (o *Observer) HoldsPinnedBodies(pinHash chainhash.Hash) bool {
 	return len(o.pinned.missing.listNeeded(isNeeded)) == 0
 }
 
+// ExpectsPinnedBody reports whether a missing body at height of a pinned chain is one that this node retains and may still obtain.
+func (o *Observer) ExpectsPinnedBody(height external.Height) bool {
+	o.mutex.Lock()
+	executedPin := o.Headers().Get(o.scheduler.executedPinHash)
+	o.mutex.Unlock()
+	return executedPin == nil || height > o.findRequiredHorizon(executedPin).Height() && !o.IsPinnedBackfillBlocked()
+}
+
 // IsPinnedBackfillBlocked reports whether every external peer has pruned the highest body that HoldsPinnedBodies
 // misses, and no validator has it either, as after an upgrade from a release that did not retain it. The requests continue.
 func (o *Observer) IsPinnedBackfillBlocked() bool {

@@ -26,10 +26,12 @@ func TestPinnedBodiesAreRetainedAndBackfilled(t *testing.T) {
 	h.startObserver()
 	horizon := h.base.Ancestor(h.base.Ref.Height - testSpentWindow)
 	require.False(t, h.holdsBody(horizon))
+	require.False(t, h.ExpectsPinnedBody(horizon.Ref.Height))
 	retained := pin.ListBlocksAbove(horizon.Ref.Height)
 	for _, block := range retained {
 		require.True(t, h.holdsBody(block), block.Ref)
 		require.NoError(t, h.store.DeleteBody(block.Ref.Hash)) // A snapshot brings no body.
+		require.True(t, h.ExpectsPinnedBody(block.Ref.Height), block.Ref)
 	}
 
 	require.False(t, h.HoldsPinnedBodies(pin.Ref.Hash))
