@@ -14,6 +14,6 @@
 | Reporting a task only once it has run and failed at each node | One unreachable node would hide every failure. |
 
 **Cost.** One connection for each failed task. The first timeout still takes 35 s, which on a devnet exceeds the 30 s of `stale pin` and `stale external tip`.
-A node that answers a dial and delays every other request still costs 30 s for each task.
+A node that answered a dial and delayed every other request still cost 30 s for each task, until the probe [got a read](bug-credit-search-exceeds-task-timeout.md).
 
 **Tests.** `TestRoundEndsAtANodeThatStopsAnswering` and `TestFailedTaskIsAProblemOnlyAfterARoundWithEveryNode`. `TestTaskThatTimesOutAtAResponsiveNodeSkipsNoLaterTask` excludes the first rejected design.

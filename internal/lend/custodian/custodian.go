@@ -14,6 +14,7 @@ package custodian
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -278,7 +279,7 @@ func (c *custodian) runRound(ctx context.Context) error {
 }
 
 func (c *custodian) runTasks(ctx context.Context, s session) {
-	// A task can also fail for its backlog, a signer or an external peer, so only a failed dial skips the later ones.
+	// A task can also fail for its backlog, a signer or an external peer, so only a failed probe skips the later ones.
 	isNodeResponsive := true
 	runTask := func(name string, timeout time.Duration, task func(context.Context, session) error) (succeeded bool) {
 		if !isNodeResponsive {
@@ -293,7 +294,7 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 		c.status.recordOutcome(name, c.roundCount, err)
 		c.reportFailure(ctx, name+" at "+s.url, err)
 		if s.lend != nil && (err != nil || taskCtx.Err() != nil) {
-			isNodeResponsive = c.canDialNode(ctx, s.url)
+			isNodeResponsive = c.probeNode(ctx, s.url)
 		}
 		return err == nil
 	}
@@ -301,7 +302,7 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 		return
 	}
 	defer s.node.Close()
-	s.lend = lend.NewClient(s.node, c.Deployment, crypto.ToECDSAUnsafe(c.Key.Serialize()))
+	s.lend = lend.NewClient(timerResettingNode{s.node}, c.Deployment, crypto.ToECDSAUnsafe(c.Key.Serialize()))
 	s.lend.CheckQuotesWith(&c.quoteChecker)
 
 	// Payouts are listed before the scan, so that a scan of old blocks recognizes their payments.
@@ -318,9 +319,9 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 		verifiedCount := len(c.state.Payouts)
 		runTask("resolve anchors", taskTimeout, c.resolveAnchors)
 		runTask("verify payouts", taskTimeout, c.verifyPayouts)
-		runTask("send payments", taskTimeout, c.sendPayments)
+		runTask("send payments", taskTimeout, extendTimeoutOnReceipts(ctx, c.sendPayments))
 		c.countPayouts(s, verifiedCount)
-		runTask("refresh payouts", taskTimeout, c.refreshPayouts)
+		runTask("refresh payouts", taskTimeout, extendTimeoutOnReceipts(ctx, c.refreshPayouts))
 		runTask("rescan for deposits", taskTimeout, c.rescanDeposits)
 	}
 	runTask("record block hashes", taskTimeout, c.recordBlockHashes)
@@ -329,18 +330,21 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 	runTask("audit positions", taskTimeout, c.auditPositions)
 	// The claim of an unregistered version would be a second credit.
 	if runTask("register payments", taskTimeout, c.registerQueuedVersions) {
-		runTask("claim deposits", taskTimeout, c.claimDeposits)
+		runTask("claim deposits", taskTimeout, extendTimeoutOnReceipts(ctx, c.claimDeposits))
 	}
 }
 
-func (c *custodian) canDialNode(ctx context.Context, url string) bool {
+// probeNode reports whether the node at url answers a dial and a read within dialTimeout.
+func (c *custodian) probeNode(ctx context.Context, url string) bool {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	node, err := c.Dial(ctx, url)
-	if err == nil {
-		node.Close()
+	if err != nil {
+		return false
 	}
-	return err == nil
+	defer node.Close()
+	_, err = lend.NewReader(node, c.Deployment).GetPin(ctx)
+	return !errors.Is(err, context.DeadlineExceeded)
 }
 
 // scanChain returns the scanned tip, or nil if the scan could not start.

@@ -95,11 +95,15 @@ func TestReleaseIsPaidWhenSuperfinalAndReplacedUntilMined(t *testing.T) {
 
 // liquidateDeposit creates a superfinal payout of the borrower's one coin, with a surplus of 0.15.
 func (f *fixture) liquidateDeposit(outpoint wire.OutPoint) {
+	f.liquidateDepositTo(outpoint, payeeScript)
+}
+
+func (f *fixture) liquidateDepositTo(outpoint wire.OutPoint, script []byte) {
 	ctx := f.t.Context()
 	f.requireSuccess(f.borrower.Borrow(ctx, lend.NewAmount(34_000)))
 	f.requireSuccess(f.operator.SetPrice(ctx, lend.NewAmount(42_000)))
 	f.requireSuccess(f.operator.MintTokens(ctx, f.operator.Address(), lend.NewAmount(34_000)))
-	f.requireSuccess(f.operator.Liquidate(ctx, external.NewOutputID(outpoint), lend.NewAmount(34_000), payeeScript))
+	f.requireSuccess(f.operator.Liquidate(ctx, external.NewOutputID(outpoint), lend.NewAmount(34_000), script))
 	f.AnchorHead()
 }
 

@@ -111,8 +111,9 @@ func (c *custodian) listOpenPayouts() (indexes []int) {
 // sendPayments tries each open payout that is due, and returns the last failure.
 func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error) {
 	s.failedSigningTimes, s.verifiedStatuses = make(map[uint8]time.Duration), make(map[external.OutputID]verifiedStatus)
+	startTime := time.Now()
 	for _, index := range c.listOpenPayouts() {
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || time.Since(startTime) > taskTimeout {
 			break
 		}
 		if err := c.attemptPayment(ctx, s, index); err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -28,12 +29,12 @@ func (c *custodian) refreshPayouts(ctx context.Context, s session) (lastErr erro
 	if err := c.readReorgs(ctx, s); err != nil {
 		return err
 	}
-	checkCount := 0
+	checkCount, startTime := 0, time.Now()
 	for id, checkedPin := range s.affectedPayouts {
 		if checkedPin == s.pin.BlockHash {
 			continue
 		}
-		if checkCount++; checkCount > refreshChecksPerRound || ctx.Err() != nil {
+		if checkCount++; checkCount > refreshChecksPerRound || ctx.Err() != nil || time.Since(startTime) > taskTimeout {
 			break
 		}
 		if err := c.refreshPayout(ctx, s, id); err != nil {
