@@ -20,13 +20,20 @@ type peerQueue struct {
 	progressTime time.Time
 	// answerDuration is a decaying maximum of the time that the peer took for one answer.
 	answerDuration time.Duration
+	// recoveryLatency is zero unless the peer is late: it stalled on a certified branch that another source served.
+	// Certified branches do not wait for it until it answers within recoveryLatency, or before all other sources.
+	// The backoff of a pipeline cannot do this, because a certified branch lasts for only one pin.
+	recoveryLatency time.Duration
 }
 
 type queuedRequest struct {
 	hash chainhash.Hash
 	// exclusive is that of the pipeline that sent the request.
 	exclusive bool
+	sendTime  time.Time
 }
+
+func (q *peerQueue) isLate() bool { return q.recoveryLatency > 0 }
 
 func (q *peerQueue) findRequest(hash chainhash.Hash) int {
 	return slices.IndexFunc(q.requests, func(queued queuedRequest) bool { return queued.hash == hash })
@@ -57,9 +64,32 @@ func (s *scheduler) recordArrival(peer sourceID, hash chainhash.Hash, now time.T
 			p.progressTime = now
 		}
 	}
+	if now.Sub(queue.requests[index].sendTime) < queue.recoveryLatency {
+		queue.recoveryLatency = 0
+	}
 	queue.answerDuration = max(now.Sub(queue.progressTime), queue.answerDuration/2)
 	// The peer has ignored the earlier requests.
 	queue.requests, queue.progressTime = slices.Delete(queue.requests, 0, index+1), now
+}
+
+// updateLatePeers compares the peers of the certified branch b with source, which has delivered the body for hash.
+func (s *scheduler) updateLatePeers(b *branch, source sourceID, hash chainhash.Hash, now time.Time) {
+	index := slices.IndexFunc(b.pipelines, func(p *pipeline) bool { return p.source == source && slices.Contains(p.pending, hash) })
+	if index < 0 {
+		return
+	}
+	for _, p := range b.pipelines {
+		if p.source == validatorSource {
+			continue
+		}
+		peer := &s.peers[p.source]
+		hasStalled := p.failureCount > 0 || p.hasExceeded(s.computeStallTimeout(), now)
+		if p.source == source {
+			peer.queue.recoveryLatency = 0
+		} else if peer.queue.isLate() || hasStalled && peer.hasAnnounced(s.headers.Get(hash)) {
+			peer.queue.recoveryLatency = scaleStallTimeout(now.Sub(b.pipelines[index].progressTime))
+		}
+	}
 }
 
 // computeStallTimeout returns the time without a delivery after which other sources are asked as well.
@@ -75,7 +105,12 @@ func (s *scheduler) computeStallTimeout() time.Duration {
 	if len(durations) == 0 {
 		return stallTimeout
 	}
-	return max(stallTimeout, 2*slices.Min(durations))
+	return scaleStallTimeout(slices.Min(durations))
+}
+
+// scaleStallTimeout returns the stall timeout for a link whose fastest source answers in answerDuration.
+func scaleStallTimeout(answerDuration time.Duration) time.Duration {
+	return max(stallTimeout, 2*answerDuration)
 }
 
 // finishArrival follows the storing or dropping of the body.

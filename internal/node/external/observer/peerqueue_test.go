@@ -1,12 +1,14 @@
 package observer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/node/external/headertree"
 )
 
 // Three peers share one link and answer in order. Attestations arrive in descending order, and
@@ -50,4 +52,114 @@ func TestBodyThatIsBeingStoredIsNotRequestedAgain(t *testing.T) {
 	require.Empty(t, s.advanceClock(stallTimeout))
 	s.finishArrival(tip.Hash()) // It was malformed.
 	require.Equal(t, []request{{1, tip.Hash()}}, s.advanceClock(0))
+}
+
+// pinSimulation drives a follower with two peers. It requests one pin at a time, and has no attested branches.
+type pinSimulation struct {
+	*simulation
+	pin     *headertree.Node
+	replies []scheduledReply
+}
+
+type scheduledReply struct {
+	request
+	arrivalTime time.Time
+}
+
+func newPinSimulation(t *testing.T) *pinSimulation {
+	s := newSimulation(t, external.Regtest, 2)
+	return &pinSimulation{simulation: s, pin: s.tip}
+}
+
+// fetchPins fetches pinCount pins of one block each, at most one every 2 s, from sources with the given latencies.
+// It returns the time that the last pin took, and its request count for each source.
+func (s *pinSimulation) fetchPins(pinCount int, latencies map[sourceID]time.Duration) (fetchDuration time.Duration, requestCounts map[sourceID]int) {
+	sendRequests := func(delay time.Duration) {
+		for _, next := range s.advanceClock(delay) {
+			requestCounts[next.source]++
+			s.replies = append(s.replies, scheduledReply{next, s.now.Add(latencies[next.source])})
+		}
+	}
+	for range pinCount {
+		fetchDuration, requestCounts = 0, make(map[sourceID]int)
+		s.pin = s.mineHeaders(s.pin, 1)
+		for peer := range s.peers {
+			s.recordAnnouncement(sourceID(peer), s.pin)
+		}
+		sendRequests(0) // The announcement precedes the pin.
+		target, startTime := s.addCertifiedBranch(s.pin.Hash()), s.now
+		for fetchDuration == 0 || s.now.Sub(startTime) < 2*time.Second {
+			sendRequests(schedulerTickInterval)
+			s.deliverDueReplies()
+			if fetchDuration == 0 && s.stored[s.pin.Hash()] {
+				fetchDuration, s.connected[s.pin.Hash()] = s.now.Sub(startTime), true
+				s.removeBranch(target)
+			}
+		}
+	}
+	return fetchDuration, requestCounts
+}
+
+func (s *pinSimulation) deliverDueReplies() {
+	s.replies = slices.DeleteFunc(s.replies, func(reply scheduledReply) bool {
+		if reply.arrivalTime.After(s.now) {
+			return false
+		}
+		if reply.source != validatorSource {
+			s.peers[reply.source].status.TransferTime = s.now
+		}
+		s.deliverBody(reply.request)
+		return true
+	})
+}
+
+func TestPinsDoNotWaitForLatePeersUntilTheyRecover(t *testing.T) {
+	for _, latency := range []time.Duration{4 * time.Second, 15 * time.Second, time.Hour} {
+		t.Run(latency.String(), func(t *testing.T) {
+			s := newPinSimulation(t)
+			latencies := map[sourceID]time.Duration{0: latency, 1: latency}
+			s.fetchPins(1, latencies)
+			for range 30 {
+				fetchDuration, _ := s.fetchPins(1, latencies)
+				require.Equal(t, schedulerTickInterval, fetchDuration)
+			}
+			// Peer 1 recovers, but remains slower than the validators. Peer 0 is still probed.
+			latencies[1] = stallTimeout / 2
+			_, requestCounts := s.fetchPins(2, latencies)
+			require.Equal(t, map[sourceID]int{0: 1, 1: 1}, requestCounts)
+			latencies[0] = stallTimeout / 2
+			_, requestCounts = s.fetchPins(2, latencies)
+			require.Equal(t, map[sourceID]int{0: 1}, requestCounts)
+		})
+	}
+}
+
+func TestPinsOnASlowLinkAreRequestedOnceAfterAPeerWasLate(t *testing.T) {
+	s := newPinSimulation(t)
+	s.fetchPins(1, map[sourceID]time.Duration{0: time.Hour, 1: time.Hour})
+	_, requestCounts := s.fetchPins(5, map[sourceID]time.Duration{0: 4 * time.Second, 1: 4 * time.Second, validatorSource: 2500 * time.Millisecond})
+	require.Equal(t, map[sourceID]int{0: 1}, requestCounts)
+}
+
+func TestPinWithoutABodyDoesNotDivertAnotherPinToValidators(t *testing.T) {
+	s := newPinSimulation(t)
+	withheld := s.mineHeaders(s.tip, 2)
+	s.recordAnnouncement(0, withheld)
+	s.recordAnnouncement(1, withheld)
+	s.addCertifiedBranch(withheld.Hash())
+	for range 10 {
+		s.advanceClock(stallTimeout)
+	}
+	served := s.mineHeaders(s.tip, 3)
+	s.recordAnnouncement(0, served)
+	s.addCertifiedBranch(served.Hash())
+	for range 3 {
+		for _, next := range s.advanceClock(0) {
+			if served.Contains(s.headers.Get(next.hash)) {
+				require.NotEqual(t, validatorSource, next.source)
+				s.deliverBody(next)
+			}
+		}
+	}
+	require.True(t, s.stored[served.Hash()])
 }

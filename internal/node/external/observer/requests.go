@@ -88,6 +88,11 @@ func (s *scheduler) recordBody(source sourceID, header wire.BlockHeader, now tim
 	if s.headers.Get(hash) == nil {
 		s.detachedHeaders[hash] = header
 	}
+	for _, b := range s.branches {
+		if b.kind == certified {
+			s.updateLatePeers(b, source, hash, now)
+		}
+	}
 	for p := range s.iteratePipelines {
 		i := slices.Index(p.pending, hash)
 		if i < 0 {
@@ -136,6 +141,8 @@ type requestRound struct {
 	stallTimeout time.Duration
 	// claimed holds the bodies that have arrived, or that a healthy source is expected to deliver.
 	claimed map[chainhash.Hash]bool
+	// claimedByLatePeer replaces claimed for the requests to late peers. Certified branches ignore it.
+	claimedByLatePeer map[chainhash.Hash]bool
 	// sent holds the unanswered requests. Branches that overlap share one request to a source.
 	sent     map[request]bool
 	requests []request
@@ -144,7 +151,10 @@ type requestRound struct {
 }
 
 func (s *scheduler) newRequestRound(now time.Time) *requestRound {
-	round := &requestRound{scheduler: s, now: now, stallTimeout: s.computeStallTimeout(), claimed: make(map[chainhash.Hash]bool), sent: make(map[request]bool)}
+	round := &requestRound{
+		scheduler: s, now: now, stallTimeout: s.computeStallTimeout(),
+		claimed: make(map[chainhash.Hash]bool), claimedByLatePeer: make(map[chainhash.Hash]bool), sent: make(map[request]bool),
+	}
 	for p := range s.iteratePipelines {
 		for _, hash := range p.pending {
 			round.markPending(p, hash)
@@ -155,7 +165,7 @@ func (s *scheduler) newRequestRound(now time.Time) *requestRound {
 		for _, queued := range queue.requests {
 			round.sent[request{sourceID(peer), queued.hash}] = true
 			if queued.exclusive && now.Sub(queue.progressTime) < round.stallTimeout {
-				round.claimed[queued.hash] = true
+				round.claimBody(sourceID(peer), queued.hash)
 			}
 		}
 	}
@@ -172,6 +182,14 @@ func (r *requestRound) isHealthy(p *pipeline) bool {
 func (r *requestRound) markPending(p *pipeline, hash chainhash.Hash) {
 	r.sent[request{p.source, hash}] = true
 	if r.isHealthy(p) {
+		r.claimBody(p.source, hash)
+	}
+}
+
+func (r *requestRound) claimBody(source sourceID, hash chainhash.Hash) {
+	if source != validatorSource && r.scheduler.peers[source].queue.isLate() {
+		r.claimedByLatePeer[hash] = true
+	} else {
 		r.claimed[hash] = true
 	}
 }
@@ -188,16 +206,16 @@ func (r *requestRound) assignBodies(b *branch, missing []chainhash.Hash) {
 	}
 	hasHealthyPeer := false
 	for _, p := range b.pipelines {
-		usable, holdsBodies := !hasHealthyPeer, true
+		usable, holdsBodies, isLate := !hasHealthyPeer, true, false
 		if p.source != validatorSource {
 			peer := r.scheduler.peers[p.source]
-			usable, holdsBodies = peer.connected, peer.hasAnnounced(first)
+			usable, holdsBodies, isLate = peer.connected, peer.hasAnnounced(first), b.kind == certified && peer.queue.isLate()
 		}
 		if !usable || r.now.Before(p.retryTime) {
 			continue
 		}
-		p.exclusive = p.backoff == 0 && (holdsBodies || b.kind == announced)
-		r.fillPipeline(p, missing)
+		p.exclusive = p.backoff == 0 && !isLate && (holdsBodies || b.kind == announced)
+		r.fillPipeline(b.kind, p, missing)
 		hasHealthyPeer = hasHealthyPeer || r.isHealthy(p) && r.servesBlock(p.source, missing[0])
 	}
 }
@@ -226,12 +244,13 @@ func (r *requestRound) isFull(p *pipeline) bool {
 	return peer.hasMoreHeaders || len(peer.queue.requests) >= maxRequestsPerPeer
 }
 
-func (r *requestRound) fillPipeline(p *pipeline, missing []chainhash.Hash) {
+func (r *requestRound) fillPipeline(kind branchKind, p *pipeline, missing []chainhash.Hash) {
 	for _, hash := range missing {
 		if r.isFull(p) {
 			return
 		}
-		if r.claimed[hash] || slices.Contains(p.pending, hash) || !r.servesBlock(p.source, hash) {
+		isClaimed := r.claimed[hash] || kind != certified && r.claimedByLatePeer[hash]
+		if isClaimed || slices.Contains(p.pending, hash) || !r.servesBlock(p.source, hash) {
 			continue
 		}
 		if len(p.pending) == 0 {
@@ -241,7 +260,7 @@ func (r *requestRound) fillPipeline(p *pipeline, missing []chainhash.Hash) {
 		if next := (request{p.source, hash}); !r.sent[next] {
 			r.requests = append(r.requests, next)
 			if p.source != validatorSource {
-				r.scheduler.peers[p.source].queue.addRequest(queuedRequest{hash, p.exclusive}, r.now)
+				r.scheduler.peers[p.source].queue.addRequest(queuedRequest{hash, p.exclusive, r.now}, r.now)
 			}
 		}
 		r.markPending(p, hash)
