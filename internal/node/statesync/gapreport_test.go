@@ -169,6 +169,15 @@ func TestHeadersOfLostBlocksVerifyTheBlocksThatTheStateDoesNotRecord(t *testing.
 	shared.Headers = lost
 	require.Equal(t, gaps.Set{{First: 1, Last: 14}}, s.listUnverifiableBlocks(shared))
 
+	// The other validators hold the blocks that this one cannot verify.
+	shared.PruneLimit, shared.Retentions = 20, []retention{fullRetention}
+	reports := gapReports{}
+	for index := range quorum.ValidatorIndex(s.countOtherValidators()) {
+		reports[index+1] = shared
+	}
+	require.Equal(t, gaps.Set{{First: 1, Last: 20}}, s.storePoll(reports, s.losses.countConnections()).Blocks)
+	require.Equal(t, lost, s.getPeerLoss(1))
+
 	h.cluster.Start()
 	for _, height := range []protocol.Height{14, 5, 10} {
 		block, err := s.findVerifiableBlock(t.Context(), gaps.Range{First: 1, Last: height})

@@ -13,7 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// peerLosses holds, for each current or former validator, the heights that this node had given up at the last report of that one.
+// peerLosses holds, for each current or former validator, the heights that this node had given up, and that the last report of that one lacked.
 // So a validator does not become their possible holder by stopping. It can have regained them only from outside the
 // network, so its entry is deleted when it connects again, and when any peer serves one of the heights.
 type peerLosses struct {
@@ -64,15 +64,17 @@ func (l *peerLosses) countConnections() uint64 {
 func (s *Syncer) storePoll(reports gapReports, connectionCount uint64) gapPoll {
 	poll := s.combineGapReports(reports)
 	lost := s.listLostBlocks(poll.gapReport)
-	lost = lost.AddSet(s.listCertificatesBelowLoss(poll, lost)).RemoveRange(gaps.Range{First: 1, Last: s.getPruneLimit()})
+	uncertifiable, unretained := s.listCertificatesBelowLoss(poll, lost), gaps.Range{First: 1, Last: s.getPruneLimit()}
 	s.updatePeerLosses(func(l *peerLosses) {
 		for index, report := range reports {
+			// lost also has the blocks that this node cannot verify, which the sender may hold.
+			shared := lost.IntersectSet(s.listLostBlocks(report)).AddSet(uncertifiable).RemoveRange(unretained)
 			switch key := s.getIdentityKey(index).String(); {
 			case len(report.Retentions) == 0: // The request has failed.
-			case len(lost) == 0 || l.connectionCount != connectionCount:
+			case len(shared) == 0 || l.connectionCount != connectionCount:
 				delete(l.byKey, key)
 			default:
-				l.byKey[key] = lost
+				l.byKey[key] = shared
 			}
 		}
 	})
