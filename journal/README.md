@@ -41,6 +41,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A conflicting anchor of an old block was not recorded](bug-conflict-with-old-block.md)
 - [A leader's costly payloads caused refusals](bug-costly-leader-causes-refusals.md)
 - [A costly leader stopped receipts for 10 to 17 s on slow machines](bug-costly-leader-stops-receipts.md)
+- [The search for a credited payment never finished](bug-credit-search-exceeds-task-timeout.md)
 - [The custodian credited a payment twice if it saw a reorg before the pin](bug-credit-search-precedes-pin.md)
 - [A backfilling node reported `current` while the last copy of its history was offline](bug-current-while-last-copy-is-offline.md)
 - [After an upgrade the custodian itself credited a payment twice](bug-custodian-claims-unregistered-version.md)
@@ -78,6 +79,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [A few megabytes of transactions made a follower refuse all requests](bug-follower-relay-burst.md)
 - [A healthy follower refused reads with slow blocks or a distant upstream](bug-follower-timing-refuses-reads.md)
 - [A follower ignored its healthy upstream validators](bug-follower-upstreams.md)
+- [A follower waited for its slow external peers at every pin](bug-follower-waits-for-slow-peers.md)
 - [Followers fired two alerts permanently](bug-followers-fire-validator-alerts.md)
 - [A starting node took the download of a heavier branch for stalled](bug-fork-download-counts-as-stalled.md)
 - [A successor called history lost that the replaced validator held](bug-former-holder-history-called-lost.md)
@@ -270,6 +272,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Unread `/metrics` replies refused all other scrapes](bug-unread-metrics-block-scrapes.md)
 - [Announced blocks that no peer served kept a restarted node from answering](bug-unserved-blocks-block-restart.md)
 - [The unused gas of a few transfers halved the capacity](bug-unused-gas-serializes-block.md)
+- [The stopped only holder of unverifiable blocks could be removed](bug-unverifiable-blocks-recorded-as-lost.md)
 - [One unresponsive header node stopped `pinchain verify`](bug-verify-hangs-on-header-node.md)
 - [verify --header-rpc failed an honest pruned node](bug-verify-ignores-header-rpc.md)
 - [The anchor wallet lost coins of skipped blocks](bug-wallet-empty-after-snapshot.md)
