@@ -116,17 +116,16 @@ tests:
           - { labels: '{alertname="PinchainPinStalled"}', value: 1 }
           - { labels: '{alertname="PinchainSuperfinalityStalled"}', value: 1 }
 
-  # Prometheus 3 excludes the start of a range. Earlier versions include it, so these samples are over a minute apart.
   - name: with one sample in a minute, only a node without new blocks fires
-    interval: 2m
+    interval: 1m
     input_series:
-      - { series: 'pinchain_finalized_height{instance="healthy"}', values: 0+1200x10 }
-      - { series: 'pinchain_finalized_height{instance="stalled"}', values: 0+1200x5 6000x4 }
+      - { series: 'pinchain_finalized_height{instance="healthy"}', values: 0+600x10 }
+      - { series: 'pinchain_finalized_height{instance="stalled"}', values: 0+600x5 3000x4 }
     promql_expr_test:
-      - expr: count by (alertname, instance) (ALERTS)
-        eval_time: 16m30s
+      - expr: count by (alertname, alertstate, instance) (ALERTS)
+        eval_time: 8m30s
         exp_samples:
-          - { labels: '{alertname="PinchainBlocksStalled",instance="stalled"}', value: 1 }
+          - { labels: '{alertname="PinchainBlocksStalled",alertstate="firing",instance="stalled"}', value: 1 }
 
   - name: a stall of blocks fires after 2 minutes
     interval: 15s

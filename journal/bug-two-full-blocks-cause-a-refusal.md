@@ -8,13 +8,24 @@ Whether both are full depends on the phase between the load and the proposals. I
 **Cause.** The waits that show a congestion are 5 to 15 blocks at the default interval. A longer interval only added its own length to them, so at 1 s a submission that missed one or two proposals started a congestion.
 The node then admitted only its own throughput in the last two blocks, which is lowest if its large transactions were the ones left out. The next block was a third full.
 
-**Fix.** A congestion starts only once a submission has also waited for three block intervals. Intervals up to 200 ms behave as before, and so does the suggested tip.
+**Fix.** A congested node may also hold one validator's share of four extra intervals, which is 950 ms in this scenario. That ends once a submission has waited for three intervals, which shows a lasting congestion.
+The default interval has no extra time, so nothing changes there.
 
-**Failed.** Five intervals, as at the default, let a twofold overload at 16 entry nodes cause waits of 11.8 s.
+| Longest wait at the onset / afterwards, in the simulated network with 16 entry nodes at three times the capacity | Blocks of 1 s | 3 s |
+|---|---|---|
+| Before | 5 / 3 s | 14 / 6 s |
+| **Failed:** no congestion before a wait of three intervals | 10 / 3 s | 39 / 33 s |
+| **Failed:** the same, but a recent congestion resumes at once | 10 / 3 s | 38 / 6 s |
+| **Failed:** a share of three intervals in every congestion, which was also too small for the test's burst | 5 / 4 s | 14 / 12 s |
+| **Failed:** twice the share | 9 / 3 s | 31 / 6 s |
+| The fix | 5 / 3 s | 15 / 6 s |
 
-**Cost.** With blocks of 1 s, that overload is refused later: the longest wait at its onset is 6.8 s instead of 2.4 s in the simulated network. Afterwards it stays below 4 s.
+The first of these was committed. An independent model tester (ordering and RPC) found that its congestions lapsed between blocks of 3 s, so that admitted transactions waited for 39 to 47 s instead of 12 to 19 s.
+With the fix, that script measures 9.9 s.
 
-**Runs.** The first 41 s of the scenario, 3 at a time on 10 cores of a busy VM: no congestion and no refusal in 6 runs, with waits of up to 2.8 s as in the failed test.
-With 5 at a time, 2 of 10 runs had refusals, when blocks took 5 to 11 times their budget.
+**Cost.** A mild overload at a long interval waits longer at its onset: at 150% of the capacity, 6 instead of 3 s with blocks of 1 s, and 18 instead of 6 s with blocks of 3 s.
 
-**Tests.** `TestFewFullBlocksOfALongIntervalCauseNoRefusal` fails without the fix, with the same error. `TestLastingOverloadOfALongIntervalIsRefused` bounds the cost.
+**Runs.** The first 41 s of the scenario, 12 times on a busy VM: 9 had a congestion, and none a refusal. A node's whole backlog was at most 802 ms.
+
+**Tests.** `TestFewFullBlocksOfALongIntervalCauseNoRefusal` fails without the fix, with the same error. `TestOverloadOfALongIntervalBuildsOnlyOneShortBacklog` fails with the first attempt.
+`TestLastingOverloadOfALongIntervalIsRefused` bounds the cost.

@@ -13,9 +13,9 @@ const (
 	// A congestion lasts for congestionHoldTime after full blocks have kept a submission waiting for congestionWait.
 	congestionWait     = maxQueueDelay / 2
 	congestionHoldTime = 2 * maxQueueDelay
-	// congestionBlockCount is the number of proposals that a submission must also have missed before a congestion starts. At a long
-	// interval, a burst of maxQueueDelay fills two blocks, and missing one of them already takes longer than congestionWait.
-	congestionBlockCount = 3
+	// At a long block interval, two full blocks of a burst already start a congestion, and a throughput is that of two blocks.
+	// So a congestion counts as lasting only once a submission has waited for burstIntervalCount intervals.
+	burstIntervalCount = 3
 	// slowLeaderWait replaces congestionWait while blocks are not full. It outlasts two leaders that censor this node.
 	slowLeaderWait = 4 * maxQueueDelay
 	// outageTime without an executed transaction is an outage, and not a slow network.
@@ -94,7 +94,7 @@ func (m *Machine) checkBacklog(candidate rank) error {
 	arrivalLimit := maxQueueDelay / arrivalShareDivisor / time.Duration(m.countValidators())
 	limit := maxQueueDelay + m.getExtraInterval()
 	if m.isLimitedToThroughput(m.config.Now(), candidate.tip) {
-		limit = max(m.capacity.computeLocalThroughput(limit), m.computeOutbidShare(candidate.tip, limit), arrivalLimit)
+		limit = max(m.capacity.computeLocalThroughput(limit), m.computeOutbidShare(candidate.tip, limit), arrivalLimit+m.computeBurstShare())
 	}
 	if b := &m.backlog; b.total.all <= limit || (candidate.isInFirstRound() && b.total.firstRound <= arrivalLimit) || b.sumDurationAhead(candidate) <= limit {
 		return nil
@@ -118,6 +118,20 @@ func (m *Machine) computeOutbidShare(tip int64, period time.Duration) time.Durat
 	lowestNearTip := max(tip/nearTipDivisor, min(tip, 1))
 	percent := min(m.capacity.computeUsedPercent(0)-m.capacity.computeUsedPercent(lowestNearTip), 100)
 	return period * time.Duration(percent) / time.Duration(100*m.countValidators())
+}
+
+// computeBurstShare returns one validator's share of the backlog that a long block interval allows until a congestion is lasting.
+// It has one interval more than the wait that shows that, so that every overload reaches the wait.
+func (m *Machine) computeBurstShare() time.Duration {
+	if m.isCongestionLasting(m.config.Now()) {
+		return 0
+	}
+	return (burstIntervalCount + 1) * m.getExtraInterval() / time.Duration(m.countValidators())
+}
+
+// isCongestionLasting stays true across a gap between two long blocks, in which a congestion can end.
+func (m *Machine) isCongestionLasting(now time.Time) bool {
+	return now.Sub(m.lastingCongestionAt) < congestionHoldTime+burstIntervalCount*m.getExtraInterval()
 }
 
 // getExtraInterval returns the wait that a long block interval adds without any backlog.

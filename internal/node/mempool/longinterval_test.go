@@ -62,3 +62,13 @@ func TestLastingOverloadOfALongIntervalIsRefused(t *testing.T) {
 	require.Less(t, client.maxLatency, 4*interval)
 	require.Less(t, slices.Max(n.maxWaits), inclusionDeadline)
 }
+
+func TestOverloadOfALongIntervalBuildsOnlyOneShortBacklog(t *testing.T) {
+	t.Parallel()
+	const interval = 3 * time.Second
+	n, client := newTestNetworkWithInterval(t, 16, interval), newLongIntervalClient(300, interval)
+	n.runClients(20*interval, client)
+	require.Less(t, client.maxLatency, 7*interval, "longest wait at the onset")
+	n.runClients(20*interval, client)
+	require.Less(t, client.maxLatency, 4*interval)
+}

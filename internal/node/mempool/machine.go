@@ -125,10 +125,12 @@ type Machine struct {
 	unpaid                       unpaidLimiter
 	lastRefusal                  refusal
 	congestedAt, catchingUpUntil time.Time
-	forwarder                    forwarder
-	upstreams                    upstreamRotation
-	late                         lateSender
-	witness                      witness
+	// lastingCongestionAt is congestedAt for a congestion that has outlasted burstIntervalCount block intervals.
+	lastingCongestionAt time.Time
+	forwarder           forwarder
+	upstreams           upstreamRotation
+	late                lateSender
+	witness             witness
 	// reports is indexed by validator.
 	reports        []waitReport
 	sweptAt        time.Time

@@ -165,9 +165,11 @@ func (s *sweep) detectCongestion(e *entry) {
 		if isFull {
 			s.highestWaitingTip = max(s.highestWaitingTip, tip)
 		}
-		hasMissedBlocks := s.now.Sub(e.submission.admittedAt) >= congestionBlockCount*s.config.BlockInterval
-		if age >= s.computeCongestionWait(tip, isFull) && (hasMissedBlocks || s.isCongested(s.now)) {
+		if age >= s.computeCongestionWait(tip, isFull) {
 			s.congestedAt = s.now
+			if s.isCongestionLasting(s.now) || s.now.Sub(e.submission.admittedAt) >= burstIntervalCount*s.config.BlockInterval {
+				s.lastingCongestionAt = s.now
+			}
 		}
 	}
 }
