@@ -175,6 +175,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [The pin never moved with a pin_lag of 1024](bug-pin-lag-1024.md)
 - [Disk replacements lost the bodies that a later reorg orphaned](bug-pinned-bodies-not-backfilled.md)
 - [A burst of reads on thousands of WebSockets starved consensus](bug-pipelined-reads-stall-consensus.md)
+- [Beside a slow node, one failing task stopped all claims](bug-probe-skips-claims.md)
 - [The client did not detect a dead proof WebSocket](bug-proof-socket-has-no-ping.md)
 - [Blocks had no proof if their certificates were lost and all peers had pruned](bug-pruned-peers-sign-nothing.md)
 - [A pruned publisher took mined anchors for missed ones](bug-pruned-publisher-misses-anchors.md)

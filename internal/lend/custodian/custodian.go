@@ -45,8 +45,8 @@ import (
 const (
 	// roundInterval separates two rounds. Each round uses the next node.
 	roundInterval = time.Second
-	// The sum of dialTimeout and taskTimeout bounds the time for which a node that stops answering delays
-	// a round. A task that times out continues in a later round.
+	// A node that stops answering delays a round by taskTimeout and a probe, whose requests each have
+	// dialTimeout. A task that times out continues in a later round.
 	dialTimeout = 5 * time.Second
 	taskTimeout = 30 * time.Second
 	// saveInterval bounds the work that is repeated after a kill.
@@ -294,7 +294,9 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 		c.status.recordOutcome(name, c.roundCount, err)
 		c.reportFailure(ctx, name+" at "+s.url, err)
 		if s.lend != nil && (err != nil || taskCtx.Err() != nil) {
-			isNodeResponsive = c.probeNode(ctx, s.url)
+			if isNodeResponsive = c.probeNode(ctx, s.url); !isNodeResponsive && ctx.Err() == nil {
+				c.logWarning("probe "+s.url, "the node does not answer; skipping the remaining tasks of its round", "url", s.url, "failed_task", name)
+			}
 		}
 		return err == nil
 	}
@@ -334,16 +336,18 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 	}
 }
 
-// probeNode reports whether the node at url answers a dial and a read within dialTimeout.
+// probeNode reports whether the node at url answers a dial and a read, each within dialTimeout.
 func (c *custodian) probeNode(ctx context.Context, url string) bool {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	node, err := c.Dial(ctx, url)
+	dialCtx, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	defer cancelDial()
+	node, err := c.Dial(dialCtx, url)
 	if err != nil {
 		return false
 	}
 	defer node.Close()
-	_, err = lend.NewReader(node, c.Deployment).GetPin(ctx)
+	readCtx, cancelRead := context.WithTimeout(ctx, dialTimeout)
+	defer cancelRead()
+	_, err = lend.NewReader(node, c.Deployment).GetPin(readCtx)
 	return !errors.Is(err, context.DeadlineExceeded)
 }
 

@@ -2,6 +2,7 @@ package custodian
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/big"
 	"testing"
@@ -128,4 +129,23 @@ func TestReceiptsDoNotExtendATaskForItsBacklog(t *testing.T) {
 	f.AnchorHead()
 	f.runSlowRound(new(slowNode))
 	require.Len(t, f.chain.TakeTransactions(), 1)
+}
+
+// distantNode delays each read by distantNodeDelay, and fails it.
+type distantNode struct{ Node }
+
+const distantNodeDelay = dialTimeout - time.Second
+
+func (distantNode) CallContract(ctx context.Context, _ ethereum.CallMsg, _ *big.Int) ([]byte, error) {
+	concurrency.Sleep(ctx, distantNodeDelay)
+	return nil, cmp.Or(ctx.Err(), ethereum.NotFound)
+}
+
+func TestNodeThatAnswersEachRequestInTimePassesTheProbe(t *testing.T) {
+	f := newFixture(t)
+	f.custodian.Dial = func(ctx context.Context, _ string) (Node, error) {
+		concurrency.Sleep(ctx, distantNodeDelay)
+		return distantNode{f.Node}, ctx.Err()
+	}
+	synctest.Test(t, func(t *testing.T) { require.True(t, f.custodian.probeNode(t.Context(), "distant")) })
 }
