@@ -36,3 +36,12 @@ in both 105/45 splits and the reorgs, and 1.7 s with 49 validators killed or pau
 | The returning validator voted after 12.7 s, against 8 s | It waits for 10 blocks, which take 10 s here. |
 
 The bounds were not changed, so this form cannot pass. It does not show whether 150 validators keep them at the default interval.
+
+## `hostile.toml` and `failover.toml`
+
+One run each at `71b1963`, on an otherwise idle 32-core VM whose host took up to 31% of the CPU time, so the times are not comparable with others.
+
+| Run | Result |
+|---|---|
+| `hostile.toml --cores 4` | Passed |
+| `failover.toml --validators 16`, at its own 3,000 tx/s | **Failed** six windows under lying leaders, with 8,565 failed transactions and a gap of 8.3 s. The promises held. The cause was not found. |
