@@ -151,3 +151,41 @@ func TestOrphanedBranchWithADamagedBodyIsIncomplete(t *testing.T) {
 	h.damageFile("/external/bodies/"+orphan.Ref.Hash.String(), 100)
 	require.ErrorIs(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash), errkind.ErrUnavailable)
 }
+
+func TestDamagedRetainedBodyIsBackfilledAfterItsRequestExpires(t *testing.T) {
+	for name, isArchive := range map[string]bool{"recent body": false, "old body of an archive node": true} {
+		t.Run(name, func(t *testing.T) {
+			runOnLink(t, 0, 1e9, func(h *harness, _ *peerstest.Link) {
+				pin, block := h.base, h.base.Parent
+				if isArchive {
+					block = pin.Ancestor(1)
+				}
+				var isHeld atomic.Bool
+				h.nextConfig.Archive = isArchive
+				h.nextConfig.FetchFromValidators = func(_ context.Context, hash chainhash.Hash) ([]byte, error) {
+					if !isHeld.Load() {
+						return nil, errkind.ErrUnavailable
+					}
+					return externaltest.EncodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
+				}
+				h.startObserver()
+				require.NoError(h.t, h.AddCertifiedHeaders(pin.ListHeadersAbove(0)))
+				for _, stored := range pin.ListBlocksAbove(0) {
+					require.NoError(h.t, h.store.PutBody(stored.Ref.Hash, externaltest.EncodeBlock(stored.MsgBlock)))
+				}
+				require.True(h.t, h.HoldsPinnedBodies(pin.Ref.Hash))
+
+				h.damageFile("/external/bodies/"+block.Ref.Hash.String(), 100)
+				require.False(h.t, h.holdsBody(block))
+				require.True(h.t, h.ExpectsPinnedBody(block.Ref.Height))
+				time.Sleep(2 * prefetchLifetime)
+				require.False(h.t, h.HoldsPinnedBodies(pin.Ref.Hash))
+				isHeld.Store(true)
+				require.NoError(h.t, h.BackfillPinnedBodies(pin.Ref.Hash))
+				time.Sleep(5 * time.Second)
+				require.True(h.t, h.holdsBody(block))
+				require.True(h.t, h.HoldsPinnedBodies(pin.Ref.Hash))
+			})
+		})
+	}
+}

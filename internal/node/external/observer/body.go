@@ -38,7 +38,11 @@ func (o *Observer) GetRawBlock(hash chainhash.Hash) ([]byte, error) {
 	raw, err := o.store.GetBody(hash)
 	if errors.Is(err, errkind.ErrCorrupt) {
 		o.config.Logger.Error("stored external body is damaged; fetching it again", "error", err)
-		o.updateScheduler(func(s *scheduler) { s.addExpiringBranch(damaged, hash, time.Now()) })
+		o.updateScheduler(func(s *scheduler) {
+			s.addExpiringBranch(damaged, hash, time.Now())
+			// That branch can expire or be evicted, so HoldsPinnedBodies must check the whole pinned chain again.
+			o.pinned = pinnedBodies{}
+		})
 		return nil, errkind.Unavailablef("body %s was damaged", hash)
 	}
 	return raw, err

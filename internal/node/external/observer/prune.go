@@ -13,13 +13,16 @@ func (o *Observer) findWindowStart(pin *headertree.Node, height external.Height)
 	return pin.Ancestor(height - min(height, external.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))))
 }
 
-// findGenesisHorizon is findRequiredHorizon with Config.RetainsPinnedBodies.
+// findGenesisHorizon is findRequiredHorizon with Config.RetainsPinnedBodies and without Config.Archive.
 func (o *Observer) findGenesisHorizon(pin *headertree.Node) *headertree.Node {
 	return o.findWindowStart(pin, min(pin.Height(), o.config.GenesisPin.Height))
 }
 
-// findRequiredHorizon returns the highest ancestor of pin whose body only an archive node retains.
+// findRequiredHorizon returns the highest ancestor of pin whose body this node does not retain.
 func (o *Observer) findRequiredHorizon(pin *headertree.Node) *headertree.Node {
+	if o.config.Archive {
+		return pin.Ancestor(0)
+	}
 	if o.config.RetainsPinnedBodies {
 		return o.findGenesisHorizon(pin)
 	}
