@@ -24,6 +24,7 @@ An entry describes the code and the measurements of its time. [The manual](../RE
 Where unverified replies are used: [the lending commands](lend-rpc-values.md), [the clients](rpc-values-in-clients.md).
 
 - [The signatures of an abandoned change stayed valid](bug-abandoned-change-stays-valid.md)
+- [An archive node gave a final error for an old body that it was fetching](bug-archive-body-is-final-error.md)
 - [Transactions without a tip kept every higher tip out, and a large one never got a turn](bug-arrival-share-starves-high-tips.md)
 - [A failed flush or compaction was retried without end](bug-background-database-errors.md)
 - [The programs needed a processor with ADX](bug-binary-needs-adx.md)
@@ -51,6 +52,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [After a split the custodian never claimed a returned version of a payment](bug-custodian-misses-returned-version.md)
 - [The custodian sent the replaced version of a payment again](bug-custodian-resends-replaced-version.md)
 - [On pruning nodes, a long split or anchor outage stopped all payouts](bug-custodian-stops-after-long-split.md)
+- [A damaged pinned body stayed missing and unreported until a restart](bug-damaged-body-not-backfilled.md)
 - [One flipped bit in a log record's length lost up to 32 KiB of records](bug-damaged-chunk-length.md)
 - [`missingBranchCount` was 0 without a usable copy of a branch](bug-damaged-orphaned-body-counts-as-held.md)
 - [A damaged cold file or payload log made the node exit at every start](bug-damaged-payloads-exit-loop.md)

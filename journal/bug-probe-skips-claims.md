@@ -11,3 +11,4 @@
 **Cost.** A node that answers dials slowly and no read delays its round by up to 40 s instead of 35 s.
 
 **Test.** `TestNodeThatAnswersEachRequestInTimePassesTheProbe` fails without the fix.
+The tester's script passes.
