@@ -50,6 +50,12 @@ func (q *peerQueue) removeRequest(hash chainhash.Hash) {
 	q.requests = slices.DeleteFunc(q.requests, func(queued queuedRequest) bool { return queued.hash == hash })
 }
 
+// hasRedundantRequest reports whether peer has yet to answer a request for a body that is already stored.
+// A branch without bodies never causes such a request.
+func (s *scheduler) hasRedundantRequest(peer sourceID) bool {
+	return slices.ContainsFunc(s.peers[peer].queue.requests, func(queued queuedRequest) bool { return s.bodies.HasBody(queued.hash) })
+}
+
 // recordArrival notes that peer has sent a body for hash, needed or not. No source is asked for that
 // body until the matching finishArrival.
 func (s *scheduler) recordArrival(peer sourceID, hash chainhash.Hash, now time.Time) {

@@ -163,3 +163,42 @@ func TestPinWithoutABodyDoesNotDivertAnotherPinToValidators(t *testing.T) {
 	}
 	require.True(t, s.stored[served.Hash()])
 }
+
+// Attestations precede the peers' headers, which are queued behind bodies, and validators deliver first.
+func TestAttestedBranchesDoNotAccumulateProbesAtAPeer(t *testing.T) {
+	s := newSimulation(t, external.Regtest, 2)
+	tip := s.tip
+	fetchAttestedBlock := func() []request {
+		tip = s.mineHeaders(tip, 1)
+		s.addExpiringBranch(attested, tip.Hash(), s.now)
+		requests := s.advanceClock(schedulerTickInterval)
+		require.Contains(t, requests, request{validatorSource, tip.Hash()})
+		s.deliverBody(request{validatorSource, tip.Hash()})
+		s.connected[tip.Hash()] = true
+		return requests
+	}
+	probes := fetchAttestedBlock()
+	require.Len(t, probes, 3)
+	for range 5 {
+		require.Len(t, fetchAttestedBlock(), 1)
+	}
+	// Peer 0 answers, and is probed again.
+	s.deliverBody(probes[0])
+	requests := fetchAttestedBlock()
+	require.Equal(t, []request{{0, tip.Hash()}, {validatorSource, tip.Hash()}}, requests)
+	// Peer 1 has not answered, but is asked for a block that it has announced.
+	tip = s.mineHeaders(tip, 1)
+	s.ignoresAnnouncedTips = true
+	s.recordAnnouncement(1, tip)
+	s.addExpiringBranch(attested, tip.Hash(), s.now)
+	require.Equal(t, []request{{1, tip.Hash()}}, s.advanceClock(0))
+}
+
+func TestBranchWithoutBodiesDoesNotDelayTheProbeOfAnAttestedBranch(t *testing.T) {
+	s := newSimulation(t, external.Regtest, 1)
+	withheld, served := s.mineHeaders(s.tip, 2), s.mineHeaders(s.tip, 1)
+	s.recordAnnouncement(0, withheld)
+	require.NotEmpty(t, s.advanceClock(0))
+	s.addExpiringBranch(attested, served.Hash(), s.now)
+	require.Contains(t, s.advanceClock(0), request{0, served.Hash()})
+}

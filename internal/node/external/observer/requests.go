@@ -215,7 +215,11 @@ func (r *requestRound) assignBodies(b *branch, missing []chainhash.Hash) {
 			continue
 		}
 		p.exclusive = p.backoff == 0 && !isLate && (holdsBodies || b.kind == announced)
-		r.fillPipeline(b.kind, p, missing)
+		// If validators deliver first, one probe for each attested block could exceed the link's rate, and the
+		// peer's headers would queue behind the redundant bodies without bound.
+		if b.kind != attested || holdsBodies || !r.scheduler.hasRedundantRequest(p.source) {
+			r.fillPipeline(b.kind, p, missing)
+		}
 		hasHealthyPeer = hasHealthyPeer || r.isHealthy(p) && r.servesBlock(p.source, missing[0])
 	}
 }
