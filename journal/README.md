@@ -75,6 +75,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [`eth_newFilter` returned null for an unknown hash in `toBlock`](bug-filter-with-unknown-last-block.md)
 - [A send got a final error although its transaction executed](bug-final-error-for-executed-send.md)
 - [A flood of calls starved the reads of new connections](bug-first-read-starves.md)
+- [A follower falls behind beside rate-limited external peers (open)](bug-follower-beside-rate-limited-peers.md)
 - [Old timestamps or a fast clock stopped a follower](bug-follower-block-age.md)
 - [A follower's latest block fell at the start of an epoch](bug-follower-height-falls.md)
 - [A follower with a slow clock refused a transaction on the state of a lagging upstream](bug-follower-refuses-on-old-state.md)
@@ -186,6 +187,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Concurrent requests for one recertified proof each paid for a certificate](bug-recertification-charged-per-request.md)
 - [A reconnection to the external peer made a returning node answer from a retired history](bug-reconnect-serves-retired-history.md)
 - [An external peer that was catching up ended the wait of a starting node](bug-recovering-peer-ends-startup-wait.md)
+- [Redundant probes made the pin delay grow without bound](bug-redundant-probes-delay-pin.md)
 - [Refused batches of under 16 KiB bypassed the RPC limits](bug-refused-batches-bypass-limits.md)
 - [Every confirmation woke all refused sends](bug-refused-sends-wake-at-once.md)
 - [An index snapshot without a state snapshot blocked replay](bug-refused-state-blocks-replay.md)
