@@ -24,6 +24,7 @@ The first of these was committed. An independent model tester (ordering and RPC)
 With the fix, that script measures 9.9 s.
 
 **Cost.** A mild overload at a long interval waits longer at its onset: at 150% of the capacity, 6 instead of 3 s with blocks of 1 s, and 18 instead of 6 s with blocks of 3 s.
+A further tester measured 55 to 60 s instead of 37 to 47 s with blocks of 5 s at three times the capacity. With 7 validators and one entry node, bursts above the promised 1 s of capacity still had 5 to 7 refusals in 980 sends.
 
 **Runs.** The first 41 s of the scenario, 12 times on a busy VM: 9 had a congestion, and none a refusal. A node's whole backlog was at most 802 ms.
 

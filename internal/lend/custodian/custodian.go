@@ -279,7 +279,7 @@ func (c *custodian) runRound(ctx context.Context) error {
 }
 
 func (c *custodian) runTasks(ctx context.Context, s session) {
-	// A task can also fail for its backlog, a signer or an external peer, so only a failed probe skips the later ones.
+	// A task can also time out for its backlog, a signer or an external peer, so only a failed probe skips the later ones.
 	isNodeResponsive := true
 	runTask := func(name string, timeout time.Duration, task func(context.Context, session) error) (succeeded bool) {
 		if !isNodeResponsive {
@@ -293,7 +293,7 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 		}
 		c.status.recordOutcome(name, c.roundCount, err)
 		c.reportFailure(ctx, name+" at "+s.url, err)
-		if s.lend != nil && (err != nil || taskCtx.Err() != nil) {
+		if s.lend != nil && (errors.Is(err, context.DeadlineExceeded) || taskCtx.Err() != nil) {
 			if isNodeResponsive = c.probeNode(ctx, s.url); !isNodeResponsive && ctx.Err() == nil {
 				c.logWarning("probe "+s.url, "the node does not answer; skipping the remaining tasks of its round", "url", s.url, "failed_task", name)
 			}

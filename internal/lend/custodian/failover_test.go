@@ -83,3 +83,25 @@ func TestFailedTaskIsAProblemOnlyAfterARoundWithEveryNode(t *testing.T) {
 	require.Contains(t, f.listProblemNames(2*maxTaskFailureTime), "cannot read the contract")
 	require.NotContains(t, f.listProblemNames(2*maxTaskFailureTime), "cannot connect")
 }
+
+// balancelessNode fails BalanceAt without a timeout.
+type balancelessNode struct{ Node }
+
+func (balancelessNode) BalanceAt(context.Context, common.Address, *big.Int) (*big.Int, error) {
+	return nil, ethereum.NotFound
+}
+
+func TestTaskThatFailsWithoutATimeoutSkipsNoLaterTask(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.mineDeposit(f.borrower, coin, lend.MinConfirmations)
+	dialedRound := -1
+	f.custodian.Dial = func(context.Context, string) (Node, error) {
+		if dialedRound == f.custodian.roundCount { // Every probe would fail.
+			return nil, context.DeadlineExceeded
+		}
+		dialedRound = f.custodian.roundCount
+		return balancelessNode{f.Node}, nil
+	}
+	f.runRounds()
+	f.requireState(lend.DepositCredited, outpoint)
+}
