@@ -59,3 +59,18 @@ The same method, on a contended host. The VM waited 123, 6 and 118 s for its hos
 | | `714ba35` | 282, 195, 235 | 516, 343, 451 | 3.31, 2.91, 3.35 |
 
 In the first pair 842 transactions failed at `171c36d`, and 7 at `714ba35`. Only the second pair is comparable: the p99 rose by 3, 11 and 18%, and the CPU time by 4 to 9%.
+
+## At 8ce910b
+
+The same method, on a more contended host. The VM waited 534, 444 and 127 s for its host's CPUs in the runs of `171c36d`, and 318, 271 and 42 s in the others. An infinite p99 means refusals.
+
+| Load | Commit | p50, ms | p99, ms | Cores for each validator |
+|---|---|---|---|---|
+| 3,000 tx/s with queries | `171c36d` | 147, 116, 114 | 272, 179, 172 | 1.94, 1.56, 1.66 |
+| | `8ce910b` | 123, 102, 102 | 189, 165, 160 | 1.68, 1.44, 1.40 |
+| 7,000 tx/s with queries | `171c36d` | 881, 828, 182 | infinite, infinite, 319 | 3.14, 3.15, 2.98 |
+| | `8ce910b` | 234, 164, 183 | 511, 289, 310 | 3.14, 2.77, 2.97 |
+| 12,000 tx/s with few queries | `171c36d` | 803, 762, 167 | infinite, infinite, 262 | 2.68, 2.87, 2.59 |
+| | `8ce910b` | 575, 1,220, 196 | infinite, infinite, 343 | 3.01, 3.17, 2.91 |
+
+No pair had equal contention. In the last one, the p99 at 12,000 tx/s rose by 31% and the CPU time by 12%, although `171c36d` had the larger wait.

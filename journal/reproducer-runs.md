@@ -14,3 +14,6 @@ All 99 scripts that show a bug of `171c36d` ran once at `3f43ab1`, on 32 cores w
 `overload.toml --cores 1 --set phase.0.load.rate=2600` passed in one run at `0886fea`, with one change of leader, while other cores were in use.
 
 At `bbffec2` all 99 ran again, on 16 cores. 93 passed, and the six in the last three rows above did not.
+
+At `9c026f9` 37 passed before the run was canceled, because its ports were in the ephemeral range. The other 62 ran at `13ee622`, and 55 passed. Six are the same as before, of which `release-binary-needs-adx` lacked its emulator.
+`conflict-in-deep-reorg-not-recorded` starts a sole validator with an empty disk, which is [now refused](bug-sole-validator-lost-votes.md). A copy that also deletes `key.json.epochs` passes.
