@@ -161,6 +161,7 @@ Where unverified replies are used: [the lending commands](lend-rpc-values.md), [
 - [Unconnected validators flooded each other with offers](bug-offers-flood-unconnected-validators.md)
 - [With a lost orphaned branch, one destroyed validator blocked the upgrade and its own removal](bug-offline-validator-blocks-upgrade.md)
 - [`MultiClient` moved a sender with an old backlog to a second node](bug-old-backlog-moves.md)
+- [The oldest recent state could expire one block early](bug-oldest-state-expires-early.md)
 - [One client took every new certificate of a node](bug-one-client-takes-all-recertifications.md)
 - [One wallet with a higher tip limited all others to a fifth of the capacity](bug-one-wallet-outbids-all.md)
 - [The runbook retired the only unpruned validator before its successor had the history](bug-only-unpruned-validator-retired.md)

@@ -191,12 +191,13 @@ func (d *Database) persistSnapshot(snapshot *Snapshot) error {
 	return nil
 }
 
-// removeExpiredState returns the version of the removed state, if there is one.
+// removeExpiredState returns the version of the removed state, if there is one. It keeps one more than RecentStateCount,
+// because the block at persistedHeight may not be published yet, and readers then count from its parent.
 func (d *Database) removeExpiredState(persistedHeight protocol.Height) *diskVersion {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	oldest := d.recent[0]
-	if oldest.Height()+RecentStateCount > persistedHeight {
+	if oldest.Height()+RecentStateCount >= persistedHeight {
 		return nil
 	}
 	d.recent = slices.Delete(d.recent, 0, 1)

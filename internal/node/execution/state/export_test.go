@@ -29,7 +29,7 @@ func TestExportIsCanonicalAndOutlivesItsState(t *testing.T) {
 	models := extendChain(t, database, []model{initial}, height)
 	export, err := database.OpenExport(t.Context(), height)
 	require.NoError(t, err)
-	extendChain(t, database, models, RecentStateCount+MaxUnwrittenLayers)
+	extendChain(t, database, models, RecentStateCount+1+MaxUnwrittenLayers)
 	_, err = database.OpenExport(t.Context(), height)
 	require.ErrorIs(t, err, ErrPruned)
 
