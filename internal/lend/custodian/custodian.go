@@ -293,7 +293,8 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 		}
 		c.status.recordOutcome(name, c.roundCount, err)
 		c.reportFailure(ctx, name+" at "+s.url, err)
-		if s.lend != nil && (errors.Is(err, context.DeadlineExceeded) || taskCtx.Err() != nil) {
+		_, isSignerError := errors.AsType[signerError](err)
+		if s.lend != nil && (errors.Is(err, context.DeadlineExceeded) && !isSignerError || taskCtx.Err() != nil) {
 			if isNodeResponsive = c.probeNode(ctx, s.url); !isNodeResponsive && ctx.Err() == nil {
 				c.logWarning("probe "+s.url, "the node does not answer; skipping the remaining tasks of its round", "url", s.url, "failed_task", name)
 			}

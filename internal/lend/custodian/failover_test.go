@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"testing"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -104,4 +105,16 @@ func TestTaskThatFailsWithoutATimeoutSkipsNoLaterTask(t *testing.T) {
 	}
 	f.runRounds()
 	f.requireState(lend.DepositCredited, outpoint)
+}
+
+func TestTimeoutOfASignerCausesNoProbeOfTheNode(t *testing.T) {
+	f, signCount, dialCount := newFixture(t), 0, 0
+	_, outpoint := f.creditDeposit()
+	f.config.Signers = []Signer{newApprovingSigner(f.config.Key, func(wire.OutPoint) error { signCount++; return context.DeadlineExceeded })}
+	f.config.Dial = func(context.Context, string) (Node, error) { dialCount++; return f.Node, nil }
+	f.restartCustodian()
+	f.liquidateDeposit(outpoint)
+	f.runRounds()
+	require.Positive(t, signCount)
+	require.Equal(t, f.custodian.roundCount, dialCount)
 }

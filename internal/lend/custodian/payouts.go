@@ -240,11 +240,16 @@ func (c *custodian) sendPayment(ctx context.Context, s session, p *payout, sendC
 	return nil
 }
 
+// signerError marks a failure of a signer, whose timeout says nothing about the node.
+type signerError struct{ error }
+
+func (e signerError) Unwrap() error { return e.error }
+
 // signPayment charges a failure to p and to the key's time in this round, because it may concern only p.
 func (c *custodian) signPayment(ctx context.Context, s session, p *payout, terms paymentTerms, payment *wire.MsgTx) error {
 	keyVersion, startTime := terms.scheme.KeyVersion, time.Now()
 	if p.signerErr = terms.signPayment(ctx, c.signerByKeyVersion[keyVersion], payment); p.signerErr != nil && ctx.Err() == nil {
-		p.signerFailureTime = time.Now()
+		p.signerErr, p.signerFailureTime = signerError{p.signerErr}, time.Now()
 		s.failedSigningTimes[keyVersion] += time.Since(startTime)
 	}
 	return p.signerErr
